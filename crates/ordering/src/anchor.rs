@@ -1,0 +1,69 @@
+//! Places in a lane and in the chain of blocks.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A BLAKE3 hash.
+pub type Digest = [u8; 32];
+
+/// All that is needed to follow on from a block. It is the same at every guardian.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Anchor {
+    pub(crate) height: u64,
+    pub(crate) digest: Digest,
+    pub(crate) tips: Vec<Tip>,
+}
+
+impl Anchor {
+    /// The anchor that a federation of `guardians` starts from.
+    pub fn origin(seed: [u8; 32], height: u64, guardians: usize) -> Self {
+        let tips = vec![Tip::default(); guardians];
+        Self { height, digest: hash("harbormint ordering origin", &(seed, height, &tips)), tips }
+    }
+
+    /// The block's height. The next block has one more.
+    pub fn height(&self) -> u64 {
+        self.height
+    }
+
+    /// The block's digest, which commits to everything ordered up to it.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// How far each guardian's lane has been ordered.
+    pub fn tips(&self) -> &[Tip] {
+        &self.tips
+    }
+}
+
+/// Names one run of a guardian's lane. A later name replaces an earlier one.
+///
+/// A guardian takes a new name at each boot, so that it need not remember what it sent before.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct LaneName {
+    /// Counts up, so that a lane that was left cannot be ordered a second time.
+    pub number: u64,
+    /// Random, so that even a guardian that lost its disk never takes a name twice.
+    pub nonce: u64,
+}
+
+/// A batch's place in its author's lanes, and its digest. The default is "nothing yet".
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Tip {
+    /// The lane that the batch is in.
+    pub lane: LaneName,
+    /// Counts the lane's batches from 1.
+    pub sequence: u64,
+    /// The digest of the batch's header.
+    pub digest: Digest,
+}
+
+pub(crate) fn hash(purpose: &str, value: &impl BorshSerialize) -> Digest {
+    let mut hasher = blake3::Hasher::new_derive_key(purpose);
+    value.serialize(&mut hasher).expect("a hasher takes any bytes");
+    hasher.finalize().into()
+}

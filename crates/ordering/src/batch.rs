@@ -1,0 +1,63 @@
+//! A batch as its author signs it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::DecodeExt as _;
+use commonware_cryptography::{
+    Signer as _, Verifier as _,
+    ed25519::{PrivateKey, PublicKey, Signature},
+};
+
+use crate::anchor::{Digest, LaneName, Tip, hash};
+
+/// Fixes a batch's payload, its place in a lane and every batch before it there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    /// The guardian whose lane this is.
+    pub author: u8,
+    /// The lane's name.
+    pub lane: LaneName,
+    /// Counts the lane's batches from 1.
+    pub sequence: u64,
+    /// The digest of the header before, or zeros for the first.
+    pub parent: Digest,
+    /// The plain BLAKE3 hash of the payload.
+    pub payload: Digest,
+}
+
+impl Header {
+    /// The tip of a lane that ends with this batch.
+    pub fn tip(&self) -> Tip {
+        let digest = hash("harbormint ordering batch", self);
+        Tip { lane: self.lane, sequence: self.sequence, digest }
+    }
+
+    /// Signs the header for the federation that `namespace` names.
+    pub fn sign(self, namespace: &[u8; 32], signer: &PrivateKey) -> SignedHeader {
+        let signature = signer.sign(&domain(namespace), &self.tip().digest);
+        let signature = signature.as_ref().try_into().expect("Ed25519 signatures have 64 bytes");
+        SignedHeader { header: self, signature }
+    }
+}
+
+/// A header with a signature that may or may not be its author's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedHeader {
+    /// What was signed.
+    pub header: Header,
+    /// An Ed25519 signature of the header's digest.
+    pub signature: [u8; 64],
+}
+
+impl SignedHeader {
+    /// Whether the guardian that the header names as its author signed it.
+    pub fn is_authentic(&self, namespace: &[u8; 32], roster: &[PublicKey]) -> bool {
+        let Some(key) = roster.get(usize::from(self.header.author)) else { return false };
+        Signature::decode(bytes::Bytes::copy_from_slice(&self.signature)).is_ok_and(|signature| {
+            key.verify(&domain(namespace), &self.header.tip().digest, &signature)
+        })
+    }
+}
+
+fn domain(namespace: &[u8; 32]) -> Vec<u8> {
+    [b"harbormint lane ", &namespace[..]].concat()
+}

@@ -1,0 +1,39 @@
+//! Why ordering stopped, or would not start.
+
+/// Ordering cannot go on. The guardian should stop and show this to its operator.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The configuration makes no sense.
+    #[error("ordering is misconfigured: {0}")]
+    Config(&'static str),
+    /// A read, write or fsync failed.
+    #[error("ordering could not use its disk (is it full?): {0}")]
+    Disk(String),
+    /// The consensus engine ended by itself. It does so when it cannot write its votes.
+    #[error("the consensus engine stopped (is the disk full?)")]
+    Engine,
+    /// A quorum finalized something that no honest quorum could have.
+    #[error("block {0} conflicts with what was finalized before: too many guardians are faulty")]
+    Conflict(u64),
+    /// The network or the runtime is shutting down.
+    #[error("ordering has stopped")]
+    Stopped,
+}
+
+impl Error {
+    #[allow(dead_code)]
+    pub(crate) fn disk(cause: impl std::fmt::Display) -> Self {
+        Self::Disk(cause.to_string())
+    }
+}
+
+/// A payload was not put in the lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AppendError {
+    /// It is empty, or longer than [`PAYLOAD_BYTES_MAX`](crate::PAYLOAD_BYTES_MAX).
+    #[error("a batch cannot have {0} bytes")]
+    Size(usize),
+    /// [`Events::recv`](crate::Events::recv) says why.
+    #[error("ordering has stopped")]
+    Stopped,
+}

@@ -1,0 +1,68 @@
+//! Proof that a guardian cheated, which anyone can check offline.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_cryptography::ed25519::PublicKey;
+
+use crate::{SignedHeader, simplex};
+
+/// Signed messages that no honest guardian produces.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Evidence {
+    /// Two batches for one place in one lane.
+    ForkedLane(Box<[SignedHeader; 2]>),
+    /// Two votes in one view that contradict each other, in the engine's encoding.
+    ///
+    /// This shows cheating, or a disk rolled back by so little that no peer could tell.
+    DoubleVote([Bytes; 2]),
+    /// A batch that the validator refused.
+    InvalidBatch {
+        /// The author's signature, which covers the payload's hash.
+        header: Box<SignedHeader>,
+        /// What was refused.
+        payload: Bytes,
+    },
+}
+
+/// What a piece of [`Evidence`] proves.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Verdict {
+    /// This guardian contradicted itself.
+    Guilty(u8),
+    /// This guardian signed this payload, as it does every honest one. It is guilty only if the
+    /// caller's own validator refuses the payload.
+    GuiltyIfInvalid {
+        /// The guardian that signed.
+        author: u8,
+        /// What to validate.
+        payload: Bytes,
+    },
+}
+
+impl Evidence {
+    /// Checks the evidence against a federation's namespace and sorted roster. `None` means that
+    /// it proves nothing.
+    pub fn verify(&self, namespace: &[u8; 32], roster: &[PublicKey]) -> Option<Verdict> {
+        match self {
+            Self::ForkedLane(pair) => {
+                let [a, b] = pair.map(|signed| signed.header);
+                let forked =
+                    (a.author, a.lane, a.sequence) == (b.author, b.lane, b.sequence) && a != b;
+                let signed = pair.iter().all(|signed| signed.is_authentic(namespace, roster));
+                (forked && signed).then_some(Verdict::Guilty(a.author))
+            }
+            Self::DoubleVote(votes) => {
+                simplex::double_voter(namespace, roster, votes).map(Verdict::Guilty)
+            }
+            Self::InvalidBatch { header, payload } => {
+                // Honest guardians sign empty batches, which no validator is ever shown.
+                let signed = !payload.is_empty()
+                    && blake3::hash(payload) == header.header.payload
+                    && header.is_authentic(namespace, roster);
+                let author = header.header.author;
+                signed.then(|| Verdict::GuiltyIfInvalid { author, payload: payload.clone() })
+            }
+        }
+    }
+}

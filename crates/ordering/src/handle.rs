@@ -1,0 +1,126 @@
+//! What a guardian sees of ordering while it runs: a handle to call and a stream of events.
+
+use bytes::Bytes;
+use tokio::sync::{mpsc, watch};
+
+use crate::{Anchor, AppendError, Error, Evidence, limits::PAYLOAD_BYTES_MAX};
+
+/// Feeds and steers ordering. `C` is the validator's [`Checked`](crate::Validator::Checked).
+#[derive(Clone)]
+pub struct Handle<C> {
+    pub(crate) appends: mpsc::Sender<(Bytes, C)>,
+    pub(crate) wishes: watch::Sender<Wishes>,
+    pub(crate) status: watch::Receiver<Status>,
+}
+
+impl<C> Handle<C> {
+    /// Puts a payload that the caller has validated in this guardian's lane.
+    ///
+    /// Waits while the lane is too far ahead of finality. The batch is ordered unless this
+    /// guardian stops first. Around a [`jump`](Self::jump) it may be ordered twice.
+    pub async fn append(&self, payload: Bytes, checked: C) -> Result<(), AppendError> {
+        if payload.is_empty() || payload.len() > PAYLOAD_BYTES_MAX {
+            return Err(AppendError::Size(payload.len()));
+        }
+        self.appends.send((payload, checked)).await.map_err(|_| AppendError::Stopped)
+    }
+
+    /// Lets blocks up to `height` be deleted. No later start may use an anchor below it.
+    pub fn prune(&self, height: u64) {
+        self.wishes.send_modify(|wishes| wishes.prune = wishes.prune.max(height));
+    }
+
+    /// Carries on from a certified checkpoint's anchor, unless ordering is past it already.
+    ///
+    /// Blocks up to the anchor may still be queued in [`Events`], and the caller skips them. Those
+    /// above it come without gaps. No later start may use an anchor below this one.
+    pub fn jump(&self, anchor: Anchor) {
+        self.wishes.send_modify(|wishes| {
+            if wishes.jump.as_ref().is_none_or(|earlier| earlier.height < anchor.height) {
+                wishes.jump = Some(anchor);
+            }
+        });
+    }
+
+    /// What ordering is doing, now and as it changes.
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.status.clone()
+    }
+}
+
+/// What ordering is doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// Whether this guardian votes.
+    pub role: Role,
+    /// The guardian that proposes blocks now, as far as we know.
+    pub leader: Option<u8>,
+    /// The height of the last block put in [`Events`].
+    pub delivered_height: u64,
+    /// The greatest height known to be final.
+    pub finalized_height: u64,
+    /// Peers no longer hold the next block that we need. Only [`Handle::jump`] helps.
+    pub needs_jump: bool,
+}
+
+/// Whether a guardian can trust its disk to remember its votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It is asking its peers whether they hold anything from it that its disk does not.
+    Probing,
+    /// Its disk was empty or old. It follows, and must neither vote nor answer.
+    Recovering,
+    /// It is a full guardian.
+    Voting,
+}
+
+/// The bounded stream of what ordering has decided. Ordering goes on while its reader stalls.
+pub struct Events<C> {
+    pub(crate) queue: mpsc::Receiver<Event<C>>,
+    pub(crate) failure: watch::Receiver<Error>,
+}
+
+impl<C> Events<C> {
+    /// The next event, or why there will be no more. Cancelling the wait loses nothing.
+    pub async fn recv(&mut self) -> Result<Event<C>, Error> {
+        self.queue.recv().await.ok_or_else(|| self.failure.borrow().clone())
+    }
+}
+
+/// Something that ordering has decided.
+#[derive(Debug)]
+pub enum Event<C> {
+    /// The next block. It is final, and fsynced here.
+    Block(Block<C>),
+    /// Every block that was delivered before this start has been delivered again. Comes once.
+    Replayed,
+    /// A guardian signed something that an honest one never would.
+    Evidence(Evidence),
+}
+
+/// A final block with the batches that it orders.
+#[derive(Clone, Debug)]
+pub struct Block<C> {
+    /// Where the chain stands after this block.
+    pub anchor: Anchor,
+    /// In the order to apply them. There may be none.
+    pub batches: Vec<Batch<C>>,
+}
+
+/// An ordered batch. It is valid.
+#[derive(Clone, Debug)]
+pub struct Batch<C> {
+    /// The guardian whose lane it came in.
+    pub author: u8,
+    /// What the author appended.
+    pub payload: Bytes,
+    /// `None` if it was read from disk or fetched after it was final.
+    pub checked: Option<C>,
+}
+
+/// The requests where only the latest counts, so that making one never waits.
+#[derive(Clone, Default)]
+pub(crate) struct Wishes {
+    pub prune: u64,
+    pub jump: Option<Anchor>,
+}
