@@ -1,1 +1,11 @@
-//! The crypto crate.
+//! The mint's cryptography: threshold blind [`bls`] signatures on notes, and [`ed25519`]
+//! signatures on everything else.
+//!
+//! It does no I/O, starts no threads, and knows nothing of amounts, requests or the ledger.
+//! A batch check gives the same verdicts as the single check, or guardians that cut their
+//! batches differently would disagree.
+
+pub mod bls;
+#[doc(hidden)]
+pub mod byte_array;
+pub mod ed25519;

@@ -1,0 +1,69 @@
+//! Blinding, blind signing and unblinding.
+
+use std::fmt;
+
+use super::curve::{G1, Scalar};
+use super::{EncodedPoint, SecretKey};
+
+/// A point that is safe to multiply by a key share: it is in G1 and is not infinity.
+///
+/// Signing a point with a part of small order would leak the share modulo that order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct BlindedMessage(pub(super) G1);
+
+impl BlindedMessage {
+    /// Checks a point that came from outside.
+    pub fn decode(encoded: &EncodedPoint) -> Option<Self> {
+        G1::decode(encoded).map(Self)
+    }
+
+    /// [`Self::decode`] for many points.
+    pub fn decode_all(encoded: &[EncodedPoint]) -> Vec<Option<Self>> {
+        encoded.iter().map(Self::decode).collect()
+    }
+
+    /// The point as it travels.
+    pub fn encode(&self) -> EncodedPoint {
+        self.0.encode()
+    }
+}
+
+impl fmt::Debug for BlindedMessage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.encode().fmt(f)
+    }
+}
+
+/// The secret factor that hides one message from the guardians. It is zeroized when dropped.
+#[derive(Clone)]
+pub struct Blinding(Scalar);
+
+impl Blinding {
+    /// Reduces 64 uniform bytes, read big-endian, modulo the group order. Zero becomes one.
+    pub fn from_seed(seed: &[u8; 64]) -> Self {
+        Self(Scalar::reduce_nonzero(seed))
+    }
+
+    /// Hides `message`. The result is a uniform point, whatever the message.
+    pub fn blind(&self, message: &[u8; 32]) -> BlindedMessage {
+        BlindedMessage(G1::hash(message).mul(&self.0))
+    }
+
+    /// Turns a signature on the blinded message into one on the message.
+    ///
+    /// This refuses an invalid point, but does not verify the signature.
+    pub fn unblind(&self, signature: &EncodedPoint) -> Option<EncodedPoint> {
+        Some(G1::decode(signature)?.mul(&self.0.invert()).encode())
+    }
+}
+
+impl fmt::Debug for Blinding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Blinding").finish_non_exhaustive()
+    }
+}
+
+/// Signs each message with the key beside it, in time that does not depend on the keys.
+pub fn sign_all(items: &[(&SecretKey, &BlindedMessage)]) -> Vec<EncodedPoint> {
+    items.iter().map(|(key, message)| message.0.mul(&key.0).encode()).collect()
+}

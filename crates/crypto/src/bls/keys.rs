@@ -1,0 +1,80 @@
+//! Keys, and the check of one signature.
+
+use std::fmt;
+
+use super::curve::{Defect, G1, G2, Scalar};
+use super::{BlindedMessage, EncodedKey, EncodedPoint};
+
+/// The public side of a mint key or of a key share. It is in G2 and is not infinity.
+#[derive(Clone, PartialEq, Eq)]
+pub struct PublicKey {
+    pub(super) point: G2,
+    /// Kept because batches are sorted by it.
+    pub(super) encoded: EncodedKey,
+}
+
+impl PublicKey {
+    /// Checks a key that came from outside.
+    pub fn decode(encoded: &EncodedKey) -> Option<Self> {
+        G2::decode(encoded).map(|point| Self { point, encoded: *encoded })
+    }
+
+    /// The key as it travels.
+    pub fn encode(&self) -> EncodedKey {
+        self.encoded
+    }
+
+    /// Whether `signature` is this key's standard BLS signature on `message`.
+    pub fn verify(&self, message: &[u8; 32], signature: &EncodedPoint) -> bool {
+        self.verify_point(&G1::hash(message), signature)
+    }
+
+    /// Whether `signature`, a share or a combination of shares, is this key's on `message`.
+    pub fn verify_blind(&self, message: &BlindedMessage, signature: &EncodedPoint) -> bool {
+        self.verify_point(&message.0, signature)
+    }
+
+    fn verify_point(&self, message: &G1, signature: &EncodedPoint) -> bool {
+        G1::decode(signature)
+            .is_some_and(|signature| Defect::of(&signature, [(message, &self.point)]).is_none())
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.encoded.fmt(f)
+    }
+}
+
+/// A guardian's key share, or a whole key from [`deal`](super::deal). It is zeroized when dropped.
+#[derive(Clone)]
+pub struct SecretKey(pub(super) Scalar);
+
+impl SecretKey {
+    /// Reads a big-endian integer, which must be above zero and below the group order.
+    pub fn from_bytes(bytes: &[u8; 32]) -> Option<Self> {
+        Scalar::decode(bytes).map(Self)
+    }
+
+    /// The secret that [`Self::from_bytes`] takes. The caller must zeroize it.
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.0.encode()
+    }
+
+    /// The key that verifies this one's signatures.
+    pub fn public(&self) -> PublicKey {
+        let point = G2::mul_generator(&self.0);
+        PublicKey { point, encoded: point.encode() }
+    }
+
+    /// Signs in the open, to prepare notes for tests and benchmarks. Guardians only sign blind.
+    pub fn sign_message(&self, message: &[u8; 32]) -> EncodedPoint {
+        G1::hash(message).mul(&self.0).encode()
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("SecretKey").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,37 @@
+//! Threshold blind BLS signatures (Boldyreva) on BLS12-381, with signatures in G1.
+//!
+//! 1. A member hides a message `m` as `B = r·H(m)`: [`Blinding::blind`].
+//! 2. Each guardian returns the share `kᵢ·B`: [`sign_all`].
+//! 3. Anyone interpolates t shares to `k·B`: [`Combiner`].
+//! 4. The member divides by `r`: [`Blinding::unblind`].
+//!
+//! What remains, `k·H(m)`, is a standard BLS signature in the suite [`DST`].
+//!
+//! There is one rule for every point that comes from outside: it is canonically compressed, on
+//! the curve, in the prime-order subgroup, and not infinity.
+
+mod batch;
+mod blind;
+mod combine;
+mod curve;
+mod keys;
+mod sharing;
+
+pub use batch::{all_valid, all_valid_blind, find_invalid, find_invalid_blind};
+pub use blind::{BlindedMessage, Blinding, sign_all};
+pub use combine::Combiner;
+pub use keys::{PublicKey, SecretKey};
+pub use sharing::{deal, is_sharing};
+
+/// The domain separation tag under which messages are hashed to G1 (RFC 9380).
+pub const DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+
+crate::byte_array! {
+    /// A blinded message, share or signature as it travels: a compressed G1 point, unchecked.
+    pub struct EncodedPoint([u8; 48]);
+}
+
+crate::byte_array! {
+    /// A public key as it travels: a compressed G2 point, unchecked.
+    pub struct EncodedKey([u8; 96]);
+}
