@@ -1,1 +1,49 @@
-//! The protocol crate.
+//! What members, guardians and the reserve say to each other, and how each thing is checked.
+//!
+//! This crate does no I/O and knows no ledger state: everything here is decided from bytes and
+//! public keys. `docs/protocol.md` describes the same things for those who write another client.
+//!
+//! Start at [`Request`], which becomes [`Verified`]. Guardians answer with [`Statement`]s, signed
+//! many at a time in a [`Bulletin`]. Enough matching statements make a [`Certificate`], such as a
+//! [`Receipt`], and a false one makes a [`Proof`].
+
+mod amount;
+mod bulletin;
+mod certificate;
+mod encoding;
+mod entry;
+mod federation;
+mod keys;
+mod keyset;
+pub mod limits;
+mod merkle;
+mod message;
+mod note;
+mod proof;
+mod rejection;
+mod request;
+mod reserve;
+mod statement;
+mod verify;
+
+pub use amount::{Amount, Denomination, Overflow, TrySum};
+pub use bulletin::{Attestation, Attested, Bulletin, Header, Mark, OpenBulletin};
+pub use certificate::{Certificate, Fact, FinalRefusal, Outcome, Receipt};
+pub use encoding::{Digest, decode, encode, hash};
+pub use entry::{Entry, VerifiedEntry};
+pub use federation::{
+    Charter, EpochRules, Federation, FederationError, FederationId, Guardian, GuardianId,
+    ReserveInfo,
+};
+pub use keys::{Dealt, GuardianKeys};
+pub use keyset::{DenominationKeys, Keyset, KeysetId, KeysetSpec, Suite};
+pub use message::{Notice, Query, Reply};
+pub use note::{LedgerKey, Note, OutputSecret, OwnedNote, Serial, Tag};
+pub use proof::Proof;
+pub use rejection::Rejection;
+pub use request::{Inputs, Output, Request, RequestId, Summary, Terms};
+pub use reserve::{Account, Deposit, Paid, Payout, TransferId};
+pub use statement::{
+    Acceptance, Conflict, Nonce, Position, Reading, Record, Refusal, Shares, Statement,
+};
+pub use verify::{Verified, verify_all};

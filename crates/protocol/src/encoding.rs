@@ -1,0 +1,37 @@
+//! Bytes and hashes: Borsh, which gives every value exactly one encoding, and BLAKE3.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::byte_array;
+
+use crate::Rejection;
+
+byte_array! {
+    /// A BLAKE3 hash.
+    pub struct Digest([u8; 32]);
+}
+
+/// The bytes of `value`.
+pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}
+
+/// The value that `bytes` encode, with nothing left over.
+///
+/// Memory use is proportional to `bytes`, whatever lengths they claim.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Rejection> {
+    borsh::from_slice(bytes).map_err(|_| Rejection::Malformed)
+}
+
+/// Hashes `value` behind the name of its purpose, so that no two purposes share a hash.
+///
+/// Ed25519 keys sign nothing but such hashes, so a signature cannot be reused either.
+pub fn hash(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Digest {
+    Digest(blake3::hash(&encode(&(domain, value))).into())
+}
+
+impl Digest {
+    /// The first `N` bytes.
+    pub(crate) fn prefix<const N: usize>(&self) -> [u8; N] {
+        std::array::from_fn(|i| self.0[i])
+    }
+}

@@ -1,0 +1,25 @@
+//! What guardians put in order. A batch in a lane is an encoded `Vec<Entry>`.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Paid, Request, RequestId, Verified};
+
+/// One thing to be applied to the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Entry {
+    /// A member's request.
+    Request(Arc<Request>),
+    /// The reserve's word that a payout is made, so that guardians stop delivering it.
+    Paid(Paid),
+}
+
+/// An [`Entry`] whose signatures are known to be good.
+#[derive(Clone, Debug)]
+pub enum VerifiedEntry {
+    /// A member's request.
+    Request(Arc<Verified>),
+    /// The payout of this request has been made.
+    Paid(RequestId),
+}

@@ -1,0 +1,269 @@
+//! The federation file: who the guardians are and which keys they hold. A wallet trusts nothing else.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::{byte_array, ed25519};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Account, Digest, Keyset, KeysetId, KeysetSpec, hash,
+    limits::{GUARDIANS_MAX, GUARDIANS_MIN},
+};
+
+/// A federation file that has been checked. Its serde form is the file.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(try_from = "File", into = "File")]
+pub struct Federation {
+    id: FederationId,
+    file: File,
+    keysets: Vec<Keyset>,
+}
+
+byte_array! {
+    /// Names a federation. It covers every key and rule, and no address, so guardians can move.
+    pub struct FederationId([u8; 32]);
+}
+
+/// What the guardians agree on before the ceremony makes their keys.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Charter {
+    /// What members call the mint.
+    pub name: String,
+    /// The roster, sorted by identity key.
+    pub guardians: Vec<Guardian>,
+    /// Where the backing asset is kept.
+    pub reserve: ReserveInfo,
+    /// When epochs end.
+    pub epochs: EpochRules,
+}
+
+/// One guardian, as the public knows it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Guardian {
+    /// The organization that runs it.
+    pub name: String,
+    /// Signs its votes and statements, and authenticates its connections.
+    pub identity: ed25519::PublicKey,
+    /// `host:port` for the other guardians.
+    pub peer_address: String,
+    /// `host:port` for gateways and wallets.
+    pub client_address: String,
+    /// Where it serves its status and this file over HTTP.
+    pub url: String,
+}
+
+/// The ledger that holds the backing asset.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReserveInfo {
+    /// Signs what the reserve says.
+    pub identity: ed25519::PublicKey,
+    /// Its HTTP API.
+    pub url: String,
+}
+
+/// When an epoch ends and a segment is sealed. Checkpoints match only if all guardians agree.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct EpochRules {
+    /// An epoch ends with the block that brings it to this many blocks,
+    pub blocks_max: u64,
+    /// or to this many bytes of batches.
+    pub batch_bytes_max: u64,
+    /// At an epoch's end, a tail of at least this many entries is sealed into a segment.
+    pub segment_entries_min: u64,
+}
+
+/// A guardian's place in the roster, from 0. Its key shares are evaluated at this number plus one.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct GuardianId(pub u8);
+
+/// Why a federation file cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum FederationError {
+    #[error("a federation has {GUARDIANS_MIN} to {GUARDIANS_MAX} guardians, not {0}")]
+    Size(usize),
+    #[error("the guardians must have different identity keys, in ascending order")]
+    Roster,
+    #[error("a federation needs a keyset, with a valid key for each denomination and guardian")]
+    Keyset,
+    #[error("the file is for protocol version {0}, and this program speaks version {VERSION}")]
+    Version(u32),
+}
+
+const VERSION: u32 = 1;
+
+#[derive(Clone, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    version: u32,
+    charter: Charter,
+    keysets: Vec<KeysetSpec>,
+}
+
+impl Federation {
+    /// Checks and joins the two halves of a federation file.
+    pub fn new(charter: Charter, keysets: Vec<KeysetSpec>) -> Result<Self, FederationError> {
+        File { version: VERSION, charter, keysets }.try_into()
+    }
+
+    /// The name that every request and statement is bound to.
+    pub fn id(&self) -> FederationId {
+        self.id
+    }
+
+    /// The hash of the whole file, addresses included, which an invite code pins.
+    pub fn fingerprint(&self) -> Digest {
+        hash("harbormint/1/federation-file", &self.file)
+    }
+
+    /// Everything but the keysets.
+    pub fn charter(&self) -> &Charter {
+        &self.file.charter
+    }
+
+    /// The keysets as the file has them.
+    pub fn keyset_specs(&self) -> &[KeysetSpec] {
+        &self.file.keysets
+    }
+
+    /// The number of guardians.
+    pub fn n(&self) -> usize {
+        self.charter().guardians.len()
+    }
+
+    /// How many guardians may crash or cheat.
+    pub fn f(&self) -> usize {
+        self.charter().f()
+    }
+
+    /// How many guardians it takes to issue a note, sign a receipt or pay out.
+    pub fn t(&self) -> usize {
+        self.charter().t()
+    }
+
+    /// Every guardian's number, in order.
+    pub fn guardian_ids(&self) -> impl Iterator<Item = GuardianId> + Clone + use<> {
+        (0..self.n() as u8).map(GuardianId)
+    }
+
+    /// The guardian with this number, if there is one.
+    pub fn guardian(&self, id: GuardianId) -> Option<&Guardian> {
+        self.charter().guardians.get(id.index())
+    }
+
+    /// The keyset with this name, if there is one.
+    pub fn keyset(&self, id: KeysetId) -> Option<&Keyset> {
+        self.keysets.iter().find(|keyset| keyset.id() == id)
+    }
+
+    /// The keyset in which wallets ask for new notes.
+    pub fn active_keyset(&self) -> &Keyset {
+        self.keysets.last().expect("a federation has a keyset")
+    }
+
+    /// The mint's account at the reserve. No single key controls it.
+    pub fn account(&self) -> Account {
+        Account(self.id.0)
+    }
+}
+
+impl Charter {
+    /// Checks the roster.
+    pub fn check(&self) -> Result<(), FederationError> {
+        if !(GUARDIANS_MIN..=GUARDIANS_MAX).contains(&self.guardians.len()) {
+            return Err(FederationError::Size(self.guardians.len()));
+        }
+        if !self.guardians.is_sorted_by(|a, b| a.identity < b.identity) {
+            return Err(FederationError::Roster);
+        }
+        Ok(())
+    }
+
+    /// How many guardians may crash or cheat.
+    pub fn f(&self) -> usize {
+        self.guardians.len().saturating_sub(1) / 3
+    }
+
+    /// How many guardians make a quorum. Any two quorums share an honest guardian.
+    pub fn t(&self) -> usize {
+        self.guardians.len() - self.f()
+    }
+
+    /// The number of the guardian with this identity key.
+    pub fn find(&self, identity: &ed25519::PublicKey) -> Option<GuardianId> {
+        let index = self.guardians.iter().position(|guardian| guardian.identity == *identity)?;
+        u8::try_from(index).ok().map(GuardianId)
+    }
+}
+
+impl GuardianId {
+    /// For indexing a list of guardians.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl Default for EpochRules {
+    /// About 20 seconds an epoch at 15,000 requests a second.
+    fn default() -> Self {
+        Self { blocks_max: 4096, batch_bytes_max: 384 << 20, segment_entries_min: 1 << 20 }
+    }
+}
+
+impl TryFrom<File> for Federation {
+    type Error = FederationError;
+
+    fn try_from(file: File) -> Result<Self, FederationError> {
+        if file.version != VERSION {
+            return Err(FederationError::Version(file.version));
+        }
+        let Charter { name, guardians, reserve, epochs } = &file.charter;
+        file.charter.check()?;
+        let keysets: Option<Vec<_>> =
+            file.keysets.iter().map(|spec| Keyset::decode(spec, guardians.len())).collect();
+        let keysets = keysets.filter(|all| !all.is_empty()).ok_or(FederationError::Keyset)?;
+
+        let roster: Vec<_> = guardians.iter().map(|g| (&g.name, g.identity)).collect();
+        let constitution = (name, roster, reserve.identity, epochs, &file.keysets);
+        let id = FederationId(hash("harbormint/1/federation", &constitution).0);
+        Ok(Self { id, file, keysets })
+    }
+}
+
+impl From<Federation> for File {
+    fn from(federation: Federation) -> Self {
+        federation.file
+    }
+}
+
+impl fmt::Debug for Federation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Federation").field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+impl fmt::Display for GuardianId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

@@ -1,0 +1,91 @@
+//! The public keys that notes are checked against.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::{
+    bls::{EncodedKey, PublicKey},
+    byte_array,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Denomination, GuardianId, hash, limits::DENOMINATIONS};
+
+byte_array! {
+    /// Names a keyset within its federation: the start of the hash of its keys.
+    pub struct KeysetId([u8; 8]);
+}
+
+/// One independent key for each denomination, all of them valid points.
+#[derive(Clone)]
+pub struct Keyset {
+    id: KeysetId,
+    mint_keys: Vec<PublicKey>,
+    /// By denomination, then by guardian.
+    share_keys: Vec<Vec<PublicKey>>,
+}
+
+/// A keyset as the federation file has it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeysetSpec {
+    /// The signature scheme.
+    pub suite: Suite,
+    /// The keys for 2^0, 2^1 and so on.
+    pub denominations: Vec<DenominationKeys>,
+}
+
+/// A signature scheme for notes.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub enum Suite {
+    /// The basic BLS scheme with signatures in G1, over the note's serial.
+    #[serde(rename = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_")]
+    Bls12381G1,
+}
+
+/// The public keys of one denomination.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DenominationKeys {
+    /// Checks finished notes.
+    pub mint: EncodedKey,
+    /// Checks each guardian's shares.
+    pub shares: Vec<EncodedKey>,
+}
+
+impl Keyset {
+    /// The keyset's name.
+    pub fn id(&self) -> KeysetId {
+        self.id
+    }
+
+    /// The key that checks notes of `denomination`.
+    pub fn mint_key(&self, denomination: Denomination) -> &PublicKey {
+        &self.mint_keys[usize::from(denomination.exponent())]
+    }
+
+    /// The key that checks `guardian`'s shares. Panics if the federation has no such guardian.
+    pub fn share_key(&self, denomination: Denomination, guardian: GuardianId) -> &PublicKey {
+        &self.share_keys[usize::from(denomination.exponent())][guardian.index()]
+    }
+
+    pub(crate) fn decode(spec: &KeysetSpec, guardians: usize) -> Option<Self> {
+        let keys = &spec.denominations;
+        if keys.len() != DENOMINATIONS || keys.iter().any(|keys| keys.shares.len() != guardians) {
+            return None;
+        }
+        let shares = |keys: &DenominationKeys| keys.shares.iter().map(PublicKey::decode).collect();
+        Some(Self {
+            id: spec.id(),
+            mint_keys: keys.iter().map(|k| PublicKey::decode(&k.mint)).collect::<Option<_>>()?,
+            share_keys: keys.iter().map(shares).collect::<Option<_>>()?,
+        })
+    }
+}
+
+impl KeysetSpec {
+    /// The keyset's name.
+    pub fn id(&self) -> KeysetId {
+        KeysetId(hash("harbormint/1/keyset", self).prefix())
+    }
+}

@@ -1,0 +1,34 @@
+//! Every limit that two parties must agree on.
+
+/// Notes come in the denominations 2^0 to 2^39.
+pub const DENOMINATIONS: usize = 40;
+
+/// The smallest federation that tolerates one faulty guardian.
+pub const GUARDIANS_MIN: usize = 4;
+
+/// The largest federation.
+pub const GUARDIANS_MAX: usize = 31;
+
+/// Notes that one request may spend.
+pub const INPUTS_MAX: usize = 256;
+
+/// Notes that one request may ask for.
+pub const OUTPUTS_MAX: usize = 256;
+
+/// Serials or tags that one read may ask about.
+pub const READ_ITEMS_MAX: usize = 256;
+
+/// An encoded request. The largest valid one is about 52 KiB.
+pub const REQUEST_BYTES_MAX: usize = 64 << 10;
+
+/// One frame between a client and a guardian, either way.
+pub const FRAME_BYTES_MAX: usize = 1 << 20;
+
+/// Hashes in a Merkle path.
+pub const PATH_LEN_MAX: usize = 12;
+
+/// Statements under one signature: as many as the longest path can reach.
+pub const BULLETIN_STATEMENTS_MAX: usize = 1 << PATH_LEN_MAX;
+
+/// A guardian keeps a watch for at least this long. A client that waits longer renews it.
+pub const WATCH_LIFE_MS: u64 = 20_000;

@@ -1,0 +1,88 @@
+//! The conversation between a client (a gateway, or a wallet on its own) and one guardian.
+//!
+//! The client sends frames that each hold an encoded `Vec<Query>`, and gets frames that each hold
+//! a [`Reply`]. Replies come in any order, and may not come at all: every query is safe to repeat.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Bulletin, Nonce, Proof, Rejection, Request, RequestId, Serial, Summary, Tag, TransferId,
+};
+
+/// What a client asks of a guardian.
+///
+/// The usual way is to `Submit` a request to one guardian and `Watch` it at the others. Each then
+/// states its outcome once: `Accepted` with its `Shares`, or `Refused`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    /// State this request's outcome. If it has none yet, check it and have it ordered.
+    Submit(Arc<Request>),
+    /// State this request's outcome, now or when it has one. Do not have it ordered.
+    Inquire(Arc<Request>),
+    /// State this request's outcome when it is next ordered.
+    ///
+    /// If it was accepted before, the answer is [`Notice::Known`]. If it was refused before, there
+    /// is none, since the ledger keeps nothing of a refused request: use `Inquire`.
+    Watch {
+        /// The request.
+        id: RequestId,
+        /// Its recovery tag.
+        tag: Tag,
+    },
+    /// If this request is accepted, now or soon, state so and give its shares.
+    Collect(Summary),
+    /// State whether these notes are spent.
+    Check {
+        /// Echoed in the answer.
+        nonce: Nonce,
+        /// The notes.
+        serials: Vec<Serial>,
+    },
+    /// State the records under these tags.
+    Find {
+        /// Echoed in the answer.
+        nonce: Nonce,
+        /// The tags.
+        tags: Vec<Tag>,
+    },
+    /// Look for this transfer at the reserve, and state that it is a deposit.
+    AttestDeposit(TransferId),
+    /// Keep this proof against a guardian. There is no answer.
+    Accuse(Box<Proof>),
+}
+
+/// What a guardian sends to a client.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    /// Signed statements.
+    Bulletin(Bulletin),
+    /// Hints.
+    Notices(Vec<Notice>),
+}
+
+/// An unsigned hint. A cheat can send any of these, so none of them settles anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Notice {
+    /// This copy of a request is bad.
+    Rejected {
+        /// The request.
+        id: RequestId,
+        /// What is wrong with it.
+        rejection: Rejection,
+    },
+    /// The guardian has too much to do, or is cut off, and did not take up this request.
+    Busy {
+        /// The request.
+        id: RequestId,
+        /// When it may be worth asking again.
+        retry_after_ms: u32,
+    },
+    /// The watched request was accepted earlier. `Collect` its shares.
+    Known(RequestId),
+    /// The reserve knows no such transfer to this mint.
+    NoSuchDeposit(TransferId),
+    /// A frame or a read was bad. The guardian ignored it.
+    Unreadable(Rejection),
+}

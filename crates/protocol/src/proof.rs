@@ -1,0 +1,174 @@
+//! Proof that a guardian signed something false, which anyone can check offline.
+//!
+//! Promise 7: with at most f cheats, no proof names an honest guardian. Each kind rests on the
+//! guardian's own signature, set against mathematics or against f+1 others, one of them honest.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::bls::BlindedMessage;
+
+use crate::{
+    Attested, Federation, GuardianId, Outcome, Position, Reading, Receipt, Request, Statement,
+    Summary,
+};
+
+/// A signed statement, with what shows it to be false.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Proof {
+    /// A share that the guardian's key did not make, or the wrong number of shares.
+    BadShare {
+        /// The guardian's `Shares`.
+        lie: Attested,
+        /// The request that they are for.
+        summary: Summary,
+        /// Which output to look at.
+        output: u16,
+    },
+    /// An outcome other than the certified one.
+    FalseOutcome {
+        /// The guardian's `Accepted`, `Shares` or `Refused`.
+        lie: Attested,
+        /// What really happened.
+        truth: Outcome,
+    },
+    /// A read that leaves out a request accepted at or before the position read.
+    FalseAbsence {
+        /// The guardian's `Checked` or `Found`.
+        lie: Attested,
+        /// The request that spent the note or used the tag.
+        request: Arc<Request>,
+        /// Its receipt.
+        receipt: Receipt,
+    },
+    /// A statement that f+1 other guardians contradict.
+    Outvoted {
+        /// A read, or any statement whose header has a false head.
+        lie: Attested,
+        /// One contradiction by each, in ascending order of their numbers.
+        others: Vec<Attested>,
+    },
+}
+
+impl Proof {
+    /// The guardian that this convicts, if it holds.
+    pub fn culprit(&self, federation: &Federation) -> Option<GuardianId> {
+        let guardian = self.lie().signer(federation)?;
+        let said = &self.lie().statement;
+        let holds = match self {
+            Self::BadShare { summary, output, .. } => {
+                is_bad_share(federation, guardian, said, summary, usize::from(*output))?
+            }
+            Self::FalseOutcome { truth, .. } => denies(said, truth) && truth.verify(federation),
+            Self::FalseAbsence { request, receipt, .. } => {
+                request.id(federation.id()) == receipt.fact.id
+                    && overlooks(said, request, receipt.fact.position)
+                    && receipt.verify(federation)
+            }
+            Self::Outvoted { lie, others } => {
+                others.len() > federation.f()
+                    && others
+                        .is_sorted_by(|a, b| a.attestation.guardian() < b.attestation.guardian())
+                    && others.iter().all(|o| o.contradicts(lie) && o.signer(federation).is_some())
+            }
+        };
+        holds.then_some(guardian)
+    }
+
+    /// The statement that is said to be false.
+    pub fn lie(&self) -> &Attested {
+        let (Self::BadShare { lie, .. }
+        | Self::FalseOutcome { lie, .. }
+        | Self::FalseAbsence { lie, .. }
+        | Self::Outvoted { lie, .. }) = self;
+        lie
+    }
+
+    /// A short name for the offence, for logs and metrics.
+    pub fn offence(&self) -> &'static str {
+        match self {
+            Self::BadShare { .. } => "bad_share",
+            Self::FalseOutcome { .. } => "false_outcome",
+            Self::FalseAbsence { .. } => "false_absence",
+            Self::Outvoted { .. } => "outvoted",
+        }
+    }
+}
+
+impl Attested {
+    /// Whether the two cannot both be true.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        let (ours, theirs) = (self.attestation.header.mark, other.attestation.header.mark);
+        if ours.position == theirs.position && ours.head != theirs.head {
+            return true;
+        }
+        match (&self.statement, &other.statement) {
+            (Statement::Checked(a), Statement::Checked(b)) => {
+                loses(a, b, |spent| *spent) || loses(b, a, |spent| *spent)
+            }
+            (Statement::Found(a), Statement::Found(b)) => {
+                loses(a, b, Option::is_some) || loses(b, a, Option::is_some)
+            }
+            _ => false,
+        }
+    }
+}
+
+fn is_bad_share(
+    federation: &Federation,
+    guardian: GuardianId,
+    said: &Statement,
+    summary: &Summary,
+    index: usize,
+) -> Option<bool> {
+    let Statement::Shares(shares) = said else { return None };
+    let outputs = &summary.terms.outputs;
+    if shares.id != summary.id(federation.id()) {
+        return None;
+    }
+    if shares.shares.len() != outputs.len() {
+        return Some(true);
+    }
+    let output = outputs.get(index)?;
+    let key = federation.keyset(summary.terms.keyset)?.share_key(output.denomination, guardian);
+    Some(!key.verify_blind(&BlindedMessage::decode(&output.blinded)?, &shares.shares[index]))
+}
+
+fn denies(said: &Statement, truth: &Outcome) -> bool {
+    match (said, truth) {
+        (Statement::Accepted(said), Outcome::Accepted(receipt)) => {
+            said.id == receipt.fact.id && *said != receipt.fact
+        }
+        (Statement::Refused(said), Outcome::Accepted(_)) => said.id == truth.id(),
+        (Statement::Accepted(said), Outcome::Refused(_)) => said.id == truth.id(),
+        (Statement::Shares(said), Outcome::Refused(_)) => said.id == truth.id(),
+        _ => false,
+    }
+}
+
+fn overlooks(said: &Statement, request: &Request, accepted_at: Position) -> bool {
+    match said {
+        Statement::Checked(reading) => {
+            let mut notes = request.inputs.notes().iter();
+            reading.position >= accepted_at
+                && notes.any(|note| reading.items.contains(&(note.serial, false)))
+        }
+        Statement::Found(reading) => {
+            reading.position >= accepted_at && reading.items.contains(&(request.terms.tag, None))
+        }
+        _ => false,
+    }
+}
+
+/// Whether `later` lacks or alters something that `earlier` holds. The ledger only ever grows.
+///
+/// Items are compared place by place, as two answers to one question have them.
+fn loses<K: Eq, V: Eq>(
+    earlier: &Reading<(K, V)>,
+    later: &Reading<(K, V)>,
+    is_present: impl Fn(&V) -> bool,
+) -> bool {
+    let mut pairs = earlier.items.iter().zip(&later.items);
+    earlier.position <= later.position
+        && pairs.any(|((key, was), (same, is))| key == same && is_present(was) && was != is)
+}

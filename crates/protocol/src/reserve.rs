@@ -1,0 +1,79 @@
+//! What passes between the mint and the reserve that holds its backing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::{
+    byte_array,
+    ed25519::{PublicKey, Signature, SigningKey},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, Federation, FederationId, LedgerKey, RequestId, hash};
+
+byte_array! {
+    /// An account at the reserve: a member's Ed25519 public key, or a mint's federation id.
+    pub struct Account([u8; 32]);
+}
+
+byte_array! {
+    /// Names a transfer at the reserve.
+    pub struct TransferId([u8; 32]);
+}
+
+/// A transfer into the mint's account.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Deposit {
+    /// The transfer, which can be credited once.
+    pub transfer: TransferId,
+    /// What it moved.
+    pub amount: Amount,
+    /// The key that must sign the request that turns it into notes.
+    pub claim: PublicKey,
+}
+
+/// An order to pay out of the mint's account.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Payout {
+    /// Who is paid.
+    pub account: Account,
+    /// How much.
+    pub amount: Amount,
+}
+
+/// The reserve's word that it has made a request's payout.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Paid {
+    /// The redemption.
+    pub request: RequestId,
+    /// By the reserve's identity key.
+    pub signature: Signature,
+}
+
+impl TransferId {
+    /// A credited deposit goes into the spent set like a note.
+    pub fn ledger_key(&self) -> LedgerKey {
+        hash("harbormint/1/credited", self).prefix()
+    }
+}
+
+impl Paid {
+    /// Acknowledges the payout of `request`.
+    pub fn sign(reserve: &SigningKey, federation: FederationId, request: RequestId) -> Self {
+        Self { request, signature: reserve.sign(&Self::message(federation, request)) }
+    }
+
+    /// Whether the federation's reserve signed this.
+    pub fn verify(&self, federation: &Federation) -> bool {
+        let message = Self::message(federation.id(), self.request);
+        federation.charter().reserve.identity.verify(&message, &self.signature)
+    }
+
+    fn message(federation: FederationId, request: RequestId) -> [u8; 32] {
+        hash("harbormint/1/paid", &(federation, request)).0
+    }
+}

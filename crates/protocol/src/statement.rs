@@ -1,0 +1,131 @@
+//! The things that a guardian can put its name to.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::{bls::EncodedPoint, byte_array};
+use serde::{Deserialize, Serialize};
+
+use crate::{Denomination, Deposit, Digest, KeysetId, Payout, RequestId, Serial, Tag, hash};
+
+/// Something that a guardian says, and can be held to.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Statement {
+    /// This request is in the ledger.
+    Accepted(Acceptance),
+    /// This request is not in the ledger, and never can be.
+    Refused(Refusal),
+    /// These are my shares of an accepted request's outputs.
+    Shares(Shares),
+    /// I have seen this transfer at the reserve.
+    Deposited(Deposit),
+    /// Whether each of these notes is spent.
+    Checked(Reading<(Serial, bool)>),
+    /// The record that is filed under each of these tags.
+    Found(Reading<(Tag, Option<Record>)>),
+}
+
+/// How many changes the ledger has applied. The first change has position 1.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Position(pub u64);
+
+/// That a request was accepted, and where.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acceptance {
+    /// The request.
+    pub id: RequestId,
+    /// The position at which it was first accepted.
+    pub position: Position,
+    /// What the reserve is to pay.
+    pub payout: Option<Payout>,
+}
+
+/// That a request lost to an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Refusal {
+    /// The request.
+    pub id: RequestId,
+    /// What the earlier one took.
+    pub conflict: Conflict,
+}
+
+/// What another request has taken. When both apply, a guardian names the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Conflict {
+    #[error("a note is already spent, or the deposit already credited")]
+    InputSpent = 201,
+    #[error("another request has used this recovery tag")]
+    TagUsed = 202,
+}
+
+/// One guardian's part of the signatures on a request's outputs.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shares {
+    /// The request.
+    pub id: RequestId,
+    /// One for each output, in order.
+    pub shares: Vec<EncodedPoint>,
+}
+
+/// The answer to a read.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reading<T> {
+    /// From the question, so that an old answer cannot be passed off as new.
+    pub nonce: Nonce,
+    /// The ledger's position when it was read.
+    pub position: Position,
+    /// Each thing asked about, with what the ledger holds.
+    pub items: Vec<T>,
+}
+
+byte_array! {
+    /// Fresh randomness from the client that reads.
+    pub struct Nonce([u8; 32]);
+}
+
+/// All that the ledger keeps of an accepted request. With the wallet's seed, it rebuilds the notes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// The request's id, position and payout.
+    pub acceptance: Acceptance,
+    /// See [`Inputs::digest`](crate::Inputs::digest).
+    pub inputs_digest: Digest,
+    /// The keyset of its outputs.
+    pub keyset: KeysetId,
+    /// The denominations of its outputs, in order.
+    pub denominations: Vec<Denomination>,
+}
+
+impl Statement {
+    pub(crate) fn leaf(&self) -> Digest {
+        hash("harbormint/1/leaf", self)
+    }
+}
+
+impl Conflict {
+    /// The number by which documents and other programs know it.
+    pub fn code(self) -> u16 {
+        self as u16
+    }
+}
+
+impl std::fmt::Display for Position {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}

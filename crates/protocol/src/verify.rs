@@ -1,0 +1,175 @@
+//! Every check on a request that needs no ledger state.
+//!
+//! Guardians must agree on the verdict, so it never depends on what else is in the batch.
+
+use std::sync::Arc;
+
+use harbormint_crypto::{
+    bls::{self, BlindedMessage},
+    ed25519::{self, Signed},
+};
+use rand_core::CryptoRng;
+
+use crate::{
+    Amount, Digest, Federation, Inputs, LedgerKey, Rejection, Request, RequestId,
+    limits::{INPUTS_MAX, OUTPUTS_MAX},
+};
+
+/// A request that is balanced, genuine and signed by its owner. Its inputs may be spent already.
+#[derive(Clone, Debug)]
+pub struct Verified {
+    request: Arc<Request>,
+    id: RequestId,
+    inputs_digest: Digest,
+    input_keys: Vec<LedgerKey>,
+    blinded: Option<Vec<BlindedMessage>>,
+}
+
+/// Checks `requests` together, and gives each the verdict that it would get alone.
+///
+/// The cheap checks come first, so that garbage costs little.
+pub fn verify_all(
+    federation: &Federation,
+    requests: impl IntoIterator<Item = Arc<Request>>,
+    rng: &mut impl CryptoRng,
+) -> Vec<Result<Verified, Rejection>> {
+    let mut verdicts: Vec<_> = requests.into_iter().map(|r| check_form(federation, r)).collect();
+    check_witnesses(&mut verdicts, rng);
+    check_outputs(&mut verdicts);
+    check_notes(federation, &mut verdicts, rng);
+    verdicts
+}
+
+type Verdict = Result<Verified, Rejection>;
+
+impl Verified {
+    /// Takes a request from a *finalized* block as verified.
+    ///
+    /// A quorum voted for that block, so honest guardians have verified all that is in it. This is
+    /// what lets a guardian replay and catch up without any curve arithmetic.
+    pub fn by_quorum(federation: &Federation, request: Arc<Request>) -> Self {
+        Self::unchecked(federation, request)
+    }
+
+    /// The request itself.
+    pub fn request(&self) -> &Arc<Request> {
+        &self.request
+    }
+
+    /// Its name.
+    pub fn id(&self) -> RequestId {
+        self.id
+    }
+
+    /// See [`Inputs::digest`].
+    pub fn inputs_digest(&self) -> Digest {
+        self.inputs_digest
+    }
+
+    /// What acceptance adds to the spent set. No two are the same.
+    pub fn input_keys(&self) -> &[LedgerKey] {
+        &self.input_keys
+    }
+
+    /// The outputs as valid points, if it was this process that checked them.
+    pub fn blinded(&self) -> Option<&[BlindedMessage]> {
+        self.blinded.as_deref()
+    }
+
+    fn unchecked(federation: &Federation, request: Arc<Request>) -> Self {
+        let inputs_digest = request.inputs.digest();
+        let id = request.terms.id(federation.id(), inputs_digest);
+        Self { id, inputs_digest, input_keys: request.inputs.ledger_keys(), request, blinded: None }
+    }
+}
+
+impl Request {
+    /// Checks the limits and sums, which takes no cryptography.
+    pub fn check_shape(&self, federation: &Federation) -> Result<(), Rejection> {
+        let (notes, terms) = (self.inputs.notes(), &self.terms);
+        require(notes.len() <= INPUTS_MAX, Rejection::TooManyInputs)?;
+        require(terms.outputs.len() <= OUTPUTS_MAX, Rejection::TooManyOutputs)?;
+
+        let mut keysets = notes.iter().map(|note| note.keyset).chain([terms.keyset]);
+        require(keysets.all(|id| federation.keyset(id).is_some()), Rejection::UnknownKeyset)?;
+
+        let mut serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
+        serials.sort_unstable();
+        require(serials.is_sorted_by(|a, b| a < b), Rejection::RepeatedInput)?;
+
+        // Promise 4: a request makes no money.
+        let handed_in = self.inputs.amount()?;
+        require(handed_in > Amount::ZERO, Rejection::NoInputs)?;
+        require(handed_in == terms.amount()?, Rejection::Unbalanced)?;
+
+        let payable = terms.payout.is_none_or(|payout| {
+            payout.amount > Amount::ZERO && payout.account != federation.account()
+        });
+        require(payable, Rejection::BadPayout)?;
+        require(self.witnesses.len() == self.signers().len(), Rejection::BadWitness)
+    }
+}
+
+fn check_form(federation: &Federation, request: Arc<Request>) -> Verdict {
+    request.check_shape(federation)?;
+    if let Inputs::Deposit(deposit) = &request.inputs {
+        require(deposit.verify(federation), Rejection::UnattestedDeposit)?;
+    }
+    let verified = Verified::unchecked(federation, request);
+
+    // Two serials with one ledger key take 2^64 work to find, and are one note to the ledger.
+    let mut keys = verified.input_keys.clone();
+    keys.sort_unstable();
+    require(keys.is_sorted_by(|a, b| a < b), Rejection::RepeatedInput)?;
+    Ok(verified)
+}
+
+/// Promise 7: each input's owner signs the id, so nobody who sees a request can redirect it.
+fn check_witnesses(verdicts: &mut [Verdict], rng: &mut impl CryptoRng) {
+    let (owners, witnesses) = gather(verdicts, |Verified { request, id, .. }| {
+        let signed = |(key, &signature)| Signed { key, message: id.0, signature };
+        request.signers().into_iter().zip(&request.witnesses).map(signed)
+    });
+    for bad in ed25519::find_invalid(&witnesses, rng) {
+        verdicts[owners[bad]] = Err(Rejection::BadWitness);
+    }
+}
+
+/// Promise 2: whatever is accepted can be signed.
+fn check_outputs(verdicts: &mut [Verdict]) {
+    let (_, points) = gather(verdicts, |v| v.request.terms.outputs.iter().map(|o| o.blinded));
+    let mut decoded = BlindedMessage::decode_all(&points).into_iter();
+    for verdict in verdicts {
+        let Ok(verified) = verdict else { continue };
+        let own: Vec<_> = decoded.by_ref().take(verified.request.terms.outputs.len()).collect();
+        verified.blinded = own.into_iter().collect();
+        if verified.blinded.is_none() {
+            *verdict = Err(Rejection::InvalidPoint);
+        }
+    }
+}
+
+fn check_notes(federation: &Federation, verdicts: &mut [Verdict], rng: &mut impl CryptoRng) {
+    let (owners, notes) = gather(verdicts, |verified| {
+        verified.request.inputs.notes().iter().map(|note| {
+            let keyset = federation.keyset(note.keyset).expect("the shape was checked");
+            (keyset.mint_key(note.denomination), &note.serial.0, &note.signature)
+        })
+    });
+    for bad in bls::find_invalid(&notes, rng) {
+        verdicts[owners[bad]] = Err(Rejection::ForgedNote);
+    }
+}
+
+/// Lines up the items of all requests that are still standing, each beside its request's index.
+fn gather<'a, I: Iterator>(
+    verdicts: &'a [Verdict],
+    items: impl Fn(&'a Verified) -> I,
+) -> (Vec<usize>, Vec<I::Item>) {
+    let standing = verdicts.iter().enumerate().filter_map(|(i, v)| Some((i, v.as_ref().ok()?)));
+    standing.flat_map(|(index, verified)| items(verified).map(move |item| (index, item))).unzip()
+}
+
+fn require(holds: bool, otherwise: Rejection) -> Result<(), Rejection> {
+    holds.then_some(()).ok_or(otherwise)
+}
