@@ -1,0 +1,49 @@
+//! How a client reaches the guardians.
+
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
+
+use harbormint_protocol::{Federation, GuardianId};
+
+/// The settings of a client that talks to the guardians itself.
+#[derive(Clone)]
+pub struct Config {
+    /// Whom to ask, and whom to believe.
+    pub federation: Arc<Federation>,
+    /// `host:port` of guardians that are not where the federation file says.
+    pub addresses: BTreeMap<GuardianId, String>,
+    /// How many batches of shares may be worked on at once, each on a thread of its own.
+    pub workers: NonZeroUsize,
+    /// Calls that may wait at once. One more is told to try later.
+    pub calls_max: usize,
+    /// How long a call waits before it ends as unknown.
+    pub timeout: Duration,
+    /// Sees all traffic.
+    pub tap: Option<Tap>,
+}
+
+/// Is given each frame as it is sent to or received from a guardian. It must not block.
+pub type Tap = Arc<dyn Fn(GuardianId, Direction, &[u8]) + Send + Sync>;
+
+/// Which way a frame went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// To the guardian: an encoded `Vec<Query>`.
+    Sent,
+    /// From the guardian: an encoded `Reply`, if the guardian is honest.
+    Received,
+}
+
+impl Config {
+    /// Settings that suit a wallet.
+    pub fn new(federation: Arc<Federation>) -> Self {
+        Self {
+            federation,
+            addresses: BTreeMap::new(),
+            workers: NonZeroUsize::MIN,
+            calls_max: 16_384,
+            // Long enough for a handshake and an ordering in which every message takes 5 s.
+            timeout: Duration::from_secs(90),
+            tap: None,
+        }
+    }
+}

@@ -1,0 +1,43 @@
+use std::time::Duration;
+
+use harbormint_protocol::Rejection;
+
+/// Why there is no answer.
+///
+/// None of these is an outcome. Only [`Answer::Refused`](crate::Answer::Refused) frees a request's
+/// notes: after any error it may still be accepted, so a wallet keeps its secrets.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// These bytes are bad, and sending them again will not help.
+    ///
+    /// From a gateway this is only a claim, which
+    /// [`verify_all`](harbormint_protocol::verify_all) can check.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// The mint is overloaded, or too few guardians can be reached.
+    #[error("the mint cannot take this now: try again in {retry_after:?}")]
+    Busy {
+        /// When it may be worth asking again.
+        retry_after: Duration,
+    },
+    /// The question may have arrived, but no answer came in time.
+    #[error("the outcome is unknown: {0}")]
+    Unknown(String),
+}
+
+impl Error {
+    /// The number of [`Self::Busy`].
+    pub const BUSY: u16 = 301;
+
+    /// The number of [`Self::Unknown`].
+    pub const UNKNOWN: u16 = 302;
+
+    /// The number by which documents and other programs know it.
+    pub fn code(&self) -> u16 {
+        match self {
+            Self::Rejected(rejection) => rejection.code(),
+            Self::Busy { .. } => Self::BUSY,
+            Self::Unknown(_) => Self::UNKNOWN,
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! What a member can ask of the mint.
+
+use std::{sync::Arc, time::SystemTime};
+
+use harbormint_protocol::{
+    Certificate, Deposit, GuardianId, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
+};
+
+use crate::{Answer, Error, Issued, Readings};
+
+/// The mint, reached directly or through a gateway. Every call is safe to repeat or to drop.
+///
+/// A gateway can answer anything, so whoever does not know which it has must verify each answer.
+pub trait Mint: Send + Sync {
+    /// Has `request` ordered, unless it has been already, and waits for its outcome.
+    fn submit(&self, request: Arc<Request>) -> impl Future<Output = Result<Answer, Error>> + Send;
+
+    /// Fetches the receipt and signatures of an accepted request. Any other ends as unknown.
+    fn collect(&self, summary: Summary) -> impl Future<Output = Result<Issued, Error>> + Send;
+
+    /// Asks whether notes are spent. `nonce` must be fresh. Read with [`Readings::spent`].
+    fn check(
+        &self,
+        nonce: Nonce,
+        serials: Vec<Serial>,
+    ) -> impl Future<Output = Result<Readings, Error>> + Send;
+
+    /// Asks for the records under tags. `nonce` must be fresh. Read with [`Readings::records`].
+    fn find(
+        &self,
+        nonce: Nonce,
+        tags: Vec<Tag>,
+    ) -> impl Future<Output = Result<Readings, Error>> + Send;
+
+    /// Has t guardians state that `transfer` is a deposit.
+    fn attest_deposit(
+        &self,
+        transfer: TransferId,
+    ) -> impl Future<Output = Result<Certificate<Deposit>, Error>> + Send;
+
+    /// Passes `proof` on to the guardians, who do not answer.
+    fn accuse(&self, proof: Proof) -> impl Future<Output = Result<(), Error>> + Send;
+}
+
+/// A proof that a client holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conviction {
+    /// Who lied.
+    pub guardian: GuardianId,
+    /// What shows it.
+    pub proof: Proof,
+    /// When the false statement arrived.
+    pub lied_at: SystemTime,
+    /// When the proof was complete.
+    pub proved_at: SystemTime,
+}

@@ -1,0 +1,94 @@
+//! What several guardians' answers to one read add up to.
+//!
+//! Promise 3. The ledger only grows, so "spent" or "found" needs one honest guardian: f+1 equal
+//! answers. "Unspent" or "absent" needs t, which include an honest signer of any earlier receipt.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_protocol::{Attested, Federation, Nonce, Reading, Record, Serial, Statement, Tag};
+
+/// Signed answers to one read, by different guardians, in ascending order of their numbers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Readings(pub Vec<Attested>);
+
+impl Readings {
+    /// Whether each note is spent. `None` unless these are genuine and settle every one.
+    pub fn spent(
+        &self,
+        federation: &Federation,
+        nonce: Nonce,
+        serials: &[Serial],
+    ) -> Option<Vec<bool>> {
+        let spent = spent(federation, nonce, serials, self.statements())?;
+        self.are_signed(federation).then_some(spent)
+    }
+
+    /// The record under each tag. `None` unless these are genuine and settle every one.
+    pub fn records(
+        &self,
+        federation: &Federation,
+        nonce: Nonce,
+        tags: &[Tag],
+    ) -> Option<Vec<Option<Record>>> {
+        let records = records(federation, nonce, tags, self.statements())?;
+        self.are_signed(federation).then_some(records)
+    }
+
+    fn statements(&self) -> impl Iterator<Item = &Statement> {
+        self.0.iter().map(|attested| &attested.statement)
+    }
+
+    fn are_signed(&self, federation: &Federation) -> bool {
+        self.0.is_sorted_by(|a, b| a.attestation.guardian() < b.attestation.guardian())
+            && self.0.iter().all(|attested| attested.signer(federation).is_some())
+    }
+}
+
+/// [`Readings::spent`], for statements already known to be by different guardians.
+pub(crate) fn spent<'a>(
+    federation: &Federation,
+    nonce: Nonce,
+    serials: &[Serial],
+    statements: impl Iterator<Item = &'a Statement>,
+) -> Option<Vec<bool>> {
+    let readings = statements.filter_map(|statement| match statement {
+        Statement::Checked(reading) => Some(reading),
+        _ => None,
+    });
+    settle(federation, nonce, serials, readings, |spent| *spent)
+}
+
+/// [`Readings::records`], for statements already known to be by different guardians.
+pub(crate) fn records<'a>(
+    federation: &Federation,
+    nonce: Nonce,
+    tags: &[Tag],
+    statements: impl Iterator<Item = &'a Statement>,
+) -> Option<Vec<Option<Record>>> {
+    let readings = statements.filter_map(|statement| match statement {
+        Statement::Found(reading) => Some(reading),
+        _ => None,
+    });
+    settle(federation, nonce, tags, readings, Option::is_some)
+}
+
+fn settle<'a, K: Eq + 'a, V: Eq + Clone + 'a>(
+    federation: &Federation,
+    nonce: Nonce,
+    keys: &[K],
+    readings: impl Iterator<Item = &'a Reading<(K, V)>>,
+    is_present: impl Fn(&V) -> bool,
+) -> Option<Vec<V>> {
+    let is_relevant = |reading: &&Reading<(K, V)>| {
+        reading.nonce == nonce && reading.items.iter().map(|(key, _)| key).eq(keys)
+    };
+    let readings: Vec<_> = readings.filter(is_relevant).take(federation.n()).collect();
+    let settle_item = |index: usize| {
+        let answers = || readings.iter().map(|reading| &reading.items[index].1);
+        let is_settled = |answer: &&V| {
+            let quorum = if is_present(answer) { federation.f() + 1 } else { federation.t() };
+            answers().filter(|other| other == answer).count() >= quorum
+        };
+        answers().find(is_settled).cloned()
+    };
+    (0..keys.len()).map(settle_item).collect()
+}
