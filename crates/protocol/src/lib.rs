@@ -24,6 +24,7 @@ mod rejection;
 mod request;
 mod reserve;
 mod statement;
+mod text;
 mod verify;
 
 pub use amount::{Amount, Denomination, Overflow, TrySum};
@@ -46,4 +47,5 @@ pub use reserve::{Account, Deposit, Paid, Payout, TransferId};
 pub use statement::{
     Acceptance, Conflict, Nonce, Position, Reading, Record, Refusal, Shares, Statement,
 };
+pub use text::{Address, Invite, TextError, TextKind, Token};
 pub use verify::{Verified, verify_all};

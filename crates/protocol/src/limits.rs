@@ -32,3 +32,9 @@ pub const BULLETIN_STATEMENTS_MAX: usize = 1 << PATH_LEN_MAX;
 
 /// A guardian keeps a watch for at least this long. A client that waits longer renews it.
 pub const WATCH_LIFE_MS: u64 = 20_000;
+
+/// Notes in one token.
+pub const TOKEN_NOTES_MAX: usize = 4096;
+
+/// An invite, token or address as text. The largest token has about 583,000 characters.
+pub const TEXT_CHARS_MAX: usize = 1 << 20;

@@ -1,0 +1,299 @@
+//! What people copy and paste: invites, tokens and addresses.
+//!
+//! Each is Bech32m (BIP 350) without its limit on length. The prefix says what it is, and the
+//! bytes are a version followed by Borsh. The checksum catches every single wrong character, and
+//! all but one in a billion of other mistakes.
+
+use std::{fmt, str::FromStr};
+
+use bech32::{Bech32m, Checksum, Hrp, primitives::decode::CheckedHrpstring};
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::{bls::EncodedPoint, ed25519::SigningKey};
+use zeroize::Zeroizing;
+
+use crate::{
+    Account, Amount, Denomination, Digest, Federation, FederationId, KeysetId, Note, Overflow,
+    OwnedNote, Serial, TrySum, decode, encode,
+    limits::{TEXT_CHARS_MAX, TOKEN_NOTES_MAX},
+};
+
+/// All that a wallet needs to join: which federation file to trust, and where to get it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Invite {
+    /// See [`Federation::fingerprint`].
+    pub fingerprint: Digest,
+    /// URLs of gateways. Each serves `GET /federation` and the members' API.
+    pub gateways: Vec<String>,
+    /// URLs of guardians. Each serves `GET /federation`.
+    pub guardians: Vec<String>,
+}
+
+/// Notes on their way from one member to another. Whoever reads the text can spend them.
+#[derive(Clone, Debug)]
+pub struct Token {
+    /// Whose notes they are.
+    pub federation: FederationId,
+    /// The notes, not yet verified.
+    pub notes: Vec<OwnedNote>,
+}
+
+/// An [`Account`] as people write it. A payout cannot be taken back, so a typo must not parse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Address(pub Account);
+
+/// Why some text is not what it should be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum TextError {
+    #[error("this is not {}, which would begin with \"{}1\"", .0.name(), .0.prefix())]
+    WrongKind(TextKind),
+    #[error("the {} is mistyped or cut short: copy it again, whole", .0.noun())]
+    Mistyped(TextKind),
+    #[error("the {} was made by a newer version of this program", .0.noun())]
+    Version(TextKind),
+    #[error("the {} was copied correctly, but what it holds makes no sense", .0.noun())]
+    Malformed(TextKind),
+}
+
+/// The things that have a text form.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each names a type")]
+pub enum TextKind {
+    Invite,
+    Token,
+    Address,
+}
+
+impl Invite {
+    /// Invites to `federation` through these gateways.
+    ///
+    /// It names f+1 guardians too, so that one of them is honest and up.
+    pub fn new(federation: &Federation, gateways: Vec<String>) -> Self {
+        let guardians = federation.charter().guardians.iter().take(federation.f() + 1);
+        let guardians = guardians.map(|guardian| guardian.url.clone()).collect();
+        Self { fingerprint: federation.fingerprint(), gateways, guardians }
+    }
+
+    /// Everywhere that the federation file may be found.
+    pub fn urls(&self) -> impl Iterator<Item = &str> {
+        self.gateways.iter().chain(&self.guardians).map(String::as_str)
+    }
+}
+
+impl Token {
+    /// What the notes claim to be worth.
+    pub fn amount(&self) -> Result<Amount, Overflow> {
+        self.notes.iter().map(|owned| owned.note.denomination.amount()).try_sum()
+    }
+}
+
+impl TextError {
+    /// The number by which documents and other programs know it.
+    pub fn code(self) -> u16 {
+        match self {
+            Self::WrongKind(_) => 151,
+            Self::Mistyped(_) => 152,
+            Self::Version(_) => 153,
+            Self::Malformed(_) => 154,
+        }
+    }
+}
+
+impl fmt::Display for Invite {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        TextKind::Invite.write(f, self)
+    }
+}
+
+impl FromStr for Invite {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        TextKind::Invite.read(text)
+    }
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let pack = |OwnedNote { note, key }: &OwnedNote| -> PackedNote {
+            (note.keyset, note.denomination, *key.seed(), note.signature)
+        };
+        let notes: Vec<_> = self.notes.iter().map(pack).collect();
+        TextKind::Token.write(f, &(self.federation, notes))
+    }
+}
+
+impl FromStr for Token {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        let (federation, notes): (_, Vec<PackedNote>) = TextKind::Token.read(text)?;
+        if !(1..=TOKEN_NOTES_MAX).contains(&notes.len()) {
+            return Err(TextError::Malformed(TextKind::Token));
+        }
+        let unpack = |(keyset, denomination, seed, signature)| {
+            let key = SigningKey::from_seed(seed);
+            let note = Note { keyset, denomination, serial: Serial::of(&key), signature };
+            OwnedNote { note, key }
+        };
+        Ok(Self { federation, notes: notes.into_iter().map(unpack).collect() })
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        TextKind::Address.write(f, &self.0)
+    }
+}
+
+impl FromStr for Address {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        TextKind::Address.read(text).map(Self)
+    }
+}
+
+const VERSION: u8 = 1;
+
+/// A token leaves out the serial, which follows from the key.
+type PackedNote = (KeysetId, Denomination, [u8; 32], EncodedPoint);
+
+/// Bech32m, for text of any length that we accept.
+enum LongBech32m {}
+
+impl Checksum for LongBech32m {
+    type MidstateRepr = u32;
+    const CODE_LENGTH: usize = TEXT_CHARS_MAX;
+    const CHECKSUM_LENGTH: usize = Bech32m::CHECKSUM_LENGTH;
+    const GENERATOR_SH: [u32; 5] = Bech32m::GENERATOR_SH;
+    const TARGET_RESIDUE: u32 = Bech32m::TARGET_RESIDUE;
+}
+
+impl TextKind {
+    fn prefix(self) -> &'static str {
+        match self {
+            Self::Invite => "hminvite",
+            Self::Token => "hmtoken",
+            Self::Address => "hmaddr",
+        }
+    }
+
+    fn noun(self) -> &'static str {
+        match self {
+            Self::Invite => "invite code",
+            Self::Token => "token",
+            Self::Address => "address",
+        }
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Invite => "an invite code",
+            Self::Token => "a token",
+            Self::Address => "an address",
+        }
+    }
+
+    fn write(self, f: &mut fmt::Formatter<'_>, value: &impl BorshSerialize) -> fmt::Result {
+        let bytes = Zeroizing::new(encode(&(VERSION, value)));
+        let prefix = Hrp::parse_unchecked(self.prefix());
+        bech32::encode_lower_to_fmt::<LongBech32m, _>(f, prefix, &bytes).map_err(|_| fmt::Error)
+    }
+
+    fn read<T: BorshDeserialize>(self, text: &str) -> Result<T, TextError> {
+        // Mail and chat programs wrap long lines, and QR codes prefer capitals.
+        let letters = text.chars().filter(|c| !c.is_whitespace()).map(|c| c.to_ascii_lowercase());
+        let text: Zeroizing<String> = Zeroizing::new(letters.take(TEXT_CHARS_MAX + 1).collect());
+        if !text.strip_prefix(self.prefix()).is_some_and(|rest| rest.starts_with('1')) {
+            return Err(TextError::WrongKind(self));
+        }
+        let checked = CheckedHrpstring::new::<LongBech32m>(&text).ok();
+        let checked = checked
+            .filter(|checked| checked.hrp().as_str() == self.prefix())
+            .ok_or(TextError::Mistyped(self))?;
+        checked.validate_segwit_padding().map_err(|_| TextError::Malformed(self))?;
+
+        let bytes: Zeroizing<Vec<u8>> = Zeroizing::new(checked.byte_iter().collect());
+        match bytes.split_first() {
+            Some((&VERSION, body)) => decode(body).map_err(|_| TextError::Malformed(self)),
+            Some((&version, _)) if version > VERSION => Err(TextError::Version(self)),
+            _ => Err(TextError::Malformed(self)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALPHABET: &str = "qpzry9x8gf2tvdw0s3jn54khce6mua7l1bio";
+
+    fn token(notes: usize) -> Token {
+        let note = |index: usize| {
+            let key = SigningKey::from_seed([index as u8; 32]);
+            let (keyset, signature) = (KeysetId([2; 8]), EncodedPoint([3; 48]));
+            let denomination = Denomination::new(4).unwrap();
+            OwnedNote {
+                note: Note { keyset, denomination, serial: Serial::of(&key), signature },
+                key,
+            }
+        };
+        Token { federation: FederationId([1; 32]), notes: (0..notes).map(note).collect() }
+    }
+
+    fn invite() -> Invite {
+        let (gateways, guardians) = (vec!["http://a".into()], vec!["http://b".into()]);
+        Invite { fingerprint: Digest([1; 32]), gateways, guardians }
+    }
+
+    #[test]
+    fn an_address_is_standard_bech32m() {
+        let text = Address(Account([7; 32])).to_string();
+        let checked = CheckedHrpstring::new::<Bech32m>(&text).unwrap();
+        assert!(checked.byte_iter().eq([1].into_iter().chain([7; 32])));
+        assert_eq!(text.parse(), Ok(Address(Account([7; 32]))));
+    }
+
+    #[test]
+    fn the_largest_token_survives_capitals_and_line_breaks() {
+        let token = token(TOKEN_NOTES_MAX);
+        let mut text = token.to_string().to_uppercase();
+        text.insert_str(70, "\r\n ");
+        let read: Token = text.parse().unwrap();
+        assert_eq!(read.federation, token.federation);
+        assert!(read.notes.iter().map(|n| n.note).eq(token.notes.iter().map(|n| n.note)));
+    }
+
+    #[test]
+    fn every_wrong_missing_or_extra_character_is_caught() {
+        let text = invite().to_string();
+        assert_eq!(text.parse(), Ok(invite()));
+        let caught = |bad: String| {
+            let mistyped = Err(TextError::Mistyped(TextKind::Invite));
+            assert!(bad == text || bad.parse::<Invite>() == mistyped, "{bad}");
+        };
+        for at in "hminvite1".len()..text.len() {
+            let (before, after) = text.split_at(at);
+            caught(before.into());
+            caught(format!("{before}{}", &after[1..]));
+            for letter in ALPHABET.chars().chain(['é']) {
+                caught(format!("{before}{letter}{}", &after[1..]));
+                caught(format!("{before}{letter}{after}"));
+            }
+        }
+    }
+
+    #[test]
+    fn other_mistakes_are_told_apart() {
+        let code = |text: String| text.parse::<Token>().unwrap_err().code();
+        let raw = |bytes: &[u8]| bech32::encode::<Bech32m>(Hrp::parse("hmtoken").unwrap(), bytes);
+        assert_eq!(code(invite().to_string()), 151);
+        assert_eq!(code(String::new()), 151);
+        assert_eq!(code(raw(&[2, 0]).unwrap()), 153);
+        assert_eq!(code(raw(&[1, 0]).unwrap()), 154);
+        assert_eq!(code(raw(&[]).unwrap()), 154);
+        assert_eq!(code(token(0).to_string()), 154);
+        assert_eq!(code(token(TOKEN_NOTES_MAX + 1).to_string()), 154);
+    }
+}
