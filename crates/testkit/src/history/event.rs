@@ -1,0 +1,89 @@
+//! The things that a record holds. Each is stored in the bytes in which it travelled.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::bls::EncodedPoint;
+use harbormint_protocol::{
+    Amount, Attested, Deposit, GuardianId, Mark, Outcome, Payout, Position, Proof, RequestId,
+    Serial,
+};
+
+/// Where a run starts from. Every part of a run states the same, but for its own number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Opening {
+    /// Which load generator keeps this record, from 0. Each has its own clock and its own notes.
+    pub part: u16,
+    /// How many there are.
+    pub parts: u16,
+    /// Where the ledger stood.
+    pub mark: Mark,
+    /// What all unspent notes were worth. This much is taken to be backed.
+    pub outstanding: Amount,
+}
+
+/// Something that a client did or saw.
+///
+/// What is sent is timed no later than it left, and what is received no earlier than it came.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    /// These notes were spent before the run. Only those that the run uses need be listed.
+    SpentBefore(Vec<Serial>),
+    /// These bytes were sent as a request. Sending the same bytes again need not be recorded.
+    Sent {
+        /// An encoded request, or anything else.
+        bytes: Vec<u8>,
+        /// Made to be rejected. This is not believed: it only keeps the request in every sample.
+        suspect: bool,
+    },
+    /// A client took this as the final answer to a request.
+    Outcome {
+        /// The receipt or the refusal.
+        outcome: Outcome,
+        /// The mint's blind signatures on the outputs. Empty if they did not come with it.
+        signatures: Vec<EncodedPoint>,
+    },
+    /// After healing, a client asked for this request's outcome and signatures in vain.
+    GaveUp(RequestId),
+    /// A client finished a read of notes or of tags.
+    Read {
+        /// When it chose its nonce, in microseconds on the record's clock.
+        asked_us: u64,
+        /// Which notes it concluded to be spent. Empty for a read of tags.
+        believed: Vec<(Serial, bool)>,
+        /// The guardians' answers. They may be left out if their frames are recorded.
+        answers: Vec<Attested>,
+    },
+    /// A frame went straight to a guardian.
+    FrameSent(GuardianId, Vec<u8>),
+    /// A frame came straight from a guardian.
+    FrameReceived(GuardianId, Vec<u8>),
+    /// A client, gateway or guardian showed this proof.
+    Proof(Box<Proof>),
+    /// An honest guardian holds evidence from ordering against this one, such as a double vote.
+    Convicted(GuardianId),
+    /// This guardian was made to cheat. Nothing that it ever signs is relied on.
+    Cheats(GuardianId),
+    /// This guardian's disk was emptied or replaced by an old copy. It is still held to its word.
+    LostDisk(GuardianId),
+    /// A line of the reserve's journal: money came into the mint's account.
+    ReserveIn(Deposit),
+    /// A line of the reserve's journal: money left the mint's account, for this request.
+    ReserveOut(RequestId, Payout),
+    /// A guardian's last word, asked for after every outcome had come and every payout was made.
+    Closing {
+        /// Any statement. What counts is the mark in its header.
+        attested: Box<Attested>,
+        /// What the guardian says of its totals.
+        books: Books,
+    },
+}
+
+/// A guardian's totals over all keysets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Books {
+    /// The position that they are for.
+    pub position: Position,
+    /// Notes issued, less notes spent.
+    pub outstanding: Amount,
+    /// Payouts ordered that the reserve has not acknowledged.
+    pub unpaid: Amount,
+}

@@ -1,0 +1,17 @@
+//! What clients sent and got back, and whether the mint kept its promises to them.
+//!
+//! A [`Recorder`] takes [`Event`]s during a run and ends as a [`History`], in memory or in a folder.
+//!
+//! A run records, in this order:
+//!
+//! 1. its [`Opening`], and the notes that were [spent before](Event::SpentBefore);
+//! 2. its traffic, and the faults that it causes;
+//! 3. after healing, an end to every sound request. Either it is sent again until it has an
+//!    [outcome](Event::Outcome), or its tag is looked up once the mint is quiet;
+//! 4. the reserve's journal, and a [closing](Event::Closing) statement by each guardian.
+
+mod event;
+mod record;
+
+pub use event::{Books, Event, Opening};
+pub use record::{History, RecordError, Recorder};

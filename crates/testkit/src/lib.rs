@@ -1,0 +1,3 @@
+//! What it takes to test and measure a federation. No guardian, gateway or wallet may use it.
+
+pub mod history;
