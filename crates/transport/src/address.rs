@@ -1,0 +1,31 @@
+//! Addresses as operators write them.
+
+use commonware_p2p::Ingress;
+use commonware_utils::Hostname;
+
+use crate::Error;
+
+/// Reads `10.0.0.1:7000`, `[::1]:7000` or `mint.example.org:7000`. Names resolve at each dial.
+pub fn parse(address: &str) -> Result<Ingress, Error> {
+    let named = || {
+        let (host, port) = address.rsplit_once(':')?;
+        Some(Ingress::Dns { host: Hostname::new(host).ok()?, port: port.parse().ok()? })
+    };
+    let numeric = address.parse().ok().map(Ingress::Socket);
+    numeric.or_else(named).ok_or_else(|| Error::Address(address.to_owned()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_numbers_and_names_and_nothing_else() {
+        assert!(matches!(parse("10.0.0.1:7000"), Ok(Ingress::Socket(_))));
+        assert!(matches!(parse("[::1]:7000"), Ok(Ingress::Socket(_))));
+        assert!(matches!(parse("node0:7000"), Ok(Ingress::Dns { port: 7000, .. })));
+        for bad in ["", "node0", ":7000", "node0:", "node0:70000", "http://node0:7000", "::1:70"] {
+            assert!(parse(bad).is_err(), "{bad}");
+        }
+    }
+}

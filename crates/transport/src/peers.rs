@@ -1,0 +1,111 @@
+//! The network among the guardians: commonware's `lookup`, set up to heal fast.
+//!
+//! A peer is known by its key alone, so it may sit behind a proxy or change its address.
+//!
+//! Sending never waits. A message is dropped without a word if its peer is not connected, is too
+//! far behind, or the channel's quota is used up. So a dead or paused peer cannot hold up the
+//! others, and whatever must arrive has to be sent again or fetched.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+
+use commonware_p2p::authenticated::lookup;
+use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers};
+use commonware_runtime::{Clock, Metrics, Quota, Resolver, Spawner};
+use commonware_utils::ordered::Map;
+use harbormint_crypto::ed25519::{PublicKey, SigningKey};
+use rand_core::CryptoRng;
+
+use crate::handshake::handshake;
+use crate::keys::{self, PeerKey};
+use crate::watchdog::Watchdog;
+use crate::{Error, address, limits};
+
+/// One guardian's view of the network.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Names the federation and the purpose. Guardians connect only if theirs are equal.
+    pub namespace: Vec<u8>,
+    /// This guardian's identity key.
+    pub identity: SigningKey,
+    /// Where to listen. The started network panics if it cannot.
+    pub listen: SocketAddr,
+    /// Every guardian's key and `host:port`, this one's included, in any order.
+    pub roster: Vec<(PublicKey, String)>,
+    /// The same at every guardian. Sending more panics, and receiving more ends the connection.
+    pub max_message_bytes: u32,
+}
+
+/// A network that has yet to `register` its channels and `start`.
+pub type Network<E> = lookup::Network<E, Watchdog<E>>;
+
+/// Sends on one channel.
+pub type Sender<E> = lookup::Sender<PeerKey, E>;
+
+/// Receives on one channel.
+pub type Receiver = lookup::Receiver<PeerKey>;
+
+/// Bans a misbehaving peer for a few seconds, as a `commonware_p2p::Blocker`.
+///
+/// Its peer set calls only the peers that this guardian dials "primary". It is not the roster.
+pub type Oracle = lookup::Oracle<PeerKey>;
+
+/// Builds the network. Every guardian must register the same channels with the same quotas.
+///
+/// A channel's inbox holds one burst of its quota for each guardian, which bounds its memory.
+pub fn network<E>(context: E, config: Config) -> Result<(Network<E>, Oracle), Error>
+where
+    E: Spawner + Clock + CryptoRng + commonware_runtime::Network + Resolver + Metrics,
+{
+    let peers = tracked_peers(&config)?;
+    let handshakes = Quota::per_second(limits::HANDSHAKES_PER_SECOND_MAX);
+    let settings = lookup::Config {
+        handshake: Watchdog::new(context.child("watchdog"), handshake(&config.identity)),
+        namespace: [b"harbormint peers ", config.namespace.as_slice()].concat(),
+        listen: config.listen,
+        allow_private_ips: true,
+        allow_dns: true,
+        bypass_ip_check: true,
+        max_message_size: config.max_message_bytes,
+        max_peers_per_set: NonZeroUsize::new(config.roster.len()).ok_or(Error::Roster)?,
+        tracked_peer_sets: NonZeroUsize::MIN,
+        mailbox_size: limits::PEER_QUEUE_MESSAGES_MAX,
+        send_batch_size: limits::WRITE_BATCH_MESSAGES_MAX,
+        handshake_timeout: limits::HANDSHAKE_TIMEOUT,
+        dial_timeout: limits::DIAL_TIMEOUT,
+        peer_connection_cooldown: limits::REDIAL_INTERVAL,
+        dial_frequency: limits::DIAL_SPACING,
+        ping_frequency: limits::PING_INTERVAL,
+        block_duration: limits::BAN_DURATION,
+        max_concurrent_handshakes: limits::HANDSHAKES_OPEN_MAX,
+        allowed_handshake_rate_per_ip: handshakes,
+        allowed_handshake_rate_per_subnet: handshakes,
+    };
+    let (network, mut oracle) = lookup::Network::new(context, settings);
+    oracle.track(0, peers);
+    Ok((network, oracle))
+}
+
+/// Of each pair, only the guardian with the lower key dials.
+///
+/// commonware refuses a peer's call while it is calling that peer. If both dialled, and dialled
+/// again quickly, they would refuse each other for as long as the network stayed slow.
+fn tracked_peers(config: &Config) -> Result<AddressableTrackedPeers<PeerKey>, Error> {
+    let me = config.identity.public();
+    let mut roster: Vec<_> = config.roster.iter().collect();
+    roster.sort();
+    let repeated = roster.windows(2).any(|pair| pair[0].0 == pair[1].0);
+    if repeated || !roster.iter().any(|(key, _)| *key == me) {
+        return Err(Error::Roster);
+    }
+
+    let (mut dialled, mut awaited) = (Vec::new(), Vec::new());
+    for (key, address) in roster {
+        // The egress address is only for the IP check, which is off.
+        let egress = (Ipv4Addr::UNSPECIFIED, 0).into();
+        let address = Address::Asymmetric { ingress: address::parse(address)?, egress };
+        let side = if *key < me { &mut awaited } else { &mut dialled };
+        side.push((keys::to_peer(key)?, address));
+    }
+    Ok(AddressableTrackedPeers::new(Map::from_iter_dedup(dialled), Map::from_iter_dedup(awaited)))
+}

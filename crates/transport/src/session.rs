@@ -1,0 +1,110 @@
+//! A client's encrypted stream to one guardian.
+//!
+//! The guardian proves its identity key. The client uses a new key for each session, so the
+//! handshake says nothing about who it is.
+//!
+//! A session sends no pings. The tokio runtime closes one that has been silent for its read
+//! timeout, a minute by default.
+
+use bytes::Bytes;
+use commonware_p2p::Ingress;
+use commonware_runtime::{Clock, IoBufs, Network, Resolver, Sink, SinkOf, Stream, StreamOf};
+use commonware_stream::{Upgrader, cups};
+use harbormint_crypto::ed25519::{PublicKey, SigningKey};
+use rand_core::CryptoRng;
+
+use crate::handshake::{Cipher, before, handshake};
+use crate::limits::{DIAL_TIMEOUT, HANDSHAKE_TIMEOUT};
+use crate::{Error, address, keys};
+
+/// Opens a session with the guardian at `address` (`host:port`), who must hold the key `guardian`.
+///
+/// Both sides must give the same `namespace`. `max_message_bytes` applies in both directions.
+pub async fn dial<E: Clock + CryptoRng + Network + Resolver>(
+    mut context: E,
+    namespace: &[u8],
+    address: &str,
+    guardian: PublicKey,
+    max_message_bytes: u32,
+) -> Result<(Sender<SinkOf<E>>, Receiver<StreamOf<E>>), Error> {
+    let address = address::parse(address)?;
+    let guardian = keys::to_peer(&guardian)?;
+    let anonymous = handshake(&SigningKey::random(&mut context));
+    before(context.sleep(DIAL_TIMEOUT), async {
+        let (sink, stream) = connect(&context, &address).await?;
+        let (sender, receiver) = anonymous
+            .dial(context, &scoped(namespace), max_message_bytes, guardian, stream, sink)
+            .await?;
+        Ok::<_, Error>((Sender(sender), Receiver(receiver)))
+    })
+    .await
+}
+
+/// Answers a client's [`dial`] on a connection that a listener has just accepted.
+///
+/// A slow client can make this wait for 20 s, so give each connection a task of its own.
+pub async fn accept<O: Sink, I: Stream>(
+    context: impl Clock + CryptoRng,
+    namespace: &[u8],
+    identity: &SigningKey,
+    sink: O,
+    stream: I,
+    max_message_bytes: u32,
+) -> Result<(Sender<O>, Receiver<I>), Error> {
+    let deadline = context.sleep(HANDSHAKE_TIMEOUT);
+    let (namespace, anyone) = (scoped(namespace), |_| async { true });
+    let answer =
+        handshake(identity).listen(context, &namespace, max_message_bytes, anyone, stream, sink);
+    let (_, sender, receiver) = before(deadline, answer).await?;
+    Ok((Sender(sender), Receiver(receiver)))
+}
+
+/// The sending half. After an error or a cancelled call, drop the session.
+pub struct Sender<O>(cups::Sender<Cipher, O>);
+
+impl<O: Sink> Sender<O> {
+    /// Sends one message, waiting while the other side is not reading.
+    pub async fn send(&mut self, message: impl Into<IoBufs>) -> Result<(), Error> {
+        Ok(self.0.send(message).await?)
+    }
+
+    /// Sends several messages in one write.
+    pub async fn send_many(
+        &mut self,
+        messages: impl IntoIterator<Item: Into<IoBufs>>,
+    ) -> Result<(), Error> {
+        Ok(self.0.send_many(messages).await?)
+    }
+}
+
+/// The receiving half. After an error or a cancelled call, drop the session.
+pub struct Receiver<I>(cups::Receiver<Cipher, I>);
+
+impl<I: Stream> Receiver<I> {
+    /// The next whole message. One over the limit is refused before any of it is read.
+    ///
+    /// This must not be raced in a `select!` loop: a cancelled call loses its place in the stream.
+    pub async fn recv(&mut self) -> Result<Bytes, Error> {
+        Ok(self.0.recv().await?.coalesce().into())
+    }
+}
+
+/// Tries each address of a name in turn: `localhost` often has two, and a listener on only one.
+async fn connect<E: Network + Resolver>(
+    context: &E,
+    address: &Ingress,
+) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
+    let mut failure = commonware_runtime::Error::ConnectionFailed;
+    for socket in address.resolve(context).await? {
+        match context.dial(socket).await {
+            Ok(connection) => return Ok(connection),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure.into())
+}
+
+/// Keeps a handshake with a client apart from one between peers.
+fn scoped(namespace: &[u8]) -> Vec<u8> {
+    [b"harbormint session ", namespace].concat()
+}

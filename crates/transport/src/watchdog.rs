@@ -1,0 +1,106 @@
+//! Ends a peer's connection when it falls silent.
+//!
+//! commonware sends pings but never misses them, and it refuses a peer's new connection while it
+//! holds an old one. After a partition or a power cut, the dead connection would keep the two
+//! apart until the operating system gave up on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_runtime::{Clock, IoBufs, Sink, Stream};
+use commonware_stream::{Upgrader, cups, sake};
+use rand_core::CryptoRng;
+
+use crate::Error;
+use crate::handshake::{Cipher, Handshake, before};
+use crate::keys::PeerKey;
+use crate::limits::{HANDSHAKE_TIMEOUT, SILENCE_TIMEOUT};
+
+/// The usual handshake, with a deadline on every message that follows it.
+pub struct Watchdog<E> {
+    clock: Arc<E>,
+    handshake: Handshake,
+}
+
+impl<E> Watchdog<E> {
+    pub fn new(clock: E, handshake: Handshake) -> Self {
+        Self { clock: Arc::new(clock), handshake }
+    }
+}
+
+impl<E> Clone for Watchdog<E> {
+    fn clone(&self) -> Self {
+        Self { clock: self.clock.clone(), handshake: self.handshake.clone() }
+    }
+}
+
+impl<E: Clock> Upgrader for Watchdog<E> {
+    const MAX_SIZE: u32 = Handshake::MAX_SIZE;
+    type PublicKey = PeerKey;
+    type Error = sake::Error;
+    type Sender<I: Stream, O: Sink> = cups::Sender<Cipher, O>;
+    type Receiver<I: Stream, O: Sink> = Watched<E, I>;
+
+    fn public_key(&self) -> PeerKey {
+        self.handshake.public_key()
+    }
+
+    async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
+        self,
+        context: C,
+        namespace: &[u8],
+        max_bytes: u32,
+        peer: PeerKey,
+        stream: I,
+        sink: O,
+    ) -> Result<(cups::Sender<Cipher, O>, Watched<E, I>), sake::Error> {
+        let (sender, receiver) =
+            self.handshake.dial(context, namespace, max_bytes, peer, stream, sink).await?;
+        Ok((sender, Watched::new(self.clock, receiver)))
+    }
+
+    async fn listen<C, I, O, B, F>(
+        self,
+        context: C,
+        namespace: &[u8],
+        max_bytes: u32,
+        bouncer: B,
+        stream: I,
+        sink: O,
+    ) -> Result<(PeerKey, cups::Sender<Cipher, O>, Watched<E, I>), sake::Error>
+    where
+        C: Clock + CryptoRng,
+        I: Stream,
+        O: Sink,
+        B: FnOnce(PeerKey) -> F + Send,
+        F: Future<Output = bool> + Send,
+    {
+        let (peer, sender, receiver) =
+            self.handshake.listen(context, namespace, max_bytes, bouncer, stream, sink).await?;
+        Ok((peer, sender, Watched::new(self.clock, receiver)))
+    }
+}
+
+/// A receiver that fails when nothing comes in time.
+pub struct Watched<E, I> {
+    clock: Arc<E>,
+    receiver: cups::Receiver<Cipher, I>,
+    patience: Duration,
+}
+
+impl<E, I> Watched<E, I> {
+    fn new(clock: Arc<E>, receiver: cups::Receiver<Cipher, I>) -> Self {
+        // The first ping is a round trip late, since the listener finishes its handshake last.
+        Self { clock, receiver, patience: HANDSHAKE_TIMEOUT }
+    }
+}
+
+impl<E: Clock, I: Stream> commonware_stream::Receiver for Watched<E, I> {
+    type Error = Error;
+
+    async fn recv(&mut self) -> Result<IoBufs, Error> {
+        let deadline = self.clock.sleep(self.patience);
+        self.patience = SILENCE_TIMEOUT;
+        before(deadline, self.receiver.recv()).await
+    }
+}

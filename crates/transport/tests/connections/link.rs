@@ -1,0 +1,100 @@
+//! A proxy that stands for the network in front of one listener.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use commonware_runtime::deterministic::Context;
+use commonware_runtime::{Clock, IoBufs, Listener, Network, Sink, Spawner, Stream, Supervisor};
+use commonware_utils::sync::Mutex;
+use futures::StreamExt;
+use futures::channel::mpsc;
+
+#[derive(Clone)]
+pub struct Link(Arc<Mutex<State>>);
+
+struct State {
+    target: SocketAddr,
+    delay: Duration,
+    /// Connections made before this time carry nothing more, yet never close.
+    frozen_before: SystemTime,
+}
+
+impl Link {
+    /// Forwards from `front` to `target`, delaying each direction by `delay`.
+    pub async fn open(
+        context: &Context,
+        front: SocketAddr,
+        target: SocketAddr,
+        delay: Duration,
+    ) -> Self {
+        let link = Self(Arc::new(Mutex::new(State {
+            target,
+            delay,
+            frozen_before: SystemTime::UNIX_EPOCH,
+        })));
+        let mut listener = context.bind(front).await.unwrap();
+        let proxy = link.clone();
+        context.child("link").spawn(|context| async move {
+            while let Ok((_, near_sink, near_stream)) = listener.accept().await {
+                let target = proxy.0.lock().target;
+                if let Ok((far_sink, far_stream)) = context.dial(target).await {
+                    proxy.pump(&context, near_stream, far_sink);
+                    proxy.pump(&context, far_stream, near_sink);
+                }
+            }
+        });
+        link
+    }
+
+    /// Silences the open connections, as a power cut or a partition does.
+    pub fn freeze(&self, context: &Context) {
+        self.0.lock().frozen_before = context.current();
+    }
+
+    /// A simulated port can be bound only once, so a restarted listener needs a new one.
+    pub fn redirect(&self, target: SocketAddr) {
+        self.0.lock().target = target;
+    }
+
+    fn pump(&self, context: &Context, mut from: impl Stream, mut to: impl Sink) {
+        let (queue, mut in_flight) = mpsc::unbounded();
+        let (link, opened) = (self.clone(), context.current());
+        context.child("read").spawn(move |context| async move {
+            loop {
+                let read = read_all(&mut from).await;
+                if opened < link.0.lock().frozen_before {
+                    return std::future::pending().await;
+                }
+                let closed = read.is_none();
+                let arrival = context.current() + link.0.lock().delay;
+                if queue.unbounded_send((arrival, read)).is_err() || closed {
+                    return;
+                }
+            }
+        });
+        context.child("write").spawn(|context| async move {
+            while let Some((arrival, read)) = in_flight.next().await {
+                context.sleep_until(arrival).await;
+                let Some(bytes) = read else { return };
+                if to.send(bytes).await.is_err() {
+                    return;
+                }
+            }
+        });
+    }
+}
+
+/// Everything written so far, in one piece. A simulated socket deadlocks if a read of more than
+/// 64 KiB is fed by several smaller writes.
+async fn read_all(from: &mut impl Stream) -> Option<IoBufs> {
+    let mut bytes = from.recv(1).await.ok()?;
+    loop {
+        // An empty read refills the buffer that `peek` sees.
+        from.recv(0).await.ok()?;
+        match from.peek(usize::MAX).len() {
+            0 => return Some(bytes),
+            waiting => bytes.append(from.recv(waiting).await.ok()?.coalesce()),
+        }
+    }
+}

@@ -1,0 +1,207 @@
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use commonware_macros::select;
+use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
+use commonware_runtime::deterministic::Context;
+use commonware_runtime::{Clock, Handle, Quota, Supervisor};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_transport::{Error, keys, peers};
+
+use crate::link::Link;
+use crate::{local, simulate};
+
+const MIB: usize = 1 << 20;
+
+struct Guardian {
+    key: keys::PeerKey,
+    sender: peers::Sender<Context>,
+    receiver: peers::Receiver,
+    oracle: peers::Oracle,
+    network: Handle<()>,
+}
+
+/// Guardian `index` of `n`, in key order. It is reached at port 100 + `index`, through a link.
+fn config(index: usize, n: u8, port: u16) -> peers::Config {
+    let mut identities: Vec<_> = (0..n).map(|byte| SigningKey::from_seed([byte; 32])).collect();
+    identities.sort_by_key(SigningKey::public);
+    let entry = |(key, port): (&SigningKey, u16)| (key.public(), format!("proxy.example:{port}"));
+    peers::Config {
+        namespace: b"federation".to_vec(),
+        identity: identities[index].clone(),
+        listen: local(port),
+        roster: identities.iter().zip(100..).map(entry).collect(),
+        max_message_bytes: MIB as u32,
+    }
+}
+
+fn start(context: &Context, config: peers::Config) -> Guardian {
+    let key = keys::to_peer(&config.identity.public()).unwrap();
+    let context = context.child("guardian").with_attribute("port", config.listen.port());
+    let (mut network, oracle) = peers::network(context, config).unwrap();
+    let (sender, receiver) = network.register(0, Quota::per_second(NonZeroU32::new(1000).unwrap()));
+    Guardian { key, sender, receiver, oracle, network: network.start() }
+}
+
+async fn federation(context: &Context, n: u8, delay: Duration) -> (Vec<Guardian>, Vec<Link>) {
+    context.resolver_register("proxy.example", Some(vec![local(0).ip()]));
+    let (mut guardians, mut links) = (Vec::new(), Vec::new());
+    for index in 0..u16::from(n) {
+        links.push(Link::open(context, local(100 + index), local(200 + index), delay).await);
+        guardians.push(start(context, config(index.into(), n, 200 + index)));
+    }
+    (guardians, links)
+}
+
+/// Whether something that `from` starts sending now reaches `to` within `seconds`.
+async fn reaches(context: &Context, from: &Guardian, to: &mut Guardian, seconds: u64) -> bool {
+    let (mut sender, recipient) = (from.sender.clone(), Recipients::One(to.key.clone()));
+    let message = format!("{:?}", context.current()).into_bytes();
+    let keep_sending = async {
+        for _ in 0..seconds * 10 {
+            sender.send(recipient.clone(), message.clone(), false);
+            context.sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let arrival = async {
+        loop {
+            let (peer, received) = to.receiver.recv().await.unwrap();
+            if peer == from.key && received.as_ref() == message {
+                return;
+            }
+        }
+    };
+    select! {
+        () = arrival => true,
+        () = keep_sending => false,
+    }
+}
+
+/// Whether the first two guardians reach each other, each within `seconds`.
+async fn connected(context: &Context, guardians: &mut [Guardian], seconds: u64) -> bool {
+    let [a, b] = guardians.get_disjoint_mut([0, 1]).unwrap();
+    reaches(context, a, b, seconds).await && reaches(context, b, a, seconds).await
+}
+
+#[test]
+fn thirty_one_guardians_behind_one_proxy_hear_each_other_within_two_seconds() {
+    simulate(|context| async move {
+        let (mut guardians, _) = federation(&context, 31, Duration::from_millis(40)).await;
+        context.sleep(Duration::from_secs(2)).await;
+        for guardian in &mut guardians {
+            assert_eq!(guardian.sender.send(Recipients::All, vec![1], false).len(), 30);
+        }
+        for guardian in &mut guardians {
+            for _ in 0..30 {
+                guardian.receiver.recv().await.unwrap();
+            }
+        }
+    });
+}
+
+#[test]
+fn connections_form_and_last_under_five_seconds_of_delay_each_way() {
+    simulate(|context| async move {
+        let (mut guardians, _) = federation(&context, 2, Duration::from_secs(5)).await;
+        assert!(connected(&context, &mut guardians, 17).await);
+        for _ in 0..5 {
+            assert!(connected(&context, &mut guardians, 6).await);
+            context.sleep(Duration::from_secs(15)).await;
+        }
+    });
+}
+
+#[test]
+fn a_restarted_guardian_is_back_within_a_second() {
+    simulate(|context| async move {
+        let (mut guardians, links) = federation(&context, 2, Duration::from_millis(40)).await;
+        assert!(connected(&context, &mut guardians, 1).await);
+        for (index, port) in [(0, 300), (1, 301)] {
+            guardians[index].network.abort();
+            context.sleep(Duration::from_secs(5)).await;
+            guardians[index] = start(&context, config(index, 2, port));
+            links[index].redirect(local(port));
+            assert!(connected(&context, &mut guardians, 1).await);
+        }
+    });
+}
+
+#[test]
+fn a_connection_that_died_in_silence_is_replaced() {
+    simulate(|context| async move {
+        let (mut guardians, links) = federation(&context, 2, Duration::from_millis(40)).await;
+        assert!(connected(&context, &mut guardians, 1).await);
+        links[1].freeze(&context);
+        assert!(!connected(&context, &mut guardians, 5).await);
+        assert!(connected(&context, &mut guardians, 7).await);
+    });
+}
+
+#[test]
+fn a_paused_peer_does_not_hold_up_thirty_megabytes_a_second_to_another() {
+    simulate(|context| async move {
+        let (mut guardians, links) = federation(&context, 3, Duration::from_millis(40)).await;
+        context.sleep(Duration::from_secs(1)).await;
+        links[2].freeze(&context);
+
+        // The small messages overflow the paused peer's queue.
+        let sizes = || (0..30).flat_map(|_| [MIB].into_iter().chain([1; 30]));
+        let started = context.current();
+        for size in sizes() {
+            guardians[0].sender.send(Recipients::All, vec![0; size], false);
+            context.sleep(Duration::from_millis(1)).await;
+        }
+        for size in sizes() {
+            assert_eq!(guardians[1].receiver.recv().await.unwrap().1.len(), size);
+        }
+        assert!(context.current() < started + Duration::from_secs(5));
+    });
+}
+
+#[test]
+fn a_ban_expires() {
+    simulate(|context| async move {
+        let (mut guardians, _) = federation(&context, 2, Duration::ZERO).await;
+        assert!(connected(&context, &mut guardians, 1).await);
+        let banned = guardians[0].key.clone();
+        guardians[1].oracle.block(banned);
+        context.sleep(Duration::from_secs(1)).await;
+        assert!(!connected(&context, &mut guardians, 5).await);
+        assert!(connected(&context, &mut guardians, 6).await);
+    });
+}
+
+#[test]
+fn a_stranger_or_another_federation_gets_no_connection() {
+    simulate(|context| async move {
+        let (mut guardians, _) = federation(&context, 2, Duration::ZERO).await;
+        guardians[0].network.abort();
+
+        let mut foreign = config(0, 2, 300);
+        foreign.namespace = b"another".to_vec();
+        let mut stranger = config(0, 2, 301);
+        let dials = |key: &SigningKey| key.public() < stranger.roster[1].0;
+        let identity = (2..).map(|byte| SigningKey::from_seed([byte; 32])).find(dials).unwrap();
+        (stranger.roster[0].0, stranger.identity) = (identity.public(), identity);
+
+        for (config, welcome) in [(foreign, false), (stranger, false), (config(0, 2, 302), true)] {
+            let caller = start(&context, config);
+            assert_eq!(reaches(&context, &caller, &mut guardians[1], 3).await, welcome);
+        }
+    });
+}
+
+#[test]
+fn a_roster_must_name_each_guardian_once() {
+    simulate(|context| async move {
+        let (mut without_me, mut repeated) = (config(0, 4, 1), config(0, 4, 1));
+        without_me.roster.remove(0);
+        repeated.roster[2].0 = repeated.roster[1].0;
+        for config in [without_me, repeated] {
+            assert!(matches!(
+                peers::network(context.child("guardian"), config),
+                Err(Error::Roster)
+            ));
+        }
+    });
+}
