@@ -1,3 +1,4 @@
 //! What it takes to test and measure a federation. No guardian, gateway or wallet may use it.
 
 pub mod history;
+pub mod local;

@@ -1,0 +1,129 @@
+//! The two ways in which a local federation comes by its keys.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, Result, ensure};
+use harbormint_crypto::ed25519::PublicKey;
+use harbormint_protocol::{Charter, Dealt, EpochRules, Guardian, GuardianId, ReserveInfo};
+
+use super::{Layout, Local, Node, Ports, arguments, poll, process::Process, read_federation};
+
+impl Local {
+    /// Holds the real ceremony between `n` processes, none of which ever has a whole key.
+    ///
+    /// `program` is the `harbormint` binary. `amend` may change the charter's name and rules.
+    pub fn found(
+        program: &Path,
+        layout: Layout,
+        ports: Ports,
+        n: usize,
+        amend: impl FnOnce(&mut Charter),
+    ) -> Result<Self> {
+        create(&layout)?;
+        let mut identities = (0..n)
+            .map(|number| {
+                let file = layout.ceremony().join(format!("identity-{number}"));
+                Ok((make_identity(program, &file)?, file))
+            })
+            .collect::<Result<Vec<_>>>()?;
+        identities.sort();
+        let (identities, files): (Vec<_>, Vec<_>) = identities.into_iter().unzip();
+
+        let mut charter = charter(identities, make_identity(program, &layout.keys(Node::Reserve))?);
+        charter.check()?;
+        ports.assign(&mut charter);
+        amend(&mut charter);
+
+        let federation = hold_ceremony(program, &layout, &ports, &charter, files)?;
+        fs::rename(federation, layout.federation())?;
+        fs::remove_dir_all(layout.ceremony())?;
+        Ok(Self::new(program, read_federation(&layout.federation())?, layout, ports))
+    }
+
+    /// Hands out keys that were made in one place, which lets a benchmark mint its own notes.
+    ///
+    /// The charter's addresses are to come from [`Ports::assign`].
+    pub fn dealt(program: &Path, layout: Layout, ports: Ports, dealt: &Dealt) -> Result<Self> {
+        let federation = &dealt.federation;
+        create(&layout)?;
+        write_secret(&layout.keys(Node::Reserve), dealt.reserve.seed())?;
+        for (id, keys) in federation.guardian_ids().zip(&dealt.guardians) {
+            write_secret(&layout.keys(Node::Guardian(id)), &keys.to_bytes())?;
+        }
+        fs::write(layout.federation(), serde_json::to_vec_pretty(federation)?)?;
+        Ok(Self::new(program, federation.clone(), layout, ports))
+    }
+}
+
+fn create(layout: &Layout) -> Result<()> {
+    let folder = layout.root().display();
+    layout.create().with_context(|| format!("cannot found a federation in {folder}"))
+}
+
+fn make_identity(program: &Path, file: &Path) -> Result<PublicKey> {
+    let output = Command::new(program).args(["ceremony", "identity"]).arg(file).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?.trim().parse()?)
+}
+
+fn charter(guardians: Vec<PublicKey>, reserve: PublicKey) -> Charter {
+    let guardian = |(number, identity)| Guardian {
+        name: format!("guardian-{number}"),
+        identity,
+        peer_address: String::new(),
+        client_address: String::new(),
+        url: String::new(),
+    };
+    Charter {
+        name: "Local mint".into(),
+        guardians: guardians.into_iter().enumerate().map(guardian).collect(),
+        reserve: ReserveInfo { identity: reserve, url: String::new() },
+        epochs: EpochRules::default(),
+    }
+}
+
+/// Runs one founder for each identity, and returns the federation file on which all agree.
+fn hold_ceremony(
+    program: &Path,
+    layout: &Layout,
+    ports: &Ports,
+    charter: &Charter,
+    identities: Vec<PathBuf>,
+) -> Result<PathBuf> {
+    let charter_file = layout.ceremony().join("charter.json");
+    fs::write(&charter_file, serde_json::to_vec_pretty(charter)?)?;
+    let result = |number: usize| layout.ceremony().join(format!("federation-{number}.json"));
+
+    let mut founders = Vec::new();
+    for (id, identity) in (0..).map(GuardianId).zip(identities) {
+        let node = Node::Guardian(id);
+        let arguments = arguments! {
+            "ceremony run",
+            "--charter" = charter_file,
+            "--identity" = identity,
+            "--listen" = ports.guardian(id)[0].to_string(),
+            "--federation" = result(id.index()),
+            "--keys" = layout.keys(node),
+            "--data" = layout.data(node),
+        };
+        founders.push(Process::start(program, &arguments, layout.log(node))?);
+    }
+    poll(|| founders.iter_mut().try_fold(true, |all, founder| Ok(founder.has_succeeded()? && all)))
+        .context("the ceremony failed")?;
+
+    let first = fs::read(result(0))?;
+    for number in 1..founders.len() {
+        ensure!(fs::read(result(number))? == first, "guardians 0 and {number} disagree");
+    }
+    Ok(result(0))
+}
+
+fn write_secret(path: &Path, contents: &[u8]) -> Result<()> {
+    Ok(File::options().write(true).create_new(true).mode(0o600).open(path)?.write_all(contents)?)
+}

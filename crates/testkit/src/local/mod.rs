@@ -1,0 +1,245 @@
+//! A federation of real processes on this machine, for `dev`, `demo`, tests and benchmarks.
+//!
+//! Make one with [`Local::found`], [`Local::dealt`] or [`Local::open`], then [`Local::start_all`].
+//! Every call blocks. Dropping the [`Local`] kills its processes and leaves its folder.
+
+mod founding;
+mod layout;
+mod ports;
+mod process;
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    fmt, fs,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use harbormint_protocol::{Federation, GuardianId};
+use rustix::process::Signal;
+
+pub use self::{
+    layout::Layout,
+    ports::{GATEWAYS_MAX, Ports},
+};
+use process::Process;
+
+/// A federation's folder, its ports and those of its processes that are running.
+#[derive(Debug)]
+pub struct Local {
+    program: PathBuf,
+    federation: Federation,
+    layout: Layout,
+    command_lines: BTreeMap<Node, Vec<OsString>>,
+    // Before `ports`, so that the processes are gone when the ports are given back.
+    running: BTreeMap<Node, Process>,
+    ports: Ports,
+}
+
+/// One process of a federation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Node {
+    /// The simulated reserve.
+    Reserve,
+    /// A guardian.
+    Guardian(GuardianId),
+    /// A gateway, numbered from 0 to below [`GATEWAYS_MAX`].
+    Gateway(usize),
+}
+
+/// How long anything is waited for. It is there to end a hang, not to judge speed.
+const PATIENCE: Duration = Duration::from_secs(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const HTTP_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Local {
+    /// Takes up a federation that was made in this folder before. Nothing is started.
+    pub fn open(program: &Path, layout: Layout) -> Result<Self> {
+        let federation = read_federation(&layout.federation())?;
+        let ports = Ports::of(federation.charter())?;
+        Ok(Self::new(program, federation, layout, ports))
+    }
+
+    /// The public file.
+    pub fn federation(&self) -> &Federation {
+        &self.federation
+    }
+
+    /// Where its files are.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Where its processes listen.
+    pub fn ports(&self) -> &Ports {
+        &self.ports
+    }
+
+    /// Every guardian, running or not.
+    pub fn guardians(&self) -> impl Iterator<Item = Node> + Clone + use<> {
+        self.federation.guardian_ids().map(Node::Guardian)
+    }
+
+    /// The arguments with which `node` is started. Changes hold for all later starts.
+    pub fn command_line(&mut self, node: Node) -> &mut Vec<OsString> {
+        let usual = self.usual_command_line(node);
+        self.command_lines.entry(node).or_insert(usual)
+    }
+
+    /// Starts the reserve, the guardians and one gateway, unless they run, and waits for them.
+    pub fn start_all(&mut self) -> Result<()> {
+        let nodes = [Node::Reserve].into_iter().chain(self.guardians()).chain([Node::Gateway(0)]);
+        for node in nodes.clone() {
+            if !self.running.contains_key(&node) {
+                self.start(node)?;
+            }
+        }
+        nodes.into_iter().try_for_each(|node| self.wait_until_ready(node))
+    }
+
+    /// Starts `node`, and does not wait for it.
+    pub fn start(&mut self, node: Node) -> Result<()> {
+        ensure!(!self.running.contains_key(&node), "{node} is running already");
+        let arguments = self.command_line(node).clone();
+        let process = Process::start(&self.program, &arguments, self.layout.log(node))?;
+        self.running.insert(node, process);
+        Ok(())
+    }
+
+    /// `kill -9`. It is an error if the process had ended by itself, so that no crash goes unseen.
+    pub fn kill(&mut self, node: Node) -> Result<()> {
+        let signalled = self.signal(node, Signal::KILL);
+        self.running.remove(&node);
+        signalled
+    }
+
+    /// [`Self::kill`], then [`Self::start`].
+    pub fn restart(&mut self, node: Node) -> Result<()> {
+        self.kill(node)?;
+        self.start(node)
+    }
+
+    /// Freezes `node`. Its connections stay open.
+    pub fn pause(&mut self, node: Node) -> Result<()> {
+        self.signal(node, Signal::STOP)
+    }
+
+    /// Undoes [`Self::pause`].
+    pub fn resume(&mut self, node: Node) -> Result<()> {
+        self.signal(node, Signal::CONT)
+    }
+
+    /// The process id of `node`, if it has been started and not killed.
+    pub fn pid(&self, node: Node) -> Option<u32> {
+        self.running.get(&node).map(Process::id)
+    }
+
+    /// Fails, quoting its log, if any process has ended by itself.
+    pub fn check_running(&mut self) -> Result<()> {
+        let mut running = self.running.iter_mut();
+        running.try_for_each(|(node, process)| process.check_running().context(*node))
+    }
+
+    /// Waits until `node` says that it serves.
+    pub fn wait_until_ready(&mut self, node: Node) -> Result<()> {
+        let waited = poll(|| {
+            self.check_running()?;
+            Ok(self.get(node, "/ready").is_ok())
+        });
+        waited.with_context(|| format!("{node} did not get ready"))
+    }
+
+    /// Where `node` serves HTTP, with no slash at the end.
+    pub fn url(&self, node: Node) -> String {
+        let address = match node {
+            Node::Reserve => self.ports.reserve(),
+            Node::Guardian(id) => self.ports.guardian(id)[2],
+            Node::Gateway(number) => self.ports.gateway(number),
+        };
+        format!("http://{address}")
+    }
+
+    /// The body of a successful answer to `GET path`.
+    pub fn get(&self, node: Node, path: &str) -> Result<String> {
+        let request = ureq::get(self.url(node) + path).config();
+        let request = request.proxy(None).timeout_global(Some(HTTP_TIMEOUT)).build();
+        Ok(request.call()?.body_mut().read_to_string()?)
+    }
+
+    fn new(program: &Path, federation: Federation, layout: Layout, ports: Ports) -> Self {
+        let (command_lines, running) = Default::default();
+        Self { program: program.into(), federation, layout, command_lines, running, ports }
+    }
+
+    fn signal(&mut self, node: Node, signal: Signal) -> Result<()> {
+        let process = self.running.get_mut(&node).with_context(|| format!("{node} is not running"));
+        process?.signal(signal).context(node)
+    }
+
+    fn usual_command_line(&self, node: Node) -> Vec<OsString> {
+        let Self { layout, ports, .. } = self;
+        match node {
+            Node::Reserve => arguments! {
+                "reserve",
+                "--federation" = layout.federation(),
+                "--identity" = layout.keys(node),
+                "--data" = layout.data(node),
+                "--listen" = ports.reserve().to_string(),
+            },
+            Node::Guardian(id) => {
+                let [peers, clients, http] = ports.guardian(id).map(|address| address.to_string());
+                arguments! {
+                    "guardian",
+                    "--federation" = layout.federation(),
+                    "--keys" = layout.keys(node),
+                    "--data" = layout.data(node),
+                    "--listen-peers" = peers,
+                    "--listen-clients" = clients,
+                    "--listen-http" = http,
+                }
+            }
+            Node::Gateway(number) => arguments! {
+                "gateway",
+                "--federation" = layout.federation(),
+                "--listen" = ports.gateway(number).to_string(),
+            },
+        }
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Reserve => f.write_str("reserve"),
+            Self::Guardian(id) => write!(f, "guardian-{id}"),
+            Self::Gateway(number) => write!(f, "gateway-{number}"),
+        }
+    }
+}
+
+/// A subcommand and its flags, whose values may be paths.
+macro_rules! arguments {
+    ($subcommand:literal, $($flag:literal = $value:expr,)*) => {{
+        use std::ffi::OsString;
+        let flags = [$(OsString::from($flag), OsString::from(&$value)),*];
+        $subcommand.split(' ').map(OsString::from).chain(flags).collect::<Vec<_>>()
+    }};
+}
+use arguments;
+
+fn poll(mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
+    let start = Instant::now();
+    while !is_done()? {
+        ensure!(start.elapsed() < PATIENCE, "gave up after {} s", PATIENCE.as_secs());
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+fn read_federation(path: &Path) -> Result<Federation> {
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
+}

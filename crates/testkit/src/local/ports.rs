@@ -1,0 +1,93 @@
+//! Ports that stay ours while the processes that listen on them come and go.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+
+use anyhow::{Context, Result};
+use harbormint_protocol::{Charter, GuardianId, limits::GUARDIANS_MAX};
+
+/// A block of ports on the loopback interface.
+///
+/// Listening on the block's first port is the lock on all of it. So federations in different
+/// processes never collide, and the lock ends with its holder.
+#[derive(Debug)]
+pub struct Ports {
+    first: u16,
+    _lock: TcpListener,
+}
+
+/// How many gateways a block has room for.
+pub const GATEWAYS_MAX: usize = 16;
+
+/// Blocks lie below 32768, where the kernel starts to pick ports for outgoing connections.
+const BLOCKS: std::ops::Range<u16> = 80..255;
+const BLOCK_PORTS: u16 = 128;
+
+const RESERVE_OFFSET: usize = 1;
+const GATEWAYS_OFFSET: usize = 2;
+const GUARDIANS_OFFSET: usize = GATEWAYS_OFFSET + GATEWAYS_MAX;
+const _: () = assert!(GUARDIANS_OFFSET + 3 * GUARDIANS_MAX < BLOCK_PORTS as usize);
+
+impl Ports {
+    /// Takes a block in which nothing listens.
+    pub fn any() -> Result<Self> {
+        // Starting anywhere makes it unlikely that we get a block whose last user is just leaving.
+        let skip = rand::random_range(0..BLOCKS.len());
+        let blocks = BLOCKS.cycle().skip(skip).take(BLOCKS.len());
+        let mut locked = blocks.filter_map(|block| Self::at(block * BLOCK_PORTS).ok());
+        locked
+            .find(|ports| (1..BLOCK_PORTS.into()).all(|i| TcpListener::bind(ports.nth(i)).is_ok()))
+            .context("no block of ports is free")
+    }
+
+    /// Takes the block that starts at `first`.
+    pub fn at(first: u16) -> Result<Self> {
+        first.checked_add(BLOCK_PORTS).context("the ports would run past 65535")?;
+        let lock = TcpListener::bind((Ipv4Addr::LOCALHOST, first)).with_context(|| {
+            format!("port {first} is taken: is this federation running already?")
+        })?;
+        Ok(Self { first, _lock: lock })
+    }
+
+    /// The port that serves as the lock.
+    pub fn first(&self) -> u16 {
+        self.first
+    }
+
+    /// Puts every address of `charter` into this block.
+    pub fn assign(&self, charter: &mut Charter) {
+        charter.reserve.url = format!("http://{}", self.reserve());
+        for (number, guardian) in (0..).zip(&mut charter.guardians) {
+            let [peers, clients, http] = self.guardian(GuardianId(number));
+            guardian.peer_address = peers.to_string();
+            guardian.client_address = clients.to_string();
+            guardian.url = format!("http://{http}");
+        }
+    }
+
+    /// Where a guardian listens for peers, for clients and for HTTP.
+    pub fn guardian(&self, id: GuardianId) -> [SocketAddr; 3] {
+        [0, 1, 2].map(|port| self.nth(GUARDIANS_OFFSET + 3 * id.index() + port))
+    }
+
+    /// Where a gateway listens. Panics unless `number` is below [`GATEWAYS_MAX`].
+    pub fn gateway(&self, number: usize) -> SocketAddr {
+        assert!(number < GATEWAYS_MAX, "a block has no room for gateway {number}");
+        self.nth(GATEWAYS_OFFSET + number)
+    }
+
+    /// Where the reserve listens.
+    pub fn reserve(&self) -> SocketAddr {
+        self.nth(RESERVE_OFFSET)
+    }
+
+    /// Takes the block that [`Self::assign`] gave to `charter`.
+    pub(super) fn of(charter: &Charter) -> Result<Self> {
+        let port = charter.reserve.url.rsplit(':').next().and_then(|port| port.parse::<u16>().ok());
+        let first = port.and_then(|port| port.checked_sub(RESERVE_OFFSET as u16));
+        Self::at(first.context("this is not a local federation")?)
+    }
+
+    fn nth(&self, offset: usize) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.first + offset as u16).into()
+    }
+}

@@ -1,0 +1,84 @@
+//! A child process that cannot outlive its parent.
+
+use std::{
+    ffi::OsString,
+    fs::{self, File},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, kill_process};
+
+/// How much of its log is quoted when a process fails.
+const QUOTED_LINES: usize = 20;
+
+/// A running `harbormint`. Dropping it is `kill -9`.
+///
+/// If we are killed ourselves, nothing is dropped. Then the child sees its standard input close,
+/// which `--tethered` makes it wait for.
+#[derive(Debug)]
+pub(super) struct Process {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Process {
+    pub(super) fn start(program: &Path, arguments: &[OsString], log: PathBuf) -> Result<Self> {
+        let output = File::options().create(true).append(true).open(&log)?;
+        let child = Command::new(program)
+            .args(arguments)
+            .arg("--tethered")
+            .stdin(Stdio::piped())
+            .stdout(output.try_clone()?)
+            .stderr(output)
+            // In a group of its own it gets no Ctrl-C, and is woken if it is orphaned while paused.
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot start {}", program.display()))?;
+        Ok(Self { child, log })
+    }
+
+    pub(super) fn id(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub(super) fn signal(&mut self, signal: Signal) -> Result<()> {
+        // Once a process has been waited for, its id may be someone else's.
+        self.check_running()?;
+        Ok(kill_process(Pid::from_child(&self.child), signal)?)
+    }
+
+    pub(super) fn check_running(&mut self) -> Result<()> {
+        if self.has_succeeded()? {
+            bail!("it has exited{}", self.quote_log());
+        }
+        Ok(())
+    }
+
+    /// False while it runs, and an error if it has failed.
+    pub(super) fn has_succeeded(&mut self) -> Result<bool> {
+        match self.child.try_wait()? {
+            Some(status) if !status.success() => {
+                bail!("it ended with {status}{}", self.quote_log())
+            }
+            status => Ok(status.is_some()),
+        }
+    }
+
+    pub(super) fn quote_log(&self) -> String {
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let last = &lines[lines.len().saturating_sub(QUOTED_LINES)..];
+        format!("; {} ends:\n{}", self.log.display(), last.join("\n"))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        // Both fail only if the process is gone already.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}

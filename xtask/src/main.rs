@@ -1,0 +1,91 @@
+//! `cargo xtask test`: every check that a change must pass. It installs the tools that it lacks.
+//!
+//! It has no dependencies, so that it starts at once on a clean clone.
+
+use std::{
+    env,
+    path::{Path, PathBuf},
+    process::{Command, ExitCode, Stdio},
+    time::Instant,
+};
+
+const CARGO_DENY_VERSION: &str = "0.22.3";
+
+fn main() -> ExitCode {
+    let outcome = match env::args().nth(1).as_deref() {
+        Some("test") => lint().and_then(|()| test()),
+        Some("lint") => lint(),
+        _ => Err("usage: cargo xtask test | lint".into()),
+    };
+    if let Err(message) = outcome {
+        eprintln!("xtask: {message}");
+        return ExitCode::FAILURE;
+    }
+    ExitCode::SUCCESS
+}
+
+type Outcome<T = ()> = Result<T, String>;
+
+fn lint() -> Outcome {
+    require_component("fmt", "rustfmt")?;
+    require_component("clippy", "clippy")?;
+    step("format", &mut cargo("fmt --all --check"))?;
+    step("lints", &mut cargo("clippy --workspace --all-targets --locked -- --deny warnings"))?;
+    let mut documentation = cargo("doc --workspace --no-deps --locked");
+    step("documentation", documentation.env("RUSTDOCFLAGS", "--deny warnings"))?;
+    step("dependencies", command(cargo_deny()?).args(["check", "licenses", "bans", "sources"]))
+}
+
+fn test() -> Outcome {
+    step("tests", &mut cargo("test --workspace --locked --no-fail-fast"))
+}
+
+fn require_component(subcommand: &str, component: &str) -> Outcome {
+    if runs(&mut cargo(subcommand)) {
+        return Ok(());
+    }
+    step(component, command("rustup").args(["component", "add", component]))
+}
+
+/// The cargo-deny on the path, or else one of our own in the target folder.
+fn cargo_deny() -> Outcome<PathBuf> {
+    let tools = root().join("target/tools");
+    let own = tools.join("bin/cargo-deny");
+    let known = ["cargo-deny".into(), own.clone()];
+    if let Some(found) = known.into_iter().find(|path| runs(&mut command(path))) {
+        return Ok(found);
+    }
+    // Unoptimised, it builds several times sooner and still runs in seconds.
+    let mut install = cargo("install cargo-deny --locked --debug --version");
+    step("installing cargo-deny", install.arg(CARGO_DENY_VERSION).arg("--root").arg(tools))?;
+    Ok(own)
+}
+
+fn step(name: &str, command: &mut Command) -> Outcome {
+    eprintln!("==> {name}");
+    let start = Instant::now();
+    let status = command.status().map_err(|error| format!("{name}: cannot start: {error}"))?;
+    eprintln!("==> {name} took {} s", start.elapsed().as_secs());
+    status.success().then_some(()).ok_or_else(|| format!("{name} failed"))
+}
+
+fn runs(tool: &mut Command) -> bool {
+    let status = tool.arg("--version").stdout(Stdio::null()).stderr(Stdio::null()).status();
+    status.is_ok_and(|status| status.success())
+}
+
+fn cargo(arguments: &str) -> Command {
+    let mut cargo = command(env::var_os("CARGO").unwrap_or("cargo".into()));
+    cargo.args(arguments.split(' '));
+    cargo
+}
+
+fn command(program: impl AsRef<Path>) -> Command {
+    let mut command = Command::new(program.as_ref());
+    command.current_dir(root());
+    command
+}
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is inside the workspace")
+}
