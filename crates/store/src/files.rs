@@ -1,0 +1,310 @@
+//! The folder of segment files, shared by the store, the scrub and the transfer.
+//!
+//! Only whoever created a file ever writes to it. Repair removes the file and creates another,
+//! so finished files may be hard-linked between folders.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_runtime::{Blob, Error as RuntimeError, ReadOptions, WriteOptions};
+use commonware_utils::sync::Mutex;
+use tokio::sync::{Mutex as AsyncMutex, watch};
+
+use crate::limits::{CHUNK_BYTES, FILE_BYTES_MAX, PAGE_BYTES, UNSYNCED_BYTES_MAX};
+use crate::segment::{self, Outline, Segment};
+use crate::{Error, Hash, Key, Manifest, Runtime, SegmentRef, page};
+
+/// The storage partition that holds the files. On a real disk it is a folder of this name, in
+/// which each file is named by its hash in hex.
+pub const PARTITION: &str = "segments";
+
+/// The folder of segment files. Open it once, and clone it.
+pub struct Files<E: Runtime>(Arc<Folder<E>>);
+
+struct Folder<E: Runtime> {
+    context: E,
+    files: Mutex<BTreeMap<Hash, Arc<File<E::Blob>>>>,
+    /// Files written here that the caller of [`Files::retain`] may not know yet, oldest first.
+    unclaimed: Mutex<Vec<Hash>>,
+    damaged: watch::Sender<Vec<SegmentRef>>,
+}
+
+/// One name in the folder. Holding it keeps [`Files::retain`] from removing the file.
+pub(crate) struct File<B> {
+    hash: Hash,
+    /// Held while the file is checked, written or removed, and never while waiting for a peer.
+    disk: Arc<AsyncMutex<Disk<B>>>,
+    /// Set once the file has matched its hash. Later damage leaves its other pages usable.
+    segment: Mutex<Option<Arc<Segment<B>>>>,
+}
+
+enum Disk<B> {
+    Absent,
+    Unopened,
+    Open { blob: Arc<B>, len: u64 },
+}
+
+impl<E: Runtime> Files<E> {
+    /// Lists the folder, and reads no file yet. All background work of the store runs under
+    /// `context`, and stops with it.
+    pub async fn open(context: E) -> Result<Self, Error> {
+        let names = match context.scan(PARTITION).await {
+            Err(RuntimeError::PartitionMissing(_)) => Vec::new(),
+            names => names?,
+        };
+        let hashes = names.into_iter().filter_map(|name| Hash::try_from(name).ok());
+        let files = hashes.map(|hash| (hash, File::new(hash, Disk::Unopened))).collect();
+        Ok(Self(Arc::new(Folder {
+            context,
+            files: Mutex::new(files),
+            unclaimed: Mutex::default(),
+            damaged: watch::Sender::default(),
+        })))
+    }
+
+    /// Makes a durable segment of the entries that `entries` returns, in any order. All the work,
+    /// that call too, runs on a thread of its own, so await several at once to use several cores.
+    pub async fn build<V: AsRef<[u8]>>(
+        &self,
+        entries: impl FnOnce() -> Vec<(Key, V)> + Send + 'static,
+    ) -> Result<SegmentRef, Error> {
+        self.offload(|files| async move {
+            let bytes = page::encode(entries().iter().map(|(k, v)| (*k, v.as_ref())).collect());
+            files.write(bytes).await
+        })
+        .await
+    }
+
+    /// The files that a look-up, the scrub or a donation found damaged. Each leaves the list when
+    /// it has been fetched again, or removed.
+    pub fn damaged(&self) -> watch::Receiver<Vec<SegmentRef>> {
+        self.0.damaged.subscribe()
+    }
+
+    /// Removes the files that none of `manifests` names.
+    ///
+    /// It spares an open store's segments, the files of a running fetch, and whatever snapshots
+    /// wrote after the newest file named, so it cannot race with a snapshot on its way to the
+    /// caller. To keep the work of a fetch that has ended or was cut short, name its manifest.
+    pub async fn retain(&self, manifests: &[Manifest]) -> Result<(), Error> {
+        let mut kept: BTreeSet<_> =
+            manifests.iter().flat_map(Manifest::files).map(|f| f.hash).collect();
+        let mut doomed = Vec::new();
+        {
+            let (files, mut unclaimed) = (self.0.files.lock(), self.0.unclaimed.lock());
+            if let Some(newest) = unclaimed.iter().rposition(|hash| kept.contains(hash)) {
+                unclaimed.drain(..=newest);
+            }
+            kept.extend(unclaimed.iter());
+            for file in files.values().filter(|file| !kept.contains(&file.hash)) {
+                if Arc::strong_count(file) == 1
+                    && let Ok(disk) = file.disk.clone().try_lock_owned()
+                {
+                    // The blob stays open in `disk`, so this frees only memory.
+                    *file.segment.lock() = None;
+                    doomed.push((file.clone(), disk));
+                }
+            }
+        }
+        self.offload(|files| async move {
+            for (file, mut disk) in doomed {
+                files.remove(&file, &mut disk).await?;
+                files.clear_damage(&file);
+                let mut known = files.0.files.lock();
+                // Unless someone has asked for it meanwhile, only the map and this loop hold it.
+                if Arc::strong_count(&file) == 2 {
+                    known.remove(&file.hash);
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub(crate) fn context(&self) -> &E {
+        &self.0.context
+    }
+
+    /// Runs `work` off the async threads. It starts at once, and finishes even if the returned
+    /// future is dropped, so no change to the folder is left half done.
+    pub(crate) fn offload<T, F, W>(
+        &self,
+        work: W,
+    ) -> impl Future<Output = Result<T, Error>> + use<E, T, F, W>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+        W: FnOnce(Self) -> F,
+    {
+        let work = work(self.clone());
+        let task = self.0.context.child("worker").shared(true).spawn(|_| work);
+        async move { task.await? }
+    }
+
+    /// The file of this name, whether or not it exists yet.
+    pub(crate) fn file(&self, hash: Hash) -> Arc<File<E::Blob>> {
+        self.0.files.lock().entry(hash).or_insert_with(|| File::new(hash, Disk::Absent)).clone()
+    }
+
+    /// Every file that has matched its hash.
+    pub(crate) fn segments(&self) -> Vec<Arc<Segment<E::Blob>>> {
+        self.0.files.lock().values().filter_map(|file| file.segment()).collect()
+    }
+
+    /// Reads the whole file and tells whether it matches its hash. `visit` sees each page
+    /// *before* that is known.
+    pub(crate) async fn check(
+        &self,
+        file: &File<E::Blob>,
+        visit: impl FnMut(&[u8]),
+    ) -> Result<bool, Error> {
+        self.check_locked(file, &mut *file.disk.lock().await, visit).await
+    }
+
+    /// Makes `bytes` a durable file, unless it already is one.
+    pub(crate) async fn write(&self, bytes: Vec<u8>) -> Result<SegmentRef, Error> {
+        assert!(bytes.len() <= FILE_BYTES_MAX, "the tail must be sealed before it is this long");
+        let mut outline = Outline::default();
+        outline.extend(&bytes);
+        let reference = outline.reference();
+        let file = self.file(reference.hash);
+        {
+            let mut unclaimed = self.0.unclaimed.lock();
+            unclaimed.retain(|hash| *hash != file.hash);
+            unclaimed.push(file.hash);
+        }
+
+        // A sound copy must stay: a checkpoint may name it, and we may crash while replacing it.
+        let mut disk = file.disk.lock().await;
+        if !self.check_locked(&file, &mut disk, |_| ()).await? {
+            let blob = self.create(&file, &mut disk, reference.len).await?;
+            let bytes = Bytes::from(bytes);
+            for (i, piece) in bytes.chunks(UNSYNCED_BYTES_MAX).enumerate() {
+                let offset = (i * UNSYNCED_BYTES_MAX) as u64;
+                blob.write_at(offset, bytes.slice_ref(piece), WriteOptions::default()).await?;
+                blob.sync().await?;
+            }
+            self.adopt(&file, Segment::new(blob, outline));
+        }
+        Ok(reference)
+    }
+
+    /// Records damage, and returns the error that tells of it.
+    pub(crate) fn report_damage(&self, reference: SegmentRef) -> Error {
+        let files = self.0.files.lock();
+        self.0.damaged.send_if_modified(|damaged| {
+            let is_news = files.contains_key(&reference.hash) && !damaged.contains(&reference);
+            if is_news {
+                tracing::error!(file = ?reference, "a segment file is damaged");
+                damaged.push(reference);
+            }
+            is_news
+        });
+        Error::Damaged(vec![reference])
+    }
+
+    async fn check_locked(
+        &self,
+        file: &File<E::Blob>,
+        disk: &mut Disk<E::Blob>,
+        mut visit: impl FnMut(&[u8]),
+    ) -> Result<bool, Error> {
+        if let Some((blob, len)) = self.open_blob(file, disk).await? {
+            let mut outline = Outline::default();
+            for offset in (0..len).step_by(CHUNK_BYTES) {
+                let chunk = segment::read(&blob, offset, CHUNK_BYTES, len, ReadOptions::default());
+                let Ok(chunk) = chunk.await else { break };
+                outline.extend(&chunk);
+                chunk.chunks(PAGE_BYTES).for_each(&mut visit);
+            }
+            let segment = Segment::new(blob.clone(), outline);
+            if segment.reference.hash == file.hash {
+                // A fetch may have written it and not synced. Otherwise this costs nothing.
+                blob.sync().await?;
+                self.adopt(file, segment);
+                return Ok(true);
+            }
+        }
+        if let Some(segment) = file.segment() {
+            self.report_damage(segment.reference);
+        }
+        Ok(false)
+    }
+
+    /// The blob and its length, unless it is missing or its header is damaged.
+    async fn open_blob(
+        &self,
+        file: &File<E::Blob>,
+        disk: &mut Disk<E::Blob>,
+    ) -> Result<Option<(Arc<E::Blob>, u64)>, Error> {
+        if let Disk::Unopened = disk {
+            match self.0.context.open(PARTITION, &file.hash).await {
+                Ok((blob, len)) => *disk = Disk::Open { blob: Arc::new(blob), len },
+                Err(
+                    RuntimeError::BlobCorrupt(..)
+                    | RuntimeError::BlobLayoutMismatch { .. }
+                    | RuntimeError::BlobVersionMismatch { .. }
+                    | RuntimeError::ReadFailed,
+                ) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(match disk {
+            Disk::Open { blob, len } => Some((blob.clone(), *len)),
+            Disk::Absent | Disk::Unopened => None,
+        })
+    }
+
+    /// Puts an empty blob in the file's place, to be filled with `len` bytes.
+    async fn create(
+        &self,
+        file: &File<E::Blob>,
+        disk: &mut Disk<E::Blob>,
+        len: u64,
+    ) -> Result<Arc<E::Blob>, Error> {
+        self.remove(file, disk).await?;
+        // A failed open may still leave a file behind.
+        *disk = Disk::Unopened;
+        let blob = Arc::new(self.0.context.open(PARTITION, &file.hash).await?.0);
+        *disk = Disk::Open { blob: blob.clone(), len };
+        Ok(blob)
+    }
+
+    async fn remove(&self, file: &File<E::Blob>, disk: &mut Disk<E::Blob>) -> Result<(), Error> {
+        if !matches!(disk, Disk::Absent) {
+            match self.0.context.remove(PARTITION, Some(&file.hash)).await {
+                Ok(()) | Err(RuntimeError::BlobMissing(..)) => *disk = Disk::Absent,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn adopt(&self, file: &File<E::Blob>, segment: Segment<E::Blob>) {
+        *file.segment.lock() = Some(Arc::new(segment));
+        self.clear_damage(file);
+    }
+
+    fn clear_damage(&self, file: &File<E::Blob>) {
+        self.0.damaged.send_if_modified(|damaged| {
+            damaged.extract_if(.., |reference| reference.hash == file.hash).count() > 0
+        });
+    }
+}
+
+impl<E: Runtime> Clone for Files<E> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<B> File<B> {
+    pub fn segment(&self) -> Option<Arc<Segment<B>>> {
+        self.segment.lock().clone()
+    }
+
+    fn new(hash: Hash, disk: Disk<B>) -> Arc<Self> {
+        Arc::new(Self { hash, disk: Arc::new(AsyncMutex::new(disk)), segment: Mutex::new(None) })
+    }
+}

@@ -1,0 +1,33 @@
+//! Finds rot in pages that nobody reads, while peers still have good copies.
+
+use std::num::NonZeroU64;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use commonware_runtime::ReadOptions;
+
+use crate::limits::{CHUNK_BYTES, SCRUB_REST};
+use crate::{Files, Runtime, segment};
+
+impl<E: Runtime> Files<E> {
+    /// Reads the files in use again and again, and never returns. What it finds shows in
+    /// [`Files::damaged`].
+    pub async fn scrub(self, bytes_per_s: NonZeroU64) {
+        let pause = Duration::from_secs_f64(CHUNK_BYTES as f64 / bytes_per_s.get() as f64);
+        loop {
+            self.context().sleep(SCRUB_REST).await;
+            // A pass is long, and must not keep removed files open.
+            let segments: Vec<_> = self.segments().iter().map(Arc::downgrade).collect();
+            for segment in segments.iter().filter_map(Weak::upgrade) {
+                for number in 0..segment::chunk_count(&segment.reference) {
+                    // The page cache would hide what the disk really holds.
+                    if segment.chunk(number, ReadOptions::DONT_CACHE).await.is_err() {
+                        self.report_damage(segment.reference);
+                        break;
+                    }
+                    self.context().sleep(pause).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! A file's hash tree, and reading through it.
+//!
+//! ```text
+//! page hash  = BLAKE3(page)
+//! chunk hash = BLAKE3 with CHUNK_CONTEXT (the hashes of its 16 pages)
+//! file hash  = BLAKE3 with FILE_CONTEXT (the hashes of its chunks)
+//! ```
+//!
+//! The tree is not stored. Opening a store reads every page anyway, to build the index.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_runtime::{Blob, ReadOptions};
+
+use crate::limits::{CHUNK_BYTES, PAGE_BYTES};
+use crate::{Hash, Key, SegmentRef, page};
+
+const CHUNK_CONTEXT: &str = "harbormint 2027-01 segment chunk";
+const FILE_CONTEXT: &str = "harbormint 2027-01 segment file";
+const CHUNK_PAGES: usize = CHUNK_BYTES / PAGE_BYTES;
+
+/// An open file that matched its hash. Disks rot, so every read is verified again.
+pub(crate) struct Segment<B> {
+    pub reference: SegmentRef,
+    blob: Arc<B>,
+    outline: Outline,
+}
+
+/// What is kept in memory of a file: 48 bytes a page.
+#[derive(Default)]
+pub(crate) struct Outline {
+    first_keys: Vec<Key>,
+    page_hashes: Vec<Hash>,
+    len: u64,
+    entries: u64,
+}
+
+/// Bytes that could not be read, or did not match their hash.
+pub(crate) struct Damage;
+
+impl<B: Blob> Segment<B> {
+    pub fn new(blob: Arc<B>, outline: Outline) -> Self {
+        Self { reference: outline.reference(), blob, outline }
+    }
+
+    /// Finds `key` with at most one read, however the keys are spread.
+    pub async fn get(&self, key: &Key) -> Result<Option<Bytes>, Damage> {
+        let later_page = self.outline.first_keys.partition_point(|first| first <= key);
+        let Some(number) = later_page.checked_sub(1) else { return Ok(None) };
+        let page = self.pages(number, 1, ReadOptions::default()).await?;
+        let entry = page::entries(&page).find(|(found, _)| found == key);
+        Ok(entry.map(|(_, value)| Bytes::copy_from_slice(value)))
+    }
+
+    /// Reads chunk `number`, which must be below [`chunk_count`].
+    pub async fn chunk(&self, number: usize, options: ReadOptions) -> Result<Bytes, Damage> {
+        self.pages(number * CHUNK_PAGES, CHUNK_PAGES, options).await
+    }
+
+    async fn pages(
+        &self,
+        first: usize,
+        most: usize,
+        options: ReadOptions,
+    ) -> Result<Bytes, Damage> {
+        let offset = (first * PAGE_BYTES) as u64;
+        let bytes =
+            read(&self.blob, offset, most * PAGE_BYTES, self.reference.len, options).await?;
+        let mut pages = bytes.chunks(PAGE_BYTES).zip(&self.outline.page_hashes[first..]);
+        if pages.all(|(page, hash)| blake3::hash(page) == *hash) { Ok(bytes) } else { Err(Damage) }
+    }
+}
+
+impl Outline {
+    /// Takes in the next pages of the file.
+    pub fn extend(&mut self, pages: &[u8]) {
+        for page in pages.chunks(PAGE_BYTES) {
+            let mut first = u128::MAX;
+            page::entries(page).for_each(|(key, _)| {
+                first = first.min(u128::from_be_bytes(key));
+                self.entries += 1;
+            });
+            self.first_keys.push(first.to_be_bytes());
+            self.page_hashes.push(blake3::hash(page).into());
+        }
+        self.len += pages.len() as u64;
+    }
+
+    pub fn reference(&self) -> SegmentRef {
+        let hash = file_hash(self.chunk_hashes().as_flattened());
+        SegmentRef { hash, len: self.len, entries: self.entries }
+    }
+
+    fn chunk_hashes(&self) -> Vec<Hash> {
+        self.page_hashes.chunks(CHUNK_PAGES).map(join_pages).collect()
+    }
+}
+
+pub(crate) fn chunk_count(file: &SegmentRef) -> usize {
+    file.len.div_ceil(CHUNK_BYTES as u64) as usize
+}
+
+pub(crate) fn file_hash(chunk_hashes: &[u8]) -> Hash {
+    blake3::derive_key(FILE_CONTEXT, chunk_hashes)
+}
+
+/// Reads `most` bytes at `offset`, or those before `end`. Nothing is verified.
+pub(crate) async fn read(
+    blob: &impl Blob,
+    offset: u64,
+    most: usize,
+    end: u64,
+    options: ReadOptions,
+) -> Result<Bytes, Damage> {
+    let len = (end - offset).min(most as u64) as usize;
+    let buffers = blob.read_at(offset, len, options).await.map_err(|_| Damage)?;
+    Ok(buffers.coalesce().freeze().into())
+}
+
+fn join_pages(page_hashes: &[Hash]) -> Hash {
+    blake3::derive_key(CHUNK_CONTEXT, page_hashes.as_flattened())
+}

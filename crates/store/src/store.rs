@@ -1,0 +1,239 @@
+//! The map itself: a tail, the tails being sealed, and the segments with their index.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+
+use ahash::RandomState;
+use bytes::Bytes;
+use commonware_utils::sync::Mutex;
+use futures::future::{self, BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use rand_core::Rng;
+
+use crate::files::File;
+use crate::index::{Index, Room};
+use crate::limits::{LOADS_MAX, PAGE_READS_MAX};
+use crate::tail::{Frozen, Tail};
+use crate::{Error, Files, Key, Manifest, Runtime, SegmentRef, page};
+
+/// An insert-only map. See the [crate] documentation.
+pub struct Store<E: Runtime> {
+    files: Files<E>,
+    salt: RandomState,
+    tail: Tail,
+    sealed: Arc<Mutex<Sealed<E::Blob>>>,
+    /// The newest snapshot. Each waits for the one before, so only one at a time alters `sealed`.
+    snapshot: Shared<BoxFuture<'static, Result<Manifest, Error>>>,
+}
+
+/// Everything older than the tail. An entry moves from `sealing` to `segments` under one hold of
+/// the lock, so a look-up finds it in one or the other.
+struct Sealed<B> {
+    index: Index,
+    segments: Vec<Arc<File<B>>>,
+    /// Tails whose segments are still being written or indexed, oldest first.
+    sealing: VecDeque<Tail>,
+}
+
+impl<E: Runtime> Store<E> {
+    /// Opens the store that `manifest` describes, verifying every byte of it. `rng`, usually the
+    /// runtime's context, gives the index its secret salt.
+    pub async fn open(
+        mut rng: impl Rng,
+        files: Files<E>,
+        manifest: &Manifest,
+    ) -> Result<Self, Error> {
+        let [a, b, c, d] = std::array::from_fn(|_| rng.next_u64());
+        let salt = RandomState::with_seeds(a, b, c, d);
+        let sealed =
+            Sealed { index: Index::new(&salt), segments: Vec::new(), sealing: VecDeque::new() };
+        let mut store = Self {
+            files,
+            tail: Tail::new(&salt),
+            salt,
+            sealed: Arc::new(Mutex::new(sealed)),
+            snapshot: future::ok(Manifest::default()).boxed().shared(),
+        };
+        store.advance(manifest).await?;
+        Ok(store)
+    }
+
+    /// Replaces the contents by those of a later manifest, reading only the files that are new.
+    /// If it fails or is dropped, the contents stay as they were.
+    pub async fn advance(&mut self, manifest: &Manifest) -> Result<(), Error> {
+        let held = self.snapshot.clone().await?.segments;
+        let new = manifest.segments.strip_prefix(&held[..]).ok_or(Error::Diverged)?;
+        let new_files: Vec<_> = new.iter().map(|segment| self.files.file(segment.hash)).collect();
+
+        let mut index = self.sealed.lock().index.clone();
+        let sizes: Vec<_> = new.iter().map(|segment| segment.entries).collect();
+        let reserve = async move {
+            let rooms = index.reserve(held.len(), &sizes);
+            Ok((index, rooms))
+        };
+        let (index, rooms) = self.files.offload(|_| reserve).await?;
+
+        let tail = load_tail(self.files.clone(), manifest.tail, Tail::new(&self.salt));
+        let (tail, mut damaged) =
+            future::try_join(tail, load_segments(&self.files, new, rooms)).await?;
+        damaged.extend(manifest.tail.filter(|_| tail.is_none()));
+        let Some(tail) = tail.filter(|_| damaged.is_empty()) else {
+            return Err(Error::Damaged(damaged));
+        };
+
+        let mut sealed = self.sealed.lock();
+        sealed.index = index;
+        sealed.segments.extend(new_files);
+        self.tail = tail;
+        self.snapshot = future::ok(manifest.clone()).boxed().shared();
+        Ok(())
+    }
+
+    /// Adds an entry. A key keeps the first value that it was given.
+    ///
+    /// # Panics
+    ///
+    /// If the value is longer than [`VALUE_BYTES_MAX`](crate::limits::VALUE_BYTES_MAX).
+    pub fn insert(&mut self, key: Key, value: &[u8]) {
+        self.tail.insert(key, value);
+    }
+
+    /// How many distinct keys were inserted since the last seal. No timing or restart affects it.
+    pub fn tail_entries(&self) -> u64 {
+        self.tail.entries()
+    }
+
+    /// The value of each key as of this call, however much later the future is awaited.
+    pub fn lookup(
+        &self,
+        keys: &[Key],
+    ) -> impl Future<Output = Result<Vec<Option<Bytes>>, Error>> + Send + use<E> {
+        let sealed = self.sealed.lock();
+        let tails = || sealed.sealing.iter().chain([&self.tail]);
+        let in_memory = |key| tails().find_map(|tail| tail.get(key)).map(Bytes::copy_from_slice);
+        let mut values: Vec<_> = keys.iter().map(in_memory).collect();
+
+        let mut reads = Vec::new();
+        // Newest first, so that the oldest value of a key is the one that stays.
+        for (i, number) in sealed.index.candidates(keys).into_iter().rev() {
+            // The index runs ahead of `segments` while a tail is being sealed.
+            if let Some(file) = sealed.segments.get(number) {
+                let (files, file, key) = (self.files.clone(), file.clone(), keys[i]);
+                reads.push(async move { Ok::<_, Error>((i, read(&files, &file, &key).await?)) });
+            }
+        }
+
+        async move {
+            let mut reads = stream::iter(reads).buffered(PAGE_READS_MAX);
+            while let Some((i, value)) = reads.try_next().await? {
+                if value.is_some() {
+                    values[i] = value;
+                }
+            }
+            Ok(values)
+        }
+    }
+
+    /// Makes the contents as of this call durable, in the background. With `seal`, a tail that is
+    /// not empty becomes a segment.
+    ///
+    /// Snapshots may overlap, and finish in order, awaited or not. Once one has failed, so do all
+    /// later ones: the store must be opened again.
+    pub fn snapshot(
+        &mut self,
+        seal: bool,
+    ) -> impl Future<Output = Result<Manifest, Error>> + Send + use<E> {
+        let frozen = self.tail.freeze();
+        if seal && !frozen.is_empty() {
+            let tail = mem::replace(&mut self.tail, Tail::new(&self.salt));
+            self.sealed.lock().sealing.push_back(tail);
+        }
+        let (previous, sealed) = (self.snapshot.clone(), self.sealed.clone());
+        let snapshot = self.files.offload(move |files| async move {
+            let mut segments = previous.await?.segments;
+            if frozen.is_empty() {
+                return Ok(Manifest { segments, tail: None });
+            }
+            let written = files.write(page::encode(frozen.entries().collect())).await?;
+            if !seal {
+                return Ok(Manifest { segments, tail: Some(written) });
+            }
+            finish_seal(&sealed, files.file(written.hash), written.entries, &frozen);
+            segments.push(written);
+            Ok(Manifest { segments, tail: None })
+        });
+        self.snapshot = snapshot.boxed().shared();
+        self.snapshot.clone()
+    }
+}
+
+/// Indexes the oldest tail being sealed, then lets its file answer for it.
+fn finish_seal<B>(sealed: &Mutex<Sealed<B>>, file: Arc<File<B>>, entries: u64, frozen: &Frozen) {
+    let (mut index, number) = {
+        let sealed = sealed.lock();
+        (sealed.index.clone(), sealed.segments.len())
+    };
+    index.reserve(number, &[entries])[0].fill(frozen.entries().map(|(key, _)| key));
+
+    let tail = {
+        let mut sealed = sealed.lock();
+        sealed.index = index;
+        sealed.segments.push(file);
+        sealed.sealing.pop_front()
+    };
+    // Freeing it takes milliseconds, which look-ups must not wait for.
+    drop(tail);
+}
+
+async fn read<E: Runtime>(
+    files: &Files<E>,
+    file: &File<E::Blob>,
+    key: &Key,
+) -> Result<Option<Bytes>, Error> {
+    let segment = file.segment().expect("a store holds only files that have matched their hashes");
+    segment.get(key).await.map_err(|_| files.report_damage(segment.reference))
+}
+
+/// Verifies and indexes `segments`, and returns those that are damaged. What a damaged one left
+/// in the index can only cause a needless read.
+async fn load_segments<E: Runtime>(
+    files: &Files<E>,
+    segments: &[SegmentRef],
+    rooms: Vec<Room>,
+) -> Result<Vec<SegmentRef>, Error> {
+    let load = |(segment, mut room): (SegmentRef, Room)| {
+        files.offload(move |files| async move {
+            let visit = |page: &[u8]| room.fill(page::entries(page).map(|(key, _)| key));
+            let sound = files.check(&files.file(segment.hash), visit).await?;
+            Ok((!sound).then_some(segment))
+        })
+    };
+    let work: Vec<_> = segments.iter().copied().zip(rooms).collect();
+    let loads = stream::iter(work).map(load).buffer_unordered(LOADS_MAX);
+    let mut damaged: Vec<_> = loads.try_filter_map(future::ok).try_collect().await?;
+    damaged.sort_unstable();
+    Ok(damaged)
+}
+
+/// Fills `tail` from its file, or returns `None` if that is damaged.
+async fn load_tail<E: Runtime>(
+    files: Files<E>,
+    reference: Option<SegmentRef>,
+    mut tail: Tail,
+) -> Result<Option<Tail>, Error> {
+    let Some(reference) = reference else { return Ok(Some(tail)) };
+    let load = |files: Files<E>| async move {
+        let mut pages = Vec::new();
+        let visit = |page: &[u8]| pages.push(page.to_vec());
+        if !files.check(&files.file(reference.hash), visit).await? {
+            return Ok(None);
+        }
+        pages
+            .iter()
+            .flat_map(|page| page::entries(page))
+            .for_each(|(key, value)| tail.insert(key, value));
+        Ok(Some(tail))
+    };
+    files.offload(load).await
+}
