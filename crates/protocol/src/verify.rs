@@ -117,8 +117,9 @@ fn check_form(federation: &Federation, request: Arc<Request>) -> Verdict {
     }
     let verified = Verified::unchecked(federation, request);
 
-    // Two serials with one ledger key take 2^64 work to find, and are one note to the ledger.
+    // Two things with one ledger key take 2^64 work to find, and are one thing to the ledger.
     let mut keys = verified.input_keys.clone();
+    keys.push(verified.request.terms.tag.ledger_key());
     keys.sort_unstable();
     require(keys.is_sorted_by(|a, b| a < b), Rejection::RepeatedInput)?;
     Ok(verified)
