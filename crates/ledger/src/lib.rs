@@ -1,1 +1,18 @@
-//! The ledger crate.
+//! The mint's state machine: which requests are accepted, and what the mint owes.
+//!
+//! Every guardian must reach the same state from the same blocks. So this crate knows no clock,
+//! randomness, disk or curve arithmetic. The spent set and the records are too large to hold here:
+//! the caller looks up the [`keys`] that some entries touch, passes them in as a [`View`], and
+//! stores what comes back.
+//!
+//! The double-spend check is [`View::judge`].
+
+mod accepted;
+mod apply;
+mod books;
+mod view;
+
+pub use accepted::Accepted;
+pub use apply::{Applied, Decision, keys};
+pub use books::{Books, Imbalance};
+pub use view::{Standing, View};

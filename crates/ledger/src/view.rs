@@ -1,0 +1,94 @@
+//! A part of the ledger at one position, and what it says about a request.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use harbormint_protocol::{
+    Acceptance, Conflict, FederationId, LedgerKey, Record, Refusal, RequestId, Summary, Tag,
+    decode, encode,
+};
+
+use crate::Accepted;
+
+/// Some of the ledger's keys, all looked up at the same position.
+///
+/// Asking about any other key panics, so "not looked up" can never pass for "not spent".
+#[derive(Debug)]
+pub struct View(BTreeMap<LedgerKey, Option<Bytes>>);
+
+/// Where a request stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// Nothing is in its way yet.
+    Open,
+    /// It is in the ledger.
+    Accepted(Acceptance),
+    /// It never can be.
+    Refused(Refusal),
+}
+
+impl View {
+    /// Pairs each key with what the store holds under it.
+    pub fn new(keys: Vec<LedgerKey>, values: Vec<Option<Bytes>>) -> Self {
+        assert_eq!(keys.len(), values.len(), "each key has an answer");
+        Self(keys.into_iter().zip(values).collect())
+    }
+
+    /// Where the request with this id, tag and inputs stands.
+    pub fn judge(&self, id: RequestId, tag: &Tag, inputs: &[LedgerKey]) -> Standing {
+        // The record comes first, or a request sent again would lose to itself.
+        if let Some(acceptance) = self.acceptance(id, tag) {
+            return Standing::Accepted(acceptance);
+        }
+        // Promise 1: the first spend in the order wins.
+        if inputs.iter().any(|key| self.holds(key)) {
+            return Standing::Refused(Refusal { id, conflict: Conflict::InputSpent });
+        }
+        if self.holds(&tag.ledger_key()) {
+            return Standing::Refused(Refusal { id, conflict: Conflict::TagUsed });
+        }
+        Standing::Open
+    }
+
+    /// Whether the ledger holds `key`. For a note's key, that is whether it is spent.
+    pub fn holds(&self, key: &LedgerKey) -> bool {
+        self.get(key).is_some()
+    }
+
+    /// The record of the request that used `tag`.
+    pub fn record(&self, tag: &Tag) -> Option<Record> {
+        // What does not decode is a spent note whose key collides with the tag's.
+        decode(self.get(&tag.ledger_key())?).ok()
+    }
+
+    /// Where the request with this id and tag was accepted, if it was.
+    pub fn acceptance(&self, id: RequestId, tag: &Tag) -> Option<Acceptance> {
+        self.record(tag).map(|record| record.acceptance).filter(|acceptance| acceptance.id == id)
+    }
+
+    /// Leave to sign the outputs in `summary`, if that very request was accepted.
+    ///
+    /// The ledger keeps no outputs. It keeps the id, which is a hash of them.
+    pub fn accepted(&self, federation: FederationId, summary: Summary) -> Option<Accepted> {
+        let acceptance = self.acceptance(summary.id(federation), &summary.terms.tag)?;
+        Some(Accepted::earlier(acceptance, summary.terms))
+    }
+
+    pub(crate) fn spend(&mut self, key: LedgerKey) -> (LedgerKey, Bytes) {
+        self.insert(key, Bytes::new())
+    }
+
+    pub(crate) fn file(&mut self, tag: &Tag, record: &Record) -> (LedgerKey, Bytes) {
+        self.insert(tag.ledger_key(), encode(record).into())
+    }
+
+    fn insert(&mut self, key: LedgerKey, value: Bytes) -> (LedgerKey, Bytes) {
+        let before = self.0.insert(key, Some(value.clone()));
+        assert_eq!(before, Some(None), "a key is written once");
+        (key, value)
+    }
+
+    fn get(&self, key: &LedgerKey) -> Option<&Bytes> {
+        self.0.get(key).expect("the caller looks up every key that it asks about").as_ref()
+    }
+}
