@@ -122,8 +122,8 @@ proptest! {
         order in prop::collection::vec((0..12u8, prop::collection::btree_set(0..20u8, 1..3)), 1..60),
         batch_len in 1..20usize,
     ) {
-        let mut accepted: Vec<&(u8, BTreeSet<u8>)> = Vec::new();
-        let mut model = |request| {
+        let mut accepted: Vec<(u8, BTreeSet<u8>)> = Vec::new();
+        let mut model = |request: (u8, BTreeSet<u8>)| {
             if let Some(index) = accepted.iter().position(|earlier| *earlier == request) {
                 Ok(index as u64 + 1)
             } else if accepted.iter().any(|earlier| !earlier.1.is_disjoint(&request.1)) {
@@ -135,7 +135,7 @@ proptest! {
                 Ok(accepted.len() as u64)
             }
         };
-        let expected: Vec<_> = order.iter().map(&mut model).collect();
+        let expected: Vec<_> = order.iter().cloned().map(&mut model).collect();
 
         let entries: Vec<_> = order
             .iter()
