@@ -1,0 +1,144 @@
+//! The reserve, reached over a network that is trusted with nothing.
+
+use std::{sync::Arc, time::Duration};
+
+use harbormint_crypto::ed25519::PublicKey;
+use harbormint_protocol::{
+    Account, Amount, Deposit, Federation, FederationId, Paid, Receipt, TransferId,
+};
+use reqwest::{Client, RequestBuilder};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    Accounts, Error, Page, Rejection, Reserve, SignedTransfer,
+    limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS, RECEIPTS_MAX},
+    wire::{Balance, Deposited, Endorsement, Problem, Signed, Statement, Verdict},
+};
+
+/// A client for one federation's reserve. It needs a Tokio runtime. Clones share connections.
+///
+/// It checks the reserve's signature on every answer, and that the answer fits the question.
+#[derive(Clone)]
+pub struct HttpReserve {
+    federation: Arc<Federation>,
+    url: Arc<str>,
+    http: Client,
+}
+
+impl HttpReserve {
+    /// Connects to nothing yet. `url` is for a reserve that is not where the federation file says.
+    pub fn new(federation: &Federation, url: Option<&str>) -> Self {
+        let url = url.unwrap_or(&federation.charter().reserve.url).trim_end_matches('/').into();
+        Self { federation: Arc::new(federation.clone()), url, http: Client::new() }
+    }
+
+    /// Opens the mint's account. Other calls do this by themselves when they need to.
+    pub async fn register(&self) -> Result<(), Error> {
+        let call = self.http.post(format!("{}/mints", self.url)).json(&*self.federation);
+        send::<FederationId>(call).await.map(drop)
+    }
+
+    fn identity(&self) -> &PublicKey {
+        &self.federation.charter().reserve.identity
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: String) -> Result<T, Error> {
+        send(self.http.get(format!("{}{path}", self.url))).await
+    }
+
+    async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &(impl Serialize + ?Sized),
+    ) -> Result<T, Error> {
+        let call = || send(self.http.post(format!("{}{path}", self.url)).json(body));
+        match call().await {
+            Err(Error::Rejected(Rejection::UnknownMint)) => {}
+            answer => return answer,
+        }
+        self.register().await?;
+        call().await
+    }
+
+    fn open<S: Statement>(&self, signed: Signed<S>, fits: impl Fn(&S) -> bool) -> Result<S, Error> {
+        signed.open(self.identity()).filter(fits).ok_or_else(forged)
+    }
+}
+
+impl Reserve for HttpReserve {
+    async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
+        let mint = self.federation.id();
+        let found: Option<_> = self.get(format!("/mints/{mint}/deposits/{transfer}")).await?;
+        // Promise 4: nobody between here and the reserve can invent or alter a deposit.
+        let fits = |said: &Deposited| said.mint == mint && said.deposit.transfer == transfer;
+        found.map(|signed| Ok(self.open(signed, fits)?.deposit)).transpose()
+    }
+
+    async fn endorse(&self, receipts: Vec<Receipt>) -> Result<Vec<Paid>, Error> {
+        let path = format!("/mints/{}/payouts", self.federation.id());
+        let endorsements: Vec<_> = receipts.into_iter().map(Endorsement).collect();
+        let mut all_paid = Vec::new();
+        for part in endorsements.chunks(RECEIPTS_MAX) {
+            let paid: Vec<Paid> = self.post(&path, part).await?;
+            let fits = |paid: &Paid| {
+                part.iter().any(|Endorsement(receipt)| receipt.fact.id == paid.request)
+                    && paid.verify(&self.federation)
+            };
+            if paid.len() > part.len() || !paid.iter().all(fits) {
+                return Err(forged());
+            }
+            all_paid.extend(paid);
+        }
+        Ok(all_paid)
+    }
+}
+
+impl Accounts for HttpReserve {
+    async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, Error> {
+        let id = transfer.transfer.id(self.identity());
+        let signed = self.post("/transfers", &transfer).await?;
+        let verdict = self.open(signed, |said: &Verdict| said.transfer == id)?;
+        verdict.refusal.map_or(Ok(id), |refusal| Err(refusal.into()))
+    }
+
+    async fn balance(&self, account: Account) -> Result<Amount, Error> {
+        let signed = self.get(format!("/accounts/{account}")).await?;
+        Ok(self.open(signed, |said: &Balance| said.account == account)?.amount)
+    }
+
+    async fn journal(&self, after: u64) -> Result<Page, Error> {
+        let signed = self.get(format!("/journal?after={after}")).await?;
+        self.open(signed, |page: &Page| page.after == after)
+    }
+}
+
+async fn send<T: DeserializeOwned>(call: RequestBuilder) -> Result<T, Error> {
+    let call = call.timeout(Duration::from_millis(CALL_TIMEOUT_MS));
+    let mut response = call.send().await.map_err(unreachable)?;
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await.map_err(unreachable)? {
+        if body.len() + chunk.len() > BODY_BYTES_MAX {
+            return Err(forged());
+        }
+        body.extend_from_slice(&chunk);
+    }
+    if response.status().is_success() {
+        return serde_json::from_slice(&body).map_err(|_| forged());
+    }
+    match serde_json::from_slice(&body) {
+        Ok(Problem { rejection: Some(rejection), .. }) => Err(rejection.into()),
+        _ => Err(Error::Unknown(format!("HTTP status {}", response.status()))),
+    }
+}
+
+fn unreachable(error: reqwest::Error) -> Error {
+    let mut cause: &dyn std::error::Error = &error;
+    while let Some(deeper) = cause.source() {
+        cause = deeper;
+    }
+    Error::Unknown(cause.to_string())
+}
+
+fn forged() -> Error {
+    Error::Unknown("what came back is not its signed answer to this call".into())
+}

@@ -1,0 +1,78 @@
+//! What can go wrong, by number.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{FAUCET_AMOUNT_MAX, MINTS_MAX};
+
+/// Why a call to the reserve did not succeed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The transfer has not been made, and never will be.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// Over HTTP this is unsigned, so it settles nothing.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// The call may or may not have had its effect.
+    #[error("the reserve gave no answer that can be believed: {0}")]
+    Unknown(String),
+}
+
+/// The final "no" to a transfer. It is recorded, so that nobody can replay it on a better day.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("a transfer must move some amount")]
+    NoAmount,
+    #[error("the account at the reserve does not hold that much")]
+    InsufficientFunds,
+    #[error("a transfer to a mint must name a claim key")]
+    NoClaimKey,
+    #[error("a mint's account gets nothing from the faucet, and pays only on a receipt")]
+    MintAccount,
+    #[error("the faucet gives at most {FAUCET_AMOUNT_MAX} at a time, until it runs dry")]
+    FaucetLimit,
+}
+
+/// Why a call was not taken up. It changes nothing and is not recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Rejection {
+    #[error("the call is too large, or is not in the form that the reserve's API describes")]
+    Malformed,
+    #[error("the transfer is not signed by the owner of the account")]
+    BadSignature,
+    #[error("no such mint is registered at this reserve")]
+    UnknownMint,
+    #[error("the federation file names another reserve")]
+    OtherReserve,
+    #[error("this reserve already serves {MINTS_MAX} mints")]
+    TooManyMints,
+    #[error("the reserve is busy: try again shortly")]
+    Busy,
+}
+
+impl Error {
+    /// The number by which documents and other programs know it.
+    pub fn code(&self) -> u16 {
+        match self {
+            Self::Refused(refusal) => 601 + *refusal as u16,
+            Self::Rejected(rejection) => 621 + *rejection as u16,
+            Self::Unknown(_) => 640,
+        }
+    }
+}

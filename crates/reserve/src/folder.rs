@@ -1,0 +1,59 @@
+//! The server's files: its key, its database, and a lock against a second server.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    path::Path,
+};
+
+use harbormint_crypto::ed25519::SigningKey;
+use rusqlite::Connection;
+use zeroize::Zeroizing;
+
+use crate::book::Book;
+
+/// The key of the reserve in `folder`, which is made if there is none yet.
+pub fn identity(folder: &Path) -> io::Result<SigningKey> {
+    if !folder.join(KEY_FILE).exists() {
+        write_key(folder, &SigningKey::random(&mut rand::rng()))?;
+    }
+    read_key(folder)
+}
+
+/// Gives the reserve in `folder` a key that was made elsewhere. It never replaces another.
+pub fn save_identity(folder: &Path, key: &SigningKey) -> io::Result<()> {
+    write_key(folder, key)?;
+    if read_key(folder)?.public() != key.public() {
+        return Err(io::Error::new(ErrorKind::AlreadyExists, "the reserve has another key"));
+    }
+    Ok(())
+}
+
+/// Opens the book. The folder stays locked until the file that comes with it is dropped.
+pub(crate) fn open(folder: &Path, identity: SigningKey) -> io::Result<(Book, File)> {
+    let lock = File::create(folder.join("lock"))?;
+    let in_use = |_| io::Error::other(format!("another reserve is using {}", folder.display()));
+    lock.try_lock().map_err(in_use)?;
+    let connection = Connection::open(folder.join("reserve.sqlite")).map_err(io::Error::other)?;
+    Ok((Book::open(connection, identity)?, lock))
+}
+
+const KEY_FILE: &str = "identity.key";
+
+fn read_key(folder: &Path) -> io::Result<SigningKey> {
+    let bytes = Zeroizing::new(fs::read(folder.join(KEY_FILE))?);
+    let damaged = |_| io::Error::new(ErrorKind::InvalidData, "the reserve's key file is damaged");
+    bytes.as_slice().try_into().map(SigningKey::from_seed).map_err(damaged)
+}
+
+/// The file appears whole or not at all, with owner-only rights. The first writer wins.
+fn write_key(folder: &Path, key: &SigningKey) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    file.write_all(key.seed())?;
+    file.as_file().sync_all()?;
+    match file.persist_noclobber(folder.join(KEY_FILE)) {
+        Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => Err(failed.error),
+        _ => File::open(folder)?.sync_all(),
+    }
+}

@@ -1,0 +1,51 @@
+//! The public record of every movement of money, each with the signatures that allowed it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_protocol::{Account, Amount, FederationId, Receipt};
+use serde::{Deserialize, Serialize};
+
+use crate::{SignedTransfer, wire::hex_borsh};
+
+/// A part of the journal.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+pub struct Page {
+    /// How many movements come before this page.
+    pub after: u64,
+    /// In the order in which they were made. Empty only at the journal's end.
+    pub movements: Vec<Movement>,
+    /// How many movements the whole journal had when this page was read.
+    pub length: u64,
+}
+
+/// One change of balances. Replaying them all gives every account's balance.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Movement {
+    /// A member's transfer, which may be a deposit or come from the faucet.
+    Transfer(SignedTransfer),
+    /// A mint's payment for redeemed notes.
+    Payout {
+        /// Who pays.
+        mint: FederationId,
+        /// The order, by t guardians. It names the request, the payee and the amount.
+        #[serde(with = "hex_borsh")]
+        receipt: Receipt,
+    },
+}
+
+impl Movement {
+    /// Who paid (`None` for the faucet), who was paid, and how much.
+    ///
+    /// There is no answer for a receipt without a payout, which no true journal holds.
+    pub fn flow(&self) -> Option<(Option<Account>, Account, Amount)> {
+        match self {
+            Self::Transfer(SignedTransfer { transfer, .. }) => {
+                Some((transfer.from, transfer.to, transfer.amount))
+            }
+            Self::Payout { mint, receipt } => {
+                let payout = receipt.fact.payout?;
+                Some((Some(Account(mint.0)), payout.account, payout.amount))
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The reserve: the ledger that holds the asset which backs the notes.
+//!
+//! Guardians need only [`Reserve`], and members only [`Accounts`]. A real ledger could implement
+//! both. The rest of this crate simulates one, with a faucet in place of real money. Its rules are
+//! all in `book.rs`, and run either behind HTTP ([`serve`], reached by [`HttpReserve`]) or in the
+//! caller's process ([`LocalReserve`]). `docs/reserve.md` describes the API.
+//!
+//! The reserve knows nothing of notes. It takes a mint's word only from t of its guardians.
+
+mod book;
+mod client;
+mod endorsements;
+mod error;
+mod folder;
+mod journal;
+pub mod limits;
+mod local;
+mod server;
+mod tables;
+mod transfer;
+mod wire;
+
+use harbormint_protocol::{Account, Amount, Deposit, Paid, Receipt, TransferId};
+
+pub use client::HttpReserve;
+pub use error::{Error, Refusal, Rejection};
+pub use folder::{identity, save_identity};
+pub use journal::{Movement, Page};
+pub use local::LocalReserve;
+pub use server::{Config, serve, serve_on};
+pub use transfer::{SignedTransfer, Transfer};
+
+/// What one federation's guardians need from the reserve. Every call is safe to repeat or to drop.
+pub trait Reserve: Clone + Send + Sync + 'static {
+    /// The deposit that `transfer` made into this federation's account, if it has made one.
+    ///
+    /// `Some` is the reserve's own word and holds for ever. `None` proves nothing.
+    fn deposit(
+        &self,
+        transfer: TransferId,
+    ) -> impl Future<Output = Result<Option<Deposit>, Error>> + Send;
+
+    /// Delivers attestations of redemptions, and returns the reserve's word for each that is paid.
+    ///
+    /// A receipt here may have any number of attestations: a guardian delivers only its own. The
+    /// reserve pays once t agree. It may forget the others, so deliver them until they are paid.
+    fn endorse(
+        &self,
+        receipts: Vec<Receipt>,
+    ) -> impl Future<Output = Result<Vec<Paid>, Error>> + Send;
+}
+
+/// What members and auditors need from the reserve. Every call is safe to repeat or to drop.
+pub trait Accounts: Send + Sync {
+    /// Makes a transfer, unless it has been made or refused before.
+    ///
+    /// `Ok` and [`Error::Refused`] are final. After any other error, send the same transfer again.
+    fn transfer(
+        &self,
+        transfer: SignedTransfer,
+    ) -> impl Future<Output = Result<TransferId, Error>> + Send;
+
+    /// What an account holds.
+    fn balance(&self, account: Account) -> impl Future<Output = Result<Amount, Error>> + Send;
+
+    /// The page of the journal that follows its first `after` movements.
+    fn journal(&self, after: u64) -> impl Future<Output = Result<Page, Error>> + Send;
+}

@@ -1,0 +1,62 @@
+//! The reserve inside the caller's process, for tests and the deterministic simulator.
+
+use std::sync::{Arc, Mutex};
+
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_protocol::{
+    Account, Amount, Deposit, Federation, FederationId, Paid, Receipt, TransferId,
+};
+use rusqlite::Connection;
+
+use crate::{Accounts, Error, Page, Reserve, SignedTransfer, book::Book};
+
+/// The same rules as the server's, kept in memory. Each call is ready when it is first polled.
+///
+/// Clones share one reserve.
+#[derive(Clone)]
+pub struct LocalReserve {
+    book: Arc<Mutex<Book>>,
+    mint: FederationId,
+}
+
+impl LocalReserve {
+    /// An empty reserve at which `federation` is registered. Panics unless it names `identity`.
+    pub fn new(identity: SigningKey, federation: &Federation) -> Self {
+        let connection = Connection::open_in_memory().expect(IN_MEMORY);
+        let book = Book::open(connection, identity).expect(IN_MEMORY);
+        let reserve = Self { book: Arc::new(Mutex::new(book)), mint: federation.id() };
+        reserve.call(|book| book.register(federation.clone())).expect("it names this reserve");
+        reserve
+    }
+
+    fn call<T>(&self, call: impl FnOnce(&mut Book) -> rusqlite::Result<T>) -> T {
+        self.book.lock().expect("no call panics").transact(call).expect(IN_MEMORY)
+    }
+}
+
+const IN_MEMORY: &str = "a database in memory does not fail";
+
+impl Reserve for LocalReserve {
+    async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
+        Ok(self.call(|book| book.deposit(self.mint, transfer)))
+    }
+
+    async fn endorse(&self, receipts: Vec<Receipt>) -> Result<Vec<Paid>, Error> {
+        Ok(self.call(|book| book.endorse(self.mint, receipts))?)
+    }
+}
+
+impl Accounts for LocalReserve {
+    async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, Error> {
+        let verdict = self.call(|book| book.transfer(transfer))?;
+        verdict.refusal.map_or(Ok(verdict.transfer), |refusal| Err(refusal.into()))
+    }
+
+    async fn balance(&self, account: Account) -> Result<Amount, Error> {
+        Ok(self.call(|book| book.balance(account)).amount)
+    }
+
+    async fn journal(&self, after: u64) -> Result<Page, Error> {
+        Ok(self.call(|book| book.journal(after)))
+    }
+}
