@@ -1,0 +1,143 @@
+//! The server and its client, over real sockets.
+
+mod common;
+
+use std::path::Path;
+
+use axum::{Router, extract::Request};
+use common::{Cast, PAYEE, redemption};
+use futures::future::join_all;
+use harbormint_protocol::{Amount, Federation, TransferId};
+use harbormint_reserve::{
+    Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, identity, limits::RECEIPTS_MAX,
+    save_identity, serve_on,
+};
+use tokio::net::TcpListener;
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.expect("loopback has a free port");
+    let url = format!("http://{}", listener.local_addr().expect("it is bound"));
+    (listener, url)
+}
+
+async fn start(cast: &Cast, folder: &Path) -> (HttpReserve, String) {
+    save_identity(folder, &cast.dealt.reserve).expect("the folder is ours");
+    let (listener, url) = listen().await;
+    tokio::spawn(serve_on(listener, folder.into()));
+    (HttpReserve::new(&cast.dealt.federation, Some(&url)), url)
+}
+
+/// A man in the middle, who gives this one answer to every call.
+async fn impostor(federation: &Federation, answer: String) -> HttpReserve {
+    let (listener, url) = listen().await;
+    let routes = Router::new().fallback(async move |_: Request| answer);
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    HttpReserve::new(federation, Some(&url))
+}
+
+#[tokio::test]
+async fn racing_deposits_spend_each_unit_once() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let (reserve, _) = start(&cast, folder.path()).await;
+    reserve.transfer(cast.faucet(50, 0)).await.unwrap();
+    reserve.transfer(cast.deposit(1, 0)).await.unwrap();
+    let deposits = (0..200).map(|number| reserve.transfer(cast.deposit(1, number / 2)));
+    let outcomes = join_all(deposits).await;
+    assert!(outcomes.chunks(2).all(|copies| copies[0] == copies[1]));
+    assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 100);
+    assert!(outcomes.contains(&Err(Refusal::InsufficientFunds.into())));
+    assert_eq!(reserve.balance(cast.dealt.federation.account()).await, Ok(Amount(50)));
+}
+
+#[tokio::test]
+async fn what_was_answered_is_in_the_files() {
+    let (cast, first, second) = (Cast::new(1), tempfile::tempdir(), tempfile::tempdir());
+    let (first, second) = (first.unwrap(), second.unwrap());
+    let (reserve, _) = start(&cast, first.path()).await;
+    let facts: Vec<_> = (0..=RECEIPTS_MAX as u64).map(|position| redemption(position, 1)).collect();
+    let receipts: Vec<_> = facts.iter().map(|fact| cast.receipt(0..5, *fact)).collect();
+    reserve.transfer(cast.deposit(1, 1)).await.unwrap_err();
+    reserve.transfer(cast.faucet(1000, 0)).await.unwrap();
+    let id = reserve.transfer(cast.deposit(500, 0)).await.unwrap();
+    let paid = reserve.endorse(receipts.clone()).await.unwrap();
+    assert_eq!(paid.len(), facts.len());
+    let journal = reserve.journal(0).await.unwrap();
+
+    // The files of a running server are what `kill -9` would leave.
+    for file in std::fs::read_dir(first.path()).unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), second.path().join(file.file_name())).unwrap();
+    }
+    let (reserve, _) = start(&cast, second.path()).await;
+    assert_eq!(reserve.deposit(id).await.unwrap().unwrap().amount, Amount(500));
+    assert_eq!(reserve.endorse(receipts).await, Ok(paid));
+    assert_eq!(reserve.transfer(cast.deposit(1, 1)).await, Err(Refusal::InsufficientFunds.into()));
+    assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(facts.len() as u64)));
+    assert_eq!(reserve.journal(0).await, Ok(journal));
+}
+
+#[tokio::test]
+async fn a_man_in_the_middle_cannot_invent_a_deposit_or_a_verdict() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let (reserve, url) = start(&cast, folder.path()).await;
+    let federation = &cast.dealt.federation;
+    reserve.transfer(cast.faucet(100, 0)).await.unwrap();
+    let id = reserve.transfer(cast.deposit(30, 0)).await.unwrap();
+    let seen = reqwest::get(format!("{url}/mints/{}/deposits/{id}", federation.id())).await;
+    let seen = seen.unwrap().text().await.unwrap();
+    assert!(impostor(federation, seen.clone()).await.deposit(id).await.unwrap().is_some());
+
+    let mut charter = federation.charter().clone();
+    charter.name = "another mint at the same reserve".into();
+    let neighbour = Federation::new(charter, federation.keyset_specs().to_vec()).unwrap();
+    assert_eq!(HttpReserve::new(&neighbour, Some(&url)).deposit(id).await, Ok(None));
+
+    let claim = cast.deposit(30, 0).transfer.claim.unwrap().to_string();
+    for (federation, answer, asked) in [
+        (federation, seen.replace("\"amount\":30", "\"amount\":31"), id),
+        (federation, seen.replace(&claim, &PAYEE.to_string()), id),
+        (federation, seen.clone(), TransferId([0; 32])),
+        (&neighbour, seen.clone(), id),
+    ] {
+        let answer = impostor(federation, answer).await.deposit(asked).await;
+        assert!(matches!(answer, Err(Error::Unknown(_))), "{answer:?}");
+    }
+
+    let call = reqwest::Client::new().post(format!("{url}/transfers"));
+    let refusal = call.json(&cast.deposit(999, 1)).send().await.unwrap().text().await.unwrap();
+    let replayer = impostor(federation, refusal).await;
+    assert!(matches!(replayer.transfer(cast.deposit(999, 1)).await, Err(Error::Refused(_))));
+    assert!(matches!(replayer.transfer(cast.deposit(30, 0)).await, Err(Error::Unknown(_))));
+
+    let fact = redemption(1, 1);
+    let unsigned = format!(r#"[{{"request":"{}","signature":"{}"}}]"#, fact.id, "11".repeat(64));
+    let answer = impostor(federation, unsigned).await.endorse(cast.endorsements(0, &[fact])).await;
+    assert!(matches!(answer, Err(Error::Unknown(_))));
+}
+
+#[tokio::test]
+async fn bad_calls_get_a_number() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let (_, url) = start(&cast, folder.path()).await;
+    let stranger = HttpReserve::new(&Cast::new(2).dealt.federation, Some(&url));
+    assert_eq!(stranger.register().await, Err(Rejection::OtherReserve.into()));
+    let http = reqwest::Client::new();
+    for call in [
+        http.post(format!("{url}/transfers")).json("nonsense"),
+        http.post(format!("{url}/mints")).body("{"),
+        http.get(format!("{url}/accounts/beef")),
+        http.get(format!("{url}/journal?after=-1")),
+    ] {
+        let problem: serde_json::Value = call.send().await.unwrap().json().await.unwrap();
+        assert_eq!(problem["code"], 621);
+    }
+}
+
+#[tokio::test]
+async fn a_folder_has_one_key_and_one_server() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let (reserve, _) = start(&cast, folder.path()).await;
+    reserve.register().await.unwrap();
+    assert_eq!(identity(folder.path()).unwrap().public(), cast.dealt.reserve.public());
+    save_identity(folder.path(), &cast.member).unwrap_err();
+    serve_on(listen().await.0, folder.path().into()).await.unwrap_err();
+}
