@@ -1,0 +1,77 @@
+//! The federation file and a guardian's key file.
+
+use harbormint_protocol::*;
+use serde_json::{Value, json};
+
+use crate::mint::{MINT, Mint};
+
+fn edited(edit: impl FnOnce(&mut Value)) -> Result<Federation, serde_json::Error> {
+    let mut file = serde_json::to_value(MINT.federation()).unwrap();
+    edit(&mut file);
+    serde_json::from_value(file)
+}
+
+fn list<'a>(file: &'a mut Value, pointer: &str) -> &'a mut Vec<Value> {
+    file.pointer_mut(pointer).unwrap().as_array_mut().unwrap()
+}
+
+#[test]
+fn any_two_quorums_share_an_honest_guardian_and_the_honest_make_a_quorum() {
+    let mut charter = MINT.federation().charter().clone();
+    for n in limits::GUARDIANS_MIN..=limits::GUARDIANS_MAX {
+        charter.guardians.resize(n, charter.guardians[0].clone());
+        let (f, t) = (charter.f(), charter.t());
+        assert!(2 * t - n > f && t + f <= n && 3 * (f + 1) >= n, "n = {n}");
+    }
+}
+
+#[test]
+fn the_id_survives_a_move_and_the_fingerprint_does_not() {
+    let (id, fingerprint) = (MINT.federation().id(), MINT.federation().fingerprint());
+    assert_eq!(edited(|_| ()).unwrap().fingerprint(), fingerprint);
+
+    let moved = edited(|file| file["charter"]["guardians"][0]["url"] = json!("new")).unwrap();
+    assert_eq!(moved.id(), id);
+    assert_ne!(moved.fingerprint(), fingerprint);
+
+    let changes: [fn(&mut Value); 4] = [
+        |file| file["charter"]["name"] = json!("new"),
+        |file| file["charter"]["epochs"]["blocks_max"] = json!(7),
+        |file| file["charter"]["reserve"]["identity"] = json!("00".repeat(32)),
+        |file| list(file, "/keysets/0/denominations").swap(0, 1),
+    ];
+    for change in changes {
+        assert_ne!(edited(change).unwrap().id(), id);
+    }
+}
+
+#[test]
+fn an_unsound_file_is_refused() {
+    let changes: [fn(&mut Value); 8] = [
+        |file| file["version"] = json!(2),
+        |file| file["surprise"] = json!(1),
+        |file| list(file, "/charter/guardians").swap(0, 1),
+        |file| file["charter"]["guardians"][1] = file["charter"]["guardians"][0].clone(),
+        |file| list(file, "/keysets").clear(),
+        |file| list(file, "/keysets/0/denominations").truncate(39),
+        |file| list(file, "/keysets/0/denominations/5/shares").truncate(6),
+        |file| file["keysets"][0]["denominations"][5]["mint"] = json!(format!("c0{:0190}", 0)),
+    ];
+    for (number, change) in changes.into_iter().enumerate() {
+        assert!(edited(change).is_err(), "change {number}");
+    }
+}
+
+#[test]
+fn a_key_file_names_its_owner_only_if_it_is_whole() {
+    let bytes = MINT.0.guardians[4].to_bytes();
+    let owner = |bytes: &[u8], federation| GuardianKeys::from_bytes(bytes)?.owner(federation);
+    assert_eq!(owner(&bytes, MINT.federation()), Some(GuardianId(4)));
+    assert_eq!(owner(&bytes[..bytes.len() - 1], MINT.federation()), None);
+
+    let mut damaged = bytes.to_vec();
+    *damaged.last_mut().unwrap() ^= 1;
+    assert_eq!(owner(&damaged, MINT.federation()), None);
+    let other = Mint::new(7, 1);
+    assert_eq!(owner(&bytes, other.federation()), None);
+}

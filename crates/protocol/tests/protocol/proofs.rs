@@ -1,0 +1,225 @@
+//! Promise 7: a lie convicts its signer, and nothing convicts an honest guardian.
+//!
+//! In each attempt at framing, guardian 0 is honest, and guardians 5 and 6 sign whatever helps.
+
+use std::sync::Arc;
+
+use harbormint_crypto::bls::EncodedPoint;
+use harbormint_protocol::*;
+
+use crate::mint::{MINT, acceptance, invalid_points, mark, refusal};
+
+const HONEST: u8 = 0;
+const CHEATS: [u8; 2] = [5, 6];
+const LIAR: u8 = 6;
+
+#[track_caller]
+fn assert_convicts(proof: Proof) {
+    assert_eq!(proof.culprit(MINT.federation()), Some(GuardianId(LIAR)));
+}
+
+#[track_caller]
+fn assert_fails(proof: Proof) {
+    assert_eq!(proof.culprit(MINT.federation()), None);
+}
+
+fn request(name: &str) -> (Arc<Request>, RequestId) {
+    let request = MINT.sign(&MINT.draft(name, &[0, 1], &[1, 0]));
+    let id = request.id(MINT.federation().id());
+    (Arc::new(request), id)
+}
+
+fn shares(guardian: u8, id: RequestId, shares: Vec<EncodedPoint>) -> Attested {
+    MINT.say(guardian, Statement::Shares(Shares { id, shares }))
+}
+
+fn reading<T>(position: u64, items: Vec<T>) -> Reading<T> {
+    Reading { nonce: Nonce([0; 32]), position: Position(position), items }
+}
+
+fn checked(guardian: u8, position: u64, serial: Serial, spent: bool) -> Attested {
+    MINT.say(guardian, Statement::Checked(reading(position, vec![(serial, spent)])))
+}
+
+fn found(guardian: u8, position: u64, tag: Tag, accepted_at: Option<u64>) -> Attested {
+    let record = accepted_at.map(|position| Record {
+        acceptance: acceptance(RequestId([1; 32]), position),
+        inputs_digest: Digest([2; 32]),
+        keyset: MINT.federation().active_keyset().id(),
+        denominations: Vec::new(),
+    });
+    MINT.say(guardian, Statement::Found(reading(position, vec![(tag, record)])))
+}
+
+#[test]
+fn a_wrong_invalid_or_missing_share_convicts() {
+    let (request, id) = request("a");
+    let right = MINT.shares(LIAR, &request.terms);
+    let mut wrong = vec![vec![right[0]], vec![right[0], right[1], right[1]], vec![right[0]; 2]];
+    wrong.push(MINT.shares(HONEST, &request.terms));
+    wrong.extend(invalid_points().map(|point| vec![right[0], point]));
+    for wrong in wrong {
+        let lie = shares(LIAR, id, wrong);
+        assert_convicts(Proof::BadShare { lie, summary: request.summary(), output: 1 });
+    }
+}
+
+#[test]
+fn honest_shares_cannot_be_made_to_look_bad() {
+    let ((request, id), (other, _)) = (request("a"), request("b"));
+    let honest = shares(HONEST, id, MINT.shares(HONEST, &request.terms));
+    let accuse = |lie: &Attested, summary, output| {
+        assert_fails(Proof::BadShare { lie: lie.clone(), summary, output });
+    };
+    for output in [0, 1, 2, u16::MAX] {
+        accuse(&honest, request.summary(), output);
+    }
+    accuse(&honest, other.summary(), 0);
+    let mut shortened = request.summary();
+    shortened.terms.outputs.pop();
+    accuse(&honest, shortened, 0);
+    accuse(&MINT.say(HONEST, acceptance(id, 1).statement()), request.summary(), 0);
+
+    let mut planted = shares(LIAR, id, MINT.shares(LIAR, &other.terms));
+    planted.attestation.header.guardian = GuardianId(HONEST);
+    accuse(&planted, request.summary(), 0);
+    planted.attestation = honest.attestation;
+    accuse(&planted, request.summary(), 0);
+}
+
+#[test]
+fn an_outcome_other_than_the_certified_one_convicts() {
+    let id = RequestId([1; 32]);
+    let accepted = Outcome::Accepted(MINT.certify(acceptance(id, 5), 0..5));
+    let refused = Outcome::Refused(MINT.certify(refusal(id), 0..3));
+    let payout = Some(Payout { account: Account([6; 32]), amount: Amount(1) });
+    for (said, truth) in [
+        (refusal(id).statement(), &accepted),
+        (acceptance(id, 6).statement(), &accepted),
+        (Acceptance { payout, ..acceptance(id, 5) }.statement(), &accepted),
+        (acceptance(id, 5).statement(), &refused),
+        (Statement::Shares(Shares { id, shares: Vec::new() }), &refused),
+    ] {
+        assert_convicts(Proof::FalseOutcome { lie: MINT.say(LIAR, said), truth: truth.clone() });
+    }
+}
+
+#[test]
+fn an_honest_outcome_cannot_be_made_to_look_false() {
+    let (won, lost) = (RequestId([1; 32]), RequestId([2; 32]));
+    let said = [
+        acceptance(won, 5).statement(),
+        Statement::Shares(Shares { id: won, shares: Vec::new() }),
+        refusal(lost).statement(),
+        // A request can lose its tag first and an input later, so both reasons can be true.
+        Refusal { id: lost, conflict: Conflict::TagUsed }.statement(),
+    ];
+    let mut relabelled = MINT.certify(refusal(lost), 0..3);
+    relabelled.fact.id = won;
+    let truths = [
+        Outcome::Accepted(MINT.certify(acceptance(won, 5), 0..5)),
+        Outcome::Refused(MINT.certify(refusal(lost), 0..3)),
+        Outcome::Refused(relabelled),
+        Outcome::Refused(MINT.certify(refusal(won), CHEATS)),
+        Outcome::Refused(MINT.certify(refusal(won), [5, 6, 6])),
+        Outcome::Accepted(MINT.certify(acceptance(won, 6), CHEATS)),
+        Outcome::Accepted(MINT.certify(acceptance(lost, 6), [5, 5, 5, 6, 6])),
+    ];
+    for (said, truth) in said.iter().flat_map(|said| truths.iter().map(move |truth| (said, truth)))
+    {
+        assert_fails(Proof::FalseOutcome {
+            lie: MINT.say(HONEST, said.clone()),
+            truth: truth.clone(),
+        });
+    }
+}
+
+#[test]
+fn a_read_that_leaves_out_an_earlier_request_convicts() {
+    let (request, id) = request("a");
+    let receipt = MINT.certify(acceptance(id, 5), 0..5);
+    let (serial, tag) = (request.inputs.notes()[1].serial, request.terms.tag);
+    for lie in
+        [checked(LIAR, 5, serial, false), found(LIAR, 5, tag, None), found(LIAR, 9, tag, None)]
+    {
+        assert_convicts(Proof::FalseAbsence {
+            lie,
+            request: request.clone(),
+            receipt: receipt.clone(),
+        });
+    }
+}
+
+#[test]
+fn an_honest_read_cannot_be_made_to_look_stale() {
+    let ((accepted, id), (never, never_id)) = (request("a"), request("b"));
+    let receipt = MINT.certify(acceptance(id, 5), 0..5);
+    let mut backdated = receipt.clone();
+    backdated.fact.position = Position(1);
+    let serial = |request: &Request| request.inputs.notes()[0].serial;
+    let reads = [
+        checked(HONEST, 4, serial(&accepted), false),
+        checked(HONEST, 5, serial(&accepted), true),
+        checked(HONEST, 9, serial(&never), false),
+        found(HONEST, 4, accepted.terms.tag, None),
+        found(HONEST, 5, accepted.terms.tag, Some(5)),
+        found(HONEST, 9, never.terms.tag, None),
+    ];
+    let claims = [
+        (&accepted, receipt.clone()),
+        (&accepted, backdated),
+        (&never, receipt),
+        (&never, MINT.certify(acceptance(never_id, 1), CHEATS)),
+    ];
+    for (request, receipt) in claims {
+        for lie in reads.clone() {
+            assert_fails(Proof::FalseAbsence {
+                lie,
+                request: request.clone(),
+                receipt: receipt.clone(),
+            });
+        }
+    }
+}
+
+#[test]
+fn a_statement_that_three_others_contradict_convicts() {
+    let (serial, tag) = (Serial([1; 32]), Tag([2; 32]));
+    let outvote = |lie, truth: &dyn Fn(u8) -> Attested| {
+        assert_convicts(Proof::Outvoted { lie, others: (0..3).map(truth).collect() });
+    };
+    outvote(checked(LIAR, 5, serial, true), &|by| checked(by, 5 + u64::from(by), serial, false));
+    outvote(checked(LIAR, 5, serial, false), &|by| checked(by, 5 - u64::from(by), serial, true));
+    outvote(found(LIAR, 5, tag, Some(4)), &|by| found(by, 5, tag, None));
+    outvote(found(LIAR, 5, tag, Some(4)), &|by| found(by, 9, tag, Some(3)));
+
+    let anything = || refusal(RequestId([0; 32])).statement();
+    let forked = MINT.say_at(LIAR, mark(5, "false"), anything());
+    outvote(forked, &|by| MINT.say_at(by, mark(5, "true"), anything()));
+}
+
+#[test]
+fn an_honest_guardian_cannot_be_outvoted() {
+    // The note is spent at position 5, and the honest guardian read it before that.
+    let (serial, other) = (Serial([1; 32]), Serial([2; 32]));
+    let lie = checked(HONEST, 4, serial, false);
+    let [fifth, sixth] = CHEATS.map(|cheat| checked(cheat, 4, serial, true));
+    assert_fails(Proof::Outvoted { lie: lie.clone(), others: vec![fifth.clone(), sixth.clone()] });
+
+    let mut forged = fifth.clone();
+    forged.attestation.header.guardian = GuardianId(1);
+    let thirds = [
+        fifth.clone(),
+        sixth.clone(),
+        forged,
+        lie.clone(),
+        checked(1, 5, serial, true),
+        checked(1, 4, serial, false),
+        checked(1, 4, other, true),
+        MINT.say_at(1, mark(101, "true"), lie.statement.clone()),
+    ];
+    for third in thirds {
+        let others = vec![third, fifth.clone(), sixth.clone()];
+        assert_fails(Proof::Outvoted { lie: lie.clone(), others });
+    }
+}
