@@ -10,7 +10,7 @@ use crate::files;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Step 1, for each guardian and the reserve: make an identity, and print its public key.
+    /// Step 1, for each guardian: make an identity, and print its public key.
     Identity {
         /// Where the secret goes. If the file exists, its public key is printed again.
         file: PathBuf,

@@ -3,6 +3,7 @@
 mod ceremony;
 mod files;
 mod process;
+mod reserve;
 
 use std::process::ExitCode;
 
@@ -25,6 +26,8 @@ enum Command {
     /// Found a federation, together with the other guardians.
     #[command(subcommand)]
     Ceremony(ceremony::Command),
+    /// Run the simulated reserve that holds the backing asset.
+    Reserve(reserve::Command),
 }
 
 fn main() -> ExitCode {
@@ -32,6 +35,7 @@ fn main() -> ExitCode {
     process::prepare(tethered);
     let outcome = match command {
         Command::Ceremony(command) => command.run(),
+        Command::Reserve(command) => command.run(),
     };
     if let Err(error) = outcome {
         eprintln!("error: {error:#}");

@@ -35,7 +35,8 @@ impl Local {
         identities.sort();
         let (identities, files): (Vec<_>, Vec<_>) = identities.into_iter().unzip();
 
-        let mut charter = charter(identities, make_identity(program, &layout.keys(Node::Reserve))?);
+        let reserve = harbormint_reserve::identity(&layout.data(Node::Reserve))?;
+        let mut charter = charter(identities, reserve.public());
         charter.check()?;
         ports.assign(&mut charter);
         amend(&mut charter);
@@ -52,7 +53,7 @@ impl Local {
     pub fn dealt(program: &Path, layout: Layout, ports: Ports, dealt: &Dealt) -> Result<Self> {
         let federation = &dealt.federation;
         create(&layout)?;
-        write_secret(&layout.keys(Node::Reserve), dealt.reserve.seed())?;
+        harbormint_reserve::save_identity(&layout.data(Node::Reserve), &dealt.reserve)?;
         for (id, keys) in federation.guardian_ids().zip(&dealt.guardians) {
             write_secret(&layout.keys(Node::Guardian(id)), &keys.to_bytes())?;
         }

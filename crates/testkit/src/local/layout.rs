@@ -36,7 +36,7 @@ impl Layout {
         self.0.join("federation.json")
     }
 
-    /// A guardian's key file, or the reserve's identity.
+    /// A guardian's key file.
     pub fn keys(&self, node: Node) -> PathBuf {
         self.0.join("keys").join(node.to_string())
     }

@@ -184,8 +184,6 @@ impl Local {
         match node {
             Node::Reserve => arguments! {
                 "reserve",
-                "--federation" = layout.federation(),
-                "--identity" = layout.keys(node),
                 "--data" = layout.data(node),
                 "--listen" = ports.reserve().to_string(),
             },

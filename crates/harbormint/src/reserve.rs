@@ -1,0 +1,32 @@
+//! `harbormint reserve`: the simulated ledger of the backing asset.
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use harbormint_reserve::{Config, identity, serve};
+
+#[derive(Args)]
+pub struct Command {
+    /// The folder for its key and its database. It is made if it is missing.
+    #[arg(long, env = "HARBORMINT_DATA")]
+    data: PathBuf,
+
+    /// Where to serve HTTP.
+    #[arg(long, env = "HARBORMINT_LISTEN", default_value = "0.0.0.0:7410")]
+    listen: SocketAddr,
+
+    /// Only print its public key, which a charter needs.
+    #[arg(long)]
+    print_identity: bool,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        if self.print_identity {
+            println!("{}", identity(&self.data)?.public());
+            return Ok(());
+        }
+        serve(Config { folder: self.data, listen: self.listen }).context("the reserve has stopped")
+    }
+}
