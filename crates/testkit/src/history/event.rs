@@ -31,7 +31,7 @@ pub enum Event {
     Sent {
         /// An encoded request, or anything else.
         bytes: Vec<u8>,
-        /// Made to be rejected. This is not believed: it only keeps the request in every sample.
+        /// Made to be rejected. It needs no outcome, and if it is accepted it is checked in full.
         suspect: bool,
     },
     /// A client took this as the final answer to a request.

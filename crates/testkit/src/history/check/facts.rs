@@ -1,0 +1,341 @@
+//! Boils events down to what the checks need, keeping only what is really signed.
+
+use std::{collections::HashMap, sync::Arc};
+
+use harbormint_crypto::{bls::EncodedPoint, ed25519::Signature};
+use harbormint_protocol::{
+    Acceptance, Attestation, Attested, Certificate, Conflict, Deposit, Fact, Federation, GuardianId,
+    Header, Inputs, Mark, Nonce, Outcome, Payout, Query, Reply, Request, RequestId, Statement,
+    decode, encode,
+};
+
+use super::{
+    Guardians, Key, Moment, bit, key,
+    sent::{Sample, Sent, record_key},
+};
+use crate::history::{Books, Event, RecordError, record::Chunk};
+
+macro_rules! facts {
+    ($($(#[$doc:meta])* $field:ident: $item:ty,)*) => {
+        /// What a record holds. Who cheated is not known until all of it has been read.
+        #[derive(Default)]
+        pub struct Facts {
+            $($(#[$doc])* pub $field: Vec<$item>,)*
+        }
+
+        impl Facts {
+            pub fn join(mut all: Vec<Self>) -> Self {
+                let mut joined = Self::default();
+                $(
+                    joined.$field.reserve_exact(all.iter().map(|one| one.$field.len()).sum());
+                    for one in &mut all {
+                        joined.$field.extend(std::mem::take(&mut one.$field));
+                    }
+                )*
+                joined
+            }
+        }
+    };
+}
+
+facts! {
+    spent_before: Key,
+    sent: Sent,
+    sightings: Sighting,
+    /// The shares of requests in the sample, and under `None` their blind signatures.
+    sampled_points: (RequestId, Option<GuardianId>, Vec<EncodedPoint>),
+    /// Every blind signature.
+    issued_points: Key,
+    marks: (GuardianId, Mark),
+    /// A guardian had signed something about this position by then.
+    progress: (GuardianId, Moment, u64),
+    asked: (Nonce, Moment),
+    readings: Reading,
+    beliefs: Belief,
+    /// A guardian said that it had seen this transfer.
+    deposits_attested: (GuardianId, Deposit),
+    /// What was not properly signed, from a guardian or else as a client believed it.
+    unsigned: (Option<GuardianId>, String),
+    convictions: (GuardianId, &'static str),
+    cheats: GuardianId,
+    lost_disks: (GuardianId, Moment),
+    /// Each part has its own copy of the journal.
+    reserve_in: (u16, Deposit),
+    reserve_out: (u16, RequestId, Payout),
+    closings: (Header, Moment, Books),
+}
+
+/// Something that was learnt about a request.
+pub struct Sighting {
+    pub id: RequestId,
+    pub at: Moment,
+    pub signers: Guardians,
+    pub said: Said,
+}
+
+pub enum Said {
+    /// `in_record` if it was part of a read, from which no receipt can be made.
+    Accepted { position: u64, payout: Option<Box<Payout>>, in_record: bool },
+    Refused(Conflict),
+    Shares(Points),
+    Signatures(Points),
+    GaveUp,
+}
+
+/// Stands for a list of shares or signatures.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Points {
+    pub count: u32,
+    digest: Key,
+}
+
+/// One guardian's answer to a read.
+pub struct Reading {
+    pub guardian: GuardianId,
+    pub nonce: Nonce,
+    pub position: u64,
+    pub notes: Vec<(Key, bool)>,
+    pub tags: Vec<(Key, Option<(RequestId, Key)>)>,
+}
+
+/// What a client made of a read.
+pub struct Belief {
+    pub asked: Moment,
+    pub answered: Moment,
+    pub notes: Vec<(Key, bool)>,
+}
+
+struct Reader<'a> {
+    federation: &'a Federation,
+    sample: Sample,
+    now: Moment,
+    /// Many answers come out of one bulletin, whose signature need be verified only once.
+    bulletins: HashMap<([u8; 32], Signature), bool>,
+    facts: Facts,
+}
+
+impl Facts {
+    pub fn read(
+        federation: &Federation,
+        part: u16,
+        sample: Sample,
+        chunk: &Chunk,
+    ) -> Result<Self, RecordError> {
+        let now = Moment { part, time_us: 0 };
+        let mut reader =
+            Reader { federation, sample, now, bulletins: HashMap::new(), facts: Self::default() };
+        chunk.for_each(|time_us, event| {
+            reader.now.time_us = time_us;
+            reader.event(event);
+        })?;
+        Ok(reader.facts)
+    }
+}
+
+impl Reader<'_> {
+    fn event(&mut self, event: Event) {
+        let (facts, now) = (&mut self.facts, self.now);
+        match event {
+            Event::SpentBefore(serials) => facts.spent_before.extend(serials.iter().map(|s| key(&s.0))),
+            Event::Sent { bytes, suspect } => {
+                if let Ok(request) = decode(&bytes) {
+                    self.request(request, suspect);
+                }
+            }
+            Event::Outcome { outcome, signatures } => self.outcome(&outcome, signatures),
+            Event::GaveUp(id) => self.sight(id, 0, Said::GaveUp),
+            Event::Read { asked_us, believed, answers } => {
+                let asked = Moment { time_us: asked_us, ..now };
+                let notes = believed.iter().map(|(serial, spent)| (key(&serial.0), *spent)).collect();
+                facts.beliefs.push(Belief { asked, answered: now, notes });
+                for answer in &answers {
+                    self.facts.asked.extend(nonce(&answer.statement).map(|nonce| (nonce, asked)));
+                    self.attested(answer);
+                }
+            }
+            Event::FrameSent(_, frame) => {
+                decode::<Vec<Query>>(&frame).into_iter().flatten().for_each(|q| self.query(q));
+            }
+            Event::FrameReceived(from, frame) => self.reply(from, &frame),
+            Event::Proof(proof) => {
+                facts.convictions.extend(proof.culprit(self.federation).map(|g| (g, proof.offence())));
+            }
+            Event::Convicted(guardian) => facts.convictions.push((guardian, "evidence from ordering")),
+            Event::Cheats(guardian) => facts.cheats.push(guardian),
+            Event::LostDisk(guardian) => facts.lost_disks.push((guardian, now)),
+            Event::ReserveIn(deposit) => facts.reserve_in.push((now.part, deposit)),
+            Event::ReserveOut(id, payout) => facts.reserve_out.push((now.part, id, payout)),
+            Event::Closing { attested, books } => {
+                if self.attested(&attested) {
+                    self.facts.closings.push((attested.attestation.header, now, books));
+                }
+            }
+        }
+    }
+
+    fn request(&mut self, request: Arc<Request>, suspect: bool) {
+        let mut sent = Sent::new(self.federation, request.clone(), self.now, suspect, self.sample);
+        if let Inputs::Deposit(deposit) = &request.inputs
+            && self.quorum(deposit, self.federation.t()).is_none()
+        {
+            sent.flaw = Some("has a deposit that no quorum attested");
+        }
+        self.facts.sent.push(sent);
+    }
+
+    fn query(&mut self, query: Query) {
+        match query {
+            Query::Submit(request) | Query::Inquire(request) => self.request(request, false),
+            Query::Check { nonce, .. } | Query::Find { nonce, .. } => {
+                self.facts.asked.push((nonce, self.now));
+            }
+            _ => {}
+        }
+    }
+
+    fn outcome(&mut self, outcome: &Outcome, signatures: Vec<EncodedPoint>) {
+        let (id, federation) = (outcome.id(), self.federation);
+        let (signers, statement) = match outcome {
+            Outcome::Accepted(c) => (self.quorum(c, federation.t()), c.fact.statement()),
+            Outcome::Refused(c) => (self.quorum(c, federation.f() + 1), c.fact.statement()),
+        };
+        match signers {
+            Some(signers) => self.statement(signers, &statement),
+            None => self.facts.unsigned.push((None, format!("no quorum signed the outcome of {id}"))),
+        }
+        if !signatures.is_empty() {
+            self.facts.issued_points.extend(signatures.iter().map(|point| key(&point.0)));
+            self.sight(id, 0, Said::Signatures(Points::of(&signatures)));
+            if self.sample.has(id) {
+                self.facts.sampled_points.push((id, None, signatures));
+            }
+        }
+    }
+
+    fn reply(&mut self, from: GuardianId, frame: &[u8]) {
+        let bulletin = match decode(frame) {
+            Ok(Reply::Notices(_)) => return,
+            Ok(Reply::Bulletin(bulletin)) => bulletin.open(self.federation),
+            Err(_) => None,
+        };
+        let Some(bulletin) = bulletin else {
+            return self.facts.unsigned.push((Some(from), format!("a frame from guardian {from}")));
+        };
+        let header = bulletin.header();
+        self.header(header);
+        for statement in bulletin.statements() {
+            self.beyond_header(header, statement);
+            self.statement(bit(header.guardian), statement);
+        }
+    }
+
+    fn attested(&mut self, Attested { statement, attestation }: &Attested) -> bool {
+        let (guardian, is_signed) = (attestation.guardian(), self.is_signed(attestation, statement));
+        if is_signed {
+            self.statement(bit(guardian), statement);
+        } else {
+            self.facts.unsigned.push((None, format!("an answer in the name of guardian {guardian}")));
+        }
+        is_signed
+    }
+
+    /// Who signed `certificate`, if at least `needed` did.
+    fn quorum<F: Fact>(&mut self, certificate: &Certificate<F>, needed: usize) -> Option<Guardians> {
+        let statement = certificate.fact.statement();
+        let good = certificate.attestations.iter().filter(|a| self.is_signed(a, &statement));
+        let signers = good.fold(0, |signers, attestation| signers | bit(attestation.guardian()));
+        (signers.count_ones() as usize >= needed).then_some(signers)
+    }
+
+    fn is_signed(&mut self, attestation: &Attestation, statement: &Statement) -> bool {
+        let Some(signed) = attestation.signed(self.federation, statement) else { return false };
+        // The message covers the guardian's number, and so settles the key.
+        let mut is_new = false;
+        let is_valid = *self.bulletins.entry((signed.message, signed.signature)).or_insert_with(|| {
+            is_new = true;
+            signed.key.verify(&signed.message, &signed.signature)
+        });
+        if is_valid {
+            if is_new {
+                self.header(attestation.header);
+            }
+            self.beyond_header(attestation.header, statement);
+        }
+        is_valid
+    }
+
+    fn header(&mut self, Header { guardian, mark }: Header) {
+        self.facts.marks.push((guardian, mark));
+        self.facts.progress.push((guardian, self.now, mark.position.0));
+    }
+
+    /// A statement may speak of a later position than the header over it.
+    fn beyond_header(&mut self, header: Header, statement: &Statement) {
+        let position = match statement {
+            Statement::Accepted(acceptance) => acceptance.position,
+            Statement::Checked(reading) => reading.position,
+            Statement::Found(reading) => reading.position,
+            _ => return,
+        };
+        if position > header.mark.position {
+            self.facts.progress.push((header.guardian, self.now, position.0));
+        }
+    }
+
+    /// Only acceptances and refusals come with more than one signer.
+    fn statement(&mut self, signers: Guardians, statement: &Statement) {
+        let guardian = GuardianId(signers.trailing_zeros() as u8);
+        let reading = |nonce, position, notes, tags| Reading { guardian, nonce, position, notes, tags };
+        match statement {
+            Statement::Accepted(acceptance) => self.acceptance(signers, acceptance, false),
+            Statement::Refused(refusal) => {
+                self.sight(refusal.id, signers, Said::Refused(refusal.conflict));
+            }
+            Statement::Shares(shares) => {
+                self.sight(shares.id, signers, Said::Shares(Points::of(&shares.shares)));
+                if self.sample.has(shares.id) {
+                    self.facts.sampled_points.push((shares.id, Some(guardian), shares.shares.clone()));
+                }
+            }
+            Statement::Deposited(deposit) => self.facts.deposits_attested.push((guardian, *deposit)),
+            Statement::Checked(read) => {
+                let notes = read.items.iter().map(|(serial, spent)| (key(&serial.0), *spent));
+                self.facts.readings.push(reading(read.nonce, read.position.0, notes.collect(), vec![]));
+            }
+            Statement::Found(read) => {
+                let mut tags = Vec::new();
+                for (tag, record) in &read.items {
+                    let found = record.as_ref().map(|r| {
+                        self.acceptance(signers, &r.acceptance, true);
+                        (r.acceptance.id, record_key(r.inputs_digest, r.keyset, &r.denominations))
+                    });
+                    tags.push((key(&tag.0), found));
+                }
+                self.facts.readings.push(reading(read.nonce, read.position.0, vec![], tags));
+            }
+        }
+    }
+
+    fn acceptance(&mut self, signers: Guardians, acceptance: &Acceptance, in_record: bool) {
+        let (position, payout) = (acceptance.position.0, acceptance.payout.map(Box::new));
+        self.sight(acceptance.id, signers, Said::Accepted { position, payout, in_record });
+    }
+
+    fn sight(&mut self, id: RequestId, signers: Guardians, said: Said) {
+        self.facts.sightings.push(Sighting { id, at: self.now, signers, said });
+    }
+}
+
+impl Points {
+    fn of(points: &[EncodedPoint]) -> Self {
+        Self { count: points.len() as u32, digest: key(&encode(points)) }
+    }
+}
+
+fn nonce(statement: &Statement) -> Option<Nonce> {
+    match statement {
+        Statement::Checked(reading) => Some(reading.nonce),
+        Statement::Found(reading) => Some(reading.nonce),
+        _ => None,
+    }
+}

@@ -1,0 +1,167 @@
+//! Promise 3: one sequence of changes, which agrees with the clients' clocks.
+
+use borsh::BorshSerialize;
+use harbormint_protocol::{Digest, Mark, RequestId, hash};
+use rayon::prelude::*;
+
+use super::{Facts, Fate, Moment, Promise, Run, accepted};
+
+/// The accepted requests in the order of their positions.
+pub struct Order<'a> {
+    pub accepted: Vec<(u64, &'a Fate)>,
+    /// Those of them that have a payout.
+    pub redemptions: Vec<(u64, RequestId)>,
+}
+
+/// The highest position seen by each moment.
+pub struct Timeline(Vec<(Moment, u64)>);
+
+/// What takes a position. Clients never see a `Paid`, so those are the gaps between acceptances.
+#[derive(BorshSerialize)]
+enum Change {
+    Accepted(RequestId),
+    Paid(RequestId),
+}
+
+/// Hashes to spend, between two marks, on guessing which payouts fill the gaps.
+const GUESSES_MAX: u64 = 20_000;
+
+pub fn check<'a>(run: &Run, fates: &'a [Fate], facts: &Facts) -> Order<'a> {
+    let order = Order::new(run, fates);
+
+    let honest = facts.marks.iter().filter(|(guardian, _)| run.is_honest(*guardian));
+    let mut marks: Vec<_> = honest.map(|(_, mark)| *mark).chain([run.opening.mark]).collect();
+    marks.par_sort_unstable_by_key(|mark| (mark.position, mark.head));
+    marks.dedup();
+    for fork in marks.chunk_by(|a, b| a.position == b.position).filter(|heads| heads.len() > 1) {
+        run.broken(Promise::OneOrder, format!("position {} has two heads", fork[0].position));
+    }
+    marks.dedup_by_key(|mark| mark.position);
+    marks.retain(|mark| mark.position >= run.opening.mark.position);
+
+    let positions_chained = marks.par_windows(2).map(|pair| order.chain(run, pair[0], pair[1])).sum();
+    let end = marks.last().map_or(0, |mark| mark.position.0);
+    if run.is_whole {
+        order.check_gaps(run, end);
+    }
+    run.note(|verdict| {
+        verdict.tally.marks = marks.len() as u64;
+        verdict.tally.positions = end - run.opening.mark.position.0;
+        verdict.tally.positions_chained = positions_chained;
+    });
+
+    let honest = facts.progress.iter().filter(|(guardian, ..)| run.is_honest(*guardian));
+    let seen = Timeline::new(honest.map(|&(_, at, position)| (at, position)).collect());
+    order.accepted.par_iter().filter(|(_, fate)| fate.has_one_sender).for_each(|(position, fate)| {
+        let floor = seen.before(fate.sent.at).max(run.opening.mark.position.0);
+        if *position <= floor {
+            let how = format!("{} is at {position}, but was sent after {floor}", fate.sent.id);
+            run.broken(Promise::RealTime, how);
+        }
+    });
+    order
+}
+
+impl<'a> Order<'a> {
+    /// The requests accepted up to `position`.
+    pub fn up_to(&self, position: u64) -> &[(u64, &'a Fate)] {
+        &self.accepted[..self.accepted.partition_point(|(at, _)| *at <= position)]
+    }
+
+    /// The redemptions accepted up to `position`.
+    pub fn redemptions_up_to(&self, position: u64) -> &[(u64, RequestId)] {
+        &self.redemptions[..self.redemptions.partition_point(|(at, _)| *at <= position)]
+    }
+
+    /// How many of the run's positions up to `position` hold no request that the record knows.
+    pub fn gaps_up_to(&self, run: &Run, position: u64) -> u64 {
+        position.saturating_sub(run.opening.mark.position.0 + self.up_to(position).len() as u64)
+    }
+
+    fn new(run: &Run, fates: &'a [Fate]) -> Self {
+        let mut accepted: Vec<_> = accepted(fates).collect();
+        accepted.par_sort_unstable_by_key(|(position, _)| *position);
+        for pair in accepted.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
+            let ((position, a), (_, b)) = (pair[0], pair[1]);
+            run.broken(Promise::OneOrder, format!("{} and {} are at {position}", a.sent.id, b.sent.id));
+        }
+        let redemptions = accepted.par_iter().filter(|(_, fate)| fate.sent.payout.is_some());
+        let redemptions = redemptions.map(|(position, fate)| (*position, fate.sent.id)).collect();
+        Self { accepted, redemptions }
+    }
+
+    /// Each gap needs an earlier redemption of its own, or it hides a request that nobody sent.
+    fn check_gaps(&self, run: &Run, end: u64) {
+        let before_each = self.redemptions.iter().map(|(position, _)| position.saturating_sub(1));
+        let is_overdrawn = |&p: &u64| self.gaps_up_to(run, p) > self.redemptions_up_to(p).len() as u64;
+        if let Some(position) = before_each.chain([end]).find(is_overdrawn) {
+            run.broken(Promise::NoTheft, format!("a change at or before {position} is unaccounted for"));
+        }
+    }
+
+    /// Works out the head at `to` from the one at `from`. Returns how many positions that proved.
+    fn chain(&self, run: &Run, from: Mark, to: Mark) -> u64 {
+        let (start, end) = (from.position.0, to.position.0);
+        let known = &self.up_to(end)[self.up_to(start).len()..];
+        if !run.is_whole && known.len() as u64 != end - start {
+            return 0;
+        }
+        let mut hashes_left = known.len() as u64 + GUESSES_MAX;
+        if self.reaches(from.head, start + 1, known, to, &mut hashes_left) {
+            return end - start;
+        }
+        if hashes_left > 0 {
+            run.broken(Promise::OneOrder, format!("the head at {end} does not follow from {start}"));
+        }
+        0
+    }
+
+    fn reaches(
+        &self,
+        mut head: Digest,
+        mut next: u64,
+        mut known: &[(u64, &Fate)],
+        goal: Mark,
+        hashes_left: &mut u64,
+    ) -> bool {
+        while let [(position, fate), rest @ ..] = known
+            && *position == next
+        {
+            head = extend(head, Change::Accepted(fate.sent.id));
+            (next, known, *hashes_left) = (next + 1, rest, hashes_left.saturating_sub(1));
+        }
+        if next > goal.position.0 {
+            return head == goal.head;
+        }
+        // No guess would be likely to fill so many gaps, and each one takes stack.
+        if (goal.position.0 - next).saturating_sub(known.len() as u64) > 16 {
+            *hashes_left = 0;
+        }
+        for &(_, id) in self.redemptions_up_to(next).iter().rev() {
+            let Some(fewer) = hashes_left.checked_sub(1) else { break };
+            *hashes_left = fewer;
+            if self.reaches(extend(head, Change::Paid(id)), next + 1, known, goal, hashes_left) {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+impl Timeline {
+    pub fn new(mut seen: Vec<(Moment, u64)>) -> Self {
+        seen.par_sort_unstable();
+        seen.dedup_by(|later, earlier| later.0.part == earlier.0.part && later.1 <= earlier.1);
+        Self(seen)
+    }
+
+    /// The highest position that was seen strictly before `moment`, on its clock.
+    pub fn before(&self, moment: Moment) -> u64 {
+        let earlier = &self.0[..self.0.partition_point(|(at, _)| *at < moment)];
+        earlier.last().filter(|(at, _)| at.part == moment.part).map_or(0, |(_, position)| *position)
+    }
+}
+
+fn extend(head: Digest, change: Change) -> Digest {
+    hash("harbormint/1/head", &(head, change))
+}
