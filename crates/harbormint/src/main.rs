@@ -4,6 +4,7 @@ mod ceremony;
 mod files;
 mod process;
 mod reserve;
+mod verify_history;
 
 use std::process::ExitCode;
 
@@ -28,6 +29,7 @@ enum Command {
     Ceremony(ceremony::Command),
     /// Run the simulated reserve that holds the backing asset.
     Reserve(reserve::Command),
+    VerifyHistory(verify_history::Command),
 }
 
 fn main() -> ExitCode {
@@ -36,6 +38,7 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Ceremony(command) => command.run(),
         Command::Reserve(command) => command.run(),
+        Command::VerifyHistory(command) => command.run(),
     };
     if let Err(error) = outcome {
         eprintln!("error: {error:#}");

@@ -156,7 +156,7 @@ fn a_receipt_is_forgotten() {
 
 #[test]
 fn two_requests_at_one_position() {
-    breaks(&[OneOrder], |mint| {
+    breaks(&[OneOrder, TrueBooks], |mint| {
         let (a, b, mark) = (mint.reissue(), mint.reissue(), mint.mark);
         mint.send(&b);
         mint.accept(&a);
@@ -320,7 +320,8 @@ fn a_record_that_nobody_closed() {
 #[test]
 fn an_output_that_was_not_blinded() {
     breaks(&[Unlinkable], |mint| {
-        let (old, new, one) = (mint.note(), mint.note(), std::array::from_fn(|i| u8::from(i == 63)));
+        let (old, new, one) =
+            (mint.note(), mint.note(), std::array::from_fn(|i| u8::from(i == 63)));
         let bare = harbormint_crypto::bls::Blinding::from_seed(&one).blind(&new.note.serial.0);
         let issue = mint.request_with(&[old], |terms| terms.outputs[0].blinded = bare.encode());
         for request in [issue, mint.spending(&new)] {
@@ -333,7 +334,8 @@ fn an_output_that_was_not_blinded() {
 fn a_serial_shown_as_a_tag() {
     breaks(&[Unlinkable], |mint| {
         let (old, new) = (mint.note(), mint.note());
-        let issue = Request::spend(DEALT.federation.id(), &[old], mint.terms(&new.key, 1), &new.key);
+        let issue =
+            Request::spend(DEALT.federation.id(), &[old], mint.terms(&new.key, 1), &new.key);
         for request in [issue, mint.spending(&new)] {
             mint.accept(&request);
         }
@@ -353,7 +355,7 @@ fn a_payout_redirected() {
 
 #[test]
 fn a_change_that_no_member_asked_for() {
-    breaks(&[OneOrder, NoTheft], |mint| {
+    breaks(&[OneOrder, TrueBooks, NoTheft], |mint| {
         let stolen = mint.reissue();
         mint.apply(&stolen);
     });

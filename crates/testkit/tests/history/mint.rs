@@ -56,7 +56,11 @@ impl Mint {
     }
 
     /// A reissue of `notes`, whose terms are changed before they are signed.
-    pub fn request_with(&mut self, notes: &[OwnedNote], change: impl FnOnce(&mut Terms)) -> Request {
+    pub fn request_with(
+        &mut self,
+        notes: &[OwnedNote],
+        change: impl FnOnce(&mut Terms),
+    ) -> Request {
         let tag = self.key();
         let mut terms = self.terms(&tag, notes.len());
         change(&mut terms);

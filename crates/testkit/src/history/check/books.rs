@@ -15,7 +15,8 @@ struct Journal {
 }
 
 pub fn check(run: &Run, fates: &[Fate], spends: &Spends, order: &Order, facts: &Facts) {
-    let deposits = facts.reserve_in.iter().map(|&(part, deposit)| (part, deposit.transfer, deposit));
+    let deposits =
+        facts.reserve_in.iter().map(|&(part, deposit)| (part, deposit.transfer, deposit));
     let journal = Journal {
         deposits: lines(run, deposits),
         payouts: lines(run, facts.reserve_out.iter().copied()),
@@ -23,7 +24,8 @@ pub fn check(run: &Run, fates: &[Fate], spends: &Spends, order: &Order, facts: &
     check_transfers(run, fates, &journal, facts);
     check_supply(run, fates, spends, &journal);
     if run.is_whole {
-        for (header, _, books) in facts.closings.iter().filter(|(h, ..)| run.is_honest(h.guardian)) {
+        for (header, _, books) in facts.closings.iter().filter(|(h, ..)| run.is_honest(h.guardian))
+        {
             if let Err(how) = check_totals(run, order, &journal, books) {
                 run.broken(Promise::TrueBooks, format!("guardian {} {how}", header.guardian));
             }
@@ -63,7 +65,10 @@ fn check_transfers(run: &Run, fates: &[Fate], journal: &Journal, facts: &Facts) 
     }
     for (guardian, deposit) in &facts.deposits_attested {
         if run.is_honest(*guardian) && !journal.has(deposit) {
-            broken(format!("guardian {guardian} attested {}, which was never made", deposit.transfer));
+            broken(format!(
+                "guardian {guardian} attested {}, which was never made",
+                deposit.transfer
+            ));
         }
     }
 }
@@ -86,7 +91,9 @@ fn check_supply(run: &Run, fates: &[Fate], spends: &Spends, journal: &Journal) {
         })
         .reduce(|| (0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
     if given_out > spent + credited {
-        let how = format!("{given_out} was minted or paid, for {spent} in notes and {credited} in deposits");
+        let how = format!(
+            "{given_out} was minted or paid, for {spent} in notes and {credited} in deposits"
+        );
         run.broken(Promise::NoInflation, how);
     }
 
@@ -103,7 +110,10 @@ fn check_totals(run: &Run, order: &Order, journal: &Journal, books: &Books) -> R
     let outstanding = i128::from(run.opening.outstanding.0)
         + order.up_to(position).par_iter().map(change).sum::<i128>();
     if outstanding != i128::from(books.outstanding.0) {
-        return Err(format!("has {} outstanding at {position}, not {outstanding}", books.outstanding));
+        return Err(format!(
+            "has {} outstanding at {position}, not {outstanding}",
+            books.outstanding
+        ));
     }
     let acknowledged = order.gaps_up_to(run, position) as usize;
     let ordered = order.redemptions_up_to(position).len();

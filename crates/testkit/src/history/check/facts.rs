@@ -4,9 +4,9 @@ use std::{collections::HashMap, sync::Arc};
 
 use harbormint_crypto::{bls::EncodedPoint, ed25519::Signature};
 use harbormint_protocol::{
-    Acceptance, Attestation, Attested, Certificate, Conflict, Deposit, Fact, Federation, GuardianId,
-    Header, Inputs, Mark, Nonce, Outcome, Payout, Query, Reply, Request, RequestId, Statement,
-    decode, encode,
+    Acceptance, Attestation, Attested, Certificate, Conflict, Deposit, Fact, Federation,
+    GuardianId, Header, Inputs, Mark, Nonce, Outcome, Payout, Query, Reply, Request, RequestId,
+    Statement, decode, encode,
 };
 
 use super::{
@@ -75,7 +75,11 @@ pub struct Sighting {
 
 pub enum Said {
     /// `in_record` if it was part of a read, from which no receipt can be made.
-    Accepted { position: u64, payout: Option<Box<Payout>>, in_record: bool },
+    Accepted {
+        position: u64,
+        payout: Option<Box<Payout>>,
+        in_record: bool,
+    },
     Refused(Conflict),
     Shares(Points),
     Signatures(Points),
@@ -136,7 +140,9 @@ impl Reader<'_> {
     fn event(&mut self, event: Event) {
         let (facts, now) = (&mut self.facts, self.now);
         match event {
-            Event::SpentBefore(serials) => facts.spent_before.extend(serials.iter().map(|s| key(&s.0))),
+            Event::SpentBefore(serials) => {
+                facts.spent_before.extend(serials.iter().map(|s| key(&s.0)))
+            }
             Event::Sent { bytes, suspect } => {
                 if let Ok(request) = decode(&bytes) {
                     self.request(request, suspect);
@@ -146,7 +152,8 @@ impl Reader<'_> {
             Event::GaveUp(id) => self.sight(id, 0, Said::GaveUp),
             Event::Read { asked_us, believed, answers } => {
                 let asked = Moment { time_us: asked_us, ..now };
-                let notes = believed.iter().map(|(serial, spent)| (key(&serial.0), *spent)).collect();
+                let notes =
+                    believed.iter().map(|(serial, spent)| (key(&serial.0), *spent)).collect();
                 facts.beliefs.push(Belief { asked, answered: now, notes });
                 for answer in &answers {
                     self.facts.asked.extend(nonce(&answer.statement).map(|nonce| (nonce, asked)));
@@ -158,9 +165,13 @@ impl Reader<'_> {
             }
             Event::FrameReceived(from, frame) => self.reply(from, &frame),
             Event::Proof(proof) => {
-                facts.convictions.extend(proof.culprit(self.federation).map(|g| (g, proof.offence())));
+                facts
+                    .convictions
+                    .extend(proof.culprit(self.federation).map(|g| (g, proof.offence())));
             }
-            Event::Convicted(guardian) => facts.convictions.push((guardian, "evidence from ordering")),
+            Event::Convicted(guardian) => {
+                facts.convictions.push((guardian, "evidence from ordering"))
+            }
             Event::Cheats(guardian) => facts.cheats.push(guardian),
             Event::LostDisk(guardian) => facts.lost_disks.push((guardian, now)),
             Event::ReserveIn(deposit) => facts.reserve_in.push((now.part, deposit)),
@@ -201,7 +212,9 @@ impl Reader<'_> {
         };
         match signers {
             Some(signers) => self.statement(signers, &statement),
-            None => self.facts.unsigned.push((None, format!("no quorum signed the outcome of {id}"))),
+            None => {
+                self.facts.unsigned.push((None, format!("no quorum signed the outcome of {id}")))
+            }
         }
         if !signatures.is_empty() {
             self.facts.issued_points.extend(signatures.iter().map(|point| key(&point.0)));
@@ -230,17 +243,24 @@ impl Reader<'_> {
     }
 
     fn attested(&mut self, Attested { statement, attestation }: &Attested) -> bool {
-        let (guardian, is_signed) = (attestation.guardian(), self.is_signed(attestation, statement));
+        let (guardian, is_signed) =
+            (attestation.guardian(), self.is_signed(attestation, statement));
         if is_signed {
             self.statement(bit(guardian), statement);
         } else {
-            self.facts.unsigned.push((None, format!("an answer in the name of guardian {guardian}")));
+            self.facts
+                .unsigned
+                .push((None, format!("an answer in the name of guardian {guardian}")));
         }
         is_signed
     }
 
     /// Who signed `certificate`, if at least `needed` did.
-    fn quorum<F: Fact>(&mut self, certificate: &Certificate<F>, needed: usize) -> Option<Guardians> {
+    fn quorum<F: Fact>(
+        &mut self,
+        certificate: &Certificate<F>,
+        needed: usize,
+    ) -> Option<Guardians> {
         let statement = certificate.fact.statement();
         let good = certificate.attestations.iter().filter(|a| self.is_signed(a, &statement));
         let signers = good.fold(0, |signers, attestation| signers | bit(attestation.guardian()));
@@ -251,10 +271,11 @@ impl Reader<'_> {
         let Some(signed) = attestation.signed(self.federation, statement) else { return false };
         // The message covers the guardian's number, and so settles the key.
         let mut is_new = false;
-        let is_valid = *self.bulletins.entry((signed.message, signed.signature)).or_insert_with(|| {
-            is_new = true;
-            signed.key.verify(&signed.message, &signed.signature)
-        });
+        let is_valid =
+            *self.bulletins.entry((signed.message, signed.signature)).or_insert_with(|| {
+                is_new = true;
+                signed.key.verify(&signed.message, &signed.signature)
+            });
         if is_valid {
             if is_new {
                 self.header(attestation.header);
@@ -285,7 +306,8 @@ impl Reader<'_> {
     /// Only acceptances and refusals come with more than one signer.
     fn statement(&mut self, signers: Guardians, statement: &Statement) {
         let guardian = GuardianId(signers.trailing_zeros() as u8);
-        let reading = |nonce, position, notes, tags| Reading { guardian, nonce, position, notes, tags };
+        let reading =
+            |nonce, position, notes, tags| Reading { guardian, nonce, position, notes, tags };
         match statement {
             Statement::Accepted(acceptance) => self.acceptance(signers, acceptance, false),
             Statement::Refused(refusal) => {
@@ -294,13 +316,24 @@ impl Reader<'_> {
             Statement::Shares(shares) => {
                 self.sight(shares.id, signers, Said::Shares(Points::of(&shares.shares)));
                 if self.sample.has(shares.id) {
-                    self.facts.sampled_points.push((shares.id, Some(guardian), shares.shares.clone()));
+                    self.facts.sampled_points.push((
+                        shares.id,
+                        Some(guardian),
+                        shares.shares.clone(),
+                    ));
                 }
             }
-            Statement::Deposited(deposit) => self.facts.deposits_attested.push((guardian, *deposit)),
+            Statement::Deposited(deposit) => {
+                self.facts.deposits_attested.push((guardian, *deposit))
+            }
             Statement::Checked(read) => {
                 let notes = read.items.iter().map(|(serial, spent)| (key(&serial.0), *spent));
-                self.facts.readings.push(reading(read.nonce, read.position.0, notes.collect(), vec![]));
+                self.facts.readings.push(reading(
+                    read.nonce,
+                    read.position.0,
+                    notes.collect(),
+                    vec![],
+                ));
             }
             Statement::Found(read) => {
                 let mut tags = Vec::new();

@@ -55,7 +55,8 @@ pub fn decide(run: &Run, facts: &mut Facts) -> Vec<Fate> {
 
     sightings.par_chunk_by(|a, b| a.id == b.id).for_each(|same| {
         let id = same[0].id;
-        let is_gain = |s: &Sighting| !matches!(s.said, Said::Refused(_)) && s.signers & !run.cheats != 0;
+        let is_gain =
+            |s: &Sighting| !matches!(s.said, Said::Refused(_)) && s.signers & !run.cheats != 0;
         if same.iter().any(is_gain) && fates.binary_search_by_key(&id, |f| f.sent.id).is_err() {
             run.broken(Promise::NoTheft, format!("{id} was accepted, but never sent"));
         }
@@ -82,7 +83,16 @@ impl Fate {
         let copies = copies.iter().map(|sent| sent.whole.clone()).collect();
         first.flaw = first.flaw.filter(|_| is_flawed);
         let (position, receipt_at, refusals, is_minted) = (None, None, Vec::new(), false);
-        Self { sent: first, has_one_sender, is_meant, copies, position, receipt_at, refusals, is_minted }
+        Self {
+            sent: first,
+            has_one_sender,
+            is_meant,
+            copies,
+            position,
+            receipt_at,
+            refusals,
+            is_minted,
+        }
     }
 
     fn weigh_outcomes(&mut self, run: &Run, sightings: &[Sighting]) {
@@ -92,7 +102,10 @@ impl Fate {
                 Said::Accepted { position, payout, .. } => {
                     let first = *self.position.get_or_insert(*position);
                     if first != *position {
-                        run.broken(Promise::OneAnswer, format!("{id} is at {first} and at {position}"));
+                        run.broken(
+                            Promise::OneAnswer,
+                            format!("{id} is at {first} and at {position}"),
+                        );
                     }
                     if *payout != self.sent.payout {
                         run.broken(Promise::NoTheft, format!("{id} was given another payout"));

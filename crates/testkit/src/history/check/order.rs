@@ -39,7 +39,8 @@ pub fn check<'a>(run: &Run, fates: &'a [Fate], facts: &Facts) -> Order<'a> {
     marks.dedup_by_key(|mark| mark.position);
     marks.retain(|mark| mark.position >= run.opening.mark.position);
 
-    let positions_chained = marks.par_windows(2).map(|pair| order.chain(run, pair[0], pair[1])).sum();
+    let positions_chained =
+        marks.par_windows(2).map(|pair| order.chain(run, pair[0], pair[1])).sum();
     let end = marks.last().map_or(0, |mark| mark.position.0);
     if run.is_whole {
         order.check_gaps(run, end);
@@ -52,13 +53,15 @@ pub fn check<'a>(run: &Run, fates: &'a [Fate], facts: &Facts) -> Order<'a> {
 
     let honest = facts.progress.iter().filter(|(guardian, ..)| run.is_honest(*guardian));
     let seen = Timeline::new(honest.map(|&(_, at, position)| (at, position)).collect());
-    order.accepted.par_iter().filter(|(_, fate)| fate.has_one_sender).for_each(|(position, fate)| {
-        let floor = seen.before(fate.sent.at).max(run.opening.mark.position.0);
-        if *position <= floor {
-            let how = format!("{} is at {position}, but was sent after {floor}", fate.sent.id);
-            run.broken(Promise::RealTime, how);
-        }
-    });
+    order.accepted.par_iter().filter(|(_, fate)| fate.has_one_sender).for_each(
+        |(position, fate)| {
+            let floor = seen.before(fate.sent.at).max(run.opening.mark.position.0);
+            if *position <= floor {
+                let how = format!("{} is at {position}, but was sent after {floor}", fate.sent.id);
+                run.broken(Promise::RealTime, how);
+            }
+        },
+    );
     order
 }
 
@@ -83,7 +86,10 @@ impl<'a> Order<'a> {
         accepted.par_sort_unstable_by_key(|(position, _)| *position);
         for pair in accepted.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
             let ((position, a), (_, b)) = (pair[0], pair[1]);
-            run.broken(Promise::OneOrder, format!("{} and {} are at {position}", a.sent.id, b.sent.id));
+            run.broken(
+                Promise::OneOrder,
+                format!("{} and {} are at {position}", a.sent.id, b.sent.id),
+            );
         }
         let redemptions = accepted.par_iter().filter(|(_, fate)| fate.sent.payout.is_some());
         let redemptions = redemptions.map(|(position, fate)| (*position, fate.sent.id)).collect();
@@ -93,9 +99,13 @@ impl<'a> Order<'a> {
     /// Each gap needs an earlier redemption of its own, or it hides a request that nobody sent.
     fn check_gaps(&self, run: &Run, end: u64) {
         let before_each = self.redemptions.iter().map(|(position, _)| position.saturating_sub(1));
-        let is_overdrawn = |&p: &u64| self.gaps_up_to(run, p) > self.redemptions_up_to(p).len() as u64;
+        let is_overdrawn =
+            |&p: &u64| self.gaps_up_to(run, p) > self.redemptions_up_to(p).len() as u64;
         if let Some(position) = before_each.chain([end]).find(is_overdrawn) {
-            run.broken(Promise::NoTheft, format!("a change at or before {position} is unaccounted for"));
+            run.broken(
+                Promise::NoTheft,
+                format!("a change at or before {position} is unaccounted for"),
+            );
         }
     }
 
@@ -111,7 +121,10 @@ impl<'a> Order<'a> {
             return end - start;
         }
         if hashes_left > 0 {
-            run.broken(Promise::OneOrder, format!("the head at {end} does not follow from {start}"));
+            run.broken(
+                Promise::OneOrder,
+                format!("the head at {end} does not follow from {start}"),
+            );
         }
         0
     }

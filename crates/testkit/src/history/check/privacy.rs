@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use super::{Fate, Key, Promise, Run, accepted, key};
 
-pub fn check(run: &Run, fates: &[Fate], issued_points: &mut Vec<Key>) {
+pub fn check(run: &Run, fates: &[Fate], issued_points: &mut [Key]) {
     // Before it is spent, a serial could only show as the tag or the payout of another request.
     let shown = |(position, fate): (u64, &Fate)| {
         let account = fate.sent.payout.as_ref().map(|payout| key(&payout.account.0));
@@ -19,11 +19,19 @@ pub fn check(run: &Run, fates: &[Fate], issued_points: &mut Vec<Key>) {
         .collect();
     shown.par_sort_unstable();
     revealed.par_sort_unstable();
-    in_both(&revealed, &shown, |(key, _)| *key, |(_, spent_at), (_, shown_at)| {
-        if shown_at < spent_at {
-            run.broken(Promise::Unlinkable, format!("a serial spent at {spent_at} showed at {shown_at}"));
-        }
-    });
+    in_both(
+        &revealed,
+        &shown,
+        |(key, _)| *key,
+        |(_, spent_at), (_, shown_at)| {
+            if shown_at < spent_at {
+                run.broken(
+                    Promise::Unlinkable,
+                    format!("a serial spent at {spent_at} showed at {shown_at}"),
+                );
+            }
+        },
+    );
     drop(revealed);
 
     let mut signatures: Vec<_> = accepted(fates)
@@ -31,9 +39,17 @@ pub fn check(run: &Run, fates: &[Fate], issued_points: &mut Vec<Key>) {
         .collect();
     signatures.par_sort_unstable();
     issued_points.par_sort_unstable();
-    in_both(&signatures, issued_points, |key| *key, |_, _| {
-        run.broken(Promise::Unlinkable, "a note was spent with the very signature issued".into());
-    });
+    in_both(
+        &signatures,
+        issued_points,
+        |key| *key,
+        |_, _| {
+            run.broken(
+                Promise::Unlinkable,
+                "a note was spent with the very signature issued".into(),
+            );
+        },
+    );
 }
 
 /// Calls `found` for each item of `left` that has a match in `right`. Both are sorted.

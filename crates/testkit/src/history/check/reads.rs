@@ -24,7 +24,9 @@ fn check_truth(run: &Run, spends: &Spends, reading: &Reading) {
     let Reading { guardian, position, .. } = *reading;
     let is_applied = |fate: &Fate| fate.position <= Some(position);
     let is_spent = |serial| spends.spender(serial).is_some_and(|by| by.is_none_or(is_applied));
-    let record = |tag| spends.tag_user(tag).filter(|fate| is_applied(fate)).map(|f| (f.sent.id, f.sent.record));
+    let record = |tag| {
+        spends.tag_user(tag).filter(|fate| is_applied(fate)).map(|f| (f.sent.id, f.sent.record))
+    };
     if reading.notes.iter().any(|&(serial, spent)| spent != is_spent(serial))
         || reading.tags.iter().any(|&(tag, found)| found != record(tag))
     {
@@ -49,7 +51,10 @@ fn check_freshness(run: &Run, readings: &[&Reading], facts: &Facts) {
         if position < floor {
             let has_lost_disk = facts.lost_disks.iter().any(|(loser, _)| *loser == guardian);
             let promise = if has_lost_disk { Promise::CatchUp } else { Promise::FreshReads };
-            run.broken(promise, format!("guardian {guardian} went back from {floor} to {position}"));
+            run.broken(
+                promise,
+                format!("guardian {guardian} went back from {floor} to {position}"),
+            );
         }
     });
 }
@@ -84,7 +89,8 @@ fn check_endings(run: &Run, fates: &[Fate], readings: &[&Reading], facts: &Facts
             *latest = reading.position.max(*latest);
         }
     }
-    for fate in fates.iter().filter(|f| f.is_meant && f.position.is_none() && f.refusals.is_empty()) {
+    for fate in fates.iter().filter(|f| f.is_meant && f.position.is_none() && f.refusals.is_empty())
+    {
         if read_at.get(&fate.sent.tag) < last_accepted.get(&fate.sent.at.part) {
             run.broken(Promise::Service, format!("{} never ended", fate.sent.id));
         }
@@ -100,5 +106,7 @@ fn check_endings(run: &Run, fates: &[Fate], readings: &[&Reading], facts: &Facts
     if !honest().any(is_current) {
         run.broken(Promise::Service, "no honest guardian closed the record up to date".into());
     }
-    run.note(|verdict| verdict.behind = honest().filter(|&guardian| !is_current(guardian)).collect());
+    run.note(|verdict| {
+        verdict.behind = honest().filter(|&guardian| !is_current(guardian)).collect()
+    });
 }

@@ -73,7 +73,10 @@ fn check_points(run: &Run, batch: &[Case], points: &[&Points], rng: &mut ChaCha2
         let lists = matching(points, id, |(id, ..)| *id);
         for (index, output) in terms.outputs.iter().enumerate() {
             let Some(blinded) = BlindedMessage::decode(&output.blinded) else {
-                run.broken(Promise::OnlySoundRequests, format!("{id} has an output that is no point"));
+                run.broken(
+                    Promise::OnlySoundRequests,
+                    format!("{id} has an output that is no point"),
+                );
                 continue;
             };
             for (_, by, list) in lists.iter().filter(|(.., list)| index < list.len()) {

@@ -5,7 +5,8 @@
 use std::sync::Arc;
 
 use harbormint_protocol::{
-    Denomination, Deposit, Digest, Federation, Inputs, KeysetId, Payout, Request, RequestId, encode,
+    Denomination, Deposit, Digest, Federation, Inputs, KeysetId, Payout, Request, RequestId,
+    encode,
     limits::{INPUTS_MAX, OUTPUTS_MAX},
 };
 
@@ -126,7 +127,8 @@ impl Sent {
             request.inputs.notes().iter().map(|note| note.keyset).chain([request.terms.keyset]);
         let handed_in = self.spent() + self.deposited();
         let signers = 1 + self.notes.len() + usize::from(self.deposit.is_some());
-        let is_idle = |payout: &Payout| payout.amount.0 == 0 || payout.account == federation.account();
+        let is_idle =
+            |payout: &Payout| payout.amount.0 == 0 || payout.account == federation.account();
         let flaws = [
             (serials.len() > INPUTS_MAX || self.outputs > OUTPUTS_MAX, "is too large"),
             (keysets.any(|id| federation.keyset(id).is_none()), "names an unknown keyset"),

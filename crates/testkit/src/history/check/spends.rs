@@ -18,7 +18,8 @@ pub type Taken<'a> = (Key, Option<&'a Fate>);
 
 impl<'a> Spends<'a> {
     pub fn check(run: &Run, fates: &'a [Fate], spent_before: &[Key]) -> Self {
-        let taken = |(_, fate): (u64, &'a Fate)| inputs(&fate.sent).map(move |key| (key, Some(fate)));
+        let taken =
+            |(_, fate): (u64, &'a Fate)| inputs(&fate.sent).map(move |key| (key, Some(fate)));
         let mut inputs: Vec<_> = accepted(fates).flat_map_iter(taken).collect();
         inputs.extend(spent_before.iter().map(|&serial| (serial, None)));
         let tags = accepted(fates).map(|(_, fate)| (fate.sent.tag, Some(fate))).collect();
@@ -45,7 +46,9 @@ impl<'a> Spends<'a> {
                 })
             };
             let has_lost = match conflict {
-                Conflict::InputSpent => inputs(&fate.sent).filter_map(|i| self.spender(i)).any(is_winner),
+                Conflict::InputSpent => {
+                    inputs(&fate.sent).filter_map(|i| self.spender(i)).any(is_winner)
+                }
                 Conflict::TagUsed => find(&self.tags, fate.sent.tag).is_some_and(is_winner),
             };
             if !has_lost {
