@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use commonware_runtime::{Blob, Error as RuntimeError, ReadOptions, WriteOptions};
+use commonware_runtime::{Blob, Error as RuntimeError, ReadOptions};
 use commonware_utils::sync::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
-use crate::limits::{CHUNK_BYTES, FILE_BYTES_MAX, PAGE_BYTES, UNSYNCED_BYTES_MAX};
+use crate::limits::{CHUNK_BYTES, FILE_BYTES_MAX, PAGE_BYTES};
 use crate::segment::{self, Outline, Segment};
 use crate::{Error, Hash, Key, Manifest, Runtime, SegmentRef, page};
 
@@ -24,6 +24,7 @@ pub struct Files<E: Runtime>(Arc<Folder<E>>);
 
 struct Folder<E: Runtime> {
     context: E,
+    partition: String,
     files: Mutex<BTreeMap<Hash, Arc<File<E::Blob>>>>,
     /// Files written here that the caller of [`Files::retain`] may not know yet, oldest first.
     unclaimed: Mutex<Vec<Hash>>,
@@ -37,6 +38,8 @@ pub(crate) struct File<B> {
     disk: Arc<AsyncMutex<Disk<B>>>,
     /// Set once the file has matched its hash. Later damage leaves its other pages usable.
     segment: Mutex<Option<Arc<Segment<B>>>>,
+    /// Held by the one fetch that is getting the file.
+    pub fetching: AsyncMutex<()>,
 }
 
 enum Disk<B> {
@@ -49,7 +52,12 @@ impl<E: Runtime> Files<E> {
     /// Lists the folder, and reads no file yet. All background work of the store runs under
     /// `context`, and stops with it.
     pub async fn open(context: E) -> Result<Self, Error> {
-        let names = match context.scan(PARTITION).await {
+        Self::open_in(context, PARTITION).await
+    }
+
+    /// Like [`Files::open`], for several guardians that share one simulated disk.
+    pub async fn open_in(context: E, partition: &str) -> Result<Self, Error> {
+        let names = match context.scan(partition).await {
             Err(RuntimeError::PartitionMissing(_)) => Vec::new(),
             names => names?,
         };
@@ -57,6 +65,7 @@ impl<E: Runtime> Files<E> {
         let files = hashes.map(|hash| (hash, File::new(hash, Disk::Unopened))).collect();
         Ok(Self(Arc::new(Folder {
             context,
+            partition: partition.to_owned(),
             files: Mutex::new(files),
             unclaimed: Mutex::default(),
             damaged: watch::Sender::default(),
@@ -152,6 +161,58 @@ impl<E: Runtime> Files<E> {
         self.0.files.lock().values().filter_map(|file| file.segment()).collect()
     }
 
+    /// Whether the file has matched its hash, and no damage was found since.
+    pub(crate) fn is_sound(&self, file: &File<E::Blob>) -> bool {
+        file.segment().is_some_and(|segment| !self.0.damaged.borrow().contains(&segment.reference))
+    }
+
+    /// A file to donate. One that nobody has read since the start, such as an older tail, is
+    /// checked now, but only once: a peer must not be able to keep us hashing.
+    pub(crate) async fn offer(&self, hash: &Hash) -> Option<Arc<Segment<E::Blob>>> {
+        let file = self.0.files.lock().get(hash)?.clone();
+        if file.disk.try_lock().is_ok_and(|disk| matches!(*disk, Disk::Unopened)) {
+            self.recheck(&file).await.ok()?;
+        }
+        file.segment()
+    }
+
+    /// [`Self::check`], off the async threads.
+    pub(crate) async fn recheck(&self, file: &Arc<File<E::Blob>>) -> Result<bool, Error> {
+        let file = file.clone();
+        self.offload(|files| async move { files.check(&file, |_| ()).await }).await
+    }
+
+    /// Replaces a partial or damaged file by a new one with only its good chunks. Returns the new
+    /// blob and the numbers of the chunks that it lacks, or `None` if the file is sound by now.
+    pub(crate) async fn salvage(
+        &self,
+        file: &File<E::Blob>,
+        len: u64,
+        chunk_hashes: &[Hash],
+    ) -> Result<Option<(Arc<E::Blob>, Vec<usize>)>, Error> {
+        let mut disk = file.disk.lock().await;
+        if self.is_sound(file) {
+            return Ok(None);
+        }
+        // A removed blob stays readable while it is open.
+        let old = self.open_blob(file, &mut disk).await?;
+        let new = self.create(file, &mut disk, len).await?;
+        let mut lacking = Vec::new();
+        for (number, hash) in chunk_hashes.iter().enumerate() {
+            let offset = (number * CHUNK_BYTES) as u64;
+            if let Some((old, _)) = &old
+                && let Ok(chunk) =
+                    segment::read(old, offset, CHUNK_BYTES, len, ReadOptions::default()).await
+                && segment::chunk_hash(&chunk) == *hash
+            {
+                segment::write_chunk(&new, number, chunk).await?;
+            } else {
+                lacking.push(number);
+            }
+        }
+        Ok(Some((new, lacking)))
+    }
+
     /// Reads the whole file and tells whether it matches its hash. `visit` sees each page
     /// *before* that is known.
     pub(crate) async fn check(
@@ -180,11 +241,10 @@ impl<E: Runtime> Files<E> {
         if !self.check_locked(&file, &mut disk, |_| ()).await? {
             let blob = self.create(&file, &mut disk, reference.len).await?;
             let bytes = Bytes::from(bytes);
-            for (i, piece) in bytes.chunks(UNSYNCED_BYTES_MAX).enumerate() {
-                let offset = (i * UNSYNCED_BYTES_MAX) as u64;
-                blob.write_at(offset, bytes.slice_ref(piece), WriteOptions::default()).await?;
-                blob.sync().await?;
+            for (number, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
+                segment::write_chunk(&blob, number, bytes.slice_ref(chunk)).await?;
             }
+            blob.sync().await?;
             self.adopt(&file, Segment::new(blob, outline));
         }
         Ok(reference)
@@ -239,7 +299,7 @@ impl<E: Runtime> Files<E> {
         disk: &mut Disk<E::Blob>,
     ) -> Result<Option<(Arc<E::Blob>, u64)>, Error> {
         if let Disk::Unopened = disk {
-            match self.0.context.open(PARTITION, &file.hash).await {
+            match self.0.context.open(&self.0.partition, &file.hash).await {
                 Ok((blob, len)) => *disk = Disk::Open { blob: Arc::new(blob), len },
                 Err(
                     RuntimeError::BlobCorrupt(..)
@@ -266,14 +326,14 @@ impl<E: Runtime> Files<E> {
         self.remove(file, disk).await?;
         // A failed open may still leave a file behind.
         *disk = Disk::Unopened;
-        let blob = Arc::new(self.0.context.open(PARTITION, &file.hash).await?.0);
+        let blob = Arc::new(self.0.context.open(&self.0.partition, &file.hash).await?.0);
         *disk = Disk::Open { blob: blob.clone(), len };
         Ok(blob)
     }
 
     async fn remove(&self, file: &File<E::Blob>, disk: &mut Disk<E::Blob>) -> Result<(), Error> {
         if !matches!(disk, Disk::Absent) {
-            match self.0.context.remove(PARTITION, Some(&file.hash)).await {
+            match self.0.context.remove(&self.0.partition, Some(&file.hash)).await {
                 Ok(()) | Err(RuntimeError::BlobMissing(..)) => *disk = Disk::Absent,
                 Err(error) => return Err(error.into()),
             }
@@ -305,6 +365,11 @@ impl<B> File<B> {
     }
 
     fn new(hash: Hash, disk: Disk<B>) -> Arc<Self> {
-        Arc::new(Self { hash, disk: Arc::new(AsyncMutex::new(disk)), segment: Mutex::new(None) })
+        Arc::new(Self {
+            hash,
+            disk: Arc::new(AsyncMutex::new(disk)),
+            segment: Mutex::new(None),
+            fetching: AsyncMutex::new(()),
+        })
     }
 }

@@ -7,7 +7,8 @@
 //! "absent" from memory, and every hit is confirmed in its segment, so answers are exact.
 //!
 //! The store keeps no log and no manifest of its own. Its caller persists the manifest, and after
-//! a crash repeats the inserts that came later.
+//! a crash repeats the inserts that came later. Files that are missing or damaged come from peers,
+//! by [`transfer`].
 
 mod files;
 mod index;
@@ -18,6 +19,7 @@ mod scrub;
 mod segment;
 mod store;
 mod tail;
+pub mod transfer;
 
 use commonware_runtime::{Clock, Spawner, Storage};
 

@@ -1,5 +1,7 @@
 //! Every size and limit of the store.
 
+use std::time::Duration;
+
 /// The longest value.
 pub const VALUE_BYTES_MAX: usize = 4096;
 
@@ -18,8 +20,8 @@ pub(crate) const LOADS_MAX: usize = 12;
 /// Pages read at once by one look-up.
 pub(crate) const PAGE_READS_MAX: usize = 16;
 
-/// A file is synced after this many bytes, so that a journal's fsync never waits behind all of it.
-pub(crate) const UNSYNCED_BYTES_MAX: usize = 4 << 20;
+/// A file is synced after this many chunks, so that a journal's fsync never waits behind all of it.
+pub(crate) const UNSYNCED_CHUNKS_MAX: usize = 16;
 
 /// The tail's log grows by blocks of this size.
 pub(crate) const TAIL_BLOCK_BYTES: usize = 1 << 20;
@@ -28,4 +30,34 @@ pub(crate) const TAIL_BLOCK_BYTES: usize = 1 << 20;
 pub(crate) const TAIL_SHARDS: usize = 256;
 
 /// The scrub's rest between two passes over the folder.
-pub(crate) const SCRUB_REST: std::time::Duration = std::time::Duration::from_secs(10);
+pub(crate) const SCRUB_REST: Duration = Duration::from_secs(10);
+
+/// Files that one fetch works on at once.
+pub(crate) const FETCH_FILES_MAX: usize = 12;
+
+/// Chunks of one file that are asked for or being written at once.
+pub(crate) const FETCH_CHUNKS_MAX: usize = 32;
+
+/// Unanswered asks to one donor: enough for 100 MB/s at a round trip of 80 ms.
+pub(crate) const WINDOW_MAX: usize = 32;
+
+/// An answer within this time widens the donor's window. A later one narrows it.
+pub(crate) const PROMPT_ANSWER: Duration = Duration::from_secs(1);
+
+/// With no answer after this time, one more donor is asked.
+pub(crate) const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(2);
+
+/// An ask is taken for lost after this time, which doubles with each loss.
+pub(crate) const PATIENCE_MIN: Duration = Duration::from_secs(3);
+
+/// The doubling stops here.
+pub(crate) const PATIENCE_MAX: Duration = Duration::from_secs(60);
+
+/// A donor that lacks a file is asked again after this time.
+pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// Asks that a donor queues for one peer. More are dropped.
+pub(crate) const QUEUED_ASKS_MAX: usize = 2 * WINDOW_MAX;
+
+/// A donor may save up its rate for this long, which makes up for coarse timers.
+pub(crate) const DONOR_BURST: Duration = Duration::from_millis(10);

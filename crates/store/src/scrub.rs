@@ -7,7 +7,7 @@ use std::time::Duration;
 use commonware_runtime::ReadOptions;
 
 use crate::limits::{CHUNK_BYTES, SCRUB_REST};
-use crate::{Files, Runtime, segment};
+use crate::{Files, Runtime};
 
 impl<E: Runtime> Files<E> {
     /// Reads the files in use again and again, and never returns. What it finds shows in
@@ -19,7 +19,7 @@ impl<E: Runtime> Files<E> {
             // A pass is long, and must not keep removed files open.
             let segments: Vec<_> = self.segments().iter().map(Arc::downgrade).collect();
             for segment in segments.iter().filter_map(Weak::upgrade) {
-                for number in 0..segment::chunk_count(&segment.reference) {
+                for number in 0..segment.chunk_hashes.len() {
                     // The page cache would hide what the disk really holds.
                     if segment.chunk(number, ReadOptions::DONT_CACHE).await.is_err() {
                         self.report_damage(segment.reference);

@@ -11,10 +11,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use commonware_runtime::{Blob, ReadOptions};
+use commonware_runtime::{Blob, ReadOptions, WriteOptions};
 
-use crate::limits::{CHUNK_BYTES, PAGE_BYTES};
-use crate::{Hash, Key, SegmentRef, page};
+use crate::limits::{CHUNK_BYTES, PAGE_BYTES, UNSYNCED_CHUNKS_MAX};
+use crate::{Error, Hash, Key, SegmentRef, page};
 
 const CHUNK_CONTEXT: &str = "harbormint 2027-01 segment chunk";
 const FILE_CONTEXT: &str = "harbormint 2027-01 segment file";
@@ -23,6 +23,7 @@ const CHUNK_PAGES: usize = CHUNK_BYTES / PAGE_BYTES;
 /// An open file that matched its hash. Disks rot, so every read is verified again.
 pub(crate) struct Segment<B> {
     pub reference: SegmentRef,
+    pub chunk_hashes: Vec<Hash>,
     blob: Arc<B>,
     outline: Outline,
 }
@@ -41,7 +42,7 @@ pub(crate) struct Damage;
 
 impl<B: Blob> Segment<B> {
     pub fn new(blob: Arc<B>, outline: Outline) -> Self {
-        Self { reference: outline.reference(), blob, outline }
+        Self { reference: outline.reference(), chunk_hashes: outline.chunk_hashes(), blob, outline }
     }
 
     /// Finds `key` with at most one read, however the keys are spread.
@@ -53,7 +54,7 @@ impl<B: Blob> Segment<B> {
         Ok(entry.map(|(_, value)| Bytes::copy_from_slice(value)))
     }
 
-    /// Reads chunk `number`, which must be below [`chunk_count`].
+    /// Reads chunk `number`, which must exist.
     pub async fn chunk(&self, number: usize, options: ReadOptions) -> Result<Bytes, Damage> {
         self.pages(number * CHUNK_PAGES, CHUNK_PAGES, options).await
     }
@@ -97,8 +98,8 @@ impl Outline {
     }
 }
 
-pub(crate) fn chunk_count(file: &SegmentRef) -> usize {
-    file.len.div_ceil(CHUNK_BYTES as u64) as usize
+pub(crate) fn chunk_hash(chunk: &[u8]) -> Hash {
+    join_pages(&chunk.chunks(PAGE_BYTES).map(|page| blake3::hash(page).into()).collect::<Vec<_>>())
 }
 
 pub(crate) fn file_hash(chunk_hashes: &[u8]) -> Hash {
@@ -116,6 +117,19 @@ pub(crate) async fn read(
     let len = (end - offset).min(most as u64) as usize;
     let buffers = blob.read_at(offset, len, options).await.map_err(|_| Damage)?;
     Ok(buffers.coalesce().freeze().into())
+}
+
+/// Writes chunk `number`, and now and then syncs. The caller syncs after the last.
+pub(crate) async fn write_chunk(
+    blob: &impl Blob,
+    number: usize,
+    chunk: Bytes,
+) -> Result<(), Error> {
+    blob.write_at((number * CHUNK_BYTES) as u64, chunk, WriteOptions::default()).await?;
+    if (number + 1).is_multiple_of(UNSYNCED_CHUNKS_MAX) {
+        blob.sync().await?;
+    }
+    Ok(())
 }
 
 fn join_pages(page_hashes: &[Hash]) -> Hash {

@@ -1,0 +1,46 @@
+//! Answers peers in turn, one chunk at a time, at a capped rate.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use commonware_p2p::Sender;
+use commonware_runtime::ReadOptions;
+use futures::channel::mpsc;
+use futures::{StreamExt, stream};
+
+use super::wire::{self, Message, Part};
+use crate::limits::{DONOR_BURST, PAGE_BYTES};
+use crate::{Files, Runtime};
+
+/// `queues` holds one queue for each peer.
+pub(super) async fn run<E: Runtime, S: Sender>(
+    files: Files<E>,
+    mut sender: S,
+    queues: Vec<mpsc::Receiver<(S::PublicKey, Part)>>,
+    bytes_per_s: NonZeroU64,
+) {
+    let clock = files.context();
+    // It takes one ask from each queue that has any, round and round.
+    let mut asks = stream::select_all(queues);
+    let mut paid_until = clock.current();
+    while let Some((peer, part)) = asks.next().await {
+        paid_until = paid_until.max(clock.current() - DONOR_BURST);
+        let bytes = read(&files, part).await;
+        // Short answers take work too.
+        let charge = bytes.as_ref().map_or(0, Vec::len).max(PAGE_BYTES);
+        let answer = bytes.map_or(Message::Lack(part), |bytes| Message::Give(part, bytes));
+        wire::send(clock, &mut sender, &peer, &answer).await;
+
+        paid_until += Duration::from_secs_f64(charge as f64 / bytes_per_s.get() as f64);
+        clock.sleep_until(paid_until).await;
+    }
+}
+
+/// Only what was just verified is sent, so wrong bytes always mean a faulty donor.
+async fn read<E: Runtime>(files: &Files<E>, part: Part) -> Option<Vec<u8>> {
+    let segment = files.offer(&part.file).await?;
+    let Some(number) = part.chunk else { return Some(segment.chunk_hashes.concat()) };
+    segment.chunk_hashes.get(number as usize)?;
+    let chunk = segment.chunk(number as usize, ReadOptions::default()).await;
+    chunk.map(Vec::from).map_err(|_| files.report_damage(segment.reference)).ok()
+}

@@ -1,0 +1,153 @@
+//! Brings whole files to disk.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use commonware_macros::select;
+use commonware_p2p::Sender;
+use commonware_utils::sync::Mutex;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::sync::watch;
+
+use super::donors::Donors;
+use super::wire::Part;
+use crate::files::File;
+use crate::limits::{ASK_AGAIN_AFTER, CHUNK_BYTES, FETCH_CHUNKS_MAX, FETCH_FILES_MAX};
+use crate::{Error, Files, Runtime, SegmentRef, segment};
+
+/// Gets files from all peers at once. Clones share the same windows.
+pub struct Fetcher<E: Runtime, S: Sender> {
+    files: Files<E>,
+    donors: Arc<Donors<E, S>>,
+}
+
+/// A fetch, which runs while it is awaited. Drop it to stop: the chunks on disk are kept.
+#[must_use]
+pub struct Fetch {
+    work: BoxFuture<'static, Result<(), Error>>,
+    progress: watch::Receiver<Progress>,
+}
+
+/// How far a fetch is. Files that were known to be sound at its start are not counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Bytes that were received, or found on disk.
+    pub done_bytes: u64,
+    /// Bytes in all.
+    pub total_bytes: u64,
+}
+
+impl<E: Runtime, S: Sender> Fetcher<E, S> {
+    /// Makes every file of `wanted` sound and durable, asking only for the chunks that are missing
+    /// or damaged.
+    ///
+    /// It fails only if this guardian's own disk does. While no peer has some file, it gets the
+    /// others and goes on asking, so the caller should drop it when it learns of a newer manifest.
+    pub fn fetch(&self, wanted: &[SegmentRef]) -> Fetch {
+        let held: Vec<_> =
+            wanted.iter().map(|&wanted| (wanted, self.files.file(wanted.hash))).collect();
+        let needed: Vec<_> =
+            held.iter().filter(|(_, file)| !self.files.is_sound(file)).cloned().collect();
+        let total_bytes = needed.iter().map(|(wanted, _)| wanted.len).sum();
+        let (report, progress) = watch::channel(Progress { done_bytes: 0, total_bytes });
+
+        let fetcher = self.clone();
+        let work = async move {
+            // Keeps `retain` away from all the files until the last has arrived.
+            let _held = held;
+            let fetch = |(wanted, file)| fetcher.fetch_file(wanted, file, &report);
+            stream::iter(needed).map(Ok).try_for_each_concurrent(FETCH_FILES_MAX, fetch).await
+        };
+        Fetch { work: work.boxed(), progress }
+    }
+
+    pub(super) fn new(files: Files<E>, donors: Arc<Donors<E, S>>) -> Self {
+        Self { files, donors }
+    }
+
+    async fn fetch_file(
+        &self,
+        wanted: SegmentRef,
+        file: Arc<File<E::Blob>>,
+        report: &watch::Sender<Progress>,
+    ) -> Result<(), Error> {
+        let counted = Mutex::new(0);
+        let count = |bytes: u64| {
+            *counted.lock() += bytes;
+            report.send_modify(|progress| progress.done_bytes += bytes);
+        };
+        let download = async {
+            let _turn = file.fetching.lock().await;
+            if !self.files.recheck(&file).await? {
+                self.download(wanted, &file, &count).await?;
+                if !self.files.recheck(&file).await? {
+                    return Err(Error::Damaged(vec![wanted]));
+                }
+            }
+            Ok(())
+        };
+        // A snapshot may write the very file, perhaps one that no peer has.
+        let written_here = async {
+            while !self.files.is_sound(&file) {
+                self.files.context().sleep(ASK_AGAIN_AFTER).await;
+            }
+        };
+        select! {
+            () = written_here => {},
+            result = download => result?,
+        }
+        let rest = wanted.len - *counted.lock();
+        count(rest);
+        Ok(())
+    }
+
+    async fn download(
+        &self,
+        wanted: SegmentRef,
+        file: &Arc<File<E::Blob>>,
+        count: &(impl Fn(u64) + Sync),
+    ) -> Result<(), Error> {
+        let part = |chunk| Part { file: wanted.hash, chunk };
+        let hashes =
+            self.donors.get(part(None), |bytes| segment::file_hash(bytes) == wanted.hash).await;
+        let hashes = hashes.as_chunks().0;
+
+        let (file, expected) = (file.clone(), hashes.to_vec());
+        let salvage =
+            |files: Files<E>| async move { files.salvage(&file, wanted.len, &expected).await };
+        let Some((blob, lacking)) = self.files.offload(salvage).await? else { return Ok(()) };
+        count(wanted.len.saturating_sub((lacking.len() * CHUNK_BYTES) as u64));
+
+        let blob = &blob;
+        let fetch_chunk = |number: usize| async move {
+            let is_right = |bytes: &[u8]| segment::chunk_hash(bytes) == hashes[number];
+            let chunk = self.donors.get(part(Some(number as u32)), is_right).await;
+            let len = chunk.len() as u64;
+            segment::write_chunk(blob, number, chunk.into()).await.map(|()| count(len))
+        };
+        stream::iter(lacking).map(Ok).try_for_each_concurrent(FETCH_CHUNKS_MAX, fetch_chunk).await
+    }
+}
+
+impl<E: Runtime, S: Sender> Clone for Fetcher<E, S> {
+    fn clone(&self) -> Self {
+        Self { files: self.files.clone(), donors: self.donors.clone() }
+    }
+}
+
+impl Fetch {
+    /// Follows this fetch.
+    pub fn progress(&self) -> watch::Receiver<Progress> {
+        self.progress.clone()
+    }
+}
+
+impl Future for Fetch {
+    type Output = Result<(), Error>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        self.work.poll_unpin(cx)
+    }
+}
