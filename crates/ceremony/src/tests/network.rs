@@ -1,0 +1,214 @@
+//! Whole ceremonies over the peer network.
+
+use std::collections::BTreeSet;
+use std::net::TcpListener;
+use std::time::Duration;
+
+use commonware_macros::select;
+use commonware_p2p::{Message, Receiver};
+use commonware_runtime::deterministic::{Context, Runner};
+use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor, tokio};
+use futures::future::join_all;
+use harbormint_protocol::{Denomination, Federation, GuardianKeys, decode, encode};
+use harbormint_transport::keys::{self, PeerKey};
+use harbormint_transport::peers;
+use rand_core::Rng;
+
+use super::{can_issue, configs};
+use crate::exchange::Frame;
+use crate::{Config, Error, connect, hold, run};
+
+type Ending = Result<(Federation, GuardianKeys), Error>;
+type Rule = Box<dyn FnMut(usize, &mut Frame) -> bool + Send>;
+
+/// The rounds, counted as frames count them.
+const DEALINGS: usize = 0;
+const LOGS: usize = 2;
+const SIGNATURES: usize = 3;
+
+/// A guardian's inbox, behind a rule that sees each frame's sender and may change or drop it.
+struct Filtered {
+    inbox: peers::Receiver,
+    roster: Vec<PeerKey>,
+    keep: Rule,
+}
+
+impl std::fmt::Debug for Filtered {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.inbox.fmt(f)
+    }
+}
+
+impl Receiver for Filtered {
+    type Error = <peers::Receiver as Receiver>::Error;
+    type PublicKey = PeerKey;
+
+    fn capacity(&self) -> std::num::NonZeroUsize {
+        self.inbox.capacity()
+    }
+
+    async fn recv(&mut self) -> Result<Message<PeerKey>, Self::Error> {
+        loop {
+            let (key, bytes) = self.inbox.recv().await?;
+            let mut frame = decode(bytes.as_ref()).unwrap();
+            if (self.keep)(self.roster.binary_search(&key).unwrap(), &mut frame) {
+                return Ok((key, encode(&frame).into()));
+            }
+        }
+    }
+}
+
+/// Runs the guardians in simulated time. `rule` makes the filter for the inbox of each.
+fn simulate<F>(configs: Vec<Config>, rule: impl Fn(Context, usize) -> F) -> Vec<Ending>
+where
+    F: FnMut(usize, &mut Frame) -> bool + Send + 'static,
+{
+    Runner::timed(Duration::from_secs(600)).start(|context| async move {
+        let guardian = |(number, config): (usize, Config)| {
+            let keep = Box::new(rule(context.child("rule"), number));
+            context.child("guardian").with_attribute("number", number).spawn(|context| async move {
+                let (sender, inbox, _network) = connect(context.child("network"), &config)?;
+                let roster = config.charter.guardians.iter();
+                let roster = roster.map(|g| keys::to_peer(&g.identity).unwrap()).collect();
+                run(context, &config, sender, Filtered { inbox, roster, keep }).await
+            })
+        };
+        let endings = join_all(configs.into_iter().enumerate().map(guardian)).await;
+        endings.into_iter().map(Result::unwrap).collect()
+    })
+}
+
+/// All have one federation, in which each denomination has its own key that takes t to sign.
+fn assert_succeeded(endings: Vec<Ending>) {
+    let (federations, keys): (Vec<_>, Vec<_>) = endings.into_iter().map(Result::unwrap).unzip();
+    let federation = &federations[0];
+    assert!(federations.iter().all(|other| other.fingerprint() == federation.fingerprint()));
+    assert!(keys.iter().map(|keys| keys.owner(federation).unwrap()).eq(federation.guardian_ids()));
+
+    let keyset = federation.active_keyset();
+    let mint_keys: BTreeSet<_> = Denomination::all().map(|d| keyset.mint_key(d).encode()).collect();
+    assert_eq!(mint_keys.len(), 40);
+    for denomination in Denomination::all() {
+        let shares: Vec<_> =
+            keys.iter().map(|keys| keys.share(keyset.id(), denomination).unwrap()).collect();
+        assert!(can_issue(keyset.mint_key(denomination), &shares, federation.t()));
+        assert!(!can_issue(keyset.mint_key(denomination), &shares, federation.t() - 1));
+    }
+}
+
+fn errors(endings: Vec<Ending>) -> Vec<String> {
+    endings.into_iter().map(|ending| ending.map(drop).unwrap_err().to_string()).collect()
+}
+
+#[test]
+fn seven_guardians_make_their_keys_over_real_sockets() {
+    let listeners: Vec<_> = (0..7).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+    let configs = configs(listeners.into_iter().map(|free| free.local_addr().unwrap().port()));
+    let guardian = |config| {
+        std::thread::spawn(|| tokio::Runner::default().start(|context| hold(context, config)))
+    };
+    let threads: Vec<_> = configs.into_iter().map(guardian).collect();
+    assert_succeeded(threads.into_iter().map(|thread| thread.join().unwrap()).collect());
+}
+
+#[test]
+fn half_of_all_frames_may_be_lost() {
+    assert_succeeded(simulate(configs(1..=4), |mut context, _| {
+        move |_, _| context.next_u32() % 2 == 0
+    }));
+}
+
+#[test]
+fn those_who_finish_wait_for_one_who_is_cut_off_at_the_last_moment() {
+    assert_succeeded(simulate(configs(1..=4), |context, me| {
+        let healed = context.current() + Duration::from_secs(60);
+        move |_, frame| {
+            let is_last = matches!(frame.message, Some((SIGNATURES, _)));
+            me != 2 || !is_last || context.current() > healed
+        }
+    }));
+}
+
+#[test]
+fn a_guardian_whose_last_acknowledgements_are_lost_still_finishes() {
+    assert_succeeded(simulate(configs(1..=4), |_, me| {
+        move |_, frame| {
+            if me == 2 {
+                frame.acknowledged = frame.acknowledged.min(SIGNATURES);
+            }
+            true
+        }
+    }));
+}
+
+#[test]
+fn a_guardian_may_restart_in_the_middle() {
+    Runner::timed(Duration::from_secs(600)).start(|context| async move {
+        let mut configs = configs(1..=4);
+        let config = configs.remove(0);
+        let others: Vec<_> = (configs.into_iter().enumerate())
+            .map(|(n, config)| context.child("other").with_attribute("n", n).spawn(|context| hold(context, config)))
+            .collect();
+
+        // Its first life deals, acknowledges, and is then kept from finishing until it is killed.
+        let (sender, inbox, network) = connect(context.child("first"), &config).unwrap();
+        let roster = config.charter.guardians.iter().map(|g| keys::to_peer(&g.identity).unwrap()).collect();
+        let keep = Box::new(|_, frame: &mut Frame| !matches!(frame.message, Some((LOGS, _))));
+        select! {
+            _ = run(context.child("run"), &config, sender, Filtered { inbox, roster, keep }) => unreachable!(),
+            () = context.sleep(Duration::from_secs(10)) => network.abort(),
+        }
+
+        // Guardian 0 only dials, so it can take a new port, as a simulated restart must.
+        let config = Config { listen: ([127, 0, 0, 1], 5).into(), ..config };
+        let mut endings = vec![hold(context.child("second"), config).await];
+        endings.extend(join_all(others).await.into_iter().map(Result::unwrap));
+        assert_succeeded(endings);
+    });
+}
+
+#[test]
+fn a_bad_dealing_to_one_guardian_is_reported_to_all() {
+    let errors = errors(simulate(configs(1..=4), |_, me| {
+        move |from, frame| {
+            if let (3, 0, Some((DEALINGS, message))) = (from, me, &mut frame.message) {
+                *message.last_mut().unwrap() ^= 1;
+            }
+            true
+        }
+    }));
+    let complaint = "guardian 3 (org-3) dealt a share that does not match its commitment";
+    assert_eq!(errors[0], complaint);
+    assert_eq!(errors[1], format!("guardian 0 (org-0) gave up, saying that {complaint}"));
+    assert_eq!(errors[1], errors[2]);
+}
+
+#[test]
+fn a_signature_on_something_else_is_named() {
+    let errors = errors(
+        simulate(configs(1..=4), |_, _| {
+            |from, frame| {
+                if let (3, Some((SIGNATURES, message))) = (from, &mut frame.message) {
+                    message[0] ^= 1;
+                }
+                true
+            }
+        })
+        .into_iter()
+        .take(3)
+        .collect(),
+    );
+    assert!(errors.iter().all(|error| error.ends_with("3 (org-3) signed a different federation")));
+}
+
+#[test]
+fn a_different_charter_is_named() {
+    let mut configs = configs(1..=4);
+    configs[1].charter.epochs.blocks_max += 1;
+    let mut errors = errors(simulate(configs, |_, _| |_, _| true));
+    errors.remove(1);
+    assert!(
+        errors.iter().all(|error| error.ends_with("1 (org-1) has a different charter")),
+        "{errors:?}"
+    );
+}
