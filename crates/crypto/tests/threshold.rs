@@ -2,7 +2,7 @@
 
 use harbormint_crypto::bls::{self, Blinding, Combiner, EncodedPoint, SecretKey};
 use rand_chacha::ChaCha20Rng;
-use rand_core::SeedableRng;
+use rand_core::{Rng, SeedableRng};
 
 const MESSAGE: [u8; 32] = [7; 32];
 
@@ -34,4 +34,80 @@ fn all_21_sets_of_five_give_one_valid_signature_and_no_four_do() {
     for signers in subsets_of_seven(4) {
         assert!(!whole.public().verify(&MESSAGE, &issue(&keys, &signers).unwrap()), "{signers:?}");
     }
+}
+
+#[test]
+fn every_size_of_federation_combines_any_signers_in_any_order() {
+    let mut rng = ChaCha20Rng::seed_from_u64(2);
+    for n in 4..=31 {
+        let t = n - (n - 1) / 3;
+        let (whole, keys) = bls::deal(n, t, &mut rng);
+        let in_order: Vec<u8> = (0..n as u8).collect();
+        let mut shuffled = in_order.clone();
+        shuffled.sort_by_cached_key(|_| rng.next_u32());
+        for signers in [&in_order[..t], &in_order[n - t..], &shuffled[..t], &shuffled] {
+            assert_eq!(issue(&keys, signers), Some(whole.sign_message(&MESSAGE)), "{signers:?}");
+        }
+    }
+}
+
+#[test]
+fn the_largest_coefficients_do_not_overflow() {
+    let (whole, keys) = bls::deal(31, 1, &mut ChaCha20Rng::seed_from_u64(3));
+    for signer in 0..31 {
+        assert_eq!(issue(&keys, &[signer]), Some(whole.sign_message(&MESSAGE)));
+    }
+}
+
+#[test]
+fn a_combiner_refuses_impossible_signers_and_missing_shares() {
+    for (signers, n) in
+        [(&[][..], 7), (&[0, 1, 1], 7), (&[0, 7], 7), (&[255], 7), (&[0], 32), (&[0], 0)]
+    {
+        assert!(Combiner::new(signers, n).is_none(), "{signers:?} of {n}");
+    }
+    let share = Blinding::from_seed(&[1; 64]).blind(&MESSAGE).encode();
+    let combined =
+        Combiner::new(&[0, 1], 4).unwrap().combine_all(&[&[share], &[share; 2], &[share; 3]]);
+    assert_eq!(combined, [None, Some(share), None]);
+}
+
+#[test]
+fn only_keys_on_one_polynomial_of_the_right_degree_are_a_sharing() {
+    let mut rng = ChaCha20Rng::seed_from_u64(4);
+    for (n, t) in [(4, 3), (7, 5), (31, 21)] {
+        let (whole, keys) = bls::deal(n, t, &mut rng);
+        let (whole, keys) =
+            (whole.public(), keys.iter().map(SecretKey::public).collect::<Vec<_>>());
+        assert!(bls::is_sharing(&whole, &keys, t));
+        assert!(!bls::is_sharing(&keys[0], &keys, t));
+        for wrong in [0, t - 1, t + 1, n + 1] {
+            assert!(!bls::is_sharing(&whole, &keys, wrong));
+        }
+        for index in 0..n {
+            let mut changed = keys.clone();
+            changed[index] = whole.clone();
+            assert!(!bls::is_sharing(&whole, &changed, t));
+        }
+    }
+}
+
+#[test]
+fn a_note_verifies_under_another_bls_library() {
+    use bls12_381::hash_to_curve::{ExpandMsgXmd, HashToCurve};
+    use bls12_381::{G1Affine, G1Projective, G2Affine, pairing};
+
+    let (whole, keys) = bls::deal(7, 5, &mut ChaCha20Rng::seed_from_u64(5));
+    let signature = G1Affine::from_compressed(&issue(&keys, &[6, 0, 2, 3, 5]).unwrap().0).unwrap();
+    let key = G2Affine::from_compressed(&whole.public().encode().0).unwrap();
+    let verify = |message: [u8; 32]| {
+        let suite = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+        let hash = <G1Projective as HashToCurve<ExpandMsgXmd<sha2::Sha256>>>::hash_to_curve(
+            [message],
+            suite,
+        );
+        pairing(&signature, &G2Affine::generator()) == pairing(&hash.into(), &key)
+    };
+    assert!(verify(MESSAGE));
+    assert!(!verify([8; 32]));
 }
