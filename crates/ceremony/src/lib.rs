@@ -54,10 +54,13 @@ where
 {
     config.charter.check()?;
     let (sender, receiver, network) = connect(context.child("network"), &config)?;
-    let result = run(context, &config, sender, receiver).await;
-    // The caller will want the port for the guardian.
+    let result = run(context.child("rounds"), &config, sender, receiver).await;
     network.abort();
-    let _aborted = network.await;
+    // The listener closes a moment later, and the caller may want its port for the guardian.
+    let deadline = context.current() + limits::PORT_RELEASE_TIMEOUT;
+    while context.bind(config.listen).await.is_err() && context.current() < deadline {
+        context.sleep(limits::TICK_INTERVAL).await;
+    }
     result
 }
 

@@ -25,3 +25,6 @@ pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How long a guardian repeats its last word before it hangs up.
 pub const FAREWELL_DURATION: Duration = Duration::from_millis(500);
+
+/// How long the stopped network may take to give up its port.
+pub const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -104,8 +104,14 @@ fn errors(endings: Vec<Ending>) -> Vec<String> {
 fn seven_guardians_make_their_keys_over_real_sockets() {
     let listeners: Vec<_> = (0..7).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
     let configs = configs(listeners.into_iter().map(|free| free.local_addr().unwrap().port()));
-    let guardian = |config| {
-        std::thread::spawn(|| tokio::Runner::default().start(|context| hold(context, config)))
+    let guardian = |config: Config| {
+        let take_part = |context| async move {
+            let listen = config.listen;
+            let ending = hold(context, config).await;
+            TcpListener::bind(listen).expect("the port is free for the guardian");
+            ending
+        };
+        std::thread::spawn(|| tokio::Runner::default().start(take_part))
     };
     let threads: Vec<_> = configs.into_iter().map(guardian).collect();
     assert_succeeded(threads.into_iter().map(|thread| thread.join().unwrap()).collect());
