@@ -1,0 +1,49 @@
+# The key ceremony
+
+## The problem
+
+The guardians need 40 independent threshold keys that no process ever holds whole. We use
+commonware's Feldman DKG (`feldman_desmedt`), for which we found no audit. It leaves three things to
+its caller: delivering messages, agreeing on which dealings count, and deciding when a player is
+absent. A dealer publishes an absent player's share, so a slow network can leak honest shares.
+
+## The choice
+
+A ceremony happens once, with every operator present. So it needs all n, and allows no reveals.
+
+- **Agreement** then follows. Each dealer's log bears all n acknowledgements, and an honest
+  guardian acknowledges one commitment from each dealer. All n also sign the result.
+- **A cheat** can stop the ceremony, and is named by the guardian who saw it. The others get that
+  guardian's word, not a proof. One who only falls silent shows up in the log as awaited.
+- **A restart** makes everyone start over. Nothing is kept on disk.
+
+We thought of deriving each dealer's polynomial from its identity key, so that a restarted guardian
+could carry on. But a second ceremony would then make the same keys, and notes spent under the first
+would be good again in an empty ledger.
+
+## What we found in the DKG
+
+- It uses the first t valid logs and passes over a false one in silence. A dealer who showed a false
+  log to one guardian would leave that guardian with other keys, looking like the cheat. We insist on
+  the first t logs.
+- A dealer who waits for the other dealings can make its own share zero. Its public key is then
+  infinity, which the federation file refuses, so that too is an offence with a name.
+
+## Leaving
+
+A guardian that has all n signatures stays until every peer has acknowledged its own, or for two
+minutes. Without that wait, two tests strand a guardian. Two gaps remain: a guardian cut off for
+longer than that at the last step, and one that crashes between finishing and saving its keys.
+So operators compare the fingerprint before opening the mint, and otherwise hold a new ceremony.
+
+## Time
+
+All guardians in one process, over loopback, on a shared 32-core machine. One run each, in the test
+profile, with all 40 keys:
+
+| guardians | 4 | 7 | 16 | 31 |
+|---|---|---|---|---|
+| seconds | 1.5 | 2.1 | 6.6 | 24 |
+
+The four runs took about 500 s of CPU in all. That is too much for two cores, so the test suite
+runs 4 and 7 guardians in full, and 31 with one key and no network.
