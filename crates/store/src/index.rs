@@ -27,6 +27,7 @@ const TABLE_SEGMENTS_MIN: u64 = 16;
 
 /// How many cache misses are overlapped.
 const PREFETCH_KEYS: usize = 64;
+const CACHE_LINE_SLOTS: usize = 16;
 
 /// Clones share their tables.
 #[derive(Clone)]
@@ -139,11 +140,12 @@ impl Table {
             .map(|entry| self.segments.start + (entry & SEGMENT_MASK) as usize)
     }
 
-    /// Plain loads that nothing waits for: the processor overlaps their cache misses.
+    /// Plain loads that nothing waits for: the processor overlaps their cache misses. A probe
+    /// often runs on into the next cache line, so that is loaded too.
     fn prefetch(&self, hashes: &[u64]) {
-        black_box(
-            hashes.iter().fold(0, |all, &hash| all | self.slots[self.home(hash)].load(Relaxed)),
-        );
+        let load = |i: usize| self.slots.get(i).map_or(EMPTY, |slot| slot.load(Relaxed));
+        let homes = hashes.iter().map(|&hash| self.home(hash));
+        black_box(homes.fold(0, |all, home| all | load(home) | load(home + CACHE_LINE_SLOTS - 1)));
     }
 
     fn probe(&self, hash: u64) -> impl Iterator<Item = &AtomicU32> {
