@@ -39,7 +39,7 @@ pub(crate) struct File<B> {
     /// Set once the file has matched its hash. Later damage leaves its other pages usable.
     segment: Mutex<Option<Arc<Segment<B>>>>,
     /// Held by the one fetch that is getting the file.
-    pub fetching: AsyncMutex<()>,
+    pub fetching: Arc<AsyncMutex<()>>,
 }
 
 enum Disk<B> {
@@ -369,7 +369,7 @@ impl<B> File<B> {
             hash,
             disk: Arc::new(AsyncMutex::new(disk)),
             segment: Mutex::new(None),
-            fetching: AsyncMutex::new(()),
+            fetching: Arc::default(),
         })
     }
 }

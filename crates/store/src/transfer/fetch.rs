@@ -9,7 +9,7 @@ use commonware_p2p::Sender;
 use commonware_utils::sync::Mutex;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tokio::sync::watch;
+use tokio::sync::{OwnedMutexGuard, watch};
 
 use super::donors::Donors;
 use super::wire::Part;
@@ -79,14 +79,18 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
             report.send_modify(|progress| progress.done_bytes += bytes);
         };
         let download = async {
-            let _turn = file.fetching.lock().await;
-            if !self.files.recheck(&file).await? {
-                self.download(wanted, &file, &count).await?;
-                if !self.files.recheck(&file).await? {
-                    return Err(Error::Damaged(vec![wanted]));
-                }
+            let turn = Arc::new(file.fetching.clone().lock_owned().await);
+            // A file that was found damaged is written anew even if it now reads well, for the
+            // page cache may hide what the scrub saw on the disk.
+            if file.segment().is_none() && self.files.recheck(&file).await? {
+                return Ok(());
             }
-            Ok(())
+            self.download(wanted, &file, turn.clone(), &count).await?;
+            if self.files.recheck(&file).await? {
+                Ok(())
+            } else {
+                Err(Error::Damaged(vec![wanted]))
+            }
         };
         // A snapshot may write the very file, perhaps one that no peer has.
         let written_here = async {
@@ -107,16 +111,22 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
         &self,
         wanted: SegmentRef,
         file: &Arc<File<E::Blob>>,
+        turn: Arc<OwnedMutexGuard<()>>,
         count: &(impl Fn(u64) + Sync),
     ) -> Result<(), Error> {
         let part = |chunk| Part { file: wanted.hash, chunk };
-        let hashes =
-            self.donors.get(part(None), |bytes| segment::file_hash(bytes) == wanted.hash).await;
-        let hashes = hashes.as_chunks().0;
+        let is_right = |bytes: &[u8]| segment::file_hash(bytes) == wanted.hash;
+        let hashes = &match file.segment() {
+            Some(segment) => segment.chunk_hashes.clone(),
+            None => self.donors.get(part(None), is_right).await.as_chunks().0.to_vec(),
+        };
 
-        let (file, expected) = (file.clone(), hashes.to_vec());
-        let salvage =
-            |files: Files<E>| async move { files.salvage(&file, wanted.len, &expected).await };
+        let (file, expected) = (file.clone(), hashes.clone());
+        let salvage = |files: Files<E>| async move {
+            // This goes on if the fetch is dropped, and the next fetch must wait for it.
+            let _turn = turn;
+            files.salvage(&file, wanted.len, &expected).await
+        };
         let Some((blob, lacking)) = self.files.offload(salvage).await? else { return Ok(()) };
         count(wanted.len.saturating_sub((lacking.len() * CHUNK_BYTES) as u64));
 

@@ -1,7 +1,7 @@
 //! Files that rot on a real disk.
 
 use std::fs::{self, OpenOptions};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -90,6 +90,30 @@ fn a_damaged_page_is_never_answered_from_and_its_repair_spares_hard_links() {
         assert!(store.lookup(&[lowest]).await.unwrap()[0].is_some());
         assert_holds(&store, 30_000).await;
         assert!(fs::read(&link).unwrap() == rotten);
+    });
+}
+
+/// So it is when the disk has rotted under a good copy in the page cache.
+#[test]
+fn a_damaged_file_that_reads_well_again_is_still_written_anew() {
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path();
+    runner(disk).start(|context| async move {
+        let pair = Pair::start(&context).await;
+        let file = build(&pair.files, 0..100).await;
+        let manifest = Manifest { segments: vec![file], tail: None };
+        let store = open(&context, &pair.files, &manifest).await.unwrap();
+
+        let own = path(disk, PARTITION, &file);
+        let inode = || fs::metadata(&own).unwrap().ino();
+        let before = inode();
+        flip_bit(&own, HEADER_BYTES + 9);
+        assert!(store.lookup(&[key(0)]).await.is_err());
+        flip_bit(&own, HEADER_BYTES + 9);
+
+        pair.fetcher.fetch(&[file]).await.unwrap();
+        assert_ne!(inode(), before);
+        assert_holds(&store, 100).await;
     });
 }
 
