@@ -1,15 +1,27 @@
 //! The small files that operators handle. Each is written whole or not at all.
 
 use std::{
-    fs::{self, File},
-    io::Write,
+    fs::{self, File, Permissions},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
     path::Path,
 };
 
 use anyhow::{Context, Result};
 use harbormint_crypto::ed25519::SigningKey;
+use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
+
+/// Reads a file, and names it if that fails.
+pub fn read(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).with_context(|| cannot("read", path))
+}
+
+/// Reads a charter or a federation file.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_slice(&read(path)?).with_context(|| cannot("use", path))
+}
 
 /// Reads an identity file: the 32 bytes of an Ed25519 seed.
 pub fn read_identity(path: &Path) -> Result<SigningKey> {
@@ -18,21 +30,53 @@ pub fn read_identity(path: &Path) -> Result<SigningKey> {
     Ok(SigningKey::from_seed(seed.with_context(|| format!("{} is no identity", path.display()))?))
 }
 
-/// Reads a file, and names it if that fails.
-pub fn read(path: &Path) -> Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
 /// Creates a file that only its owner can read. It never replaces one: that could destroy a key.
 pub fn create_secret(path: &Path, contents: &[u8]) -> Result<()> {
-    let folder = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
-    let create = || -> Result<()> {
-        fs::create_dir_all(folder)?;
-        let mut file = NamedTempFile::new_in(folder)?;
-        file.write_all(contents)?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path).map_err(|failure| failure.error)?;
-        Ok(File::open(folder)?.sync_all()?)
+    let create = || {
+        draft(path, contents, 0o600)?.persist_noclobber(path)?;
+        sync_folder(path)
     };
-    create().with_context(|| format!("cannot create {}", path.display()))
+    create().with_context(|| cannot("create", path))
+}
+
+/// Creates or replaces a file that anyone may read.
+pub fn write_public(path: &Path, contents: &[u8]) -> Result<()> {
+    let write = || {
+        draft(path, contents, 0o644)?.persist(path)?;
+        sync_folder(path)
+    };
+    write().with_context(|| cannot("write", path))
+}
+
+/// Renames a file within its folder, durably.
+pub fn rename(from: &Path, to: &Path) -> Result<()> {
+    fs::rename(from, to).and_then(|()| sync_folder(to)).with_context(|| cannot("create", to))
+}
+
+/// Fails unless something could be created at `path`.
+pub fn check_writable(path: &Path) -> Result<()> {
+    let inside = if path.is_dir() { &path.join("probe") } else { path };
+    draft(inside, &[], 0o600).map(drop).with_context(|| cannot("write", path))
+}
+
+/// A finished file beside `path`, which is deleted unless it is given a name.
+fn draft(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {
+    fs::create_dir_all(folder(path))?;
+    let mut file = NamedTempFile::new_in(folder(path))?;
+    file.as_file().set_permissions(Permissions::from_mode(mode))?;
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}
+
+fn sync_folder(path: &Path) -> io::Result<()> {
+    File::open(folder(path))?.sync_all()
+}
+
+fn folder(path: &Path) -> &Path {
+    path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."))
+}
+
+fn cannot(verb: &str, path: &Path) -> String {
+    format!("cannot {verb} {}", path.display())
 }

@@ -1,6 +1,7 @@
 //! The command line, and nothing else: each subcommand reads its options and calls a library.
 
 mod ceremony;
+mod dev;
 mod files;
 mod process;
 mod reserve;
@@ -24,10 +25,9 @@ struct Options {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Found a federation, together with the other guardians.
+    Dev(dev::Command),
     #[command(subcommand)]
     Ceremony(ceremony::Command),
-    /// Run the simulated reserve that holds the backing asset.
     Reserve(reserve::Command),
     VerifyHistory(verify_history::Command),
 }
@@ -36,6 +36,7 @@ fn main() -> ExitCode {
     let Options { command, tethered } = Options::parse();
     process::prepare(tethered);
     let outcome = match command {
+        Command::Dev(command) => command.run(),
         Command::Ceremony(command) => command.run(),
         Command::Reserve(command) => command.run(),
         Command::VerifyHistory(command) => command.run(),

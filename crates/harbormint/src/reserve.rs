@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use harbormint_reserve::{Config, identity, serve};
 
+/// Run the simulated reserve that holds the backing asset.
 #[derive(Args)]
 pub struct Command {
     /// The folder for its key and its database. It is made if it is missing.

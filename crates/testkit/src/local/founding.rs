@@ -64,7 +64,9 @@ impl Local {
 
 fn create(layout: &Layout) -> Result<()> {
     let folder = layout.root().display();
-    layout.create().with_context(|| format!("cannot found a federation in {folder}"))
+    layout.create().with_context(|| {
+        format!("cannot found a federation in {folder}: if an attempt was cut short, delete it")
+    })
 }
 
 fn make_identity(program: &Path, file: &Path) -> Result<PublicKey> {

@@ -51,7 +51,7 @@ pub enum Node {
 }
 
 /// How long anything is waited for. It is there to end a hang, not to judge speed.
-const PATIENCE: Duration = Duration::from_secs(300);
+const PATIENCE: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const HTTP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -83,21 +83,25 @@ impl Local {
         self.federation.guardian_ids().map(Node::Guardian)
     }
 
+    /// The reserve, every guardian and one gateway.
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        [Node::Reserve].into_iter().chain(self.guardians()).chain([Node::Gateway(0)])
+    }
+
     /// The arguments with which `node` is started. Changes hold for all later starts.
     pub fn command_line(&mut self, node: Node) -> &mut Vec<OsString> {
         let usual = self.usual_command_line(node);
         self.command_lines.entry(node).or_insert(usual)
     }
 
-    /// Starts the reserve, the guardians and one gateway, unless they run, and waits for them.
+    /// Starts those of [`Self::nodes`] that are not running, and waits for all.
     pub fn start_all(&mut self) -> Result<()> {
-        let nodes = [Node::Reserve].into_iter().chain(self.guardians()).chain([Node::Gateway(0)]);
-        for node in nodes.clone() {
+        for node in self.nodes() {
             if !self.running.contains_key(&node) {
                 self.start(node)?;
             }
         }
-        nodes.into_iter().try_for_each(|node| self.wait_until_ready(node))
+        self.nodes().try_for_each(|node| self.wait_until_ready(node))
     }
 
     /// Starts `node`, and does not wait for it.
@@ -141,6 +145,12 @@ impl Local {
     pub fn check_running(&mut self) -> Result<()> {
         let mut running = self.running.iter_mut();
         running.try_for_each(|(node, process)| process.check_running().context(*node))
+    }
+
+    /// Forgets the processes that have ended by themselves, and names them.
+    pub fn take_ended(&mut self) -> Vec<Node> {
+        let ended = self.running.extract_if(.., |_, process| process.check_running().is_err());
+        ended.map(|(node, _)| node).collect()
     }
 
     /// Waits until `node` says that it serves.

@@ -1,0 +1,94 @@
+//! `harbormint dev`: a whole federation on this machine.
+
+use std::{env, path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use clap::{Args, builder::RangedU64ValueParser};
+use harbormint_protocol::{
+    Invite,
+    limits::{GUARDIANS_MAX, GUARDIANS_MIN},
+};
+use harbormint_testkit::local::{Layout, Local, Node, Ports};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Run a whole federation on this machine, until Ctrl-C.
+#[derive(Args)]
+pub struct Command {
+    /// How many guardians a new federation has [default: 7]
+    #[arg(long, value_name = "N", value_parser = guardian_count())]
+    guardians: Option<usize>,
+
+    /// Where its keys, data and logs are kept. A federation that is there already carries on.
+    #[arg(long, default_value = "harbormint-dev")]
+    folder: PathBuf,
+
+    /// The first of the ports that a new federation takes [default: any that are free]
+    #[arg(long, value_name = "PORT")]
+    first_port: Option<u16>,
+}
+
+const GUARDIANS_DEFAULT: usize = 7;
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let mut local = self.open_or_found()?;
+        local.start_all()?;
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(watch(local))
+    }
+
+    fn open_or_found(&self) -> Result<Local> {
+        let (program, layout) = (env::current_exe()?, Layout::new(&self.folder));
+        let folder = self.folder.display();
+        if layout.federation().exists() {
+            let local = Local::open(&program, layout)?;
+            let n = local.federation().n();
+            ensure!(
+                self.guardians.is_none_or(|wanted| wanted == n),
+                "the federation in {folder} has {n} guardians: choose another --folder"
+            );
+            println!("Carrying on with the {n} guardians in {folder}.");
+            return Ok(local);
+        }
+        let n = self.guardians.unwrap_or(GUARDIANS_DEFAULT);
+        println!("Holding the ceremony for {n} guardians in {folder}.");
+        let ports = self.first_port.map_or_else(Ports::any, Ports::at)?;
+        Local::found(&program, layout, ports, n, |_| ())
+    }
+}
+
+/// Reports on the processes until we are told to stop. One may be killed, to see what happens.
+async fn watch(mut local: Local) -> Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    describe(&local);
+    loop {
+        tokio::select! {
+            _ = interrupt.recv() => break,
+            _ = terminate.recv() => break,
+            () = tokio::time::sleep(WATCH_INTERVAL) => {}
+        }
+        for node in local.take_ended() {
+            println!("{node} has ended. Its log is {}.", local.layout().log(node).display());
+        }
+    }
+    // The processes are killed, which they are built to survive at any moment.
+    drop(local);
+    println!("\nStopped. Start again with the same folder to carry on.");
+    Ok(())
+}
+
+fn describe(local: &Local) {
+    println!();
+    for node in local.nodes() {
+        let pid = local.pid(node).unwrap_or_default();
+        println!("  {:<12} {}   process {pid}", node.to_string(), local.url(node));
+    }
+    let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
+    println!("\nThe mint is open. Ctrl-C stops it. To become a member:\n");
+    println!("  harbormint wallet join {invite}\n");
+}
+
+fn guardian_count() -> RangedU64ValueParser<usize> {
+    (GUARDIANS_MIN as u64..=GUARDIANS_MAX as u64).into()
+}
