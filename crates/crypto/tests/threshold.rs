@@ -1,6 +1,6 @@
 //! Any t guardians make the one right signature, and fewer cannot.
 
-use harbormint_crypto::bls::{self, Blinding, Combiner, EncodedPoint, SecretKey};
+use harbormint_crypto::bls::{self, Blinding, Combiner, EncodedPoint, Parity, SecretKey, Share};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 
@@ -70,6 +70,31 @@ fn a_combiner_refuses_impossible_signers_and_missing_shares() {
     let combined =
         Combiner::new(&[0, 1], 4).unwrap().combine_all(&[&[share], &[share; 2], &[share; 3]]);
     assert_eq!(combined, [None, Some(share), None]);
+}
+
+#[test]
+fn shares_agree_until_any_one_is_changed() {
+    let mut rng = ChaCha20Rng::seed_from_u64(6);
+    let blinded = Blinding::from_seed(&[9; 64]).blind(&MESSAGE);
+    let decode = |points: &[_]| Share::decode_all(points).into_iter().flatten().collect::<Vec<_>>();
+    for (n, t) in [(4, 3), (7, 5), (16, 11), (31, 21)] {
+        let (_, keys) = bls::deal(n, t, &mut rng);
+        let mut shuffled: Vec<u8> = (0..n as u8).collect();
+        shuffled.sort_by_cached_key(|_| rng.next_u32());
+        assert!(Parity::new(&shuffled[..t], n, t).is_none());
+        for signers in [&shuffled[..=t], &shuffled] {
+            let work: Vec<_> = signers.iter().map(|&s| (&keys[usize::from(s)], &blinded)).collect();
+            let shares = decode(&bls::sign_all(&work));
+            let parity = Parity::new(signers, n, t).unwrap();
+            assert!(parity.holds(&shares));
+            assert!(!parity.holds(&shares[1..]));
+            for index in 0..shares.len() {
+                let mut changed = shares.clone();
+                changed[index] = decode(&[blinded.encode()])[0];
+                assert!(!parity.holds(&changed), "{index} of {signers:?}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -137,6 +137,11 @@ impl CurvePoint {
         Self(to_affine(&sum))
     }
 
+    pub fn is_infinity(&self) -> bool {
+        // SAFETY: references only.
+        unsafe { blst_p1_affine_is_inf(&self.0) }
+    }
+
     /// This point, if it is in the prime-order subgroup and not infinity.
     pub fn check(self) -> Option<G1> {
         // SAFETY: references only.

@@ -19,7 +19,7 @@ mod sharing;
 
 pub use batch::{all_valid, all_valid_blind, find_invalid, find_invalid_blind};
 pub use blind::{BlindedMessage, Blinding, sign_all};
-pub use combine::Combiner;
+pub use combine::{Combiner, Parity, Share};
 pub use keys::{PublicKey, SecretKey};
 pub use sharing::{deal, is_sharing};
 
