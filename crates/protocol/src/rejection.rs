@@ -48,6 +48,8 @@ pub enum Rejection {
     NoSuchDeposit = 115,
     #[error("a read may ask about at most {READ_ITEMS_MAX} things")]
     TooManyItems = 116,
+    #[error("the proof convicts nobody")]
+    BadProof = 117,
 }
 
 impl Rejection {
