@@ -1,18 +1,42 @@
 //! Asking the guardians, and checking what they say.
 //!
-//! [`Mint`] is all that a member can ask. Every answer carries its own evidence, so it makes no
-//! difference who fetched it: see [`Answer::verify`] and [`Readings`].
+//! [`Mint`] is all that a member can ask, and a [`Quorum`] asks it of the guardians directly. Every
+//! answer carries its own evidence, so it makes no difference who fetched it: see
+//! [`Answer::verify`] and [`Readings`].
+//!
+//! Behind a `Quorum` is one task, the `engine`, with a `link` to each guardian. It follows each
+//! request in an `exchange` and each read in a `poll`, leaves the curve arithmetic of `shares` to
+//! other threads, and keeps the `evidence` against those who lie.
 //!
 //! This crate holds no member's secrets and knows nothing of the ledger or of how it is ordered.
 
 mod answer;
+mod backlog;
+mod caller;
 mod config;
+mod engine;
+mod errand;
 mod error;
+mod evidence;
+mod exchange;
+mod heads;
+mod limits;
+mod link;
+mod metrics;
 mod mint;
+mod pace;
+mod poll;
+mod quorum;
 mod readings;
+mod receipts;
+mod sessions;
+mod shares;
+mod tally;
+mod world;
 
 pub use answer::{Answer, Issued};
 pub use config::{Config, Direction, Tap};
 pub use error::Error;
 pub use mint::{Conviction, Mint};
+pub use quorum::{Quorum, Route, Runtime};
 pub use readings::Readings;

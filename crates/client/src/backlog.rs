@@ -1,0 +1,84 @@
+//! Work that waits for a thread, and leaves in batches.
+//!
+//! A batch of pairings pays for its keys once, so few large batches beat many small ones. Work that
+//! finds the workers idle starts at once all the same.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, SystemTime},
+};
+
+use crate::{
+    limits::{BATCH_DELAY_MAX, BATCH_OUTPUTS_MAX, BATCH_OUTPUTS_MIN},
+    pace::since,
+};
+
+pub struct Backlog<T> {
+    waiting: VecDeque<Waiting<T>>,
+    items_max: usize,
+    outputs: usize,
+    running: usize,
+    workers: usize,
+}
+
+struct Waiting<T> {
+    item: T,
+    outputs: usize,
+    since: SystemTime,
+}
+
+impl<T> Backlog<T> {
+    pub fn new(items_max: usize, workers: usize) -> Self {
+        Self { waiting: VecDeque::new(), items_max, outputs: 0, running: 0, workers }
+    }
+
+    /// Whoever adds work must ask this first.
+    pub fn is_full(&self) -> bool {
+        self.waiting.len() >= self.items_max
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.running == 0
+    }
+
+    /// How long the oldest item has waited.
+    pub fn delay(&self, now: SystemTime) -> Duration {
+        self.waiting.front().map_or(Duration::ZERO, |oldest| since(oldest.since, now))
+    }
+
+    /// Adds an item that costs about as much as signing for `outputs`.
+    pub fn push(&mut self, item: T, outputs: usize, now: SystemTime) {
+        let outputs = outputs.max(1);
+        self.outputs += outputs;
+        self.waiting.push_back(Waiting { item, outputs, since: now });
+    }
+
+    /// When the next batch is due, unless more work or a free worker comes first.
+    pub fn due(&self) -> Option<SystemTime> {
+        let oldest = self.waiting.front().filter(|_| self.running < self.workers)?;
+        Some(oldest.since + BATCH_DELAY_MAX)
+    }
+
+    /// The next batch, if it is time for one. It occupies a worker until [`Self::done`].
+    pub fn take(&mut self, now: SystemTime) -> Option<Vec<T>> {
+        let due = self.due()?;
+        if self.running > 0 && self.outputs < BATCH_OUTPUTS_MIN && now < due {
+            return None;
+        }
+        let fair_part = self.outputs / (self.workers - self.running);
+        let leave =
+            self.outputs.saturating_sub(fair_part.clamp(BATCH_OUTPUTS_MIN, BATCH_OUTPUTS_MAX));
+        let mut batch = Vec::new();
+        while self.outputs > leave {
+            let Waiting { item, outputs, .. } = self.waiting.pop_front()?;
+            self.outputs -= outputs;
+            batch.push(item);
+        }
+        self.running += 1;
+        Some(batch)
+    }
+
+    pub fn done(&mut self) {
+        self.running -= 1;
+    }
+}

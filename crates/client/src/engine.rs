@@ -1,0 +1,432 @@
+//! The one task that owns the client's state. It routes events, and waits for nothing else.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+    time::SystemTime,
+};
+
+use commonware_macros::select;
+use commonware_runtime::telemetry::metrics::GaugeExt;
+use harbormint_protocol::{
+    Attested, Digest, Federation, GuardianId, Notice, Proof, Query, Rejection, Request, RequestId,
+    Statement, Summary, verify_all,
+};
+use tokio::sync::{mpsc, watch};
+use tracing::debug;
+
+use crate::{
+    Answer, Config, Conviction, Error, Route, Runtime,
+    backlog::Backlog,
+    caller::{Caller, tell_all},
+    errand::Errand,
+    evidence::{Evidence, Said},
+    exchange::Exchange,
+    heads::Heads,
+    limits::{
+        AUDIT_DELAY, BACKLOG_DELAY_MAX, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER, RETRY_AFTER,
+        SWEEP_INTERVAL, WRITE_QUERIES_MAX,
+    },
+    link::{Link, News},
+    metrics::Metrics,
+    pace::Pace,
+    poll::{self, Poll},
+    receipts::Receipts,
+    sessions::{Sessions, State},
+    shares::{self, Combination, Lies},
+    world::{Doubt, World},
+};
+
+/// The ends of the engine's channels that a [`Quorum`](crate::Quorum) holds.
+pub struct Started {
+    /// Bounded by its senders: each call holds a slot, each frame a permit, each result a worker.
+    pub events: mpsc::UnboundedSender<Event>,
+    pub connected: watch::Receiver<usize>,
+    pub convictions: watch::Receiver<Vec<Conviction>>,
+}
+
+pub enum Event {
+    Call(Call),
+    Link(GuardianId, News),
+    Combined(Vec<(RequestId, Combination)>, Lies),
+    Audited(Lies),
+    Resolved(Vec<(Doubt, Result<(), Rejection>)>),
+    Stop,
+}
+
+pub enum Call {
+    Submit {
+        id: RequestId,
+        summary: Summary,
+        request: Arc<Request>,
+        route: Route,
+        caller: Caller<Answer>,
+    },
+    Collect {
+        id: RequestId,
+        summary: Summary,
+        caller: Caller<Answer>,
+    },
+    Poll {
+        query: Query,
+        caller: Caller<Vec<Attested>>,
+    },
+    Accuse {
+        proof: Box<Proof>,
+        caller: Caller<()>,
+    },
+    Finish(Caller<()>),
+}
+
+struct Engine<E> {
+    context: E,
+    world: World,
+    exchanges: BTreeMap<RequestId, Exchange>,
+    polls: BTreeMap<Digest, Poll>,
+    heads: Heads,
+    finishers: Vec<Caller<()>>,
+    lingering_max: usize,
+    sweep_at: SystemTime,
+    events: mpsc::UnboundedSender<Event>,
+    connected: watch::Sender<usize>,
+}
+
+pub fn start(context: impl Runtime, config: Config) -> Started {
+    let (events, inbox) = mpsc::unbounded_channel();
+    let (connected, convictions) = (watch::Sender::new(0), watch::Sender::new(Vec::new()));
+    let started = Started {
+        events: events.clone(),
+        connected: connected.subscribe(),
+        convictions: convictions.subscribe(),
+    };
+    context.spawn(move |mut context| {
+        let Config { federation, addresses, workers, calls_max, timeout, tap } = config;
+        for (guardian, public) in federation.guardian_ids().zip(&federation.charter().guardians) {
+            let link = Link {
+                federation: federation.clone(),
+                guardian,
+                address: addresses.get(&guardian).unwrap_or(&public.client_address).clone(),
+                // A new session must take a question about every call, and every proof.
+                queries_max: 2 * calls_max + WRITE_QUERIES_MAX,
+                tap: tap.clone(),
+                events: events.clone(),
+            };
+            context.child("link").spawn(|context| link.run(context));
+        }
+        let (n, workers, now) = (federation.n(), workers.get(), context.current());
+        let world = World {
+            federation,
+            now,
+            timeout,
+            linger: LINGER,
+            sessions: Sessions::new(n),
+            pace: Pace::new(n, context.next_u32() as usize),
+            evidence: Evidence::new(n, convictions),
+            receipts: Receipts::default(),
+            combinations: Backlog::new(calls_max, workers),
+            audits: Backlog::new(calls_max, workers.div_ceil(2)),
+            doubts: Backlog::new(DOUBTS_MAX, workers.div_ceil(4)),
+            metrics: Metrics::new(&context),
+        };
+        let engine = Engine {
+            context,
+            world,
+            exchanges: BTreeMap::new(),
+            polls: BTreeMap::new(),
+            heads: Heads::new(n),
+            finishers: Vec::new(),
+            lingering_max: calls_max,
+            sweep_at: now,
+            events,
+            connected,
+        };
+        engine.run(inbox)
+    });
+    started
+}
+
+impl<E: Runtime> Engine<E> {
+    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Event>) {
+        let mut events = Vec::new();
+        loop {
+            let receive = inbox.recv_many(&mut events, EVENTS_PER_TURN_MAX);
+            match self.wake_at() {
+                Some(time) => select! {
+                    _ = receive => {},
+                    _ = self.context.sleep_until(time) => {},
+                },
+                None => _ = receive.await,
+            }
+            self.world.now = self.context.current();
+            for event in events.drain(..) {
+                match event {
+                    Event::Stop => return,
+                    Event::Call(call) => self.call(call),
+                    Event::Link(guardian, news) => self.news(guardian, news),
+                    Event::Combined(combinations, lies) => self.combined(combinations, lies),
+                    Event::Audited(lies) => {
+                        self.world.audits.done();
+                        self.convict(lies.proofs);
+                    }
+                    Event::Resolved(verdicts) => self.resolved(verdicts),
+                }
+            }
+            // A sweep that is due too far ahead means that the clock was set back.
+            let now = self.world.now;
+            if now >= self.sweep_at || now + SWEEP_INTERVAL < self.sweep_at {
+                self.sweep();
+            }
+            self.dispatch();
+            if self.is_idle() {
+                tell_all(std::mem::take(&mut self.finishers), Ok(()));
+            }
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.exchanges.is_empty() && self.polls.is_empty() && self.world.audits.is_idle()
+    }
+
+    fn wake_at(&self) -> Option<SystemTime> {
+        let World { combinations, audits, doubts, .. } = &self.world;
+        let sweep = (!self.is_idle()).then_some(self.sweep_at);
+        [sweep, combinations.due(), audits.due(), doubts.due()].into_iter().flatten().min()
+    }
+
+    fn call(&mut self, call: Call) {
+        let world = &mut self.world;
+        let busy = Error::Busy { retry_after: RETRY_AFTER };
+        let is_behind = || {
+            world.combinations.is_full() || world.combinations.delay(world.now) > BACKLOG_DELAY_MAX
+        };
+        match call {
+            Call::Submit { caller, .. } | Call::Collect { caller, .. }
+                if !world.has_quorum() || is_behind() =>
+            {
+                caller.tell(Err(busy));
+            }
+            Call::Poll { caller, .. } if !world.has_quorum() => caller.tell(Err(busy)),
+            Call::Accuse { caller, .. } if world.doubts.is_full() => caller.tell(Err(busy)),
+
+            Call::Submit { id, summary, request, route, caller } => {
+                let errand = Errand::new(request, route, caller, world.now);
+                self.open(id, summary);
+                self.update(id, |exchange, _| exchange.add_errand(errand));
+            }
+            Call::Collect { id, summary, caller } => {
+                self.open(id, summary);
+                self.update(id, |exchange, _| exchange.add_collector(caller));
+            }
+            Call::Poll { query, caller } => {
+                let key = poll::key(&query);
+                if self.polls.get(&key).is_none_or(Poll::is_answered) {
+                    self.polls.insert(key, Poll::new(query, world));
+                }
+                self.update_poll(key, |poll, _| poll.add_caller(caller));
+            }
+            Call::Accuse { proof, caller } => {
+                world.doubts.push(Doubt::Proof(proof, caller), 1, world.now);
+            }
+            Call::Finish(caller) => self.finishers.push(caller),
+        }
+    }
+
+    /// Makes sure of an unanswered exchange. An answer is never reused: guardians are asked anew.
+    fn open(&mut self, id: RequestId, summary: Summary) {
+        if self.exchanges.get(&id).is_none_or(Exchange::is_answered) {
+            let fresh = Exchange::new(id, summary, &self.world);
+            if let Some(mut answered) = self.exchanges.insert(id, fresh) {
+                answered.audit(&mut self.world);
+            }
+        }
+    }
+
+    fn news(&mut self, guardian: GuardianId, news: News) {
+        let world = &mut self.world;
+        match news {
+            News::Connected(session) => {
+                world.sessions.set(guardian, State::Connected(session));
+                // The guardian may have lost its disk since it was last told.
+                for proof in world.evidence.proofs() {
+                    world.sessions.send(guardian, Query::Accuse(Box::new(proof)));
+                }
+                self.sweep_at = world.now;
+            }
+            News::Disconnected => {
+                world.sessions.set(guardian, State::Dialling);
+                self.exchanges.values_mut().for_each(|e| e.lost_session(guardian, world.now));
+                self.polls.values_mut().for_each(|poll| poll.lost_session(guardian));
+                self.sweep_at = world.now;
+            }
+            News::Unreachable => world.sessions.set(guardian, State::Unreachable),
+            News::Statements(statements, _permit) => {
+                let proofs = self.heads.note(&statements, world.now, world.federation.f());
+                self.convict(proofs);
+                statements.into_iter().for_each(|attested| self.hear(attested));
+            }
+            News::Notices(notices, _permit) => {
+                notices.into_iter().for_each(|notice| self.notice(guardian, notice));
+            }
+        }
+    }
+
+    fn hear(&mut self, attested: Attested) {
+        let said = Said { attested, at: self.world.now };
+        let id = match said.statement() {
+            Statement::Accepted(acceptance) => acceptance.id,
+            Statement::Refused(refusal) => refusal.id,
+            Statement::Shares(shares) => shares.id,
+            other => {
+                if let Some(key) = poll::key_of(other) {
+                    self.update_poll(key, |poll, world| poll.hear(said, world));
+                }
+                return;
+            }
+        };
+        self.update(id, |exchange, world| exchange.hear(said, world));
+    }
+
+    fn notice(&mut self, guardian: GuardianId, notice: Notice) {
+        match notice {
+            Notice::Rejected { id, .. } | Notice::Busy { id, .. } | Notice::Known(id) => {
+                self.update(id, |exchange, world| exchange.notice(guardian, notice, world));
+            }
+            Notice::NoSuchDeposit(transfer) => {
+                let key = poll::key(&Query::AttestDeposit(transfer));
+                self.update_poll(key, |poll, world| poll.deny(guardian, world));
+            }
+            Notice::Unreadable(rejection) => debug!(%guardian, %rejection, "query not understood"),
+        }
+    }
+
+    fn combined(&mut self, combinations: Vec<(RequestId, Combination)>, lies: Lies) {
+        self.world.combinations.done();
+        self.world.metrics.spoiled_batches.inc_by(u64::from(!lies.proofs.is_empty()));
+        self.convict(lies.proofs);
+        for (id, combination) in combinations {
+            self.update(id, |exchange, world| {
+                exchange.combined(combination, lies.liars, world.now)
+            });
+        }
+    }
+
+    fn resolved(&mut self, verdicts: Vec<(Doubt, Result<(), Rejection>)>) {
+        self.world.doubts.done();
+        for (doubt, verdict) in verdicts {
+            match doubt {
+                Doubt::Request(id, request) => {
+                    self.update(id, |exchange, world| exchange.verified(&request, verdict, world));
+                }
+                Doubt::Proof(proof, caller) => {
+                    // No ban: the proof may be old, and anyone could show it again and again.
+                    if verdict.is_ok() {
+                        self.world.publish(*proof, self.world.now);
+                    }
+                    caller.tell(verdict.map_err(Error::from));
+                }
+            }
+        }
+    }
+
+    fn convict(&mut self, proofs: Vec<(Proof, SystemTime)>) {
+        proofs.into_iter().for_each(|(proof, lied_at)| self.world.convict(proof, lied_at));
+    }
+
+    fn update(&mut self, id: RequestId, change: impl FnOnce(&mut Exchange, &mut World)) {
+        if let Entry::Occupied(mut entry) = self.exchanges.entry(id) {
+            change(entry.get_mut(), &mut self.world);
+            if !entry.get_mut().advance(&mut self.world) {
+                entry.remove();
+            }
+        }
+    }
+
+    fn update_poll(&mut self, key: Digest, change: impl FnOnce(&mut Poll, &mut World)) {
+        if let Entry::Occupied(mut entry) = self.polls.entry(key) {
+            change(entry.get_mut(), &mut self.world);
+            if !entry.get_mut().advance(&mut self.world) {
+                entry.remove();
+            }
+        }
+    }
+
+    /// Lets everything that waits look at the clock and at the sessions.
+    fn sweep(&mut self) {
+        let world = &mut self.world;
+        self.sweep_at = world.now + SWEEP_INTERVAL;
+        let mut lingering = 0;
+        self.exchanges.retain(|_, exchange| {
+            let goes_on = exchange.advance(world);
+            lingering += usize::from(goes_on && exchange.is_answered());
+            goes_on
+        });
+        self.polls.retain(|_, poll| {
+            let goes_on = poll.advance(world);
+            lingering += usize::from(goes_on && poll.is_answered());
+            goes_on
+        });
+        // A silent guardian must not make us keep everything that it owes.
+        world.linger = if lingering > self.lingering_max { AUDIT_DELAY } else { LINGER };
+
+        let connected = world.sessions.connected().len();
+        self.connected.send_if_modified(|old| std::mem::replace(old, connected) != connected);
+        let metrics = &world.metrics;
+        let _ = metrics.connected.try_set(connected);
+        let _ = metrics.banned.try_set(world.banned().len());
+        let _ = metrics.waiting.try_set(self.exchanges.len() + self.polls.len() - lingering);
+        let _ = metrics.backlog_delay_ms.try_set(world.combinations.delay(world.now).as_millis());
+    }
+
+    /// Gives the batches that are due to workers.
+    fn dispatch(&mut self) {
+        let (now, banned) = (self.world.now, self.world.banned());
+        while let Some(ids) = self.world.combinations.take(now) {
+            let gathered = |id| self.exchanges.get_mut(id)?.gathered(&self.world);
+            let batch: Vec<_> = ids.iter().filter_map(gathered).collect();
+            self.world.metrics.batches.inc();
+            self.world.metrics.combined.inc_by(batch.len() as u64);
+            self.work(move |federation, rng| {
+                let (combinations, lies) = shares::combine(federation, &batch, banned, rng);
+                Event::Combined(combinations, lies)
+            });
+        }
+        while let Some(batch) = self.world.audits.take(now) {
+            self.work(move |federation, _| {
+                Event::Audited(shares::audit(federation, &batch, banned))
+            });
+        }
+        while let Some(batch) = self.world.doubts.take(now) {
+            self.work(move |federation, rng| Event::Resolved(resolve(federation, batch, rng)));
+        }
+    }
+
+    fn work(&self, job: impl FnOnce(&Federation, &mut E) -> Event + Send + 'static) {
+        let (federation, events) = (self.world.federation.clone(), self.events.clone());
+        self.context.child("worker").shared(true).spawn(move |mut context| async move {
+            // The engine may have stopped meanwhile.
+            let _ = events.send(job(&federation, &mut context));
+        });
+    }
+}
+
+fn resolve(
+    federation: &Federation,
+    doubts: Vec<Doubt>,
+    rng: &mut impl Runtime,
+) -> Vec<(Doubt, Result<(), Rejection>)> {
+    let requests = doubts.iter().filter_map(|doubt| match doubt {
+        Doubt::Request(_, request) => Some(request.clone()),
+        Doubt::Proof(..) => None,
+    });
+    let mut verdicts = verify_all(federation, requests, rng).into_iter();
+    let judge = |doubt| {
+        let verdict = match &doubt {
+            Doubt::Request(..) => verdicts.next().expect("one for each request").map(drop),
+            Doubt::Proof(proof, _) => {
+                proof.culprit(federation).map(drop).ok_or(Rejection::BadProof)
+            }
+        };
+        (doubt, verdict)
+    };
+    doubts.into_iter().map(judge).collect()
+}

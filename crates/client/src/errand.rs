@@ -1,0 +1,197 @@
+//! Getting one caller's copy of a request to a guardian that will have it ordered.
+//!
+//! Copies that share an id each have an errand of their own. So a damaged copy, which anyone who
+//! has seen the request can make, ends alone and takes nothing from the sound one.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use harbormint_protocol::{GuardianId, Query, Rejection, Request, RequestId};
+
+use crate::{
+    Answer, Error, Route,
+    caller::Caller,
+    limits::{PATIENCE_MAX, REST_MAX, RETRY_AFTER, SESSION_WAIT},
+    pace::since,
+    sessions::Set,
+    world::{Doubt, World},
+};
+
+pub struct Errand {
+    pub request: Arc<Request>,
+    pub caller: Caller<Answer>,
+    route: Route,
+    /// The guardian that was last handed the request, unless it has dropped it.
+    holder: Option<GuardianId>,
+    handed_at: SystemTime,
+    /// The first holder and when it began, unless it dropped the request.
+    timed: Option<(GuardianId, SystemTime)>,
+    tried: Set,
+    busy: Set,
+    retry_after: Duration,
+    /// How many times patience has run out.
+    timeouts: usize,
+    soundness: Soundness,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Soundness {
+    Presumed,
+    /// This guardian has rejected the id, and the copy is being verified.
+    Doubted(GuardianId),
+    Sound,
+    Damaged(Rejection),
+}
+
+impl Errand {
+    pub fn new(
+        request: Arc<Request>,
+        route: Route,
+        caller: Caller<Answer>,
+        now: SystemTime,
+    ) -> Self {
+        Self {
+            request,
+            caller,
+            route,
+            holder: None,
+            handed_at: now,
+            timed: None,
+            tried: Set::default(),
+            busy: Set::default(),
+            retry_after: Duration::ZERO,
+            timeouts: 0,
+            soundness: Soundness::Presumed,
+        }
+    }
+
+    /// Why the caller gets no answer, if that is now clear.
+    pub fn failure(&mut self, world: &World) -> Option<Error> {
+        if let Soundness::Damaged(rejection) = self.soundness {
+            return Some(rejection.into());
+        }
+        // f+1 include an honest one. After a timeout, a slow guardian may yet come through.
+        if self.busy.len() > world.federation.f() && self.timeouts == 0 {
+            return Some(Error::Busy { retry_after: self.retry_after });
+        }
+        self.caller.lost_hope(world)
+    }
+
+    /// Hands the request to another guardian if it is time to, and says to which.
+    pub fn hand_on(&mut self, world: &mut World) -> Option<GuardianId> {
+        if matches!(self.soundness, Soundness::Doubted(_)) {
+            return None;
+        }
+        let is_dropped = self.holder.is_none() && self.busy.len() <= world.federation.f();
+        let mut next = if is_dropped { self.choose(world) } else { None };
+        if next.is_none() && !self.tried.is_empty() && self.time_out(world) {
+            next = self.choose(world);
+        }
+
+        let guardian = next?;
+        if self.tried.is_empty() && self.timeouts == 0 {
+            self.timed = Some((guardian, world.now));
+        } else {
+            world.metrics.handed_on.inc();
+        }
+        self.tried.insert(guardian);
+        (self.holder, self.handed_at) = (Some(guardian), world.now);
+        world.sessions.send(guardian, Query::Submit(self.request.clone()));
+        Some(guardian)
+    }
+
+    /// `guardian` will not have the request ordered. Returns whether it was expected to.
+    pub fn dropped_by(&mut self, guardian: GuardianId) -> bool {
+        self.timed.take_if(|(first, _)| *first == guardian);
+        self.holder.take_if(|holder| *holder == guardian).is_some()
+    }
+
+    /// Like [`Self::dropped_by`], for a guardian that has too much to do.
+    pub fn put_off_by(&mut self, guardian: GuardianId, retry_after: Duration) -> bool {
+        let was_holder = self.dropped_by(guardian);
+        if was_holder {
+            self.busy.insert(guardian);
+            self.retry_after = self.retry_after.max(retry_after.min(REST_MAX));
+        }
+        was_holder
+    }
+
+    /// Like [`Self::dropped_by`], for a guardian that calls some copy with this id bad.
+    ///
+    /// It may lie, or mean another copy, so only our own verdict counts.
+    pub fn rejected_by(&mut self, guardian: GuardianId, id: RequestId, world: &mut World) -> bool {
+        if self.soundness == Soundness::Presumed {
+            if world.doubts.is_full() {
+                return self.put_off_by(guardian, RETRY_AFTER);
+            }
+            let notes = self.request.inputs.notes().len() + self.request.terms.outputs.len();
+            world.doubts.push(Doubt::Request(id, self.request.clone()), notes, world.now);
+            self.soundness = Soundness::Doubted(guardian);
+        }
+        self.dropped_by(guardian)
+    }
+
+    /// Takes our own verdict on the copy. Returns the guardian that was wrong about it, if any.
+    pub fn verified(&mut self, verdict: Result<(), Rejection>) -> Option<GuardianId> {
+        let now = verdict.map_or_else(Soundness::Damaged, |()| Soundness::Sound);
+        match std::mem::replace(&mut self.soundness, now) {
+            Soundness::Doubted(guardian) if verdict.is_ok() => Some(guardian),
+            _ => None,
+        }
+    }
+
+    /// Learns from how long the request took to be accepted.
+    pub fn accepted(&self, world: &mut World) {
+        if let Some((guardian, handed_at)) = self.timed {
+            world.pace.served(handed_at);
+            world.pace.timed(guardian, since(handed_at, world.now), world.now);
+        }
+        // This soon after it was handed on, that is the likely cause.
+        if self.holder.is_some() && since(self.handed_at, world.now) <= world.pace.patience() {
+            world.pace.served(self.handed_at);
+        }
+    }
+
+    fn choose(&self, world: &mut World) -> Option<GuardianId> {
+        let untried = world.sessions.connected().without(self.tried);
+        let preferred = match self.route {
+            Route::Exactly(guardian) if untried.contains(guardian) => return Some(guardian),
+            Route::Exactly(guardian) if self.awaits_session(guardian, world) => return None,
+            Route::Prefer(guardian) => Some(guardian),
+            Route::Any | Route::Exactly(_) => None,
+        };
+        world.pace.choose(untried, preferred, world.now)
+    }
+
+    fn awaits_session(&self, guardian: GuardianId, world: &World) -> bool {
+        self.tried.is_empty()
+            && self.timeouts == 0
+            && world.sessions.reachable().contains(guardian)
+            && since(self.handed_at, world.now) < SESSION_WAIT
+    }
+
+    /// Gives up on the holder, if its time is over.
+    fn time_out(&mut self, world: &mut World) -> bool {
+        // f guardians may sit on a request. If more seem to, the mint is slow.
+        let doublings = self.timeouts.saturating_sub(world.federation.f()).min(8);
+        let waited = since(self.handed_at, world.now);
+        if waited < PATIENCE_MAX.min(world.pace.patience() * (1 << doublings)) {
+            return false;
+        }
+        if world.pace.is_overtaken(self.handed_at) {
+            if let Some(holder) = self.holder {
+                world.pace.failed(holder, waited, world.now);
+            }
+        } else if !world.pace.take_probe(world.now) {
+            return false;
+        }
+        if world.sessions.connected().without(self.tried).is_empty() {
+            self.tried = Set::default();
+        }
+        self.timeouts += 1;
+        (self.holder, self.handed_at, self.busy) = (None, world.now, Set::default());
+        true
+    }
+}

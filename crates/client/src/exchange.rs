@@ -1,0 +1,289 @@
+//! One request id, from the first call about it until the last guardian's statement is checked.
+
+use std::{
+    mem,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use harbormint_protocol::{
+    GuardianId, Notice, Outcome, Query, Rejection, Request, RequestId, Statement, Summary,
+};
+
+use crate::{
+    Answer, Error, Issued,
+    caller::{Caller, dismiss, tell_all},
+    errand::Errand,
+    evidence::Said,
+    limits::{AUDIT_DELAY, RENEWAL_INTERVAL, REPEAT_INTERVAL},
+    pace::since,
+    sessions::Set,
+    shares::{Combination, Gathered},
+    tally::Tally,
+    world::World,
+};
+
+pub struct Exchange {
+    id: RequestId,
+    summary: Arc<Summary>,
+    errands: Vec<Errand>,
+    collectors: Vec<Caller<Answer>>,
+    tally: Tally,
+    stage: Stage,
+    /// When each guardian is next asked for the outcome, if it has not answered by then.
+    ask_at: Vec<SystemTime>,
+    /// Guardians that say the request was accepted before.
+    known_to: Set,
+    /// A guardian has refused, and a watch would not hear of an old refusal from the others.
+    inquiring: bool,
+    /// Several copies have been in flight, so a rejection may be meant for another.
+    had_twins: bool,
+    /// When the first share arrived that no audit has covered.
+    unaudited_since: Option<SystemTime>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// There is no outcome yet.
+    Asking,
+    /// There has been a receipt since then, but not enough shares.
+    Gathering(SystemTime),
+    /// The same, with the shares in the backlog or with a worker.
+    Combining(SystemTime),
+    /// The callers were answered then.
+    Answered(SystemTime),
+}
+
+impl Exchange {
+    pub fn new(id: RequestId, summary: Summary, world: &World) -> Self {
+        Self {
+            id,
+            summary: Arc::new(summary),
+            errands: Vec::new(),
+            collectors: Vec::new(),
+            tally: Tally::default(),
+            stage: Stage::Asking,
+            ask_at: vec![world.now; world.federation.n()],
+            known_to: Set::default(),
+            inquiring: false,
+            had_twins: false,
+            unaudited_since: None,
+        }
+    }
+
+    pub fn is_answered(&self) -> bool {
+        matches!(self.stage, Stage::Answered(_))
+    }
+
+    pub fn add_errand(&mut self, errand: Errand) {
+        self.had_twins |= !self.errands.is_empty();
+        self.errands.push(errand);
+    }
+
+    pub fn add_collector(&mut self, caller: Caller<Answer>) {
+        self.collectors.push(caller);
+    }
+
+    /// Does whatever is due. Returns whether the exchange goes on.
+    pub fn advance(&mut self, world: &mut World) -> bool {
+        if let Stage::Answered(at) = self.stage {
+            return self.linger(at, world);
+        }
+        dismiss(&mut self.errands, |errand| errand.failure(world), |errand| errand.caller);
+        dismiss(&mut self.collectors, |caller| caller.lost_hope(world), |caller| caller);
+        if self.errands.is_empty() && self.collectors.is_empty() {
+            return false;
+        }
+
+        // Once an honest guardian has accepted, ordering it again would bring nothing.
+        if self.tally.accepted_by.len() <= world.federation.f() {
+            for errand in &mut self.errands {
+                if let Some(holder) = errand.hand_on(world) {
+                    self.ask_at[holder.index()] = world.now + RENEWAL_INTERVAL;
+                }
+            }
+        }
+        for guardian in self.tally.awaited(world.sessions.connected()).iter() {
+            if world.now >= self.ask_at[guardian.index()] {
+                self.ask(guardian, world);
+            }
+        }
+        if let Stage::Gathering(since) = self.stage
+            && self.can_combine(since, world)
+        {
+            self.stage = Stage::Combining(since);
+            world.combinations.push(self.id, self.summary.terms.outputs.len(), world.now);
+        }
+        true
+    }
+
+    /// A session has ended, and the guardian's memory of our questions with it.
+    pub fn lost_session(&mut self, guardian: GuardianId, now: SystemTime) {
+        self.ask_at[guardian.index()] = now;
+        for errand in &mut self.errands {
+            errand.dropped_by(guardian);
+        }
+    }
+
+    pub fn hear(&mut self, said: Said, world: &mut World) {
+        let guardian = said.guardian();
+        if matches!(said.statement(), Statement::Refused(_)) {
+            if !self.inquiring && !world.banned().contains(guardian) {
+                self.inquiring = true;
+                self.ask_at.fill(world.now);
+            }
+            self.ask_at[guardian.index()] = world.now + REPEAT_INTERVAL;
+        }
+        let offers = self.tally.offers.len();
+        self.tally.record(said, &self.summary, world);
+        if self.tally.offers.len() > offers {
+            self.unaudited_since.get_or_insert(world.now);
+        }
+
+        match (&self.tally.outcome, self.stage) {
+            (Some(Outcome::Refused(refusal)), Stage::Asking) => {
+                self.answer(Ok(Answer::Refused(refusal.clone())), world.now);
+            }
+            (Some(Outcome::Accepted(receipt)), Stage::Asking) => {
+                self.stage = Stage::Gathering(world.now);
+                if let Some(errand) = self.errands.first() {
+                    world.receipts.insert(&errand.request, receipt);
+                    // An old request is answered without being ordered, which says nothing of pace.
+                    if self.known_to.len() <= world.federation.f() {
+                        errand.accepted(world);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn notice(&mut self, guardian: GuardianId, notice: Notice, world: &mut World) {
+        let mut was_holder = false;
+        let mut delay = REPEAT_INTERVAL;
+        match notice {
+            Notice::Known(_) if self.known_to.insert(guardian) => delay = Duration::ZERO,
+            Notice::Busy { retry_after_ms, .. } => {
+                let retry_after = Duration::from_millis(retry_after_ms.into());
+                for errand in &mut self.errands {
+                    was_holder |= errand.put_off_by(guardian, retry_after);
+                }
+                if was_holder {
+                    world.pace.busy(guardian, retry_after, world.now);
+                }
+            }
+            Notice::Rejected { .. } => {
+                for errand in &mut self.errands {
+                    was_holder |= errand.rejected_by(guardian, self.id, world);
+                }
+            }
+            _ => {}
+        }
+        // A guardian that does not take up a request does not watch it either.
+        let ask_at = &mut self.ask_at[guardian.index()];
+        *ask_at = (*ask_at).min(if was_holder { world.now } else { world.now + delay });
+    }
+
+    /// Takes our own verdict on one copy.
+    pub fn verified(
+        &mut self,
+        request: &Arc<Request>,
+        verdict: Result<(), Rejection>,
+        world: &mut World,
+    ) {
+        for errand in self.errands.iter_mut().filter(|e| Arc::ptr_eq(&e.request, request)) {
+            if let Some(guardian) = errand.verified(verdict).filter(|_| !self.had_twins) {
+                world.pace.failed(guardian, Duration::ZERO, world.now);
+            }
+        }
+    }
+
+    /// The shares to combine, now that a worker is free. A ban may have come in between.
+    pub fn gathered(&mut self, world: &World) -> Option<Gathered> {
+        let Stage::Combining(since) = self.stage else { return None };
+        if !self.can_combine(since, world) {
+            self.stage = Stage::Gathering(since);
+            return None;
+        }
+        Some(self.snapshot())
+    }
+
+    pub fn combined(&mut self, combination: Combination, liars: Set, now: SystemTime) {
+        let (Stage::Combining(since), Some(Outcome::Accepted(receipt))) =
+            (self.stage, &self.tally.outcome)
+        else {
+            return;
+        };
+        match combination {
+            Combination::Signed(signatures) => {
+                let issued = Issued { receipt: receipt.clone(), signatures };
+                self.answer(Ok(Answer::Issued(issued)), now);
+            }
+            Combination::Lacking => {
+                self.tally.discard(liars);
+                self.stage = Stage::Gathering(since);
+            }
+            Combination::Impossible => {
+                let why = "the shares do not make a signature under the federation file's keys";
+                self.answer(Err(Error::Unknown(why.into())), now);
+            }
+        }
+    }
+
+    /// Has the shares checked against each other, if any are new.
+    pub fn audit(&mut self, world: &mut World) {
+        let spare = self.tally.offered_by.without(world.banned()).len() > world.federation.t();
+        let is_accepted = matches!(self.tally.outcome, Some(Outcome::Accepted(_)));
+        if self.unaudited_since.take().is_some() && spare && is_accepted && !world.audits.is_full()
+        {
+            world.audits.push(self.snapshot(), self.summary.terms.outputs.len(), world.now);
+        }
+    }
+
+    fn ask(&mut self, guardian: GuardianId, world: &mut World) {
+        self.ask_at[guardian.index()] = world.now + RENEWAL_INTERVAL;
+        let is_accepted = self.tally.accepted_by.len() > world.federation.f();
+        if is_accepted || self.known_to.contains(guardian) || self.errands.is_empty() {
+            world.sessions.send(guardian, Query::Collect(Summary::clone(&self.summary)));
+        } else if self.inquiring {
+            // Any one copy may be damaged.
+            for errand in &self.errands {
+                world.sessions.send(guardian, Query::Inquire(errand.request.clone()));
+            }
+        } else {
+            world
+                .sessions
+                .send(guardian, Query::Watch { id: self.id, tag: self.summary.terms.tag });
+        }
+    }
+
+    /// A convicted guardian's shares are used only when others cannot come, or have not in time.
+    fn can_combine(&self, receipt_at: SystemTime, world: &World) -> bool {
+        let (t, offered_by, banned) = (world.federation.t(), self.tally.offered_by, world.banned());
+        offered_by.len() >= t
+            && (offered_by.without(banned).len() >= t
+                || world.sessions.connected().without(banned).len() < t
+                || since(receipt_at, world.now) >= world.pace.patience())
+    }
+
+    fn snapshot(&self) -> Gathered {
+        Gathered { id: self.id, summary: self.summary.clone(), offers: self.tally.offers.clone() }
+    }
+
+    fn answer(&mut self, answer: Result<Answer, Error>, now: SystemTime) {
+        let mut callers = mem::take(&mut self.collectors);
+        callers.extend(self.errands.drain(..).map(|errand| errand.caller));
+        tell_all(callers, answer);
+        self.stage = Stage::Answered(now);
+    }
+
+    /// A liar need not be among the first t to speak, so the rest are waited for and checked too.
+    fn linger(&mut self, answered_at: SystemTime, world: &mut World) -> bool {
+        let awaited = self.tally.awaited(world.sessions.connected()).without(self.tally.refused_by);
+        let goes_on = !awaited.is_empty() && since(answered_at, world.now) < world.linger;
+        if !goes_on || self.unaudited_since.is_some_and(|at| since(at, world.now) >= AUDIT_DELAY) {
+            self.audit(world);
+        }
+        goes_on
+    }
+}

@@ -1,0 +1,113 @@
+//! Every timeout and bound of the client, but for those in [`Config`](crate::Config).
+
+use std::time::Duration;
+
+use harbormint_protocol::limits::WATCH_LIFE_MS;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// How often the engine looks at what is waiting. It sleeps while nothing is.
+pub const SWEEP_INTERVAL: Duration = ms(25);
+
+/// Events that the engine takes in before it looks at the clock and at its backlogs.
+pub const EVENTS_PER_TURN_MAX: usize = 256;
+
+/// The hint given with "try later", unless guardians gave one.
+pub const RETRY_AFTER: Duration = ms(500);
+
+// Sessions.
+
+/// The pause before a guardian is dialled again doubles from this,
+pub const REDIAL_DELAY_MIN: Duration = ms(50);
+
+/// to this.
+pub const REDIAL_DELAY_MAX: Duration = ms(1_000);
+
+/// How often a guardian is asked for a sign of life.
+pub const PING_INTERVAL: Duration = ms(5_000);
+
+/// A session that has carried nothing for this long is replaced. A ping may take 5 s each way.
+pub const SILENCE_TIMEOUT: Duration = ms(20_000);
+
+/// Queries that are put into frames at one go.
+pub const WRITE_QUERIES_MAX: usize = 256;
+
+/// Frames from one guardian that may wait for the engine.
+pub const UNREAD_FRAMES_MAX: usize = 8;
+
+// Waiting for an outcome.
+
+/// What a request is expected to take until some have been timed.
+pub const LATENCY_GUESS: Duration = ms(250);
+
+/// The least time that a guardian gets to have a request ordered,
+pub const PATIENCE_MIN: Duration = ms(250);
+
+/// and the most.
+pub const PATIENCE_MAX: Duration = ms(15_000);
+
+/// How long a request for one particular guardian waits for the session with it.
+pub const SESSION_WAIT: Duration = ms(2_000);
+
+/// While the whole mint is silent, one request is handed on this often,
+pub const PROBE_INTERVAL: Duration = ms(50);
+
+/// or this many at once after a quiet time.
+pub const PROBES_MAX: u32 = 20;
+
+/// A slow guardian gets one request this often, by which to show that it has recovered.
+pub const TRIAL_INTERVAL: Duration = ms(2_000);
+
+/// A busy guardian's hint is believed up to this.
+pub const REST_MAX: Duration = ms(1_000);
+
+/// An unanswered question is put again after this long, well before a guardian forgets it.
+pub const RENEWAL_INTERVAL: Duration = ms(WATCH_LIFE_MS / 2);
+
+/// The same, for a guardian that was too busy or whose answer may change.
+pub const REPEAT_INTERVAL: Duration = ms(200);
+
+/// A read with mixed answers is repeated after this long, and then ever more rarely.
+pub const REREAD_DELAY_MIN: Duration = ms(50);
+
+/// A read is repeated at least this often.
+pub const REREAD_DELAY_MAX: Duration = ms(2_000);
+
+// Curve arithmetic.
+
+/// While one batch is being worked on, the next starts once it has this many outputs,
+pub const BATCH_OUTPUTS_MIN: usize = 128;
+
+/// or has waited this long.
+pub const BATCH_DELAY_MAX: Duration = ms(10);
+
+/// A larger batch saves little more, and all its members wait for the last.
+pub const BATCH_OUTPUTS_MAX: usize = 512;
+
+/// New calls are refused while shares wait this long to be combined.
+pub const BACKLOG_DELAY_MAX: Duration = ms(1_000);
+
+/// Rejected requests and others' proofs that may wait to be checked.
+pub const DOUBTS_MAX: usize = 256;
+
+// Catching liars.
+
+/// Late shares are checked once all are in, or this long after the first that is unchecked.
+pub const AUDIT_DELAY: Duration = ms(200);
+
+/// How long after an answer the remaining guardians' statements are still looked at.
+pub const LINGER: Duration = ms(3_000);
+
+/// How long a liar's shares are used last. A repaired guardian must become useful again.
+pub const BAN_DURATION: Duration = ms(30_000);
+
+/// Signed heads kept of each guardian.
+pub const HEADS_MAX: usize = 128;
+
+/// A head is kept with one statement, unless that is larger than this.
+pub const HEAD_BYTES_MAX: usize = 16 << 10;
+
+/// Serials and tags of recently accepted requests, against which reads are held.
+pub const RECEIPT_KEYS_MAX: usize = 65_536;

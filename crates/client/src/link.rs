@@ -1,0 +1,192 @@
+//! Keeps a session with one guardian, and turns its frames into statements that can stand alone.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use commonware_macros::select;
+use commonware_runtime::{Sink, Stream};
+use harbormint_protocol::{
+    Attested, Federation, GuardianId, Nonce, Notice, Query, Reply, decode, encode,
+    limits::FRAME_BYTES_MAX,
+};
+use harbormint_transport::session::{self, Receiver, Sender};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tracing::debug;
+
+use crate::{
+    Direction, Runtime, Tap,
+    engine::Event,
+    limits::{
+        PING_INTERVAL, REDIAL_DELAY_MAX, REDIAL_DELAY_MIN, SILENCE_TIMEOUT, UNREAD_FRAMES_MAX,
+        WRITE_QUERIES_MAX,
+    },
+};
+
+pub struct Link {
+    pub federation: Arc<Federation>,
+    pub guardian: GuardianId,
+    pub address: String,
+    pub queries_max: usize,
+    pub tap: Option<Tap>,
+    pub events: mpsc::UnboundedSender<Event>,
+}
+
+/// What a link tells the engine.
+pub enum News {
+    Connected(Session),
+    Disconnected,
+    Unreachable,
+    /// The link reads no further while the engine holds too many of these permits.
+    Statements(Vec<Attested>, OwnedSemaphorePermit),
+    Notices(Vec<Notice>, OwnedSemaphorePermit),
+}
+
+/// The engine's end of a session. Dropping it hangs up.
+pub struct Session {
+    pub queries: mpsc::Sender<Query>,
+    _hang_up: oneshot::Sender<Infallible>,
+}
+
+/// Why a session ended.
+#[derive(Debug, thiserror::Error)]
+enum End {
+    #[error(transparent)]
+    Transport(#[from] harbormint_transport::Error),
+    #[error("the guardian fell silent")]
+    Silent,
+    #[error("the guardian does not read")]
+    Clogged,
+    #[error("the guardian sent a frame that is malformed or not signed by it")]
+    Garbled,
+}
+
+impl Link {
+    pub async fn run(self, mut context: impl Runtime) {
+        let guardian = self.guardian;
+        let identity = self.federation.charter().guardians[guardian.index()].identity;
+        let namespace = self.federation.id().0;
+        let unread = Arc::new(Semaphore::new(UNREAD_FRAMES_MAX));
+        let mut delay = REDIAL_DELAY_MIN;
+        loop {
+            let (dialer, bytes_max) = (context.child("dial"), FRAME_BYTES_MAX as u32);
+            match session::dial(dialer, &namespace, &self.address, identity, bytes_max).await {
+                Ok((sender, receiver)) => {
+                    let steady_at = context.current() + REDIAL_DELAY_MAX;
+                    let end = self.converse(&context, sender, receiver, &unread).await;
+                    debug!(%guardian, %end, "session ended");
+                    self.report(News::Disconnected);
+                    if context.current() >= steady_at {
+                        delay = REDIAL_DELAY_MIN;
+                    }
+                }
+                Err(error) => {
+                    debug!(%guardian, %error, "cannot reach guardian");
+                    self.report(News::Unreachable);
+                }
+            }
+            // Clients that lost a guardian together should not all come back together.
+            let jitter = Duration::from_micros(context.next_u64() % delay.as_micros() as u64);
+            context.sleep((delay + jitter) / 2).await;
+            delay = REDIAL_DELAY_MAX.min(delay * 2);
+        }
+    }
+
+    async fn converse(
+        &self,
+        context: &impl Runtime,
+        sender: Sender<impl Sink>,
+        receiver: Receiver<impl Stream>,
+        unread: &Arc<Semaphore>,
+    ) -> End {
+        let (queries, queue) = mpsc::channel(self.queries_max);
+        let (hang_up, hung_up) = oneshot::channel();
+        self.report(News::Connected(Session { queries, _hang_up: hang_up }));
+        let Err(end) = select! {
+            _ = hung_up => Err(End::Clogged),
+            end = self.write(context, sender, queue) => end,
+            end = self.read(context, receiver, unread) => end,
+        };
+        end
+    }
+
+    async fn write(
+        &self,
+        context: &impl Runtime,
+        mut sender: Sender<impl Sink>,
+        mut queue: mpsc::Receiver<Query>,
+    ) -> Result<Infallible, End> {
+        let mut queries = Vec::new();
+        let mut ping = Box::pin(context.sleep(PING_INTERVAL));
+        loop {
+            select! {
+                _ = &mut ping => {
+                    // A read of nothing, which a live guardian answers even if the mint has stalled.
+                    queries.push(Query::Check { nonce: Nonce([0; 32]), serials: Vec::new() });
+                    ping.set(context.sleep(PING_INTERVAL));
+                },
+                count = queue.recv_many(&mut queries, WRITE_QUERIES_MAX) => {
+                    if count == 0 {
+                        return Err(End::Clogged);
+                    }
+                },
+            }
+            let mut frames = Vec::new();
+            pack(&queries, &mut frames);
+            queries.clear();
+            for frame in frames {
+                self.show(Direction::Sent, &frame);
+                sender.send(frame).await?;
+            }
+        }
+    }
+
+    async fn read(
+        &self,
+        context: &impl Runtime,
+        mut receiver: Receiver<impl Stream>,
+        unread: &Arc<Semaphore>,
+    ) -> Result<Infallible, End> {
+        loop {
+            let permit = unread.clone().acquire_owned().await.expect("it is never closed");
+            let frame = select! {
+                frame = receiver.recv() => frame?,
+                _ = context.sleep(SILENCE_TIMEOUT) => return Err(End::Silent),
+            };
+            self.show(Direction::Received, &frame);
+            self.report(match decode(&frame).map_err(|_| End::Garbled)? {
+                Reply::Notices(notices) => News::Notices(notices, permit),
+                Reply::Bulletin(bulletin) => {
+                    let open = bulletin.open(&self.federation);
+                    let own = open.filter(|open| open.header().guardian == self.guardian);
+                    let own = own.ok_or(End::Garbled)?;
+                    let statements = (0..own.statements().len()).map(|index| own.attested(index));
+                    News::Statements(statements.collect(), permit)
+                }
+            });
+        }
+    }
+
+    fn show(&self, direction: Direction, frame: &[u8]) {
+        if let Some(tap) = &self.tap {
+            tap(self.guardian, direction, frame);
+        }
+    }
+
+    fn report(&self, news: News) {
+        // If the engine has ended, this task is about to.
+        let _ = self.events.send(Event::Link(self.guardian, news));
+    }
+}
+
+/// Encodes `queries`, in order, as frames that keep to the limit.
+fn pack(queries: &[Query], frames: &mut Vec<Vec<u8>>) {
+    let frame = encode(queries);
+    if frame.len() <= FRAME_BYTES_MAX {
+        frames.push(frame);
+    } else if queries.len() > 1 {
+        let (left, right) = queries.split_at(queries.len() / 2);
+        pack(left, frames);
+        pack(right, frames);
+    } else {
+        debug!(bytes = frame.len(), "a proof is too large to send");
+    }
+}

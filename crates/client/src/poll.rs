@@ -1,0 +1,170 @@
+//! One question that every guardian answers by itself: a read, or whether a transfer is a deposit.
+
+use std::{
+    mem,
+    time::{Duration, SystemTime},
+};
+
+use harbormint_protocol::{
+    Attested, Digest, GuardianId, Query, Rejection, Statement, hash, limits::OUTPUTS_MAX,
+};
+
+use crate::{
+    Error,
+    caller::{Caller, dismiss, tell_all},
+    evidence::{Said, outvoted},
+    limits::{RENEWAL_INTERVAL, REREAD_DELAY_MAX, REREAD_DELAY_MIN},
+    pace::since,
+    readings,
+    sessions::Set,
+    world::World,
+};
+
+pub struct Poll {
+    query: Query,
+    callers: Vec<Caller<Vec<Attested>>>,
+    /// Each guardian's latest answer.
+    answers: Vec<Option<Said>>,
+    /// Guardians that know no such deposit.
+    denied_by: Set,
+    /// Guardians that have been asked in their present session.
+    asked: Set,
+    asked_at: SystemTime,
+    reread_delay: Duration,
+    answered_at: Option<SystemTime>,
+}
+
+/// Names a question. A nonce alone would not do, since anyone can use another's.
+pub fn key(query: &Query) -> Digest {
+    hash("harbormint/1/client/poll", query)
+}
+
+/// The [`key`] of the question that `statement` answers, if it is an answer to a poll.
+pub fn key_of(statement: &Statement) -> Option<Digest> {
+    let query = match statement {
+        Statement::Deposited(deposit) => Query::AttestDeposit(deposit.transfer),
+        Statement::Checked(reading) => {
+            let serials = reading.items.iter().map(|(serial, _)| *serial).collect();
+            Query::Check { nonce: reading.nonce, serials }
+        }
+        Statement::Found(reading) => {
+            // Answers are kept, so a cheat must not be able to make them huge.
+            let mut records = reading.items.iter().filter_map(|(_, record)| record.as_ref());
+            if records.any(|record| record.denominations.len() > OUTPUTS_MAX) {
+                return None;
+            }
+            let tags = reading.items.iter().map(|(tag, _)| *tag).collect();
+            Query::Find { nonce: reading.nonce, tags }
+        }
+        Statement::Accepted(_) | Statement::Refused(_) | Statement::Shares(_) => return None,
+    };
+    Some(key(&query))
+}
+
+impl Poll {
+    pub fn new(query: Query, world: &World) -> Self {
+        Self {
+            query,
+            callers: Vec::new(),
+            answers: vec![None; world.federation.n()],
+            denied_by: Set::default(),
+            asked: Set::default(),
+            asked_at: world.now,
+            reread_delay: REREAD_DELAY_MIN,
+            answered_at: None,
+        }
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.answered_at.is_some()
+    }
+
+    pub fn add_caller(&mut self, caller: Caller<Vec<Attested>>) {
+        self.callers.push(caller);
+    }
+
+    /// Does whatever is due. Returns whether the poll goes on.
+    pub fn advance(&mut self, world: &mut World) -> bool {
+        let connected = world.sessions.connected();
+        let heard: Set = self.said().map(Said::guardian).chain(self.denied_by.iter()).collect();
+        if let Some(at) = self.answered_at {
+            // The last to answer may be the liar.
+            return !connected.without(heard).is_empty() && since(at, world.now) < world.linger;
+        }
+        dismiss(&mut self.callers, |caller| caller.lost_hope(world), |caller| caller);
+        if self.callers.is_empty() {
+            return false;
+        }
+
+        // t answers that settle nothing caught the guardians on both sides of a block.
+        let is_mixed = heard.len() >= world.federation.t();
+        let delay = if is_mixed { self.reread_delay } else { RENEWAL_INTERVAL };
+        if since(self.asked_at, world.now) >= delay {
+            (self.asked, self.asked_at) = (Set::default(), world.now);
+            self.reread_delay = REREAD_DELAY_MAX.min(self.reread_delay * 2);
+        }
+        for guardian in connected.iter().filter(|guardian| self.asked.insert(*guardian)) {
+            world.sessions.send(guardian, self.query.clone());
+        }
+        true
+    }
+
+    pub fn lost_session(&mut self, guardian: GuardianId) {
+        self.asked.remove(guardian);
+    }
+
+    pub fn hear(&mut self, said: Said, world: &mut World) {
+        let guardian = said.guardian();
+        if let Some(proof) = world.receipts.refute(&said.attested) {
+            world.convict(proof, said.at);
+        }
+        self.denied_by.remove(guardian);
+        self.answers[guardian.index()] = Some(said);
+        let all: Vec<_> = self.said().collect();
+        for (proof, lied_at) in outvoted(guardian, &all, world.federation.f()) {
+            world.convict(proof, lied_at);
+        }
+        if !self.is_answered()
+            && let Some(answers) = self.settled(guardian, world)
+        {
+            self.answer(Ok(answers), world.now);
+        }
+    }
+
+    /// `guardian` knows no such deposit. It takes an honest one's word to pass that on.
+    pub fn deny(&mut self, guardian: GuardianId, world: &World) {
+        self.denied_by.insert(guardian);
+        if !self.is_answered() && self.denied_by.len() > world.federation.f() {
+            self.answer(Err(Rejection::NoSuchDeposit.into()), world.now);
+        }
+    }
+
+    fn said(&self) -> impl Iterator<Item = &Said> {
+        self.answers.iter().flatten()
+    }
+
+    /// The answers that settle the question, if the one by `latest` has brought that about.
+    fn settled(&self, latest: GuardianId, world: &World) -> Option<Vec<Attested>> {
+        let (federation, statements) = (&world.federation, self.said().map(Said::statement));
+        let mut answers: Vec<_> = self.said().collect();
+        match &self.query {
+            Query::Check { nonce, serials } => {
+                readings::spent(federation, *nonce, serials, statements)?;
+            }
+            Query::Find { nonce, tags } => {
+                readings::records(federation, *nonce, tags, statements)?;
+            }
+            _ => {
+                let deposit = self.answers[latest.index()].as_ref()?.statement();
+                answers.retain(|said| said.statement() == deposit);
+                (answers.len() >= federation.t()).then_some(())?;
+            }
+        }
+        Some(answers.into_iter().map(|said| said.attested.clone()).collect())
+    }
+
+    fn answer(&mut self, result: Result<Vec<Attested>, Error>, now: SystemTime) {
+        tell_all(mem::take(&mut self.callers), result);
+        self.answered_at = Some(now);
+    }
+}

@@ -1,0 +1,91 @@
+//! The state of the session with each guardian.
+
+use harbormint_protocol::{GuardianId, Query};
+
+use crate::link::Session;
+
+pub struct Sessions(Vec<State>);
+
+pub enum State {
+    /// There is no session, and no dial has failed since there was one.
+    Dialling,
+    Connected(Session),
+    Unreachable,
+}
+
+/// Some of at most 32 guardians.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Set(u32);
+
+impl Sessions {
+    pub fn new(n: usize) -> Self {
+        Self((0..n).map(|_| State::Dialling).collect())
+    }
+
+    pub fn set(&mut self, guardian: GuardianId, state: State) {
+        self.0[guardian.index()] = state;
+    }
+
+    /// Queues `query`, if there is a session. All that is pending is asked again in the next one.
+    pub fn send(&mut self, guardian: GuardianId, query: Query) {
+        let state = &mut self.0[guardian.index()];
+        if matches!(state, State::Connected(session) if session.queries.try_send(query).is_err()) {
+            *state = State::Dialling;
+        }
+    }
+
+    pub fn connected(&self) -> Set {
+        self.those(|state| matches!(state, State::Connected(_)))
+    }
+
+    /// Those that are connected or may soon be.
+    pub fn reachable(&self) -> Set {
+        self.those(|state| !matches!(state, State::Unreachable))
+    }
+
+    fn those(&self, holds: impl Fn(&State) -> bool) -> Set {
+        let numbered = (0..).map(GuardianId).zip(&self.0);
+        numbered.filter(|(_, state)| holds(state)).map(|(guardian, _)| guardian).collect()
+    }
+}
+
+impl Set {
+    /// Returns whether `guardian` is new.
+    pub fn insert(&mut self, guardian: GuardianId) -> bool {
+        let is_new = !self.contains(guardian);
+        self.0 |= 1 << guardian.0;
+        is_new
+    }
+
+    pub fn remove(&mut self, guardian: GuardianId) {
+        self.0 &= !(1 << guardian.0);
+    }
+
+    /// Takes any number, also one that no guardian has.
+    pub fn contains(self, guardian: GuardianId) -> bool {
+        self.0.checked_shr(guardian.0.into()).is_some_and(|bits| bits & 1 == 1)
+    }
+
+    pub fn without(self, others: Self) -> Self {
+        Self(self.0 & !others.0)
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = GuardianId> {
+        let end = (u32::BITS - self.0.leading_zeros()) as u8;
+        (0..end).map(GuardianId).filter(move |guardian| self.contains(*guardian))
+    }
+}
+
+impl FromIterator<GuardianId> for Set {
+    fn from_iter<I: IntoIterator<Item = GuardianId>>(guardians: I) -> Self {
+        Self(guardians.into_iter().fold(0, |bits, guardian| bits | 1 << guardian.0))
+    }
+}

@@ -1,0 +1,252 @@
+//! From shares to signatures, and to proof against whoever gave a wrong one. No clock and no I/O.
+//!
+//! [`combine`] interpolates t shares unchecked, and verifies the results together. [`audit`] later
+//! checks that all the shares lie on one polynomial, which takes no pairing. It sees what `combine`
+//! cannot: a wrong share that came late, or two whose errors cancel.
+//!
+//! Either one, on a failure, looks for a single bad output and checks only its shares one by one.
+//! That names a liar, whose other shares are then left out unchecked. So a batch is searched at most
+//! once for each liar, however many lies it holds.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::SystemTime,
+};
+
+use harbormint_crypto::bls::{self, BlindedMessage, Combiner, EncodedPoint, Parity, Share};
+use harbormint_protocol::{Federation, GuardianId, Keyset, Proof, RequestId, Statement, Summary};
+use rand_core::CryptoRng;
+
+use crate::{evidence::Said, sessions::Set};
+
+/// The shares that have come for an accepted request.
+pub struct Gathered {
+    pub id: RequestId,
+    pub summary: Arc<Summary>,
+    /// In the order of their arrival.
+    pub offers: Vec<Arc<Offer>>,
+}
+
+/// One guardian's `Shares`, as many as the request has outputs.
+pub struct Offer {
+    pub said: Said,
+    /// Decompressing is a third of all the work, so it is done once, by whoever needs it first.
+    decoded: OnceLock<Result<Vec<Share>, usize>>,
+}
+
+pub enum Combination {
+    /// Every one is verified.
+    Signed(Vec<EncodedPoint>),
+    /// Without the liars, there are fewer than t shares.
+    Lacking,
+    /// Good shares make a bad signature. The keys are no sharing, or more than f guardians cheat.
+    Impossible,
+}
+
+/// The liars found in one batch.
+#[derive(Default)]
+pub struct Lies {
+    pub liars: Set,
+    /// Each with the time at which the lie arrived.
+    pub proofs: Vec<(Proof, SystemTime)>,
+}
+
+/// Makes and verifies each request's signatures. Shares by `banned` guardians are used last.
+pub fn combine(
+    federation: &Federation,
+    batch: &[Gathered],
+    banned: Set,
+    rng: &mut impl CryptoRng,
+) -> (Vec<(RequestId, Combination)>, Lies) {
+    let mut lies = Lies::default();
+    let drafts = batch.iter().map(|gathered| Draft::new(federation, gathered, banned, &mut lies));
+    // A known liar's shares are verified apart, so that they cannot spoil anyone else's batch.
+    let (mut trusted, mut suspect): (Vec<_>, Vec<_>) =
+        drafts.partition(|draft| draft.signers.without(banned) == draft.signers);
+    for drafts in [&mut trusted, &mut suspect] {
+        loop {
+            for draft in drafts.iter_mut().filter(|draft| !draft.signers.is_empty()) {
+                if draft.signers.without(lies.liars) != draft.signers {
+                    draft.interpolate(federation, banned, &mut lies);
+                }
+            }
+            let Some((index, output)) = find_one_invalid(federation, drafts, rng) else { break };
+            let draft = &mut drafts[index];
+            lies.blame(federation, draft.gathered, output);
+            if draft.signers.without(lies.liars) == draft.signers {
+                draft.give_up(Combination::Impossible);
+            }
+        }
+    }
+    let drafts = trusted.into_iter().chain(suspect);
+    (drafts.map(|draft| (draft.gathered.id, draft.result)).collect(), lies)
+}
+
+/// Checks each request's shares against each other, but for those by `banned` guardians.
+pub fn audit(federation: &Federation, batch: &[Gathered], banned: Set) -> Lies {
+    let mut lies = Lies { liars: banned, proofs: Vec::new() };
+    for gathered in batch {
+        loop {
+            let offers: Vec<_> = gathered.offers_without(lies.liars).collect();
+            let signers: Vec<_> = offers.iter().map(|offer| offer.guardian().0).collect();
+            let Some(parity) = Parity::new(&signers, federation.n(), federation.t()) else { break };
+            let bad_output = match by_output(&offers) {
+                Ok(shares) => shares.chunks(offers.len()).position(|row| !parity.holds(row)),
+                Err(output) => Some(output),
+            };
+            if !bad_output.is_some_and(|output| lies.blame(federation, gathered, output)) {
+                break;
+            }
+        }
+    }
+    lies
+}
+
+impl Offer {
+    pub fn new(said: Said) -> Self {
+        Self { said, decoded: OnceLock::new() }
+    }
+
+    pub fn guardian(&self) -> GuardianId {
+        self.said.guardian()
+    }
+
+    fn encoded(&self) -> &[EncodedPoint] {
+        match self.said.statement() {
+            Statement::Shares(shares) => &shares.shares,
+            _ => unreachable!("an offer is made of shares"),
+        }
+    }
+
+    /// The shares, or the index of one that is not on the curve.
+    fn decoded(&self) -> Result<&[Share], usize> {
+        let decode = || {
+            let numbered = Share::decode_all(self.encoded()).into_iter().enumerate();
+            numbered.map(|(index, share)| share.ok_or(index)).collect()
+        };
+        self.decoded.get_or_init(decode).as_deref().map_err(|index| *index)
+    }
+}
+
+impl Gathered {
+    fn offers_without(&self, liars: Set) -> impl Iterator<Item = &Offer> {
+        self.offers.iter().map(Arc::as_ref).filter(move |offer| !liars.contains(offer.guardian()))
+    }
+
+    fn keyset<'a>(&self, federation: &'a Federation) -> &'a Keyset {
+        federation.keyset(self.summary.terms.keyset).expect("checked when the call was made")
+    }
+}
+
+impl Lies {
+    /// Verifies each share of one output. Returns whether that named a new liar.
+    fn blame(&mut self, federation: &Federation, gathered: &Gathered, index: usize) -> bool {
+        let output = gathered.summary.terms.outputs[index];
+        let Some(blinded) = BlindedMessage::decode(&output.blinded) else { return false };
+        let before = self.liars;
+        for offer in gathered.offers_without(before) {
+            let key = gathered.keyset(federation).share_key(output.denomination, offer.guardian());
+            if !key.verify_blind(&blinded, &offer.encoded()[index]) {
+                let (lie, summary) =
+                    (offer.said.attested.clone(), Summary::clone(&gathered.summary));
+                let proof = Proof::BadShare { lie, summary, output: index as u16 };
+                self.proofs.push((proof, offer.said.at));
+                self.liars.insert(offer.guardian());
+            }
+        }
+        self.liars != before
+    }
+}
+
+/// One request's signatures, yet to be verified.
+struct Draft<'a> {
+    gathered: &'a Gathered,
+    blinded: Vec<BlindedMessage>,
+    /// Whose shares went into `result`.
+    signers: Set,
+    result: Combination,
+}
+
+impl<'a> Draft<'a> {
+    fn new(federation: &Federation, gathered: &'a Gathered, banned: Set, lies: &mut Lies) -> Self {
+        let (signers, result) = (Set::default(), Combination::Impossible);
+        let mut draft = Self { gathered, blinded: Vec::new(), signers, result };
+        let encoded: Vec<_> = gathered.summary.terms.outputs.iter().map(|o| o.blinded).collect();
+        if let Some(blinded) = BlindedMessage::decode_all(&encoded).into_iter().collect() {
+            draft.blinded = blinded;
+            draft.interpolate(federation, banned, lies);
+        }
+        draft
+    }
+
+    fn interpolate(&mut self, federation: &Federation, banned: Set, lies: &mut Lies) {
+        loop {
+            let mut offers: Vec<_> = self.gathered.offers_without(lies.liars).collect();
+            offers.sort_by_key(|offer| banned.contains(offer.guardian()));
+            let Some(offers) = offers.get(..federation.t()) else {
+                return self.give_up(Combination::Lacking);
+            };
+            match interpolate(offers, federation.n()) {
+                Ok(signatures) => {
+                    self.signers = offers.iter().map(|offer| offer.guardian()).collect();
+                    self.result = Combination::Signed(signatures);
+                    return;
+                }
+                Err(output) if lies.blame(federation, self.gathered, output) => {}
+                Err(_) => return self.give_up(Combination::Impossible),
+            }
+        }
+    }
+
+    fn give_up(&mut self, why: Combination) {
+        (self.signers, self.result) = (Set::default(), why);
+    }
+}
+
+/// The signature on each output, or the index of an output whose shares make no valid point.
+fn interpolate(offers: &[&Offer], n: usize) -> Result<Vec<EncodedPoint>, usize> {
+    let signers: Vec<_> = offers.iter().map(|offer| offer.guardian().0).collect();
+    let combiner = Combiner::new(&signers, n).expect("each guardian makes one offer");
+    let shares = by_output(offers)?;
+    let rows: Vec<_> = shares.chunks(offers.len()).collect();
+    let numbered = combiner.combine_decoded(&rows).into_iter().enumerate();
+    numbered.map(|(index, signature)| signature.ok_or(index)).collect()
+}
+
+/// All shares of the first output, then of the second, and so on. Or an output with a malformed one.
+fn by_output(offers: &[&Offer]) -> Result<Vec<Share>, usize> {
+    let columns: Vec<_> = offers.iter().map(|offer| offer.decoded()).collect::<Result<_, _>>()?;
+    let outputs = columns.first().map_or(0, |column| column.len());
+    Ok((0..outputs).flat_map(|output| columns.iter().map(move |column| column[output])).collect())
+}
+
+/// The draft and the output of one signature that does not verify, if there is any.
+fn find_one_invalid(
+    federation: &Federation,
+    drafts: &[Draft],
+    rng: &mut impl CryptoRng,
+) -> Option<(usize, usize)> {
+    let (mut places, mut items) = (Vec::new(), Vec::new());
+    for (index, draft) in drafts.iter().enumerate() {
+        let Combination::Signed(signatures) = &draft.result else { continue };
+        let keyset = draft.gathered.keyset(federation);
+        for (output, wanted) in draft.gathered.summary.terms.outputs.iter().enumerate() {
+            let key = keyset.mint_key(wanted.denomination);
+            places.push((index, output));
+            items.push((key, &draft.blinded[output], &signatures[output]));
+        }
+    }
+    if items.is_empty() || bls::all_valid_blind(&items, rng) {
+        return None;
+    }
+    let (mut start, mut end) = (0, items.len());
+    while end - start > 1 {
+        let middle = start.midpoint(end);
+        if bls::all_valid_blind(&items[start..middle], rng) {
+            start = middle;
+        } else {
+            end = middle;
+        }
+    }
+    Some(places[start])
+}

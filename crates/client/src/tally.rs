@@ -1,0 +1,103 @@
+//! What the guardians have stated about one request, and the outcome that follows.
+
+use std::sync::Arc;
+
+use harbormint_protocol::{Certificate, Fact, Outcome, Proof, Statement, Summary};
+
+use crate::{evidence::Said, sessions::Set, shares::Offer, world::World};
+
+#[derive(Default)]
+pub struct Tally {
+    pub outcome: Option<Outcome>,
+    /// In the order of their arrival, and at most one by each guardian.
+    pub offers: Vec<Arc<Offer>>,
+    pub accepted_by: Set,
+    pub refused_by: Set,
+    pub offered_by: Set,
+    /// `Accepted` and `Refused`, at most one of each by each guardian, until there is an outcome.
+    claims: Vec<Said>,
+}
+
+impl Tally {
+    /// Counts a statement about the request that `summary` sums up.
+    pub fn record(&mut self, said: Said, summary: &Summary, world: &mut World) {
+        let guardian = said.guardian();
+        if let Some(outcome) = &self.outcome {
+            judge(&said, outcome, world);
+        }
+        match said.attested.statement {
+            Statement::Shares(ref shares) if shares.shares.len() != summary.terms.outputs.len() => {
+                let (lie, summary) = (said.attested, summary.clone());
+                world.convict(Proof::BadShare { lie, summary, output: 0 }, said.at);
+            }
+            Statement::Shares(_) if self.offered_by.insert(guardian) => {
+                self.offers.push(Arc::new(Offer::new(said)));
+            }
+            Statement::Accepted(acceptance) if self.accepted_by.insert(guardian) => {
+                self.claim(said, acceptance, Outcome::Accepted, world);
+            }
+            Statement::Refused(refusal) => {
+                // An honest guardian's reason can change, and only equal ones add up.
+                if !self.refused_by.insert(guardian) {
+                    let is_refusal =
+                        |said: &Said| matches!(said.statement(), Statement::Refused(_));
+                    self.claims.retain(|old| old.guardian() != guardian || !is_refusal(old));
+                }
+                self.claim(said, refusal, Outcome::Refused, world);
+            }
+            _ => {}
+        }
+    }
+
+    /// Those of `guardians` that have not yet both accepted and given their shares.
+    pub fn awaited(&self, guardians: Set) -> Set {
+        let is_done = |g| self.accepted_by.contains(g) && self.offered_by.contains(g);
+        guardians.iter().filter(|guardian| !is_done(*guardian)).collect()
+    }
+
+    /// Forgets the shares of `liars`.
+    pub fn discard(&mut self, liars: Set) {
+        self.offers.retain(|offer| !liars.contains(offer.guardian()));
+        self.offered_by = self.offered_by.without(liars);
+    }
+
+    fn claim<F: Fact>(
+        &mut self,
+        said: Said,
+        fact: F,
+        outcome: fn(Certificate<F>) -> Outcome,
+        world: &mut World,
+    ) {
+        if self.outcome.is_some() {
+            return;
+        }
+        self.claims.push(said);
+        let statement = fact.statement();
+        let agrees = |said: &Said| *said.statement() == statement;
+        if self.claims.iter().filter(|said| agrees(said)).count() < F::quorum(&world.federation) {
+            return;
+        }
+        let (quorum, others): (Vec<_>, Vec<_>) = self.claims.drain(..).partition(agrees);
+        let attestations = quorum.into_iter().map(|said| said.attested.attestation).collect();
+        let outcome = outcome(Certificate::new(fact, attestations));
+        for said in others.iter().chain(self.offers.iter().map(|offer| &offer.said)) {
+            judge(said, &outcome, world);
+        }
+        self.outcome = Some(outcome);
+    }
+}
+
+fn judge(said: &Said, truth: &Outcome, world: &mut World) {
+    let fits = match (said.statement(), truth) {
+        (Statement::Accepted(acceptance), Outcome::Accepted(receipt)) => {
+            *acceptance == receipt.fact
+        }
+        (Statement::Shares(_), Outcome::Accepted(_)) => true,
+        (Statement::Refused(_), Outcome::Refused(_)) => true,
+        _ => false,
+    };
+    if !fits {
+        let (lie, truth) = (said.attested.clone(), truth.clone());
+        world.convict(Proof::FalseOutcome { lie, truth }, said.at);
+    }
+}
