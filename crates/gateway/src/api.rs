@@ -1,0 +1,124 @@
+//! What the server and its client agree on.
+
+use std::time::{Duration, SystemTime};
+
+use harbormint_client::{Conviction, Error};
+use harbormint_protocol::{GuardianId, Proof, Rejection, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MESSAGE_CHARS_MAX, RETRY_AFTER, RETRY_AFTER_MAX};
+
+/// On [`Endpoint::Submit`], the number of the guardian to try first. It is only a hint.
+pub const GUARDIAN_HEADER: &str = "harbormint-guardian";
+
+/// The calls that take and return Borsh. Each is a `POST`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    /// From a `Request` to an `Answer`.
+    Submit,
+    /// From a `Summary` to an `Issued`.
+    Collect,
+    /// From `(Nonce, Vec<Serial>)` to `Readings`.
+    Check,
+    /// From `(Nonce, Vec<Tag>)` to `Readings`.
+    Find,
+    /// From a `TransferId` to a `Certificate<Deposit>`.
+    AttestDeposit,
+    /// From a `Proof` to nothing.
+    Accuse,
+}
+
+/// The JSON body of an error.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// See [`Error::code`].
+    pub code: u16,
+    /// For people.
+    pub message: String,
+    /// With [`Error::BUSY`]: like the `Retry-After` header, but finer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+/// One item of the JSON list at `/proofs`. Only the proof itself can be checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishedProof {
+    /// Who lied.
+    pub guardian: GuardianId,
+    /// See [`Proof::offence`].
+    pub offence: String,
+    /// When the false statement arrived, in Unix time.
+    pub lied_at_ms: u64,
+    /// When the proof was complete, in Unix time.
+    pub proved_at_ms: u64,
+    /// An encoded [`Proof`].
+    #[serde(with = "hex")]
+    pub proof: Vec<u8>,
+}
+
+impl Endpoint {
+    /// Where it is served.
+    pub fn path(self) -> &'static str {
+        match self {
+            Self::Submit => "/submit",
+            Self::Collect => "/collect",
+            Self::Check => "/check",
+            Self::Find => "/find",
+            Self::AttestDeposit => "/attest-deposit",
+            Self::Accuse => "/accuse",
+        }
+    }
+}
+
+impl PublishedProof {
+    /// The proof, which is yet to be checked.
+    pub fn decode(&self) -> Result<Proof, Rejection> {
+        decode(&self.proof)
+    }
+}
+
+impl From<&Error> for Problem {
+    fn from(error: &Error) -> Self {
+        let (message, retry_after_ms) = match error {
+            Error::Rejected(_) => (error.to_string(), None),
+            Error::Busy { retry_after } => (error.to_string(), Some(milliseconds(*retry_after))),
+            Error::Unknown(why) => (why.clone(), None),
+        };
+        Self { code: error.code(), message, retry_after_ms }
+    }
+}
+
+impl From<Problem> for Error {
+    fn from(problem: Problem) -> Self {
+        if problem.code == Self::BUSY {
+            let hint = problem.retry_after_ms.map_or(RETRY_AFTER, Duration::from_millis);
+            return Self::Busy { retry_after: hint.min(RETRY_AFTER_MAX) };
+        }
+        // A rejection's encoding is its number.
+        if let Ok(Ok(rejection)) = u8::try_from(problem.code).map(|code| decode(&[code])) {
+            return Self::Rejected(rejection);
+        }
+        // These words may end up on a member's terminal.
+        let words = problem.message.escape_debug().take(MESSAGE_CHARS_MAX).collect::<String>();
+        Self::Unknown(format!("the gateway says \"{words}\""))
+    }
+}
+
+impl From<&Conviction> for PublishedProof {
+    fn from(conviction: &Conviction) -> Self {
+        let unix_ms = |time: SystemTime| {
+            milliseconds(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
+        };
+        Self {
+            guardian: conviction.guardian,
+            offence: conviction.proof.offence().into(),
+            lied_at_ms: unix_ms(conviction.lied_at),
+            proved_at_ms: unix_ms(conviction.proved_at),
+            proof: encode(&conviction.proof),
+        }
+    }
+}
+
+fn milliseconds(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}

@@ -1,0 +1,19 @@
+//! The members' HTTP API: a server in front of a [`Quorum`](harbormint_client::Quorum), and
+//! [`Gateway`], its client.
+//!
+//! A gateway is stateless and untrusted. It holds the members' connections and does their share of
+//! the curve arithmetic, and every answer that it passes on carries its own evidence. It holds no
+//! secret and knows nothing of the ledger. `docs/protocol.md` describes the API.
+
+mod api;
+mod client;
+mod config;
+mod connections;
+mod limits;
+mod routes;
+mod server;
+
+pub use api::{Endpoint, GUARDIAN_HEADER, Problem, PublishedProof};
+pub use client::{Gateway, Response};
+pub use config::{Config, GuardianAddress};
+pub use server::{serve, serve_on, serve_with_tap};

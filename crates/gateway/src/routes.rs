@@ -1,0 +1,170 @@
+//! From HTTP to a [`Quorum`] and back.
+
+use std::{io, sync::Arc, time::Instant};
+
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::{Request, State},
+    http::{
+        HeaderMap, StatusCode,
+        header::{CONTENT_TYPE, RETRY_AFTER},
+    },
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use commonware_runtime::{
+    Metrics,
+    telemetry::metrics::{CounterFamily, Histogram, MetricsExt},
+};
+use futures::StreamExt;
+use harbormint_client::{Error, Mint, Quorum, Route};
+use harbormint_protocol::{
+    GuardianId, Rejection, decode, encode,
+    limits::{FRAME_BYTES_MAX, REQUEST_BYTES_MAX},
+};
+use tokio::{sync::Semaphore, time::timeout};
+use tower_http::cors::CorsLayer;
+
+use crate::{
+    Endpoint, GUARDIAN_HEADER, Problem, PublishedProof,
+    limits::{self, ARRIVING_BYTES_MAX, BODY_TIMEOUT},
+};
+
+const LATENCY_BUCKETS_S: [f64; 12] =
+    [0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1.0, 2.0, 10.0];
+
+struct Desk {
+    quorum: Quorum,
+    arriving_bytes: Semaphore,
+    calls: CounterFamily<[(&'static str, String); 2]>,
+    submit_seconds: Histogram,
+}
+
+pub fn router(registry: impl Metrics, quorum: Quorum) -> io::Result<Router> {
+    let federation = Bytes::from(serde_json::to_vec_pretty(quorum.federation().as_ref())?);
+    let desk = Desk {
+        quorum,
+        arriving_bytes: Semaphore::new(ARRIVING_BYTES_MAX),
+        calls: registry.family("calls", "Members' calls, by path and by error code or 0"),
+        submit_seconds: registry.histogram(
+            "submit_seconds",
+            "From a request's headers to its answer",
+            LATENCY_BUCKETS_S,
+        ),
+    };
+    let registry = Arc::new(registry);
+    let mut router = Router::new()
+        .route("/federation", get(async || ([(CONTENT_TYPE, "application/json")], federation)))
+        .route("/metrics", get(async move || registry.encode()))
+        .route("/proofs", get(proofs))
+        .route("/ready", get(ready));
+    use Endpoint::{Accuse, AttestDeposit, Check, Collect, Find, Submit};
+    for endpoint in [Submit, Collect, Check, Find, AttestDeposit, Accuse] {
+        let handler = async move |State(desk): State<Arc<Desk>>, request: Request| {
+            desk.respond(endpoint, request).await
+        };
+        router = router.route(endpoint.path(), post(handler));
+    }
+    // Nothing here depends on who asks, so any web page may.
+    Ok(router.layer(CorsLayer::permissive()).with_state(Arc::new(desk)))
+}
+
+async fn proofs(State(desk): State<Arc<Desk>>) -> Json<Vec<PublishedProof>> {
+    Json(desk.quorum.convictions().iter().map(PublishedProof::from).collect())
+}
+
+async fn ready(State(desk): State<Arc<Desk>>) -> Response {
+    if desk.quorum.connected() < desk.quorum.federation().t() {
+        return problem(&Error::Busy { retry_after: limits::RETRY_AFTER });
+    }
+    "ready\n".into_response()
+}
+
+impl Desk {
+    async fn respond(&self, endpoint: Endpoint, request: Request) -> Response {
+        let began = Instant::now();
+        let result = self.call(endpoint, request).await;
+        let code = result.as_ref().map_or_else(Error::code, |_| 0);
+        let labels = [("path", endpoint.path().into()), ("code", code.to_string())];
+        self.calls.get_or_create(&labels).inc();
+        if endpoint == Endpoint::Submit && result.is_ok() {
+            self.submit_seconds.observe(began.elapsed().as_secs_f64());
+        }
+        result.map_or_else(|error| problem(&error), IntoResponse::into_response)
+    }
+
+    async fn call(&self, endpoint: Endpoint, request: Request) -> Result<Vec<u8>, Error> {
+        let (quorum, route, body) = (&self.quorum, route(request.headers()), request.into_body());
+        match endpoint {
+            Endpoint::Submit => {
+                encoded(quorum.submit_via(self.read(body, REQUEST_BYTES_MAX).await?, route).await)
+            }
+            Endpoint::Collect => {
+                encoded(quorum.collect(self.read(body, REQUEST_BYTES_MAX).await?).await)
+            }
+            Endpoint::Check => {
+                let (nonce, serials) = self.read(body, REQUEST_BYTES_MAX).await?;
+                encoded(quorum.check(nonce, serials).await)
+            }
+            Endpoint::Find => {
+                let (nonce, tags) = self.read(body, REQUEST_BYTES_MAX).await?;
+                encoded(quorum.find(nonce, tags).await)
+            }
+            Endpoint::AttestDeposit => {
+                encoded(quorum.attest_deposit(self.read(body, REQUEST_BYTES_MAX).await?).await)
+            }
+            Endpoint::Accuse => {
+                encoded(quorum.accuse(self.read(body, FRAME_BYTES_MAX).await?).await)
+            }
+        }
+    }
+
+    async fn read<T: BorshDeserialize>(&self, body: Body, bytes_max: usize) -> Result<T, Error> {
+        // A slow or broken connection says nothing about the bytes that it was to carry.
+        let incomplete = || Error::Unknown("the body did not arrive in time".into());
+        let busy = || Error::Busy { retry_after: limits::RETRY_AFTER };
+        let read = async {
+            let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
+            // Paid for as the bytes come, so that announcing large bodies takes nothing from others.
+            let mut room = self.arriving_bytes.try_acquire_many(0).map_err(|_| busy())?;
+            while let Some(chunk) = chunks.next().await {
+                let chunk = chunk.map_err(|_| incomplete())?;
+                if bytes.len() + chunk.len() > bytes_max {
+                    return Err(Rejection::TooLarge.into());
+                }
+                let more = self.arriving_bytes.try_acquire_many(chunk.len() as u32);
+                room.merge(more.map_err(|_| busy())?);
+                bytes.extend_from_slice(&chunk);
+            }
+            Ok(decode(&bytes)?)
+        };
+        timeout(BODY_TIMEOUT, read).await.map_err(|_| incomplete())?
+    }
+}
+
+fn route(headers: &HeaderMap) -> Route {
+    let hint = headers.get(GUARDIAN_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+    hint.map_or(Route::Any, |number| Route::Prefer(GuardianId(number)))
+}
+
+fn encoded(result: Result<impl BorshSerialize, Error>) -> Result<Vec<u8>, Error> {
+    result.map(|value| encode(&value))
+}
+
+fn problem(error: &Error) -> Response {
+    let body = Json(Problem::from(error));
+    match error {
+        Error::Rejected(Rejection::TooLarge) => {
+            (StatusCode::PAYLOAD_TOO_LARGE, body).into_response()
+        }
+        Error::Rejected(_) => (StatusCode::BAD_REQUEST, body).into_response(),
+        Error::Busy { retry_after } => {
+            let seconds = retry_after.as_millis().div_ceil(1_000).to_string();
+            (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, seconds)], body).into_response()
+        }
+        Error::Unknown(_) => (StatusCode::GATEWAY_TIMEOUT, body).into_response(),
+    }
+}
