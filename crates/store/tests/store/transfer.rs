@@ -202,3 +202,17 @@ fn a_greedy_peer_gets_only_its_share() {
         }
     });
 }
+
+#[test]
+fn what_a_fetch_has_returned_survives_a_power_cut() {
+    let (manifest, disk) = runner().start_and_recover(|context| async move {
+        let federation = Federation::start(&context, &[Conduct::Honest], probability!(1.0)).await;
+        let manifest = stock(&federation.donated).await;
+        federation.fetcher.fetch(&manifest.files()).await.unwrap();
+        manifest
+    });
+    deterministic::Runner::from(disk).start(|context| async move {
+        let files = Files::open(context.child("files")).await.unwrap();
+        assert_holds(&open(&context, &files, &manifest).await.unwrap(), ENTRIES).await;
+    });
+}
