@@ -36,6 +36,28 @@ impl Anchor {
     }
 }
 
+/// A block as the engine agrees on it: a cut across the lanes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    /// One more than the parent's.
+    pub height: u64,
+    /// The digest of the block before.
+    pub parent: Digest,
+    /// One for each guardian. The block orders the batches after the parent's tips, up to these.
+    pub tips: Vec<Tip>,
+}
+
+impl Cut {
+    /// What guardians vote on.
+    pub fn digest(&self) -> Digest {
+        hash("harbormint ordering block", self)
+    }
+
+    pub(crate) fn anchor(&self) -> Anchor {
+        Anchor { height: self.height, digest: self.digest(), tips: self.tips.clone() }
+    }
+}
+
 /// Names one run of a guardian's lane. A later name replaces an earlier one.
 ///
 /// A guardian takes a new name at each boot, so that it need not remember what it sent before.
@@ -61,6 +83,15 @@ pub struct Tip {
     /// The digest of the batch's header.
     pub digest: Digest,
 }
+
+impl Tip {
+    pub(crate) fn place(&self) -> Place {
+        (self.lane, self.sequence)
+    }
+}
+
+/// A tip without its digest. Ordering only ever moves a lane's place forward.
+pub(crate) type Place = (LaneName, u64);
 
 pub(crate) fn hash(purpose: &str, value: &impl BorshSerialize) -> Digest {
     let mut hasher = blake3::Hasher::new_derive_key(purpose);

@@ -2,11 +2,23 @@
 
 use std::time::Duration;
 
-use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
-use commonware_runtime::Quota;
+use commonware_cryptography::{
+    Signer as _,
+    ed25519::{PrivateKey, PublicKey},
+};
+use commonware_runtime::{Clock, Metrics, Quota, Spawner, Storage};
 use commonware_utils::NZU32;
+use rand_core::CryptoRng;
 
-use crate::{Anchor, limits::CHANNEL_COUNT};
+use crate::{
+    Anchor, Error,
+    limits::{CHANNEL_COUNT, GUARDIANS_MAX, GUARDIANS_MIN},
+};
+
+/// All that ordering takes from the outside, apart from the network.
+pub trait Runtime: Clock + CryptoRng + Metrics + Spawner + Storage {}
+
+impl<E: Clock + CryptoRng + Metrics + Spawner + Storage> Runtime for E {}
 
 /// Who we are, and where to start.
 #[derive(Clone)]
@@ -23,6 +35,28 @@ pub struct Config {
     pub timing: Timing,
 }
 
+impl Config {
+    /// This guardian's number, if the configuration makes sense.
+    pub(crate) fn check(&self) -> Result<u8, Error> {
+        let Timing { leader_timeout, heartbeat, block_gap } = self.timing;
+        if !(GUARDIANS_MIN..=GUARDIANS_MAX).contains(&self.roster.len()) {
+            return Err(Error::Config("a federation has 4 to 31 guardians"));
+        }
+        if !self.roster.is_sorted_by(|a, b| a < b) {
+            return Err(Error::Config("the roster must be sorted, with no key twice"));
+        }
+        if self.anchor.tips.len() != self.roster.len() {
+            return Err(Error::Config("the anchor is for another number of guardians"));
+        }
+        if heartbeat.as_millis() == 0 || block_gap > heartbeat || heartbeat >= leader_timeout {
+            return Err(Error::Config("the heartbeat must lie between block gap and timeout"));
+        }
+        let key = self.signer.public_key();
+        let me = (0..).zip(&self.roster).find_map(|(me, listed)| (*listed == key).then_some(me));
+        me.ok_or(Error::Config("this guardian's key is not in the roster"))
+    }
+}
+
 /// How long to wait for what. Safety depends on none of it, and guardians need not agree on it.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -37,7 +71,7 @@ pub struct Timing {
 impl Default for Timing {
     fn default() -> Self {
         Self {
-            leader_timeout: Duration::from_millis(300),
+            leader_timeout: Duration::from_millis(250),
             heartbeat: Duration::from_millis(100),
             block_gap: Duration::from_millis(20),
         }
@@ -49,7 +83,7 @@ pub type Channels<S, R> = [(S, R); CHANNEL_COUNT];
 
 /// The messages that each channel must carry to and from one peer.
 ///
-/// The channels carry votes, certificates, missed certificates, batches and the rest, in that order.
+/// The channels carry votes, certificates, missed certificates, bulk data and the rest, in that order.
 pub fn channel_quotas() -> [Quota; CHANNEL_COUNT] {
     let small = Quota::per_second(NZU32!(2048)).allow_burst(NZU32!(256));
     let large = Quota::per_second(NZU32!(4096)).allow_burst(NZU32!(128));

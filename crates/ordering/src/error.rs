@@ -9,6 +9,9 @@ pub enum Error {
     /// A read, write or fsync failed.
     #[error("ordering could not use its disk (is it full?): {0}")]
     Disk(String),
+    /// Something that was fsynced no longer reads back.
+    #[error("{0}, is damaged: start with an empty data folder to fetch everything again")]
+    Damaged(String),
     /// The consensus engine ended by itself. It does so when it cannot write its votes.
     #[error("the consensus engine stopped (is the disk full?)")]
     Engine,
@@ -21,7 +24,6 @@ pub enum Error {
 }
 
 impl Error {
-    #[allow(dead_code)]
     pub(crate) fn disk(cause: impl std::fmt::Display) -> Self {
         Self::Disk(cause.to_string())
     }

@@ -70,7 +70,8 @@ pub enum Role {
     Probing,
     /// Its disk was empty or old. It follows, and must neither vote nor answer.
     Recovering,
-    /// It is a full guardian.
+    /// It is a full guardian. The blocks delivered by the time it takes this role after
+    /// recovering include every block that it can have known before the loss.
     Voting,
 }
 
@@ -83,7 +84,12 @@ pub struct Events<C> {
 impl<C> Events<C> {
     /// The next event, or why there will be no more. Cancelling the wait loses nothing.
     pub async fn recv(&mut self) -> Result<Event<C>, Error> {
-        self.queue.recv().await.ok_or_else(|| self.failure.borrow().clone())
+        if let Some(event) = self.queue.recv().await {
+            return Ok(event);
+        }
+        // The queue can close a moment before the reason is known.
+        while self.failure.changed().await.is_ok() {}
+        Err(self.failure.borrow().clone())
     }
 }
 
@@ -114,7 +120,7 @@ pub struct Batch<C> {
     pub author: u8,
     /// What the author appended.
     pub payload: Bytes,
-    /// `None` if it was read from disk or fetched after it was final.
+    /// `None` if it was read from disk, or a quorum vouched for it before our validator did.
     pub checked: Option<C>,
 }
 

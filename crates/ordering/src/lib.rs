@@ -5,6 +5,10 @@
 //! crate must not know about notes, requests, epochs or the ledger.
 //!
 //! Guardians are numbered from 0 by their place in the roster, which is sorted by identity key.
+//!
+//! [`initialize`] marks a new data folder, and [`start`] returns a [`Handle`] and the [`Events`].
+//! Behind them, `replica` keeps the lanes, the blocks and the `log`, and would serve any engine.
+//! `simplex` is the engine, and decides when this guardian may vote.
 
 mod anchor;
 mod batch;
@@ -13,15 +17,27 @@ mod error;
 mod evidence;
 mod handle;
 pub mod limits;
+mod log;
+mod metrics;
+mod network;
+mod replica;
 mod simplex;
 mod validator;
+pub mod wire;
 
-pub use anchor::{Anchor, Digest, LaneName, Tip};
-pub use batch::{Header, SignedHeader};
-pub use config::{Channels, Config, Timing, channel_quotas};
+use std::time::{Duration, SystemTime};
+
+pub use anchor::{Anchor, Cut, Digest, LaneName, Tip};
+pub use batch::{Header, SignedBatch, SignedHeader};
+pub use config::{Channels, Config, Runtime, Timing, channel_quotas};
 pub use error::{AppendError, Error};
 pub use evidence::{Evidence, Verdict};
 pub use handle::{Batch, Block, Event, Events, Handle, Role, Status};
 pub use limits::{CHANNEL_COUNT, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX};
-pub use simplex::{Vote, vote_domain};
+pub use simplex::{Vote, initialize, start, vote_domain};
 pub use validator::Validator;
+
+/// Zero if the clock was set back in between.
+fn elapsed(since: SystemTime, now: SystemTime) -> Duration {
+    now.duration_since(since).unwrap_or_default()
+}

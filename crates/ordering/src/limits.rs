@@ -11,3 +11,67 @@ pub const CHANNEL_COUNT: usize = 5;
 pub const PAYLOAD_BYTES_MAX: usize = 1 << 20;
 /// The largest message on any of the channels.
 pub const MESSAGE_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + (64 << 10);
+
+// All guardians must agree on the next four.
+
+/// A batch counts as at least this much, so that one budget bounds both bytes and batches.
+pub(crate) const BATCH_WEIGHT_BYTES_MIN: usize = 16 << 10;
+/// How far a lane may run ahead of finality, and the most of one lane that a block may order.
+pub(crate) const LANE_WINDOW_BYTES: usize = 8 << 20;
+/// The views in a leader's term: days' worth, so in practice it leads until it fails.
+pub(crate) const TERM_VIEWS: u32 = 1 << 24;
+/// How far votes may run ahead of the current view. Recovery from a lost disk counts on the
+/// version that ran before having had no more.
+pub(crate) const OPTIMISTIC_VIEWS: u64 = 12;
+
+/// What is held of a lane unasked. Twice the window, since we may lag behind its author.
+pub(crate) const LANE_PUSHED_BYTES_MAX: usize = 2 * LANE_WINDOW_BYTES;
+/// What is held of a lane before we fetch only what we cannot do without.
+pub(crate) const LANE_HELD_BYTES_MAX: usize = 4 * LANE_WINDOW_BYTES;
+/// Blocks kept from each peer that no certificate vouches for yet.
+pub(crate) const LOOSE_BLOCKS_MAX: usize = 64;
+/// Final blocks remembered while their batches are still missing.
+pub(crate) const FINAL_BLOCKS_MAX: usize = 1 << 17;
+/// Digests remembered that are final and whose blocks are still missing.
+pub(crate) const FINAL_DIGESTS_MAX: usize = 64;
+/// How far above its last committed block a guardian proposes. It votes twice as far.
+pub(crate) const LEAD_BLOCKS_MAX: u64 = 32;
+
+/// Final blocks whose batches are fetched at once.
+pub(crate) const CATCH_UP_BLOCKS: usize = 64;
+/// Unanswered requests to one peer. It queues twice as many.
+pub(crate) const PEER_REQUESTS_MAX: usize = 48;
+/// Batches in one answer.
+pub(crate) const ANSWER_BATCHES_MAX: usize = 64;
+/// Blocks in one answer. With 31 guardians they just fit in a message.
+pub(crate) const ANSWER_BLOCKS_MAX: usize = 512;
+/// How fast one peer is served.
+pub(crate) const SERVE_BYTES_PER_SECOND: u64 = 64 << 20;
+/// The largest message that carries no batch and is no answer.
+pub(crate) const CONTROL_BYTES_MAX: usize = 16 << 10;
+/// Messages from one peer that wait to have their signatures checked.
+pub(crate) const PEER_MESSAGES_MAX: usize = 128;
+/// Messages that wait between two tasks.
+pub(crate) const MAILBOX_MESSAGES_MAX: usize = 256;
+
+/// The log starts a new file after this much, and deletes whole files.
+pub(crate) const SECTION_BYTES: u64 = if cfg!(test) { 32 << 10 } else { 32 << 20 };
+/// What may wait for the disk before catching up pauses.
+pub(crate) const UNSYNCED_BYTES_MAX: u64 = 64 << 20;
+/// Committed batches kept in memory for a stalled reader. The rest are read back from the log.
+pub(crate) const UNDELIVERED_BYTES_MAX: usize = 128 << 20;
+/// Events that wait for the reader, and as many again that wait for the disk.
+pub(crate) const EVENTS_MAX: usize = 16;
+
+/// How often timeouts may double.
+pub(crate) const TIMEOUT_DOUBLINGS_MAX: u32 = 7;
+
+/// How many guardians may be faulty.
+pub(crate) const fn faults(guardians: usize) -> usize {
+    (guardians - 1) / 3
+}
+
+/// How many guardians make a quorum.
+pub(crate) const fn quorum(guardians: usize) -> usize {
+    guardians - faults(guardians)
+}

@@ -1,6 +1,151 @@
 //! Agreement on blocks by commonware's Simplex.
+//!
+//! One engine runs for the federation's whole life, so an epoch's end costs nothing here. A leader
+//! keeps its term until it fails. Safety needs no timing. Progress needs a quorum whose messages
+//! arrive within the timeouts, which grow until they do.
 
+mod bridge;
+mod clock;
+mod complaints;
+mod driver;
+mod engine;
+mod questions;
+mod standing;
+mod timeouts;
 mod votes;
 
+use std::{sync::Arc, time::SystemTime};
+
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{Receiver, Sender};
+use commonware_utils::{ordered::Set, sync::Mutex};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::{
+    Channels, Config, Digest, Error, Events, Handle, Role, Runtime, Status, Validator,
+    handle::Wishes,
+    limits::{EVENTS_MAX, MAILBOX_MESSAGES_MAX},
+    metrics::Metrics,
+    network::{Federation, Inbox, Outbox},
+    replica::Replica,
+};
+use bridge::{Bridge, Progress};
+use clock::{Dial, Slowed};
+use complaints::Complaints;
+use driver::{Driver, Inputs};
+use engine::{Engine, Witness};
+use questions::Questions;
+use standing::Standing;
+pub use standing::initialize;
+use timeouts::Timeouts;
 pub(crate) use votes::double_voter;
 pub use votes::{Vote, vote_domain};
+
+/// What the engine builds on before the first block. It stands for whichever anchor the federation
+/// starts from, so the engine need not be restarted when a guardian learns that anchor late.
+const GENESIS: Digest = [0; 32];
+
+/// Starts ordering. It runs until it fails, the [`Events`] are dropped, or `context` is stopped.
+pub async fn start<E, V, S, R>(
+    mut context: E,
+    config: Config,
+    validator: V,
+    channels: Channels<S, R>,
+) -> Result<(Handle<V::Checked>, Events<V::Checked>), Error>
+where
+    E: Runtime,
+    V: Validator,
+    S: Sender<PublicKey = PublicKey>,
+    R: Receiver<PublicKey = PublicKey>,
+{
+    let me = config.check()?;
+    let Config { namespace, timing, .. } = config;
+    let federation = Arc::new(Federation { namespace, roster: config.roster.clone(), me });
+    let guardians = federation.size();
+    let participants = Set::from_iter_dedup(config.roster.clone());
+    let scheme = Scheme::signer(&vote_domain(&namespace), participants, config.signer.clone())
+        .expect("the signer is in the roster");
+    let metrics = Arc::new(Metrics::new(&context, guardians));
+    let [votes, certificates, resolver, bulk, control] = channels;
+
+    let (standing, finalization) =
+        Standing::open(context.child("standing"), scheme.clone()).await?;
+    let outbox = Outbox { federation: federation.clone(), bulk: bulk.0, control: control.0 };
+    let (events, queue) = mpsc::channel(EVENTS_MAX);
+    let (replica, mut tasks) =
+        Replica::open(&mut context, &config, validator, outbox, metrics.clone(), events).await?;
+    let inbox = Inbox::start(&context, &federation, &metrics, bulk.1, control.1);
+
+    let origin = Progress { term: 1, finalization: None };
+    let (questions, asked) = mpsc::channel(MAILBOX_MESSAGES_MAX);
+    let (progress, progressed) = watch::channel(origin.clone());
+    let (evidence, accused) = mpsc::channel(MAILBOX_MESSAGES_MAX);
+    let bridge = Bridge { questions, progress, evidence };
+    if let Some(finalization) = finalization {
+        bridge.finalized(finalization);
+    }
+
+    let newest = Arc::new(Mutex::new(vec![Default::default(); guardians]));
+    let witness =
+        Witness { channel: votes.1, federation: federation.clone(), newest: newest.clone() };
+    let leader_timeout = timing.leader_timeout;
+    let engine = Engine {
+        scheme,
+        bridge,
+        leader_timeout,
+        votes: (votes.0, witness),
+        certificates,
+        resolver,
+    };
+    let (permit, permitted) = oneshot::channel();
+    let dial = Dial::new(context.child("clock"));
+    let slowed = Slowed { inner: context.child("simplex"), dial: dial.clone() };
+    tasks.push(commonware_runtime::Spawner::spawn(slowed, |it| engine.run(it, permitted)));
+
+    let height = config.anchor.height;
+    let (status, shown) = watch::channel(Status {
+        role: Role::Probing,
+        leader: None,
+        delivered_height: height,
+        finalized_height: height,
+        needs_jump: false,
+    });
+    let driver = Driver {
+        federation,
+        timing,
+        metrics,
+        status,
+        replica,
+        standing,
+        permit: Some(permit),
+        newest_votes: newest,
+        announced: None,
+        progress: origin,
+        questions: Questions::new(timing),
+        complaints: Complaints::new(guardians),
+        timeouts: Timeouts::new(leader_timeout, context.current()),
+        dial,
+        last_tick: SystemTime::UNIX_EPOCH,
+        last_report: SystemTime::UNIX_EPOCH,
+    };
+    driver.publish();
+
+    let (appends, appended) = mpsc::channel(1);
+    let (wishes, wished) = watch::channel(Wishes::default());
+    let (fail, failure) = watch::channel(Error::Stopped);
+    let mut inputs = Inputs {
+        tasks: tasks.into_iter().collect(),
+        questions: asked,
+        progress: progressed,
+        evidence: accused,
+        inbox,
+        appends: appended,
+        wishes: wished,
+    };
+    // Every other task descends from `context`, and so ends with this one.
+    context.spawn(move |context| async move {
+        fail.send_replace(driver.run(context, &mut inputs).await);
+    });
+    Ok((Handle { appends, wishes, status: shown }, Events { queue, failure }))
+}

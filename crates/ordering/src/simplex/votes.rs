@@ -10,12 +10,26 @@ use commonware_cryptography::{blake3, ed25519::PublicKey};
 use commonware_parallel::Sequential;
 use commonware_utils::ordered::Set;
 
+use crate::limits::TERM_VIEWS;
+
 /// A vote as it travels on the first channel.
 pub type Vote = types::Vote<Scheme, blake3::Digest>;
+
+pub(super) type Finalization = types::Finalization<Scheme, blake3::Digest>;
 
 /// What the federation that `namespace` names signs its votes under.
 pub fn vote_domain(namespace: &[u8; 32]) -> Vec<u8> {
     [b"harbormint vote ", &namespace[..]].concat()
+}
+
+/// Terms and views count from 1.
+pub(super) fn term_of(view: u64) -> u64 {
+    view.div_ceil(TERM_VIEWS.into())
+}
+
+/// The engine's round robin.
+pub(super) fn leader_of(term: u64, guardians: usize) -> u8 {
+    (term % guardians as u64) as u8
 }
 
 /// The guardian that signed both votes, if they contradict each other.

@@ -1,0 +1,89 @@
+//! One append-only log of batches, proposals and commits, so that a batch is written once.
+//!
+//! The log is cut into *sections*, each a file named by its first offset. A section is fsynced
+//! before the next begins, so only the last can be torn, and what survives a crash is a prefix.
+
+mod record;
+mod sections;
+
+use bytes::Bytes;
+use commonware_runtime::{Handle, IoBuf, Spawner, Storage};
+use tokio::sync::{mpsc, watch};
+
+use crate::{Error, limits::UNSYNCED_BYTES_MAX};
+use record::Frame;
+pub(crate) use record::{Commit, Location, Ordered, Record};
+pub(crate) use sections::Reader;
+use sections::{Write, Writer};
+
+/// The writing end. Appending never waits: a task writes and fsyncs behind it.
+pub(crate) struct Log {
+    end: u64,
+    next: Write,
+    /// Bounded by its callers: they log only what they hold in memory, and heed `is_congested`.
+    writes: mpsc::UnboundedSender<Write>,
+    synced: watch::Receiver<u64>,
+}
+
+/// A log that has been read through.
+pub(crate) struct Opened<B> {
+    pub log: Log,
+    pub reader: Reader<B>,
+    /// Ends when a write fails.
+    pub task: Handle<Result<(), Error>>,
+}
+
+impl Log {
+    /// Shows `visit` every record in order, and cuts off a torn tail.
+    pub async fn open<E: Storage + Spawner>(
+        context: E,
+        visit: impl FnMut(Record, Location),
+    ) -> Result<Opened<E::Blob>, Error> {
+        let writer = Writer::open(&context, visit).await?;
+        let (end, reader) = (writer.end(), writer.reader());
+        let (writes, queued) = mpsc::unbounded_channel();
+        let (publish, synced) = watch::channel(end);
+        let task = context.spawn(move |context| writer.run(context, queued, publish));
+        Ok(Opened { log: Self { end, next: Write::default(), writes, synced }, reader, task })
+    }
+
+    pub fn append(&mut self, record: &Record, payload: Bytes) -> Location {
+        let head = Frame::head(self.end, record, payload.len());
+        let location = Location { offset: self.end, length: (head.len() + payload.len()) as u32 };
+        self.next.chunks.extend([IoBuf::from(head), IoBuf::from(payload)]);
+        self.end = location.end();
+        location
+    }
+
+    /// Deletes the sections wholly below `offset`, once all appended so far is fsynced.
+    pub fn prune(&mut self, offset: u64) {
+        self.next.prune_below = offset;
+    }
+
+    /// Starts writing what was appended. One fsync covers it all.
+    pub fn flush(&mut self) {
+        if !self.next.chunks.is_empty() || self.next.prune_below > 0 {
+            // If the task has failed, its handle says why.
+            let _ = self.writes.send(std::mem::take(&mut self.next));
+        }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    pub fn is_synced(&self, location: Location) -> bool {
+        location.end() <= *self.synced.borrow()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.end - *self.synced.borrow() > UNSYNCED_BYTES_MAX
+    }
+
+    /// Waits for the next fsync.
+    pub async fn progress(&mut self) {
+        if self.synced.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+}

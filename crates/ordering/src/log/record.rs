@@ -1,0 +1,105 @@
+//! What the log holds, and its bytes.
+//!
+//! A frame is a checksum, two lengths, the record and, for a batch, its payload. The checksum
+//! covers the frame's offset, the lengths and the record. A batch's header covers its payload.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{Cut, SignedBatch, SignedHeader, anchor::Place, wire::encode};
+
+const CHECKSUM_BYTES: usize = 16;
+const PREFIX_BYTES: usize = CHECKSUM_BYTES + 8;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    /// A valid batch.
+    Batch(SignedHeader),
+    /// A block that we vote for. Its batches come earlier in the log.
+    Proposal(Cut),
+    /// A final block. Its batches come earlier in the log.
+    Commit(Commit),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Commit {
+    pub cut: Cut,
+    /// In the order to apply them.
+    pub batches: Vec<Ordered>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ordered {
+    pub author: u8,
+    pub place: Place,
+    pub location: Location,
+}
+
+/// Where a frame is. Offsets run on from one section to the next.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Location {
+    pub offset: u64,
+    pub length: u32,
+}
+
+impl Location {
+    pub fn end(&self) -> u64 {
+        self.offset + u64::from(self.length)
+    }
+}
+
+/// A frame whose checksum holds.
+pub(super) struct Frame {
+    pub record: Record,
+    pub payload: Bytes,
+    pub location: Location,
+}
+
+impl Frame {
+    /// All of a frame but its payload.
+    pub fn head(offset: u64, record: &Record, payload_bytes: usize) -> Vec<u8> {
+        let record = encode(record);
+        let lengths = [record.len(), payload_bytes].map(|length| (length as u32).to_le_bytes());
+        let covered = [lengths.as_flattened(), &record].concat();
+        [&checksum(offset, &covered)[..], &covered].concat()
+    }
+
+    /// The frame at the start of `bytes`, which lie at `offset` in the log.
+    pub fn parse(offset: u64, bytes: &Bytes) -> Option<Self> {
+        let (expected, record_bytes, payload_bytes): ([u8; CHECKSUM_BYTES], u32, u32) =
+            borsh::from_slice(bytes.get(..PREFIX_BYTES)?).ok()?;
+        let record_end = PREFIX_BYTES.checked_add(record_bytes as usize)?;
+        let end = record_end.checked_add(payload_bytes as usize)?;
+        if end > bytes.len() || checksum(offset, &bytes[CHECKSUM_BYTES..record_end]) != expected {
+            return None;
+        }
+        Some(Self {
+            record: borsh::from_slice(&bytes[PREFIX_BYTES..record_end]).ok()?,
+            payload: bytes.slice(record_end..end),
+            location: Location { offset, length: u32::try_from(end).ok()? },
+        })
+    }
+
+    pub fn payload_is_intact(&self) -> bool {
+        match &self.record {
+            Record::Batch(signed) => blake3::hash(&self.payload) == signed.header.payload,
+            Record::Proposal(_) | Record::Commit(_) => true,
+        }
+    }
+
+    pub fn into_batch(self) -> Option<SignedBatch> {
+        match self.record {
+            Record::Batch(signed) if self.payload_is_intact() => {
+                Some(SignedBatch { signed, payload: self.payload })
+            }
+            _ => None,
+        }
+    }
+}
+
+fn checksum(offset: u64, covered: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut checksum = [0; CHECKSUM_BYTES];
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&offset.to_le_bytes()).update(covered).finalize_xof().fill(&mut checksum);
+    checksum
+}

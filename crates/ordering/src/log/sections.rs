@@ -1,0 +1,175 @@
+//! The log's files.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use commonware_runtime::{Blob, IoBuf, ReadOptions, Storage, WriteOptions};
+use commonware_utils::sync::Mutex;
+use tokio::sync::{mpsc, watch};
+use tracing::warn;
+
+use super::record::{Frame, Location, Record};
+use crate::{Error, SignedBatch, limits::SECTION_BYTES};
+
+const PARTITION: &str = "ordering-log";
+
+/// Reads batches that have been fsynced, beside the writer.
+pub(crate) struct Reader<B>(Arc<Mutex<BTreeMap<u64, Arc<B>>>>);
+
+impl<B> Clone for Reader<B> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<B: Blob> Reader<B> {
+    /// `None` if it has been pruned.
+    pub async fn batch(&self, location: Location) -> Result<Option<SignedBatch>, Error> {
+        let Some((start, blob)) = self.section(location.offset) else { return Ok(None) };
+        let bytes = read(&blob, location.offset - start, location.length.into()).await?;
+        let batch = Frame::parse(location.offset, &bytes).and_then(Frame::into_batch);
+        batch.map(Some).ok_or_else(|| damaged(location.offset))
+    }
+
+    /// The first offset that has not been pruned.
+    pub fn start(&self) -> u64 {
+        self.0.lock().keys().next().copied().unwrap_or_default()
+    }
+
+    fn section(&self, offset: u64) -> Option<(u64, Arc<B>)> {
+        self.0.lock().range(..=offset).next_back().map(|(start, blob)| (*start, blob.clone()))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Write {
+    pub chunks: Vec<IoBuf>,
+    pub prune_below: u64,
+}
+
+pub(super) struct Writer<B> {
+    sections: Reader<B>,
+    end: u64,
+}
+
+impl<B: Blob> Writer<B> {
+    pub async fn open(
+        storage: &impl Storage<Blob = B>,
+        mut visit: impl FnMut(Record, Location),
+    ) -> Result<Self, Error> {
+        let starts = section_starts(storage).await?;
+        let mut writer = Self { sections: Reader(Arc::default()), end: starts[0] };
+        for &start in &starts {
+            if start != writer.end {
+                return Err(damaged(writer.end));
+            }
+            let (blob, size) = writer.open_section(storage).await?;
+            let mut bytes = read(&blob, 0, size).await?;
+
+            // Payloads in earlier sections cannot be torn, and are checked when they are read.
+            let is_last = Some(&start) == starts.last();
+            while let Some(frame) = Frame::parse(writer.end, &bytes)
+                && (!is_last || frame.payload_is_intact())
+            {
+                bytes = bytes.slice(frame.location.length as usize..);
+                writer.end = frame.location.end();
+                visit(frame.record, frame.location);
+            }
+            if is_last {
+                if !bytes.is_empty() {
+                    warn!(bytes = bytes.len(), "cutting a torn tail off the ordering log");
+                    blob.resize(writer.end - start).await.map_err(Error::disk)?;
+                }
+                // After a mere kill we have just read writes that were never fsynced.
+                blob.sync().await.map_err(Error::disk)?;
+            }
+        }
+        Ok(writer)
+    }
+
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    pub fn reader(&self) -> Reader<B> {
+        self.sections.clone()
+    }
+
+    pub async fn run(
+        mut self,
+        storage: impl Storage<Blob = B>,
+        mut queued: mpsc::UnboundedReceiver<Write>,
+        synced: watch::Sender<u64>,
+    ) -> Result<(), Error> {
+        while let Some(mut write) = queued.recv().await {
+            while let Ok(more) = queued.try_recv() {
+                write.chunks.extend(more.chunks);
+                write.prune_below = write.prune_below.max(more.prune_below);
+            }
+            if !write.chunks.is_empty() {
+                self.write(&storage, write.chunks).await?;
+                synced.send_replace(self.end);
+            }
+            self.prune(&storage, write.prune_below).await?;
+        }
+        Ok(())
+    }
+
+    async fn write(
+        &mut self,
+        storage: &impl Storage<Blob = B>,
+        chunks: Vec<IoBuf>,
+    ) -> Result<(), Error> {
+        let (mut start, mut blob) = self.sections.section(self.end).expect("the last one stays");
+        if self.end - start >= SECTION_BYTES {
+            (start, blob) = (self.end, self.open_section(storage).await?.0);
+        }
+        let size: usize = chunks.iter().map(IoBuf::len).sum();
+        let written = blob.write_at(self.end - start, chunks, WriteOptions::default()).await;
+        written.map_err(Error::disk)?;
+        blob.sync().await.map_err(Error::disk)?;
+        self.end += size as u64;
+        Ok(())
+    }
+
+    /// Oldest first, so that a crash leaves no hole.
+    async fn prune(&self, storage: &impl Storage, below: u64) -> Result<(), Error> {
+        let Some((keep, _)) = self.sections.section(below) else { return Ok(()) };
+        while self.sections.start() < keep {
+            let start = self.sections.start();
+            self.sections.0.lock().remove(&start);
+            storage.remove(PARTITION, Some(&start.to_be_bytes())).await.map_err(Error::disk)?;
+        }
+        Ok(())
+    }
+
+    async fn open_section(&self, storage: &impl Storage<Blob = B>) -> Result<(Arc<B>, u64), Error> {
+        let name = self.end.to_be_bytes();
+        let (blob, size) = storage.open(PARTITION, &name).await.map_err(Error::disk)?;
+        let blob = Arc::new(blob);
+        self.sections.0.lock().insert(self.end, blob.clone());
+        Ok((blob, size))
+    }
+}
+
+/// In order, and at least one.
+async fn section_starts(storage: &impl Storage) -> Result<Vec<u64>, Error> {
+    let names = match storage.scan(PARTITION).await {
+        Err(commonware_runtime::Error::PartitionMissing(_)) => Vec::new(),
+        names => names.map_err(Error::disk)?,
+    };
+    let mut starts: Vec<u64> =
+        names.into_iter().filter_map(|name| name.try_into().ok().map(u64::from_be_bytes)).collect();
+    starts.sort_unstable();
+    Ok(if starts.is_empty() { vec![0] } else { starts })
+}
+
+async fn read(blob: &impl Blob, offset: u64, length: u64) -> Result<Bytes, Error> {
+    let length = usize::try_from(length).map_err(Error::disk)?;
+    let buffers = blob.read_at(offset, length, ReadOptions::default()).await;
+    Ok(buffers.map_err(Error::disk)?.coalesce().freeze().into())
+}
+
+fn damaged(offset: u64) -> Error {
+    Error::Damaged(format!("the ordering log, at byte {offset}"))
+}

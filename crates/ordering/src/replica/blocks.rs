@@ -1,0 +1,232 @@
+//! The rules for blocks: what to propose, what to vote for, and what committing does.
+
+use std::{cell::LazyCell, time::SystemTime};
+
+use bytes::Bytes;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::Sender;
+
+use super::{
+    Replica,
+    archive::Archive,
+    lane::{Logged, NoPath, Validity},
+};
+use crate::{
+    Anchor, Batch, Cut, Digest, Error, Tip, Validator,
+    limits::LEAD_BLOCKS_MAX,
+    log::{Commit, Location, Ordered, Record},
+    wire::Control,
+};
+
+/// For how many leader timeouts it counts that a peer lacked a lane.
+const LACK_MEMORY_TIMEOUTS: u32 = 16;
+
+impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
+    /// Makes a block of all that can be ordered after `parent`, if anything can, and sends it out.
+    ///
+    /// A batch is proposed as soon as we hold it, since the others are about to. But an author that
+    /// sent its batches to us alone would have every block wait while they are fetched. So a lane
+    /// that peers have lacked lately goes only as far as a quorum reports.
+    pub fn propose(&mut self, parent: &Digest, now: SystemTime) -> Option<Digest> {
+        let (height, ordered) = self.chain.position(parent)?;
+        let lately = self.timing.leader_timeout * LACK_MEMORY_TIMEOUTS;
+        let held = LazyCell::new(|| self.peers.held_by_quorum(&self.reach()));
+        let limit = |author| self.peers.is_lacking(author, lately, now).then(|| held[author]);
+        let lanes = self.lanes.iter().zip(ordered).enumerate();
+        let tips: Vec<_> =
+            lanes.map(|(author, (lane, tip))| lane.reach(tip, limit(author))).collect();
+        if tips == ordered || height >= self.chain.head().height + LEAD_BLOCKS_MAX {
+            return None;
+        }
+        let cut = Cut { height: height + 1, parent: *parent, tips };
+        let batches = self.batches_of(&cut)?.ok()?;
+        let digest = cut.digest();
+        self.outbox.send(None, &Control::Proposal(cut.clone()));
+        self.log_proposal(cut, &batches);
+        Some(digest)
+    }
+
+    /// Whether the block may follow `parent`. `None` while that depends on what is still to come.
+    pub fn verify(&mut self, parent: &Digest, digest: &Digest) -> Option<bool> {
+        let cut = &self.chain.get(digest)?.cut;
+        let (height, ordered) = self.chain.position(parent)?;
+        // A block must order something, or a leader could fill an idle mint's disks.
+        if cut.parent != *parent || cut.height - 1 != height || cut.tips == ordered {
+            return Some(false);
+        }
+        let Ok(batches) = self.batches_of(cut)? else { return Some(false) };
+        let validity = |(author, tip): &(u8, Tip)| {
+            self.lanes[usize::from(*author)].get(tip).map(|held| &held.validity)
+        };
+        if batches.iter().any(|batch| matches!(validity(batch), Some(Validity::Invalid))) {
+            return Some(false);
+        }
+        if !batches.iter().all(|batch| matches!(validity(batch), Some(Validity::Valid(_)))) {
+            return None;
+        }
+        // Writing now hides the fsync behind the round of votes.
+        self.log_proposal(cut.clone(), &batches);
+        Some(true)
+    }
+
+    /// Whether a block that a quorum voted for is fsynced here, batches and all. Sees to it that
+    /// it will be.
+    ///
+    /// Its ancestors need not be: each was stored by f+1 honest guardians before any built on it.
+    pub fn store(&mut self, digest: &Digest) -> bool {
+        if self.is_committed(digest) {
+            return self
+                .archive
+                .find(digest)
+                .is_none_or(|block| self.log.is_synced(block.location));
+        }
+        let Some(block) = self.chain.get(digest) else { return false };
+        if let Some(location) = block.logged {
+            return self.log.is_synced(location);
+        }
+        if let Some(Ok(batches)) = self.batches_of(&block.cut) {
+            self.log_proposal(block.cut.clone(), &batches);
+        }
+        false
+    }
+
+    /// Takes the engine's word that a block is final.
+    pub fn finalize(&mut self, digest: Digest) {
+        if !self.is_committed(&digest) {
+            self.chain.finalize(digest);
+        }
+    }
+
+    /// Commits the final blocks whose batches are all here.
+    pub fn commit(&mut self) -> Result<(), Error> {
+        while !self.log.is_congested()
+            && let Some(cut) = self.chain.final_at(self.chain.head().height + 1)
+        {
+            if cut.parent != self.chain.head().digest {
+                return Err(Error::Conflict(cut.height));
+            }
+            match self.batches_of(cut) {
+                None => break,
+                Some(Err(Broken)) => return Err(Error::Conflict(cut.height)),
+                Some(Ok(batches)) => self.commit_block(cut.clone(), &batches),
+            }
+        }
+        Ok(())
+    }
+
+    /// Goes on from an anchor that the guardian has the state for.
+    pub fn jump(&mut self, anchor: &Anchor) -> Result<(), Error> {
+        if anchor.tips.len() != self.federation.size() {
+            return Err(Error::Config("the anchor is for another number of guardians"));
+        }
+        if self.archive.digest_at(anchor.height).is_some_and(|ours| ours != anchor.digest) {
+            return Err(Error::Conflict(anchor.height));
+        }
+        self.delivery.skip_to(anchor.height);
+        if anchor.height > self.chain.head().height {
+            self.archive = Archive::after(anchor.height);
+            self.advance(anchor.clone());
+        }
+        Ok(())
+    }
+
+    /// Deletes the blocks up to `height`, as far as they have been delivered.
+    pub fn prune(&mut self, height: u64) {
+        let height = height.min(self.delivery.queued_height());
+        if height <= self.pruned_height {
+            return;
+        }
+        self.pruned_height = height;
+        self.archive.prune(height);
+        let blocks = self.archive.blocks().map(|block| block.first_offset());
+        let lanes = self.lanes.iter().filter_map(|lane| lane.first_offset());
+        let needed = blocks.chain(lanes).chain(self.chain.first_offset()).min();
+        self.log.prune(needed.unwrap_or(self.log.end()));
+    }
+
+    pub(super) fn is_committed(&self, digest: &Digest) -> bool {
+        *digest == self.chain.head().digest || self.archive.find(digest).is_some()
+    }
+
+    /// What we vote for stays in memory until it is committed, so we vote only near the head.
+    pub(super) fn is_within_reach(&self, cut: &Cut) -> bool {
+        cut.height <= self.chain.head().height + 2 * LEAD_BLOCKS_MAX
+    }
+
+    /// The batches that a block orders, in the order to apply them. `None` while any is missing.
+    fn batches_of(&self, cut: &Cut) -> Option<Result<Vec<(u8, Tip)>, Broken>> {
+        let (_, ordered) =
+            self.chain.position(&cut.parent).filter(|_| self.is_within_reach(cut))?;
+        let guardians = self.federation.size();
+        let first = (cut.height % guardians as u64) as usize;
+        let mut batches = Vec::new();
+        for author in (first..guardians).chain(0..first) {
+            match self.lanes[author].path(&ordered[author], &cut.tips[author]) {
+                Ok(path) => batches.extend(path.into_iter().map(|tip| (author as u8, tip))),
+                Err(NoPath::Missing { .. }) => return None,
+                Err(NoPath::Broken) => return Some(Err(Broken)),
+            }
+        }
+        Some(Ok(batches))
+    }
+
+    fn log_proposal(&mut self, cut: Cut, batches: &[(u8, Tip)]) {
+        if self.chain.get(&cut.digest()).is_some_and(|block| block.logged.is_some()) {
+            return;
+        }
+        for (author, tip) in batches {
+            self.log_batch(*author, tip, cut.height);
+        }
+        let location = self.log.append(&Record::Proposal(cut.clone()), Bytes::new());
+        self.chain.add_logged(cut, location);
+    }
+
+    /// Makes sure that a batch is in the log, and stays until the block at `height` is decided.
+    fn log_batch(&mut self, author: u8, tip: &Tip, height: u64) -> Location {
+        let held = self.lanes[usize::from(author)].get_mut(tip).expect("it is on a path");
+        let logged = held.logged.get_or_insert_with(|| {
+            let record = Record::Batch(held.batch.signed);
+            Logged { location: self.log.append(&record, held.batch.payload.clone()), height }
+        });
+        logged.height = logged.height.max(height);
+        logged.location
+    }
+
+    fn commit_block(&mut self, cut: Cut, order: &[(u8, Tip)]) {
+        let anchor = cut.anchor();
+        let mut commit = Commit { cut, batches: Vec::new() };
+        let mut batches = Vec::new();
+        for &(author, tip) in order {
+            let location = self.log_batch(author, &tip, anchor.height);
+            commit.batches.push(Ordered { author, place: tip.place(), location });
+            self.metrics.peers[usize::from(author)].ordered_batches.inc();
+
+            let held = self.lanes[usize::from(author)].remove(&tip).expect("it is on a path");
+            let checked = match held.validity {
+                Validity::Valid(checked) => checked,
+                Validity::Pending { .. } | Validity::Invalid => None,
+            };
+            if !held.batch.payload.is_empty() {
+                batches.push(Batch { author, payload: held.batch.payload, checked });
+            }
+        }
+        let location = self.log.append(&Record::Commit(commit.clone()), Bytes::new());
+        self.archive.push(commit, location);
+        self.delivery.remember(anchor.height, batches);
+        self.advance(anchor);
+    }
+
+    fn advance(&mut self, head: Anchor) {
+        for (lane, tip) in self.lanes.iter_mut().zip(&head.tips) {
+            lane.settle(tip, head.height);
+        }
+        let again = self.own.settle(&head.tips[usize::from(self.federation.me)]);
+        self.chain.advance(head);
+        for payload in again {
+            self.append(payload, None);
+        }
+    }
+}
+
+/// A block's tips do not extend its parent's.
+struct Broken;

@@ -1,0 +1,160 @@
+//! The blocks above the last committed one, and which of them are final.
+//!
+//! The engine finalizes a digest now and then. Every ancestor is then final too, so finality is
+//! traced backward by hash, and nothing a peer sends needs to be trusted.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::{
+    Anchor, Cut, Digest, Tip,
+    limits::{FINAL_BLOCKS_MAX, FINAL_DIGESTS_MAX, LOOSE_BLOCKS_MAX},
+    log::Location,
+};
+
+pub(super) struct Chain {
+    head: Anchor,
+    blocks: BTreeMap<Digest, Candidate>,
+    by_height: BTreeSet<(u64, Digest)>,
+    /// What each peer sent lately. A block that is neither final nor logged lives only while here.
+    loose: Vec<VecDeque<Digest>>,
+    finals: BTreeMap<u64, Digest>,
+    /// Final, but we lack the blocks.
+    unknown_finals: VecDeque<Digest>,
+}
+
+pub(super) struct Candidate {
+    pub cut: Cut,
+    /// Set once the block and all its batches are in the log.
+    pub logged: Option<Location>,
+}
+
+impl Chain {
+    pub fn new(head: Anchor) -> Self {
+        Self {
+            loose: vec![VecDeque::new(); head.tips.len()],
+            head,
+            blocks: BTreeMap::new(),
+            by_height: BTreeSet::new(),
+            finals: BTreeMap::new(),
+            unknown_finals: VecDeque::new(),
+        }
+    }
+
+    /// The last committed block.
+    pub fn head(&self) -> &Anchor {
+        &self.head
+    }
+
+    pub fn get(&self, digest: &Digest) -> Option<&Candidate> {
+        self.blocks.get(digest)
+    }
+
+    /// The height and tips of the head, or of a block above it.
+    pub fn position(&self, digest: &Digest) -> Option<(u64, &[Tip])> {
+        if *digest == self.head.digest {
+            return Some((self.head.height, &self.head.tips));
+        }
+        self.get(digest).map(|block| (block.cut.height, &block.cut.tips[..]))
+    }
+
+    /// The blocks that `peer` sent lately, oldest first.
+    pub fn sent_by(&self, peer: u8) -> impl Iterator<Item = &Candidate> {
+        self.loose[usize::from(peer)].iter().filter_map(|digest| self.get(digest))
+    }
+
+    /// Takes a block from a peer. Unless it is known to be final, it is kept only if `is_news`.
+    pub fn add(&mut self, peer: u8, cut: Cut, is_news: bool) {
+        let digest = cut.digest();
+        let child = cut.height.checked_add(1).and_then(|height| self.final_at(height));
+        let is_final = child.is_some_and(|child| child.parent == digest)
+            || self.unknown_finals.contains(&digest);
+        self.unknown_finals.retain(|unknown| *unknown != digest);
+        if cut.height <= self.head.height || !(is_final || is_news) {
+            return;
+        }
+        self.insert(digest, cut);
+        if is_final {
+            return self.finalize(digest);
+        }
+        let loose = &mut self.loose[usize::from(peer)];
+        loose.push_back(digest);
+        if loose.len() > LOOSE_BLOCKS_MAX
+            && let Some(oldest) = loose.pop_front()
+        {
+            self.remove_if_unused(&oldest);
+        }
+    }
+
+    /// Keeps a block, which is in the log, until the head passes it.
+    pub fn add_logged(&mut self, cut: Cut, location: Location) {
+        self.insert(cut.digest(), cut).logged = Some(location);
+    }
+
+    /// Marks a block final, and its ancestors as far as we have them.
+    pub fn finalize(&mut self, mut digest: Digest) {
+        if self.position(&digest).is_none() && !self.unknown_finals.contains(&digest) {
+            self.unknown_finals.push_back(digest);
+            if self.unknown_finals.len() > FINAL_DIGESTS_MAX {
+                self.unknown_finals.pop_front();
+            }
+        }
+        while let Some(block) = self.blocks.get(&digest)
+            && self.finals.insert(block.cut.height, digest).is_none()
+        {
+            digest = block.cut.parent;
+        }
+        // The lowest are needed first. A later finalization leads back to the others.
+        while self.finals.len() > FINAL_BLOCKS_MAX
+            && let Some((_, highest)) = self.finals.pop_last()
+        {
+            self.remove_if_unused(&highest);
+        }
+    }
+
+    pub fn final_at(&self, height: u64) -> Option<&Cut> {
+        self.get(self.finals.get(&height)?).map(|block| &block.cut)
+    }
+
+    pub fn final_height(&self) -> u64 {
+        self.finals.last_key_value().map_or(self.head.height, |(height, _)| *height)
+    }
+
+    /// Final blocks that we lack: the newest, and the top of the lowest hole.
+    pub fn missing_finals(&self) -> impl Iterator<Item = Digest> {
+        let lowest = self.finals.keys().next().and_then(|height| self.final_at(*height));
+        let hole = lowest.filter(|cut| cut.height > self.head.height + 1).map(|cut| cut.parent);
+        hole.into_iter().chain(self.unknown_finals.back().copied())
+    }
+
+    /// Moves the head forward, and drops the blocks that it passes.
+    pub fn advance(&mut self, head: Anchor) {
+        while let Some(&(height, digest)) = self.by_height.first()
+            && height <= head.height
+        {
+            self.by_height.pop_first();
+            self.blocks.remove(&digest);
+            self.finals.remove(&height);
+        }
+        self.unknown_finals.retain(|unknown| *unknown != head.digest);
+        self.head = head;
+    }
+
+    /// The first byte of the log that these blocks need.
+    pub fn first_offset(&self) -> Option<u64> {
+        self.blocks.values().filter_map(|block| Some(block.logged?.offset)).min()
+    }
+
+    fn insert(&mut self, digest: Digest, cut: Cut) -> &mut Candidate {
+        self.by_height.insert((cut.height, digest));
+        self.blocks.entry(digest).or_insert(Candidate { cut, logged: None })
+    }
+
+    fn remove_if_unused(&mut self, digest: &Digest) {
+        let Some(Candidate { cut, logged: None }) = self.blocks.get(digest) else { return };
+        let is_final = self.finals.get(&cut.height) == Some(digest);
+        if !is_final && !self.loose.iter().any(|loose| loose.contains(digest)) {
+            self.by_height.remove(&(cut.height, *digest));
+            self.blocks.remove(digest);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Hands committed blocks to the guardian, at the guardian's pace.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use commonware_runtime::Blob;
+use futures::future::try_join_all;
+use tokio::sync::{mpsc, watch};
+
+use super::archive::Archive;
+use crate::{
+    Anchor, Batch, Block, Error, Event, Evidence,
+    batch::weight,
+    limits::{EVENTS_MAX, UNDELIVERED_BYTES_MAX},
+    log::{Location, Log, Reader},
+};
+
+pub(super) struct Delivery<C> {
+    jobs: mpsc::Sender<Job<C>>,
+    /// The last block that has left `jobs`.
+    delivered: watch::Receiver<u64>,
+    /// The last block put in `jobs`.
+    queued_height: u64,
+    /// The last block that an earlier boot can have delivered, until we have said `Replayed`.
+    replay_height: Option<u64>,
+    /// Batches by height, which save reading the log and keep the validator's work.
+    in_memory: BTreeMap<u64, Vec<Batch<C>>>,
+    in_memory_weight: usize,
+    /// Bounded, since each kind is reported once for each guardian.
+    evidence: VecDeque<Evidence>,
+}
+
+enum Job<C> {
+    Send(Event<C>),
+    Read(Anchor, Vec<Location>),
+}
+
+impl<C: Send + 'static> Delivery<C> {
+    /// Also returns the task that fills `events`, which ends when the log cannot be read.
+    pub fn new<B: Blob>(
+        height: u64,
+        replay_height: u64,
+        reader: Reader<B>,
+        events: mpsc::Sender<Event<C>>,
+    ) -> (Self, impl Future<Output = Result<(), Error>> + use<B, C>) {
+        let (jobs, queued) = mpsc::channel(EVENTS_MAX);
+        let (publish, delivered) = watch::channel(height);
+        let delivery = Self {
+            jobs,
+            delivered,
+            queued_height: height,
+            replay_height: Some(replay_height),
+            in_memory: BTreeMap::new(),
+            in_memory_weight: 0,
+            evidence: VecDeque::new(),
+        };
+        (delivery, run(queued, reader, events, publish))
+    }
+
+    pub fn height(&self) -> u64 {
+        *self.delivered.borrow()
+    }
+
+    /// Waits until an event has been handed over.
+    pub async fn progress(&mut self) {
+        if self.delivered.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    pub fn remember(&mut self, height: u64, batches: Vec<Batch<C>>) {
+        if self.in_memory_weight < UNDELIVERED_BYTES_MAX {
+            self.in_memory_weight += total_weight(&batches);
+            self.in_memory.insert(height, batches);
+        }
+    }
+
+    pub fn report(&mut self, evidence: Evidence) {
+        self.evidence.push_back(evidence);
+    }
+
+    /// Leaves out the blocks up to `height`.
+    pub fn skip_to(&mut self, height: u64) {
+        if height > self.queued_height {
+            self.queued_height = height;
+            self.in_memory.retain(|kept, _| *kept > height);
+            self.in_memory_weight = self.in_memory.values().map(|all| total_weight(all)).sum();
+        }
+    }
+
+    /// The last block that has been queued or skipped.
+    pub fn queued_height(&self) -> u64 {
+        self.queued_height
+    }
+
+    /// Queues as much as there is room for.
+    pub fn pump(&mut self, archive: &Archive, log: &Log) {
+        while self.jobs.capacity() > 0
+            && let Some(job) = self.next_job(archive, log)
+        {
+            // If the task has failed, its handle says why.
+            let _ = self.jobs.try_send(job);
+        }
+    }
+
+    fn next_job(&mut self, archive: &Archive, log: &Log) -> Option<Job<C>> {
+        if self.replay_height.take_if(|height| *height <= self.queued_height).is_some() {
+            return Some(Job::Send(Event::Replayed));
+        }
+        if let Some(evidence) = self.evidence.pop_front() {
+            return Some(Job::Send(Event::Evidence(evidence)));
+        }
+        // The guardian signs what it is given, so it must be given the same after a power cut.
+        let block = archive.at(self.queued_height + 1).filter(|it| log.is_synced(it.location))?;
+        self.queued_height += 1;
+        let anchor = block.commit.cut.anchor();
+        Some(match self.in_memory.remove(&anchor.height) {
+            Some(batches) => {
+                self.in_memory_weight -= total_weight(&batches);
+                Job::Send(Event::Block(Block { anchor, batches }))
+            }
+            None => Job::Read(anchor, block.commit.batches.iter().map(|it| it.location).collect()),
+        })
+    }
+}
+
+async fn run<C>(
+    mut jobs: mpsc::Receiver<Job<C>>,
+    reader: Reader<impl Blob>,
+    events: mpsc::Sender<Event<C>>,
+    delivered: watch::Sender<u64>,
+) -> Result<(), Error> {
+    while let Some(job) = jobs.recv().await {
+        let event = match job {
+            Job::Send(event) => Some(event),
+            Job::Read(anchor, locations) => read(&reader, anchor, &locations).await?,
+        };
+        let height = match &event {
+            Some(Event::Block(block)) => block.anchor.height,
+            _ => *delivered.borrow(),
+        };
+        if let Some(event) = event {
+            events.send(event).await.map_err(|_| Error::Stopped)?;
+        }
+        delivered.send_replace(height);
+    }
+    Ok(())
+}
+
+/// `None` if the block was pruned meanwhile, which means that the guardian has no use for it.
+async fn read<C>(
+    reader: &Reader<impl Blob>,
+    anchor: Anchor,
+    locations: &[Location],
+) -> Result<Option<Event<C>>, Error> {
+    let mut batches = Vec::new();
+    for batch in try_join_all(locations.iter().map(|location| reader.batch(*location))).await? {
+        let Some(batch) = batch else { return Ok(None) };
+        if !batch.payload.is_empty() {
+            let author = batch.signed.header.author;
+            batches.push(Batch { author, payload: batch.payload, checked: None });
+        }
+    }
+    Ok(Some(Event::Block(Block { anchor, batches })))
+}
+
+fn total_weight<C>(batches: &[Batch<C>]) -> usize {
+    batches.iter().map(|batch| weight(&batch.payload)).sum()
+}

@@ -1,0 +1,146 @@
+//! Decides whom to ask for what is missing, and when to ask someone else.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
+
+use super::peers::Peers;
+use crate::{Digest, Tip, limits::PEER_REQUESTS_MAX, metrics::Metrics};
+
+/// For how many timeouts a peer that failed to answer is the last choice.
+const SHUN_TIMEOUTS: u32 = 16;
+
+/// Named by hash, so any peer's answer will do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Item {
+    Block(Digest),
+    Batch(u8, Tip),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Need {
+    pub item: Item,
+    /// The height or sequence number down to which the item's ancestors are wanted too.
+    pub above: u64,
+    pub source: Source,
+    /// Whether a quorum has said that it is valid.
+    pub vouched: bool,
+    /// How long it may simply be on its way.
+    pub grace: Duration,
+}
+
+/// Who should have an item.
+#[derive(Clone, Copy)]
+pub(super) enum Source {
+    /// This peer, if it is honest. Others are asked after it.
+    Peer(u8),
+    /// Whoever has committed this height, and not pruned it.
+    Height(u64),
+}
+
+pub(super) struct Fetcher {
+    requests: BTreeMap<Item, Request>,
+    /// A peer that left a request unanswered is the last choice until then.
+    shunned_until: Vec<SystemTime>,
+    turn: usize,
+}
+
+struct Request {
+    need: Need,
+    due: SystemTime,
+    asked: Option<u8>,
+}
+
+impl Fetcher {
+    pub fn new(guardians: usize) -> Self {
+        let shunned_until = vec![SystemTime::UNIX_EPOCH; guardians];
+        Self { requests: BTreeMap::new(), shunned_until, turn: 0 }
+    }
+
+    pub fn need(&self, item: &Item) -> Option<Need> {
+        self.requests.get(item).map(|request| request.need)
+    }
+
+    pub fn shun(&mut self, peer: u8, timeout: Duration, now: SystemTime) {
+        self.shunned_until[usize::from(peer)] = now + SHUN_TIMEOUTS * timeout;
+    }
+
+    /// Of the peers that have failed, the one that did so longest ago has the least.
+    pub fn shun_left(&self, peer: u8, now: SystemTime) -> Duration {
+        crate::elapsed(now, self.shunned_until[usize::from(peer)])
+    }
+
+    /// Replaces what is needed, most urgent first. Returns whom to ask for what now.
+    pub fn plan(
+        &mut self,
+        needs: Vec<Need>,
+        peers: &Peers,
+        metrics: &Metrics,
+        timeout: Duration,
+        now: SystemTime,
+    ) -> Vec<(u8, Need)> {
+        let mut earlier = std::mem::take(&mut self.requests);
+        let mut load = vec![0; self.shunned_until.len()];
+        let mut due = Vec::new();
+        for need in needs {
+            if self.requests.contains_key(&need.item) {
+                continue;
+            }
+            let fresh = Request { need, due: now + need.grace, asked: None };
+            let request = earlier.remove(&need.item).map_or(fresh, |old| Request { need, ..old });
+            if request.due <= now {
+                due.push(need.item);
+            } else if let Some(peer) = request.asked {
+                load[usize::from(peer)] += 1;
+            }
+            self.requests.insert(need.item, request);
+        }
+
+        let mut asks = Vec::new();
+        for item in due {
+            let Request { need, asked, .. } = self.requests[&item];
+            let peer = match (need.source, asked) {
+                (Source::Peer(peer), None) if peers.report(peer).is_some() => Some(peer),
+                _ => self.choose(&need, asked, &load, peers, timeout, now),
+            };
+            let Some(peer) = peer else { continue };
+            if let Some(failed) = asked {
+                self.shun(failed, timeout, now);
+                metrics.peers[usize::from(failed)].unanswered.inc();
+            }
+            load[usize::from(peer)] += 1;
+            metrics.peers[usize::from(peer)].requests.inc();
+            self.requests.insert(item, Request { need, due: now + timeout, asked: Some(peer) });
+            asks.push((peer, need));
+        }
+        asks
+    }
+
+    /// A first request goes to the most promising peer. Later ones go round all that are up, so
+    /// that no report, true or false, keeps us from the one that has the item.
+    fn choose(
+        &mut self,
+        need: &Need,
+        failed: Option<u8>,
+        load: &[usize],
+        peers: &Peers,
+        timeout: Duration,
+        now: SystemTime,
+    ) -> Option<u8> {
+        self.turn = (self.turn + 1) % load.len();
+        let first = failed.map_or(self.turn, |peer| usize::from(peer) + 1);
+        let in_turn = (first..first + load.len()).map(|peer| (peer % load.len()) as u8);
+        let mut up = in_turn.filter_map(|peer| Some((peer, peers.recent(peer, 2 * timeout, now)?)));
+        let is_free = |peer: u8| load[usize::from(peer)] < PEER_REQUESTS_MAX;
+        if failed.is_some() {
+            return up.find(|(peer, _)| is_free(*peer)).map(|(peer, _)| peer);
+        }
+        let best = up.min_by_key(|(peer, report)| {
+            let lacks_it = matches!(need.source, Source::Height(height)
+                if height <= report.pruned_height || height > report.committed_height);
+            (lacks_it, self.shun_left(*peer, now), load[usize::from(*peer)])
+        });
+        best.map(|(peer, _)| peer).filter(|peer| is_free(*peer))
+    }
+}

@@ -1,0 +1,184 @@
+//! What we hold of one guardian's lanes that is not yet ordered.
+//!
+//! A cheat's lanes can have forks, holes and invalid batches. So batches are filed by digest, and a
+//! path between two tips is always followed by hash.
+
+use std::{collections::BTreeMap, ops::Bound};
+
+use commonware_utils::futures::Aborter;
+
+use crate::{
+    LaneName, SignedBatch, SignedHeader, Tip,
+    anchor::Place,
+    batch::weight,
+    limits::{LANE_PUSHED_BYTES_MAX, LANE_WINDOW_BYTES},
+    log::Location,
+};
+
+pub(super) struct Lane<C> {
+    batches: BTreeMap<Tip, Held<C>>,
+    weight: usize,
+}
+
+pub(super) struct Held<C> {
+    pub batch: SignedBatch,
+    pub validity: Validity<C>,
+    /// We asked for it or wrote it, so its author cannot push it out with others.
+    pub wanted: bool,
+    pub logged: Option<Logged>,
+}
+
+pub(super) enum Validity<C> {
+    /// Dropping this cancels the validation.
+    Pending {
+        _task: Aborter,
+    },
+    /// With the validator's work, unless a quorum or our own log vouched for it.
+    Valid(Option<C>),
+    Invalid,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Logged {
+    pub location: Location,
+    /// The highest block that we voted for with this batch in it.
+    pub height: u64,
+}
+
+/// Why there is no path from one tip to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum NoPath {
+    /// We lack this batch, and perhaps those before it down to the sequence number `above`.
+    Missing { tip: Tip, above: u64 },
+    /// The second tip does not extend the first, or by more than a block may.
+    Broken,
+}
+
+impl<C> Lane<C> {
+    pub fn new() -> Self {
+        Self { batches: BTreeMap::new(), weight: 0 }
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn get(&self, tip: &Tip) -> Option<&Held<C>> {
+        self.batches.get(tip)
+    }
+
+    pub fn get_mut(&mut self, tip: &Tip) -> Option<&mut Held<C>> {
+        self.batches.get_mut(tip)
+    }
+
+    pub fn insert(&mut self, tip: Tip, held: Held<C>) {
+        self.weight += weight(&held.batch.payload);
+        assert!(self.batches.insert(tip, held).is_none(), "a batch is filed once");
+    }
+
+    pub fn remove(&mut self, tip: &Tip) -> Option<Held<C>> {
+        self.batches.remove(tip).inspect(|held| self.weight -= weight(&held.batch.payload))
+    }
+
+    /// Another batch for the same place.
+    pub fn rival(&self, tip: &Tip) -> Option<SignedHeader> {
+        let mut rivals = self.at(tip.place()).filter(|(other, _)| *other != tip);
+        rivals.next().map(|(_, held)| held.batch.signed)
+    }
+
+    /// Whether the author may push a batch of `lane`, if need be in place of its earlier lanes.
+    pub fn make_room(&mut self, lane: LaneName) -> bool {
+        if self.weight >= LANE_PUSHED_BYTES_MAX {
+            self.retain(|tip, held| tip.lane >= lane || held.wanted || held.logged.is_some());
+        }
+        self.weight < LANE_PUSHED_BYTES_MAX
+    }
+
+    /// Drops all that we have not promised to keep.
+    pub fn sweep(&mut self) {
+        self.retain(|_, held| held.logged.is_some());
+    }
+
+    /// Drops what can no longer be ordered once the block at `height` has ordered up to `tip`.
+    pub fn settle(&mut self, ordered: &Tip, height: u64) {
+        self.retain(|tip, held| {
+            held.logged.take_if(|logged| logged.height <= height);
+            tip.place() > ordered.place()
+        });
+    }
+
+    /// The first byte of the log that this lane needs.
+    pub fn first_offset(&self) -> Option<u64> {
+        self.batches.values().filter_map(|held| Some(held.logged?.location.offset)).min()
+    }
+
+    /// The batches after `from` up to `to`, oldest first. A later lane is taken from its start.
+    pub fn path(&self, from: &Tip, to: &Tip) -> Result<Vec<Tip>, NoPath> {
+        if to == from {
+            return Ok(Vec::new());
+        }
+        let root = if to.lane == from.lane { *from } else { start_of(to.lane) };
+        if to.place() <= from.place() || to.sequence == 0 {
+            return Err(NoPath::Broken);
+        }
+        let (mut path, mut total, mut tip) = (Vec::new(), 0, *to);
+        while tip.sequence > root.sequence {
+            let held = self.get(&tip).ok_or(NoPath::Missing { tip, above: root.sequence })?;
+            total += weight(&held.batch.payload);
+            if total > LANE_WINDOW_BYTES {
+                return Err(NoPath::Broken);
+            }
+            path.push(tip);
+            tip =
+                Tip { sequence: tip.sequence - 1, digest: held.batch.signed.header.parent, ..tip };
+        }
+        path.reverse();
+        if tip == root { Ok(path) } else { Err(NoPath::Broken) }
+    }
+
+    /// The furthest tip that a block could move this lane to from `from`, not beyond `limit`.
+    pub fn reach(&self, from: &Tip, limit: Option<Place>) -> Tip {
+        let next = |parent: &Tip| {
+            self.valid_child(parent).filter(|(child, _)| limit.is_none_or(|it| child.place() <= it))
+        };
+        let later_lanes = self.batches.keys().rev().take_while(|tip| tip.lane > from.lane);
+        let mut starts = later_lanes.filter(|tip| tip.sequence == 1).map(|tip| start_of(tip.lane));
+        let mut tip = starts.find(|start| next(start).is_some()).unwrap_or(*from);
+        let mut total = 0;
+        while let Some((child, held)) = next(&tip) {
+            total += weight(&held.batch.payload);
+            if total > LANE_WINDOW_BYTES {
+                break;
+            }
+            tip = *child;
+        }
+        tip
+    }
+
+    fn valid_child(&self, parent: &Tip) -> Option<(&Tip, &Held<C>)> {
+        self.at((parent.lane, parent.sequence.checked_add(1)?)).find(|(_, held)| {
+            held.batch.signed.header.parent == parent.digest
+                && matches!(held.validity, Validity::Valid(_))
+        })
+    }
+
+    fn at(&self, (lane, sequence): Place) -> impl Iterator<Item = (&Tip, &Held<C>)> {
+        let bound = |digest| Bound::Included(Tip { lane, sequence, digest });
+        self.batches.range((bound([0; 32]), bound([u8::MAX; 32])))
+    }
+
+    fn retain(&mut self, mut keep: impl FnMut(&Tip, &mut Held<C>) -> bool) {
+        self.batches.retain(|tip, held| {
+            let kept = keep(tip, held);
+            if !kept {
+                self.weight -= weight(&held.batch.payload);
+            }
+            kept
+        });
+    }
+}
+
+/// What the first batch of a lane follows.
+pub(super) fn start_of(lane: LaneName) -> Tip {
+    Tip { lane, ..Tip::default() }
+}

@@ -1,0 +1,263 @@
+//! One guardian's copy of the lanes and blocks: everything but the agreement itself.
+//!
+//! An engine drives it. It never waits, and knows nothing of views, votes or certificates.
+
+mod archive;
+mod blocks;
+mod chain;
+mod deliver;
+mod fetch;
+mod lane;
+mod needs;
+mod open;
+mod own_lane;
+mod peers;
+mod serve;
+
+use std::{
+    mem::{Discriminant, discriminant},
+    sync::Arc,
+    time::SystemTime,
+};
+
+use bytes::Bytes;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_macros::select;
+use commonware_p2p::Sender;
+use commonware_runtime::telemetry::metrics::GaugeExt as _;
+use commonware_utils::futures::AbortablePool;
+use tokio::sync::mpsc;
+use tracing::warn;
+
+use crate::{
+    Anchor, Digest, Evidence, LaneName, SignedBatch, Timing, Tip, Validator,
+    limits::{LANE_HELD_BYTES_MAX, LEAD_BLOCKS_MAX},
+    log::Log,
+    metrics::Metrics,
+    network::{Federation, Outbox},
+    wire::{Bulk, Control, Report},
+};
+use lane::{Held, Lane, Validity};
+pub(crate) use {needs::Awaited, open::Task, peers::Peers};
+
+pub(crate) struct Replica<V: Validator, S> {
+    federation: Arc<Federation>,
+    timing: Timing,
+    metrics: Arc<Metrics>,
+
+    own: own_lane::OwnLane,
+    lanes: Vec<Lane<V::Checked>>,
+    validator: V,
+    validations: AbortablePool<'static, (u8, Tip, Option<V::Checked>)>,
+    convicted: Vec<(u8, Discriminant<Evidence>)>,
+
+    chain: chain::Chain,
+    archive: archive::Archive,
+    /// How far the log has been pruned since the start.
+    pruned_height: u64,
+    log: Log,
+    delivery: deliver::Delivery<V::Checked>,
+
+    peers: Peers,
+    fetcher: fetch::Fetcher,
+    repairs: Vec<Option<needs::Repair>>,
+    servers: Vec<mpsc::Sender<serve::Answer>>,
+    outbox: Outbox<S>,
+}
+
+/// How a batch came to us.
+enum Origin<C> {
+    Pushed,
+    Asked,
+    /// It is known to be valid.
+    Vouched(Option<C>),
+}
+
+impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
+    /// The last committed block.
+    pub fn head(&self) -> &Anchor {
+        self.chain.head()
+    }
+
+    /// The height and tips of the head, or of a block above it.
+    pub fn position(&self, digest: &Digest) -> Option<(u64, &[Tip])> {
+        self.chain.position(digest)
+    }
+
+    pub fn delivered_height(&self) -> u64 {
+        self.delivery.height()
+    }
+
+    pub fn finalized_height(&self) -> u64 {
+        self.chain.final_height().max(self.peers.vouched(|report| report.committed_height))
+    }
+
+    pub fn needs_jump(&self) -> bool {
+        self.peers.vouched(|report| report.pruned_height) > self.head().height
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.finalized_height() <= self.head().height + LEAD_BLOCKS_MAX
+    }
+
+    pub fn peers(&self) -> &Peers {
+        &self.peers
+    }
+
+    /// The name of our lane, which no earlier boot can have known.
+    pub fn lane_name(&self) -> LaneName {
+        self.own.name()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.own.has_room()
+    }
+
+    /// Puts a valid payload in our lane.
+    pub fn append(&mut self, payload: Bytes, checked: Option<V::Checked>) {
+        let batch = self.own.sign(&self.federation, payload);
+        self.outbox.send_bulk(None, &Bulk::Push(batch.clone()));
+        self.hold(batch, Origin::Vouched(checked));
+    }
+
+    pub fn receive_bulk(&mut self, peer: u8, message: Bulk) {
+        match message {
+            Bulk::Push(batch) => self.hold(batch, Origin::Pushed),
+            Bulk::Batches(batches) => self.take_batches(batches),
+            Bulk::Blocks(cuts) => self.take_blocks(peer, cuts),
+        }
+    }
+
+    /// Probes and their answers are the engine's business, and are ignored here.
+    pub fn receive(&mut self, peer: u8, message: Control, now: SystemTime) {
+        match message {
+            Control::Proposal(cut) => self.chain.add(peer, cut, true),
+            Control::Report(report) => self.peers.record(peer, report, now),
+            Control::GetBlocks { digest, above } => {
+                self.serve(peer, || self.find_blocks(&digest, above));
+            }
+            Control::GetBatches { author, tip, above } => {
+                self.peers.record_lack(peer, author, now);
+                self.serve(peer, || self.find_batches(author, tip, above));
+            }
+            Control::Probe(_) | Control::Signed { .. } => {}
+        }
+    }
+
+    pub fn send(&mut self, to: Option<u8>, message: &Control) {
+        self.outbox.send(to, message);
+    }
+
+    /// How far we could order each lane now.
+    pub fn reach(&self) -> Vec<Tip> {
+        self.lanes.iter().zip(&self.head().tips).map(|(lane, tip)| lane.reach(tip, None)).collect()
+    }
+
+    /// Tells every peer where we stand.
+    pub fn report(&mut self, voting: bool, complaint: Option<u64>) {
+        let report = Report {
+            pruned_height: self.archive.pruned_height(),
+            committed_height: self.head().height,
+            tips: self.reach(),
+            voting,
+            complaint,
+        };
+        self.outbox.send(None, &Control::Report(report));
+    }
+
+    /// Waits for a validation, an fsync or a delivery. Cancelling the wait loses nothing.
+    pub async fn progress(&mut self) {
+        select! {
+            () = self.log.progress() => {},
+            () = self.delivery.progress() => {},
+            outcome = self.validations.next_completed() => {
+                if let Ok((author, tip, checked)) = outcome {
+                    self.validated(author, &tip, checked);
+                }
+            },
+        }
+    }
+
+    /// Starts the writes and deliveries that earlier calls made due.
+    pub fn flush(&mut self) {
+        self.log.flush();
+        self.delivery.pump(&self.archive, &self.log);
+    }
+
+    /// Drops what a former leader had us fetch in vain, where it has come to too much.
+    pub fn sweep(&mut self) {
+        for (author, lane) in self.federation.guardians().zip(&mut self.lanes) {
+            if author != self.federation.me && lane.weight() >= LANE_HELD_BYTES_MAX {
+                lane.sweep();
+            }
+        }
+    }
+
+    /// Passes on evidence that has been verified, unless the like of it has been before.
+    pub fn convict(&mut self, culprit: u8, evidence: Evidence) {
+        let conviction = (culprit, discriminant(&evidence));
+        if !self.convicted.contains(&conviction) {
+            warn!(guardian = culprit, "a guardian signed what no honest one would");
+            self.metrics.peers[usize::from(culprit)].evidence.inc();
+            self.convicted.push(conviction);
+            self.delivery.report(evidence);
+        }
+    }
+
+    pub fn update_metrics(&self, now: SystemTime) {
+        let _ = self.metrics.committed_height.try_set(self.head().height);
+        let _ = self.metrics.delivered_height.try_set(self.delivered_height());
+        for (peer, metrics) in self.federation.guardians().zip(&self.metrics.peers) {
+            let _ = metrics.held_bytes.try_set(self.lanes[usize::from(peer)].weight());
+            if let Some((report, silence)) =
+                self.peers.report(peer).zip(self.peers.silence(peer, now))
+            {
+                let _ = metrics.height.try_set(report.committed_height);
+                let _ = metrics.silent_ms.try_set(silence.as_millis());
+            }
+        }
+    }
+
+    /// Files an authentic batch, if it can still be ordered and there is room.
+    fn hold(&mut self, batch: SignedBatch, origin: Origin<V::Checked>) {
+        let (author, tip) = (batch.signed.header.author, batch.signed.header.tip());
+        let index = usize::from(author);
+        if let Some(rival) = self.lanes[index].rival(&tip) {
+            self.convict(author, Evidence::ForkedLane(Box::new([rival, batch.signed])));
+        }
+        let wanted = !matches!(origin, Origin::Pushed);
+        let lane = &mut self.lanes[index];
+        if let Some(held) = lane.get_mut(&tip) {
+            held.wanted |= wanted;
+            return;
+        }
+        if tip.place() <= self.chain.head().tips[index].place() {
+            return;
+        }
+        if !wanted && !lane.make_room(tip.lane) {
+            self.metrics.peers[index].dropped.inc();
+            return;
+        }
+        let validity = match origin {
+            Origin::Vouched(checked) => Validity::Valid(checked),
+            _ if batch.payload.is_empty() => Validity::Valid(None),
+            Origin::Pushed | Origin::Asked => {
+                let verdict = self.validator.validate(author, batch.payload.clone());
+                let _task = self.validations.push(async move { (author, tip, verdict.await) });
+                Validity::Pending { _task }
+            }
+        };
+        lane.insert(tip, Held { batch, validity, wanted, logged: None });
+    }
+
+    fn validated(&mut self, author: u8, tip: &Tip, checked: Option<V::Checked>) {
+        let Some(held) = self.lanes[usize::from(author)].get_mut(tip) else { return };
+        if checked.is_some() {
+            held.validity = Validity::Valid(checked);
+        } else {
+            held.validity = Validity::Invalid;
+            let SignedBatch { signed, payload } = held.batch.clone();
+            self.convict(author, Evidence::InvalidBatch { header: Box::new(signed), payload });
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Works out what is missing, asks for it, and takes the answers.
+
+use std::time::{Duration, SystemTime};
+
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::Sender;
+
+use super::{
+    Origin, Replica,
+    fetch::{Item, Need, Source},
+    lane::NoPath,
+};
+use crate::{
+    Cut, Digest, SignedBatch, Tip, Validator,
+    limits::{CATCH_UP_BLOCKS, LANE_HELD_BYTES_MAX},
+    wire::Control,
+};
+
+/// A block that the engine is waiting for.
+#[derive(Clone, Copy)]
+pub(crate) struct Awaited {
+    pub digest: Digest,
+    /// The guardian that proposed it.
+    pub leader: u8,
+    /// Whether a quorum has voted for it.
+    pub vouched: bool,
+}
+
+/// A tip that a peer reported and we could not reach, which we chase for a while.
+#[derive(Clone, Copy)]
+pub(super) struct Repair {
+    peer: u8,
+    tip: Tip,
+    until: SystemTime,
+}
+
+impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
+    /// Asks for what is missing. `timeout` is how long a healthy peer may take to answer.
+    pub fn fetch(&mut self, awaited: &[Awaited], timeout: Duration, now: SystemTime) {
+        let mut needs = Vec::new();
+        self.need_finals(&mut needs);
+        for block in awaited {
+            self.need_awaited(block, &mut needs);
+        }
+        for author in self.federation.guardians() {
+            needs.extend(self.need_repair(author, timeout, now));
+        }
+        let asks = self.fetcher.plan(needs, &self.peers, &self.metrics, timeout, now);
+        for (peer, Need { item, above, .. }) in asks {
+            let request = match item {
+                Item::Block(digest) => Control::GetBlocks { digest, above },
+                Item::Batch(author, tip) => Control::GetBatches { author, tip, above },
+            };
+            self.outbox.send(Some(peer), &request);
+        }
+    }
+
+    /// Takes the batch that we asked for, and its ancestors as far as we asked for them.
+    pub(super) fn take_batches(&mut self, batches: Vec<SignedBatch>) {
+        let Some(first) = batches.first().map(|batch| batch.signed.header) else { return };
+        let mut expected = first.tip();
+        let Some(need) = self.fetcher.need(&Item::Batch(first.author, expected)) else { return };
+        for batch in batches {
+            let header = batch.signed.header;
+            if (header.author, header.tip()) != (first.author, expected)
+                || header.sequence <= need.above
+            {
+                return;
+            }
+            expected = Tip { sequence: header.sequence - 1, digest: header.parent, ..expected };
+            self.hold(batch, if need.vouched { Origin::Vouched(None) } else { Origin::Asked });
+        }
+    }
+
+    pub(super) fn take_blocks(&mut self, peer: u8, cuts: Vec<Cut>) {
+        for cut in cuts {
+            let asked = self.fetcher.need(&Item::Block(cut.digest())).is_some();
+            self.chain.add(peer, cut, asked);
+        }
+    }
+
+    fn need_finals(&self, needs: &mut Vec<Need>) {
+        let head = self.chain.head().height;
+        let vouched = |item, above, height| Need {
+            item,
+            above,
+            source: Source::Height(height),
+            vouched: true,
+            grace: Duration::ZERO,
+        };
+        needs
+            .extend(self.chain.missing_finals().map(|it| vouched(Item::Block(it), head, head + 1)));
+        let finals = (head + 1..).map_while(|height| self.chain.final_at(height));
+        for cut in finals.take(CATCH_UP_BLOCKS) {
+            let missing = self.missing_batches(cut, cut.height == head + 1);
+            needs.extend(missing.map(|(item, above)| vouched(item, above, cut.height)));
+        }
+    }
+
+    fn need_awaited(&self, awaited: &Awaited, needs: &mut Vec<Need>) {
+        let Awaited { digest, leader, vouched } = *awaited;
+        let (source, grace) = (Source::Peer(leader), self.timing.block_gap);
+        let need = |item, above, vouched| Need { item, above, source, vouched, grace };
+        let need_block = |digest| need(Item::Block(digest), u64::MAX, false);
+        let Some(block) = self.chain.get(&digest) else {
+            let is_committed = self.is_committed(&digest);
+            return needs.extend((!is_committed).then(|| need_block(digest)));
+        };
+        if !self.is_within_reach(&block.cut) {
+            return;
+        }
+        if self.chain.position(&block.cut.parent).is_none() {
+            return needs.push(need_block(block.cut.parent));
+        }
+        let missing = self.missing_batches(&block.cut, true);
+        needs.extend(missing.map(|(item, above)| need(item, above, vouched)));
+
+        // The engine asks about one block at a time. Without looking ahead, an author that sends
+        // its batches to the leader alone would cost a round trip for each block in the pipeline.
+        for later in self.chain.sent_by(leader).filter(|later| later.logged.is_none()) {
+            if later.cut.height > block.cut.height && self.is_within_reach(&later.cut) {
+                let missing = self.missing_batches(&later.cut, false);
+                needs.extend(missing.map(|(item, above)| need(item, above, false)));
+            }
+        }
+    }
+
+    /// Mends a lane whose pushes were lost, or withheld from us, so that we could propose it.
+    fn need_repair(&mut self, author: u8, timeout: Duration, now: SystemTime) -> Option<Need> {
+        let index = usize::from(author);
+        let (lane, ordered) = (&self.lanes[index], &self.chain.head().tips[index]);
+        if lane.weight() >= LANE_HELD_BYTES_MAX || !self.is_caught_up() {
+            return None;
+        }
+        let grace = self.timing.heartbeat;
+        let missing = |Repair { peer, tip, .. }| {
+            let Err(NoPath::Missing { tip, above }) = lane.path(ordered, &tip) else { return None };
+            let item = Item::Batch(author, tip);
+            Some(Need { item, above, source: Source::Peer(peer), vouched: false, grace })
+        };
+        if let Some(repair) = self.repairs[index].take()
+            && let Some(need) = missing(repair)
+        {
+            if now < repair.until {
+                self.repairs[index] = Some(repair);
+                return Some(need);
+            }
+            // Needing nothing for a moment withdraws the request.
+            self.fetcher.shun(repair.peer, timeout, now);
+            return None;
+        }
+
+        // A false report wastes one turn. The author has failed us once already.
+        let (repair, need) = (self.federation.guardians())
+            .filter_map(|peer| {
+                let tip = self.peers.recent(peer, timeout, now)?.tips[index];
+                let repair = Repair { peer, tip, until: now + grace + timeout };
+                Some((repair, missing(repair)?))
+            })
+            .min_by_key(|(Repair { peer, .. }, _)| {
+                (self.fetcher.shun_left(*peer, now), *peer == author)
+            })?;
+        self.repairs[index] = Some(repair);
+        Some(need)
+    }
+
+    /// The newest missing batch of each lane. Unless `is_urgent`, full lanes are left out.
+    fn missing_batches(&self, cut: &Cut, is_urgent: bool) -> impl Iterator<Item = (Item, u64)> {
+        let parent = self.chain.position(&cut.parent).map_or(&[][..], |(_, tips)| tips);
+        let ordered = &self.chain.head().tips;
+        let steps = self.federation.guardians().zip(parent.iter().zip(&cut.tips));
+        steps.filter_map(move |(author, (from, to))| {
+            let lane = &self.lanes[usize::from(author)];
+            let Err(NoPath::Missing { tip, above }) = lane.path(from, to) else { return None };
+            let is_open = tip.place() > ordered[usize::from(author)].place();
+            let has_room = is_urgent || lane.weight() < LANE_HELD_BYTES_MAX;
+            (is_open && has_room).then_some((Item::Batch(author, tip), above))
+        })
+    }
+}

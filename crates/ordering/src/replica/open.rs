@@ -1,0 +1,142 @@
+//! Rebuilds a replica from its log, and starts the tasks around it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::Sender;
+use commonware_runtime::Handle;
+use commonware_utils::futures::AbortablePool;
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng as _;
+use tokio::sync::mpsc;
+
+use super::{
+    Origin, Replica, archive::Archive, chain::Chain, deliver::Delivery, fetch::Fetcher, lane::Lane,
+    lane::Logged, own_lane::OwnLane, peers::Peers, serve,
+};
+use crate::{
+    Anchor, Config, Cut, Error, Event, Runtime, Tip, Validator,
+    limits::PEER_REQUESTS_MAX,
+    log::{Location, Log, Opened, Record},
+    metrics::Metrics,
+    network::Outbox,
+};
+
+/// A task that ends only when ordering must stop.
+pub(crate) type Task = Handle<Result<(), Error>>;
+
+impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
+    pub async fn open(
+        context: &mut impl Runtime,
+        config: &Config,
+        validator: V,
+        outbox: Outbox<S>,
+        metrics: Arc<Metrics>,
+        events: mpsc::Sender<Event<V::Checked>>,
+    ) -> Result<(Self, Vec<Task>), Error> {
+        let federation = outbox.federation.clone();
+        let guardians = federation.size();
+        let mut found = Found::default();
+        let Opened { log, reader, task } =
+            Log::open(context.child("log"), |record, location| found.add(record, location)).await?;
+        let head = found.head(&config.anchor, reader.start())?;
+
+        let (delivery, deliver) =
+            Delivery::new(config.anchor.height, found.greatest_height, reader.clone(), events);
+        let mut tasks = vec![task, context.child("deliver").spawn(|_| deliver)];
+        let mut servers = Vec::new();
+        for peer in federation.guardians() {
+            let (server, answers) = mpsc::channel(2 * PEER_REQUESTS_MAX);
+            let (reader, outbox, metrics) = (reader.clone(), outbox.clone(), metrics.clone());
+            let run = move |clock| serve::run(clock, peer, answers, reader, outbox, metrics);
+            tasks.push(context.child("serve").spawn(run));
+            servers.push(server);
+        }
+
+        let nonces = ChaCha20Rng::from_rng(context);
+        let ordered = &head.tips[usize::from(federation.me)];
+        let mut replica = Self {
+            own: OwnLane::open(config.signer.clone(), nonces, ordered, context.current()),
+            lanes: (0..guardians).map(|_| Lane::new()).collect(),
+            chain: Chain::new(head),
+            archive: found.archive,
+            pruned_height: 0,
+            peers: Peers::new(guardians),
+            fetcher: Fetcher::new(guardians),
+            repairs: vec![None; guardians],
+            validations: AbortablePool::default(),
+            convicted: Vec::new(),
+            timing: config.timing,
+            federation,
+            validator,
+            log,
+            delivery,
+            servers,
+            outbox,
+            metrics,
+        };
+
+        // We may have voted for these, and be among the few who hold them.
+        let mut height = replica.head().height;
+        for (cut, location) in found.proposals {
+            if cut.height > replica.head().height {
+                height = height.max(cut.height);
+                replica.chain.add_logged(cut, location);
+            }
+        }
+        for ((author, tip), location) in found.batches {
+            let Some(batch) = reader.batch(location).await? else { continue };
+            replica.hold(batch, Origin::Vouched(None));
+            if let Some(held) = replica.lanes[usize::from(author)].get_mut(&tip) {
+                held.logged = Some(Logged { location, height });
+            }
+        }
+        Ok((replica, tasks))
+    }
+}
+
+/// What matters in the part of the log that has been read.
+#[derive(Default)]
+struct Found {
+    archive: Archive,
+    greatest_height: u64,
+    proposals: Vec<(Cut, Location)>,
+    batches: BTreeMap<(u8, Tip), Location>,
+}
+
+impl Found {
+    fn add(&mut self, record: Record, location: Location) {
+        match record {
+            Record::Batch(signed) => {
+                self.batches.insert((signed.header.author, signed.header.tip()), location);
+            }
+            Record::Proposal(cut) => self.proposals.push((cut, location)),
+            Record::Commit(commit) => {
+                let Cut { height, tips, .. } = &commit.cut;
+                self.greatest_height = self.greatest_height.max(*height);
+                self.proposals.retain(|(cut, _)| cut.height > *height);
+                self.batches.retain(|(by, tip), _| tip.place() > tips[usize::from(*by)].place());
+                if *height != self.archive.height() + 1 {
+                    // There was a jump here.
+                    self.archive = Archive::after(height - 1);
+                }
+                self.archive.push(commit, location);
+            }
+        }
+    }
+
+    /// The last committed block that follows on from `anchor`, in a log pruned up to `start`.
+    fn head(&mut self, anchor: &Anchor, start: u64) -> Result<Anchor, Error> {
+        let partial = self.archive.blocks().filter(|block| block.first_offset() < start);
+        if let Some(height) = partial.last().map(|block| block.commit.cut.height) {
+            self.archive.prune(height);
+        }
+        match self.archive.digest_at(anchor.height) {
+            Some(digest) if digest != anchor.digest => return Err(Error::Conflict(anchor.height)),
+            Some(_) => {}
+            None => self.archive = Archive::after(anchor.height),
+        }
+        let last = self.archive.at(self.archive.height());
+        Ok(last.map_or_else(|| anchor.clone(), |block| block.commit.cut.anchor()))
+    }
+}

@@ -1,0 +1,80 @@
+//! Signs this guardian's batches, and remembers them until they are ordered.
+
+use std::{collections::VecDeque, time::SystemTime};
+
+use bytes::Bytes;
+use commonware_cryptography::ed25519::PrivateKey;
+use rand_chacha::ChaCha20Rng;
+use rand_core::Rng as _;
+
+use super::lane::start_of;
+use crate::{
+    Header, LaneName, SignedBatch, Tip, batch::weight, limits::LANE_WINDOW_BYTES,
+    network::Federation,
+};
+
+pub(super) struct OwnLane {
+    signer: PrivateKey,
+    nonces: ChaCha20Rng,
+    tip: Tip,
+    unordered: VecDeque<Bytes>,
+    weight: usize,
+}
+
+impl OwnLane {
+    /// Opens a lane after the one that is `ordered`.
+    ///
+    /// The clock makes it likely that the name is also after any that is ordered without our
+    /// knowing. If it is not, [`settle`](Self::settle) finds out.
+    pub fn open(signer: PrivateKey, nonces: ChaCha20Rng, ordered: &Tip, now: SystemTime) -> Self {
+        let clock = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
+        let tip = Tip::default();
+        let mut lane = Self { signer, nonces, tip, unordered: VecDeque::new(), weight: 0 };
+        lane.rename(ordered.lane.number.max(clock as u64));
+        lane
+    }
+
+    pub fn name(&self) -> LaneName {
+        self.tip.lane
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.weight < LANE_WINDOW_BYTES
+    }
+
+    pub fn sign(&mut self, federation: &Federation, payload: Bytes) -> SignedBatch {
+        let header = Header {
+            author: federation.me,
+            lane: self.tip.lane,
+            sequence: self.tip.sequence + 1,
+            parent: self.tip.digest,
+            payload: blake3::hash(&payload).into(),
+        };
+        self.tip = header.tip();
+        self.weight += weight(&payload);
+        self.unordered.push_back(payload.clone());
+        SignedBatch { signed: header.sign(&federation.namespace, &self.signer), payload }
+    }
+
+    /// Notes how far our lanes are ordered. If a lane of an earlier boot has overtaken this one,
+    /// opens a new one and returns the payloads to sign again.
+    pub fn settle(&mut self, ordered: &Tip) -> VecDeque<Bytes> {
+        if ordered.lane > self.tip.lane {
+            self.rename(ordered.lane.number);
+            self.weight = 0;
+            return std::mem::take(&mut self.unordered);
+        }
+        if ordered.lane == self.tip.lane {
+            let left = self.tip.sequence.saturating_sub(ordered.sequence);
+            while self.unordered.len() as u64 > left {
+                self.weight -= self.unordered.pop_front().map_or(0, |payload| weight(&payload));
+            }
+        }
+        VecDeque::new()
+    }
+
+    fn rename(&mut self, after: u64) {
+        let name = LaneName { number: after.saturating_add(1), nonce: self.nonces.next_u64() };
+        self.tip = start_of(name);
+    }
+}

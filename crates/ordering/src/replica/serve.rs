@@ -1,0 +1,105 @@
+//! Answers peers' requests, at a pace that leaves the disk and the network for others.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::Sender;
+use commonware_runtime::{Blob, Clock};
+use futures::future::try_join_all;
+use tokio::sync::mpsc;
+
+use super::Replica;
+use crate::{
+    Cut, Digest, Error, SignedBatch, Tip, Validator,
+    limits::{ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, PAYLOAD_BYTES_MAX, SERVE_BYTES_PER_SECOND},
+    log::{Location, Reader},
+    metrics::Metrics,
+    network::Outbox,
+    wire::Bulk,
+};
+
+/// Sleeping for less than this would overshoot by more than it waits.
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+
+pub(super) enum Answer {
+    Blocks(Vec<Cut>),
+    /// Those in memory are the newer ones.
+    Batches(Vec<SignedBatch>, Vec<Location>),
+}
+
+impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
+    pub(super) fn serve(&self, peer: u8, answer: impl FnOnce() -> Option<Answer>) {
+        match self.servers[usize::from(peer)].try_reserve() {
+            Ok(slot) => answer().into_iter().next().map_or((), |answer| slot.send(answer)),
+            Err(_) => drop(self.metrics.peers[usize::from(peer)].dropped.inc()),
+        }
+    }
+
+    pub(super) fn find_blocks(&self, digest: &Digest, above: u64) -> Option<Answer> {
+        let find = |digest: &Digest| {
+            self.chain.get(digest).map(|block| &block.cut).or_else(|| self.archive.cut(digest))
+        };
+        let parent = |child: &&Cut| find(&child.parent).filter(|parent| parent.height > above);
+        let cuts = std::iter::successors(Some(find(digest)?), parent);
+        Some(Answer::Blocks(cuts.take(ANSWER_BLOCKS_MAX).cloned().collect()))
+    }
+
+    pub(super) fn find_batches(&self, author: u8, mut tip: Tip, above: u64) -> Option<Answer> {
+        let (mut held, mut logged, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut fits = |count: usize, size: usize| {
+            bytes += size;
+            count == 0 || (count < ANSWER_BATCHES_MAX && bytes <= PAYLOAD_BYTES_MAX)
+        };
+        while tip.sequence > above {
+            let count = held.len() + logged.len();
+            if let Some(found) = self.lanes[usize::from(author)].get(&tip) {
+                if !fits(count, found.batch.payload.len()) {
+                    break;
+                }
+                held.push(found.batch.clone());
+                tip.digest = found.batch.signed.header.parent;
+            } else if let Some(location) = self.archive.batch(author, tip.place())
+                && self.log.is_synced(location)
+                && fits(count, location.length as usize)
+            {
+                logged.push(location);
+            } else {
+                break;
+            }
+            tip.sequence -= 1;
+        }
+        (held.len() + logged.len() > 0).then_some(Answer::Batches(held, logged))
+    }
+}
+
+/// Serves one peer. Ends when the log cannot be read.
+pub(super) async fn run<S: Sender<PublicKey = PublicKey>>(
+    clock: impl Clock,
+    peer: u8,
+    mut answers: mpsc::Receiver<Answer>,
+    reader: Reader<impl Blob>,
+    mut outbox: Outbox<S>,
+    metrics: Arc<Metrics>,
+) -> Result<(), Error> {
+    let mut busy_until = clock.current();
+    while let Some(answer) = answers.recv().await {
+        let message = match answer {
+            Answer::Blocks(cuts) => Bulk::Blocks(cuts),
+            Answer::Batches(mut batches, logged) => {
+                let read = try_join_all(logged.iter().map(|at| reader.batch(*at))).await?;
+                batches.extend(read.into_iter().map_while(|batch| batch));
+                Bulk::Batches(batches)
+            }
+        };
+        let bytes = outbox.send_bulk(Some(peer), &message) as u64;
+        metrics.peers[usize::from(peer)].served_bytes.inc_by(bytes);
+
+        let now = clock.current();
+        busy_until = busy_until.clamp(now, now + PAUSE_MIN)
+            + Duration::from_micros(bytes * 1_000_000 / SERVE_BYTES_PER_SECOND);
+        if busy_until > now + PAUSE_MIN {
+            clock.sleep_until(busy_until).await;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,180 @@
+//! Carries the engine's calls over to the driver's task.
+
+use std::sync::Arc;
+
+use commonware_actor::Feedback;
+use commonware_codec::{DecodeExt as _, Encode};
+use commonware_consensus::{
+    Automaton, CertifiableAutomaton, Relay, Reporter, Viewable as _,
+    simplex::{
+        Plan,
+        scheme::ed25519::Scheme,
+        types::{Activity, Context},
+    },
+    types::Round,
+};
+use commonware_cryptography::{blake3, ed25519::PublicKey};
+use commonware_p2p::{BlockedSubscription, Blocker};
+use commonware_utils::{NZUsize, channel::ring, ordered::Set, sync::Mutex};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::votes::{Finalization, Vote, term_of};
+use crate::{Digest, Evidence};
+
+/// What the engine wants to know. It drops its end of `reply` when it no longer does.
+pub(super) enum Question {
+    Propose(Propose),
+    Verify(Verify),
+    Certify(Certify),
+}
+
+pub(super) struct Propose {
+    pub view: u64,
+    pub parent: Digest,
+    pub reply: oneshot::Sender<blake3::Digest>,
+}
+
+pub(super) struct Verify {
+    pub view: u64,
+    pub parent: Digest,
+    pub digest: Digest,
+    pub reply: oneshot::Sender<bool>,
+}
+
+pub(super) struct Certify {
+    pub view: u64,
+    pub digest: Digest,
+    pub reply: oneshot::Sender<bool>,
+}
+
+/// How far the engine has come. Only the latest matters.
+#[derive(Clone)]
+pub(super) struct Progress {
+    pub term: u64,
+    pub finalization: Option<Finalization>,
+}
+
+impl Progress {
+    pub fn finalized_view(&self) -> u64 {
+        self.finalization.as_ref().map_or(0, |finalization| finalization.view().get())
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Bridge {
+    pub questions: mpsc::Sender<Question>,
+    pub progress: watch::Sender<Progress>,
+    /// Not yet verified.
+    pub evidence: mpsc::Sender<Evidence>,
+}
+
+impl Bridge {
+    /// Takes a finalization that has been verified.
+    pub fn finalized(&self, finalization: Finalization) {
+        self.progress.send_if_modified(|progress| {
+            let view = finalization.view().get();
+            let is_news = view > progress.finalized_view();
+            if is_news {
+                progress.term = progress.term.max(term_of(view + 1));
+                progress.finalization = Some(finalization);
+            }
+            is_news
+        });
+    }
+
+    async fn ask<T>(
+        &self,
+        question: impl FnOnce(oneshot::Sender<T>) -> Question,
+    ) -> oneshot::Receiver<T> {
+        let (reply, answer) = oneshot::channel();
+        // If the driver has ended, the engine is about to.
+        let _ = self.questions.send(question(reply)).await;
+        answer
+    }
+
+    /// The engine keeps the two votes private, but encodes them one after the other.
+    fn accuse<A, B>(&self, conflict: &impl Encode, first: fn(A) -> Vote, second: fn(B) -> Vote)
+    where
+        (A, B): commonware_codec::Read<Cfg = ((), ())>,
+    {
+        if let Ok((a, b)) = <(A, B)>::decode(conflict.encode()) {
+            let votes = [first(a).encode(), second(b).encode()];
+            let _ = self.evidence.try_send(Evidence::DoubleVote(votes));
+        }
+    }
+}
+
+impl Automaton for Bridge {
+    type Context = Context<blake3::Digest, PublicKey>;
+    type Digest = blake3::Digest;
+
+    async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Self::Digest> {
+        let (view, parent) = (context.view().get(), context.parent.1.0);
+        self.ask(|reply| Question::Propose(Propose { view, parent, reply })).await
+    }
+
+    async fn verify(
+        &mut self,
+        context: Self::Context,
+        digest: Self::Digest,
+    ) -> oneshot::Receiver<bool> {
+        let (view, parent, digest) = (context.view().get(), context.parent.1.0, digest.0);
+        self.ask(|reply| Question::Verify(Verify { view, parent, digest, reply })).await
+    }
+}
+
+impl CertifiableAutomaton for Bridge {
+    async fn certify(&mut self, round: Round, digest: Self::Digest) -> oneshot::Receiver<bool> {
+        let (view, digest) = (round.view().get(), digest.0);
+        self.ask(|reply| Question::Certify(Certify { view, digest, reply })).await
+    }
+}
+
+impl Relay for Bridge {
+    type Digest = blake3::Digest;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    /// A block is sent out as it is made, which is sooner than this.
+    fn broadcast(&mut self, _: Self::Digest, _: Self::Plan) -> Feedback {
+        Feedback::Ok
+    }
+}
+
+impl Reporter for Bridge {
+    type Activity = Activity<Scheme, blake3::Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        match activity {
+            Activity::Finalization(finalization) => self.finalized(finalization),
+            Activity::Nullification(nullification) => {
+                let term = term_of(nullification.view().get()) + 1;
+                self.progress.send_modify(|progress| progress.term = progress.term.max(term));
+            }
+            Activity::ConflictingNotarize(two) => self.accuse(&two, Vote::Notarize, Vote::Notarize),
+            Activity::ConflictingFinalize(two) => self.accuse(&two, Vote::Finalize, Vote::Finalize),
+            Activity::NullifyFinalize(two) => self.accuse(&two, Vote::Nullify, Vote::Finalize),
+            _ => {}
+        }
+        Feedback::Ok
+    }
+}
+
+/// Bans nobody: a guardian that misbehaved may be repaired, and needed for the quorum.
+#[derive(Clone, Default)]
+pub(super) struct NoBans(Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>);
+
+impl Blocker for NoBans {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, _: PublicKey) -> Feedback {
+        Feedback::Ok
+    }
+
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        let (sender, subscription) = ring::channel(NZUsize!(1));
+        // Kept, because a closed subscription would mean that the network has shut down.
+        self.0.lock().push(sender);
+        subscription
+    }
+}

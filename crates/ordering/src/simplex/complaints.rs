@@ -1,0 +1,113 @@
+//! Ends the term of a leader that meets every timeout but leaves batches waiting.
+//!
+//! A wait starts when a quorum reports that it could order a batch. By then f+1 honest guardians
+//! hold it, so an honest leader has it or can fetch it, whatever its author does. Waits beyond an
+//! allowance add up for each lane. A *censor* is late on one lane even with time allowed for
+//! fetching. A *dawdler* is late on f+1 lanes with none allowed: one of those has an honest author,
+//! who sent the leader its batches.
+//!
+//! One guardian's opinion changes nothing. It joins a complaint that f+1 make, and acts on one
+//! that a quorum makes, so the honest ones act together or not at all.
+
+use std::time::{Duration, SystemTime};
+
+use crate::{
+    Tip,
+    anchor::Place,
+    elapsed,
+    limits::{faults, quorum},
+};
+
+/// How many leader timeouts of lateness a lane may build up.
+const LATENESS_TIMEOUTS_MAX: u32 = 2;
+
+/// Our view of one term's leader. `timeout` is always the leader timeout now in force.
+pub(super) struct Complaints {
+    lanes: Vec<Waits>,
+    aggrieved: bool,
+    joined: bool,
+    deposed: bool,
+}
+
+#[derive(Clone, Default)]
+struct Waits {
+    proposed: Place,
+    held: Place,
+    /// We time one batch of a lane at a time.
+    waiting: Option<(Place, SystemTime)>,
+    if_fetched: Lateness,
+    if_pushed: Lateness,
+}
+
+/// The waits beyond their allowance, less what shorter ones have made up.
+#[derive(Clone, Copy, Default)]
+struct Lateness(Duration);
+
+impl Complaints {
+    pub fn new(guardians: usize) -> Self {
+        let lanes = vec![Waits::default(); guardians];
+        Self { lanes, aggrieved: false, joined: false, deposed: false }
+    }
+
+    pub fn is_complaining(&self) -> bool {
+        self.aggrieved || self.joined
+    }
+
+    /// Whether to refuse the rest of the term.
+    pub fn is_deposed(&self) -> bool {
+        self.deposed
+    }
+
+    /// Notes that a block orders up to `tips`.
+    pub fn proposed(&mut self, tips: &[Tip], timeout: Duration, now: SystemTime) {
+        for (lane, tip) in self.lanes.iter_mut().zip(tips) {
+            lane.proposed = lane.proposed.max(tip.place());
+            if let Some((_, since)) = lane.waiting.take_if(|(place, _)| *place <= tip.place()) {
+                (lane.if_fetched, lane.if_pushed) = lane.after(elapsed(since, now), timeout);
+            }
+        }
+    }
+
+    /// Notes how far a quorum could order each lane.
+    pub fn held(&mut self, held: &[Place], timeout: Duration, now: SystemTime) {
+        let (mut censored, mut late) = (false, 0);
+        for (lane, &held) in self.lanes.iter_mut().zip(held) {
+            // The batch was on a branch that has lost.
+            lane.waiting.take_if(|(place, _)| *place > held);
+            if lane.waiting.is_none() && held > lane.proposed {
+                lane.waiting = Some((held, now));
+            } else if lane.waiting.is_none() && held > lane.held {
+                (lane.if_fetched, lane.if_pushed) = lane.after(Duration::ZERO, timeout);
+            }
+            lane.held = held;
+            let wait = lane.waiting.map_or(Duration::ZERO, |(_, since)| elapsed(since, now));
+            censored |= lane.after(wait, timeout).0.is_too_much(timeout);
+            late += usize::from(lane.if_pushed.is_too_much(timeout));
+        }
+        self.aggrieved = censored || late > faults(self.lanes.len());
+    }
+
+    /// Notes how many peers complain about this term.
+    pub fn tally(&mut self, peers: usize) {
+        let guardians = self.lanes.len();
+        self.joined |= peers > faults(guardians);
+        self.deposed |= peers + usize::from(self.is_complaining()) >= quorum(guardians);
+    }
+}
+
+impl Waits {
+    /// `if_fetched` and `if_pushed`, with one more wait counted.
+    fn after(&self, wait: Duration, timeout: Duration) -> (Lateness, Lateness) {
+        let add = |Lateness(earlier), allowance| {
+            let ceiling = timeout * (LATENESS_TIMEOUTS_MAX + 1);
+            Lateness(Duration::saturating_sub(earlier + wait, allowance).min(ceiling))
+        };
+        (add(self.if_fetched, timeout * 2), add(self.if_pushed, timeout / 4))
+    }
+}
+
+impl Lateness {
+    fn is_too_much(self, timeout: Duration) -> bool {
+        self.0 > timeout * LATENESS_TIMEOUTS_MAX
+    }
+}

@@ -1,0 +1,316 @@
+//! The one task that owns the replica and joins it to the engine, the network and the guardian.
+
+use std::{sync::Arc, time::SystemTime};
+
+use bytes::Bytes;
+use commonware_codec::Encode as _;
+use commonware_consensus::Viewable as _;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_macros::select;
+use commonware_p2p::Sender;
+use commonware_runtime::telemetry::metrics::GaugeExt as _;
+use futures::{StreamExt as _, stream::FuturesUnordered};
+use tokio::sync::{mpsc, oneshot, watch};
+use tracing::{info, warn};
+
+use super::{
+    GENESIS,
+    bridge::{Progress, Question},
+    clock::Dial,
+    complaints::Complaints,
+    engine::NewestVotes,
+    questions::Questions,
+    standing::{Fresh, Permit, Standing},
+    timeouts::Timeouts,
+    votes::{Finalization, leader_of, term_of},
+};
+use crate::{
+    Digest, Error, Evidence, LaneName, Role, Runtime, Status, Timing, Validator, Verdict, elapsed,
+    handle::Wishes,
+    metrics::Metrics,
+    network::{Federation, Inbox},
+    replica::{Replica, Task},
+    wire::{Bulk, Control},
+};
+
+pub(super) struct Driver<E: Runtime, V: Validator, S> {
+    pub federation: Arc<Federation>,
+    pub timing: Timing,
+    pub metrics: Arc<Metrics>,
+    pub status: watch::Sender<Status>,
+    pub replica: Replica<V, S>,
+
+    pub standing: Standing<E>,
+    pub permit: Option<oneshot::Sender<Option<Finalization>>>,
+    pub newest_votes: NewestVotes,
+    /// The lane that we last put an empty batch in, to see it finalized.
+    pub announced: Option<LaneName>,
+
+    pub progress: Progress,
+    pub questions: Questions,
+    pub complaints: Complaints,
+    pub timeouts: Timeouts,
+    pub dial: Arc<Dial<E>>,
+    pub last_tick: SystemTime,
+    pub last_report: SystemTime,
+}
+
+/// Everything that can wake the driver.
+pub(super) struct Inputs<C> {
+    pub tasks: FuturesUnordered<Task>,
+    pub questions: mpsc::Receiver<Question>,
+    pub progress: watch::Receiver<Progress>,
+    pub evidence: mpsc::Receiver<Evidence>,
+    pub inbox: Inbox,
+    pub appends: mpsc::Receiver<(Bytes, C)>,
+    pub wishes: watch::Receiver<Wishes>,
+}
+
+impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S> {
+    /// Returns why ordering stopped.
+    pub async fn run(mut self, mut context: E, inputs: &mut Inputs<V::Checked>) -> Error {
+        loop {
+            if let Err(error) = self.step(&mut context, inputs).await {
+                return error;
+            }
+        }
+    }
+
+    async fn step(
+        &mut self,
+        context: &mut E,
+        inputs: &mut Inputs<V::Checked>,
+    ) -> Result<(), Error> {
+        let tick = self.timing.heartbeat / 4;
+        let proposal = self.questions.deadline(context.current());
+        let wake = proposal.into_iter().fold(self.last_tick + tick, SystemTime::min);
+        let has_room = self.replica.has_room();
+        let mut fetched = false;
+        select! {
+            _ = context.stopped() => return Err(Error::Stopped),
+            ended = inputs.tasks.next() => {
+                return Err(ended.and_then(Result::ok).and_then(Result::err).unwrap_or(Error::Stopped));
+            },
+            () = changed(&mut inputs.progress) => {
+                let progress = inputs.progress.borrow_and_update().clone();
+                self.follow(progress, context.current());
+            },
+            question = next(&mut inputs.questions) => self.questions.add(question),
+            () = self.replica.progress() => {},
+            () = changed(&mut inputs.wishes) => {
+                let jump = inputs.wishes.borrow_and_update().jump.clone();
+                jump.map_or(Ok(()), |anchor| self.replica.jump(&anchor))?;
+            },
+            append = async {
+                if has_room { next(&mut inputs.appends).await } else { std::future::pending().await }
+            } => self.replica.append(append.0, Some(append.1)),
+            message = inputs.inbox.control.recv() => {
+                let (peer, message) = message.ok_or(Error::Stopped)?;
+                self.receive(context, peer, message);
+            },
+            message = inputs.inbox.bulk.recv() => {
+                let (peer, message) = message.ok_or(Error::Stopped)?;
+                fetched = !matches!(message, Bulk::Push(_));
+                self.replica.receive_bulk(peer, message);
+            },
+            evidence = next(&mut inputs.evidence) => self.weigh(evidence),
+            () = context.sleep_until(wake) => {},
+        }
+
+        let now = context.current();
+        self.replica.commit()?;
+        self.answer(now);
+        let is_tick = now < self.last_tick || elapsed(self.last_tick, now) >= tick;
+        if is_tick || fetched {
+            let awaited = self.questions.awaited(self.federation.size());
+            self.replica.fetch(&awaited, self.timeouts.leader(), now);
+        }
+        if is_tick {
+            self.last_tick = now;
+            let prune = inputs.wishes.borrow().prune;
+            self.replica.prune(prune);
+            self.review_standing(now).await?;
+            self.review_leader(now);
+        }
+        self.replica.flush();
+        self.publish();
+        Ok(())
+    }
+
+    fn follow(&mut self, progress: Progress, now: SystemTime) {
+        let before = std::mem::replace(&mut self.progress, progress);
+        if let Some(finalization) = &self.progress.finalization
+            && finalization.view().get() > before.finalized_view()
+        {
+            self.timeouts.finalized(finalization.view().get(), now);
+            if finalization.proposal.payload.0 != GENESIS {
+                self.replica.finalize(finalization.proposal.payload.0);
+            }
+        }
+        if self.progress.term > before.term {
+            self.begin_term(now);
+        }
+    }
+
+    fn begin_term(&mut self, now: SystemTime) {
+        let leader = self.leader();
+        info!(term = self.progress.term, leader, "a new term begins");
+        self.metrics.leader_changes.inc();
+        self.complaints = Complaints::new(self.federation.size());
+        self.replica.sweep();
+
+        // Don't wait for a leader that has been silent while a quorum was not, or cannot vote.
+        let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
+        let is_up = peers.recent(leader, timeout, now).is_some_and(|report| report.voting);
+        let is_proven = term_of(self.progress.finalized_view()) == self.progress.term;
+        if leader != self.federation.me && !is_up && !is_proven && peers.quorum_is_up(timeout, now)
+        {
+            self.dial.skip(self.timing.leader_timeout);
+        }
+    }
+
+    fn receive(&mut self, context: &mut E, peer: u8, message: Control) {
+        match message {
+            Control::Probe(nonce) => {
+                let newest = self.newest_votes.lock()[usize::from(peer)].clone();
+                let votes = newest.iter().flatten().map(|vote| vote.encode().to_vec()).collect();
+                let finalization =
+                    self.progress.finalization.as_ref().map(|it| it.encode().to_vec());
+                self.replica.send(Some(peer), &Control::Signed { nonce, votes, finalization });
+            }
+            Control::Signed { nonce, votes, finalization } => {
+                let me = self.federation.me;
+                self.standing.answered(context, me, (peer, nonce), votes, finalization);
+            }
+            other => self.replica.receive(peer, other, context.current()),
+        }
+    }
+
+    /// The engine reports votes before it has checked their signatures.
+    fn weigh(&mut self, evidence: Evidence) {
+        let Federation { namespace, roster, .. } = &*self.federation;
+        if let Some(Verdict::Guilty(culprit)) = evidence.verify(namespace, roster) {
+            self.replica.convict(culprit, evidence);
+        }
+    }
+
+    fn answer(&mut self, now: SystemTime) {
+        if self.complaints.is_deposed() {
+            self.questions.refuse(self.progress.term);
+        }
+        if let Some((view, digest)) = self.questions.verifying() {
+            self.note_proposal(view, &digest, now);
+        }
+        if let Some((view, digest)) = self.questions.answer(&mut self.replica, now) {
+            self.note_proposal(view, &digest, now);
+        }
+    }
+
+    fn note_proposal(&mut self, view: u64, digest: &Digest, now: SystemTime) {
+        self.timeouts.proposed(view, now);
+        if let Some((_, tips)) = self.replica.position(digest)
+            && term_of(view) == self.progress.term
+        {
+            self.complaints.proposed(tips, self.timeouts.leader(), now);
+        }
+    }
+
+    async fn review_standing(&mut self, now: SystemTime) -> Result<(), Error> {
+        let permit = match self.standing.role() {
+            Role::Probing => {
+                let grace = self.timing.leader_timeout;
+                self.standing.conclude_probe(&self.federation, grace, now).await?
+            }
+            Role::Recovering => self.review_recovery().await?,
+            Role::Voting => None,
+        };
+        if let Some(Permit(floor)) = permit
+            && let Some(engine) = self.permit.take()
+        {
+            // If the engine's task has ended, its handle says why.
+            let _ = engine.send(floor);
+        }
+        Ok(())
+    }
+
+    async fn review_recovery(&mut self) -> Result<Option<Permit>, Error> {
+        let lane = self.replica.lane_name();
+        if self.announced.replace(lane) != Some(lane) {
+            self.replica.append(Bytes::new(), None);
+        }
+        let Some(latest) = &self.progress.finalization else { return Ok(None) };
+        let fresh = (self.replica.position(&latest.proposal.payload.0))
+            .filter(|(_, tips)| tips[usize::from(self.federation.me)].lane == lane)
+            .map(|(height, _)| Fresh { view: latest.view().get(), height });
+        self.standing.conclude_recovery(latest, fresh, self.replica.delivered_height()).await
+    }
+
+    /// Adjusts the timeouts, judges the leader, and tells the peers.
+    fn review_leader(&mut self, now: SystemTime) {
+        let (term, timeout) = (self.progress.term, self.timeouts.leader());
+        let is_voting = self.standing.role() == Role::Voting;
+        let peers = self.replica.peers();
+        let quorum_is_up = is_voting && peers.quorum_is_up(self.timing.leader_timeout, now);
+        self.timeouts.tick(quorum_is_up, now);
+        self.dial.set_slowdown(self.timeouts.slowdown());
+
+        let before = (self.complaints.is_complaining(), self.complaints.is_deposed());
+        if is_voting && self.replica.is_caught_up() {
+            self.complaints.proposed(&self.replica.head().tips, timeout, now);
+            self.complaints.held(&peers.held_by_quorum(&self.replica.reach()), timeout, now);
+        }
+        self.complaints.tally(peers.reports().filter(|it| it.complaint == Some(term)).count());
+        if self.complaints.is_deposed() && !before.1 {
+            warn!(
+                term,
+                leader = self.leader(),
+                "ending a term whose leader leaves batches waiting"
+            );
+        }
+
+        let is_due =
+            !(self.last_report..self.last_report + self.timing.heartbeat / 2).contains(&now);
+        if is_due || self.complaints.is_complaining() != before.0 {
+            self.last_report = now;
+            self.replica.report(is_voting, self.complaints.is_complaining().then_some(term));
+            for peer in self.federation.guardians().filter(|peer| *peer != self.federation.me) {
+                if let Some(nonce) = self.standing.probe_for(peer) {
+                    self.replica.send(Some(peer), &Control::Probe(nonce));
+                }
+            }
+            self.replica.update_metrics(now);
+            self.metrics.leader.set(self.leader().into());
+            let _ = self.metrics.leader_timeout_ms.try_set(timeout.as_millis());
+        }
+    }
+
+    fn leader(&self) -> u8 {
+        leader_of(self.progress.term, self.federation.size())
+    }
+
+    pub fn publish(&self) {
+        let role = self.standing.role();
+        let status = Status {
+            role,
+            leader: (role != Role::Probing).then(|| self.leader()),
+            delivered_height: self.replica.delivered_height(),
+            finalized_height: self.replica.finalized_height(),
+            needs_jump: self.replica.needs_jump(),
+        };
+        self.status.send_if_modified(|old| std::mem::replace(old, status.clone()) != status);
+    }
+}
+
+/// The next message. A guardian that has dropped its handle may still be reading events.
+async fn next<T>(receiver: &mut mpsc::Receiver<T>) -> T {
+    match receiver.recv().await {
+        Some(message) => message,
+        None => std::future::pending().await,
+    }
+}
+
+async fn changed<T>(receiver: &mut watch::Receiver<T>) {
+    if receiver.changed().await.is_err() {
+        std::future::pending().await
+    }
+}

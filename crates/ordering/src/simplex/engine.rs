@@ -1,0 +1,188 @@
+//! Runs Simplex, once this guardian may vote. Until then, only watches for finalizations.
+
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+
+use commonware_codec::{Decode as _, DecodeExt as _};
+use commonware_consensus::{
+    Viewable as _,
+    simplex::{
+        self, Floor, ForwardPolicy, SkipPolicy,
+        elector::RoundRobin,
+        scheme::ed25519::Scheme,
+        types::{Artifact, Certificate},
+    },
+    types::{Epoch, TermLength, ViewDelta},
+};
+use commonware_cryptography::{Sha256, blake3, certificate::Verifier as _, ed25519::PublicKey};
+use commonware_macros::select;
+use commonware_p2p::{Message, Receiver, Sender};
+use commonware_parallel::Sequential;
+use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
+use commonware_storage::journal::segmented::variable as journal;
+use commonware_utils::{NZU16, NZU32, NZUsize, NonZeroDuration, sync::Mutex};
+use tokio::sync::oneshot;
+
+use super::{
+    GENESIS,
+    bridge::{Bridge, NoBans},
+    clock::Slowed,
+    votes::{Finalization, Vote},
+};
+use crate::{
+    Error, Runtime,
+    limits::{OPTIMISTIC_VIEWS, TERM_VIEWS},
+    network::Federation,
+};
+
+const PARTITION: &str = "ordering-votes";
+const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
+
+pub(super) struct Engine<S, R> {
+    pub scheme: Scheme,
+    pub bridge: Bridge,
+    pub leader_timeout: Duration,
+    pub votes: (S, Witness<R>),
+    pub certificates: (S, R),
+    pub resolver: (S, R),
+}
+
+impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Engine<S, R> {
+    /// Signs nothing until `permit` comes, and then only in views above the finalization in it.
+    pub async fn run(
+        mut self,
+        mut context: Slowed<impl Runtime>,
+        mut permit: oneshot::Receiver<Option<Finalization>>,
+    ) -> Result<(), Error> {
+        let floor = loop {
+            select! {
+                floor = &mut permit => break floor.map_err(|_| Error::Stopped)?,
+                message = self.certificates.1.recv() => {
+                    self.watch(&mut context, message.map_err(|_| Error::Stopped)?);
+                },
+                message = self.votes.1.recv() => drop(message.map_err(|_| Error::Stopped)?),
+                message = self.resolver.1.recv() => drop(message.map_err(|_| Error::Stopped)?),
+            }
+        };
+
+        let timeout = self.leader_timeout;
+        let config = simplex::Config {
+            scheme: self.scheme,
+            elector: RoundRobin::<Sha256>::default().with_term(
+                TermLength::new(NZU32!(TERM_VIEWS)),
+                3 * timeout,
+                ViewDelta::new(OPTIMISTIC_VIEWS),
+            ),
+            blocker: NoBans::default(),
+            automaton: self.bridge.clone(),
+            relay: self.bridge.clone(),
+            reporter: self.bridge,
+            track_historical_votes: true,
+            strategy: Sequential,
+            partition: PARTITION.into(),
+            mailbox_size: NZUsize!(1024),
+            epoch: Epoch::zero(),
+            floor: floor.map_or(Floor::Genesis(blake3::Digest(GENESIS)), Floor::Finalized),
+            replay_buffer: BUFFER_BYTES,
+            write_buffer: BUFFER_BYTES,
+            page_cache: page_cache(),
+            leader_timeout: timeout,
+            certification_timeout: 2 * timeout,
+            timeout_retry: timeout / 2,
+            view_retention: ViewDelta::new(OPTIMISTIC_VIEWS),
+            skip: SkipPolicy::Enabled { timeout: 3 * timeout, budget: Default::default() },
+            fetch_timeout: NonZeroDuration::new(2 * timeout).expect("the timing was checked"),
+            fetch_retry_delay: timeout / 8,
+            forward: ForwardPolicy::Disabled,
+        };
+        let engine = simplex::Engine::new(context, config);
+        let _ = engine.start(self.votes, self.certificates, self.resolver).await;
+        Err(Error::Engine)
+    }
+
+    fn watch(&self, context: &mut impl Runtime, (_, bytes): Message<PublicKey>) {
+        let certificate = Certificate::decode_cfg(bytes, &self.scheme.certificate_codec_config());
+        if let Ok(Certificate::Finalization(finalization)) = certificate
+            && finalization.view().get() > self.bridge.progress.borrow().finalized_view()
+            && finalization.verify(context, &self.scheme, &Sequential)
+        {
+            self.bridge.finalized(finalization);
+        }
+    }
+}
+
+/// Reads the engine's journal: our recent votes, and the last finalization.
+pub(super) async fn read_journal(
+    context: impl Runtime,
+    scheme: &Scheme,
+) -> Result<(Vec<Vote>, Option<Finalization>), Error> {
+    let config = journal::Config {
+        partition: PARTITION.into(),
+        compression: None,
+        codec_config: scheme.certificate_codec_config(),
+        page_cache: page_cache(),
+        write_buffer: BUFFER_BYTES,
+    };
+    let journal = journal::Journal::init(context, config).await.map_err(Error::disk)?;
+    let replay = journal.replay(0, 0, BUFFER_BYTES, ReadOptions::default()).await;
+    let mut replay = replay.map_err(Error::disk)?;
+    let (mut votes, mut last) = (Vec::new(), None);
+    while let Some(entry) = replay.next().await {
+        match entry.map_err(|cause| Error::Damaged(format!("the vote journal, {cause}")))?.3 {
+            Artifact::Notarize(vote) => votes.push(Vote::Notarize(vote)),
+            Artifact::Nullify(vote) => votes.push(Vote::Nullify(vote)),
+            Artifact::Finalize(vote) => votes.push(Vote::Finalize(vote)),
+            Artifact::Finalization(finalization) => last = Some(finalization),
+            _ => {}
+        }
+    }
+    // After a mere kill we may have read what was never fsynced, and we are about to rely on it.
+    replay.finish().map_err(Error::disk)?.sync_all().await.map_err(Error::disk)?;
+    Ok((votes, last))
+}
+
+fn page_cache() -> CacheRef {
+    CacheRef::new(NZU16!(4084), NZUsize!(64))
+}
+
+/// Each peer's newest vote of each kind, to show it should it ask. Only it need check them.
+pub(super) type NewestVotes = Arc<Mutex<Vec<[Option<Vote>; 3]>>>;
+
+/// The vote channel, which notes each peer's newest votes as they pass.
+pub(super) struct Witness<R> {
+    pub channel: R,
+    pub federation: Arc<Federation>,
+    pub newest: NewestVotes,
+}
+
+impl<R> std::fmt::Debug for Witness<R> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Witness")
+    }
+}
+
+impl<R: Receiver<PublicKey = PublicKey>> Receiver for Witness<R> {
+    type Error = R::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
+        let (key, bytes) = self.channel.recv().await?;
+        if let Some(peer) = self.federation.peer(&key)
+            && let Ok(vote) = Vote::decode(bytes.clone())
+        {
+            let kind = match vote {
+                Vote::Notarize(_) => 0,
+                Vote::Nullify(_) => 1,
+                Vote::Finalize(_) => 2,
+            };
+            let newest = &mut self.newest.lock()[usize::from(peer)][kind];
+            if newest.as_ref().is_none_or(|newest| newest.view() < vote.view()) {
+                *newest = Some(vote);
+            }
+        }
+        Ok((key, bytes))
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.channel.capacity()
+    }
+}

@@ -1,0 +1,146 @@
+//! Answers the engine's questions as soon as the replica can.
+//!
+//! An idle leader proposes its parent's digest again. Such a *heartbeat* keeps its term and makes
+//! no block. It is safe although votes run ahead of certificates: the quorums of two views in a
+//! row share an honest guardian, who checked the second proposal against the real first.
+
+use std::time::SystemTime;
+
+use commonware_cryptography::{blake3, ed25519::PublicKey};
+use commonware_p2p::Sender;
+
+use super::{
+    GENESIS,
+    bridge::{Certify, Propose, Question, Verify},
+    votes::{leader_of, term_of},
+};
+use crate::{
+    Digest, Timing, Validator, elapsed,
+    replica::{Awaited, Replica},
+};
+
+/// The engine asks for one proposal and one verdict at a time.
+pub(super) struct Questions {
+    timing: Timing,
+    propose: Option<Propose>,
+    verify: Option<Verify>,
+    /// The engine withdraws these as views are finalized, and asks about one in each term.
+    certify: Vec<Certify>,
+    last_proposal: SystemTime,
+    last_block: SystemTime,
+}
+
+impl Questions {
+    pub fn new(timing: Timing) -> Self {
+        let never = SystemTime::UNIX_EPOCH;
+        let certify = Vec::new();
+        Self {
+            timing,
+            propose: None,
+            verify: None,
+            certify,
+            last_proposal: never,
+            last_block: never,
+        }
+    }
+
+    pub fn add(&mut self, question: Question) {
+        match question {
+            Question::Propose(propose) => self.propose = Some(propose),
+            Question::Verify(verify) => self.verify = Some(verify),
+            Question::Certify(certify) => self.certify.push(certify),
+        }
+    }
+
+    /// The proposal that we are asked to vote for.
+    pub fn verifying(&self) -> Option<(u64, Digest)> {
+        self.verify.as_ref().map(|verify| (verify.view, verify.digest))
+    }
+
+    /// Declines to propose or vote in `term`, upon which the engine votes to end it.
+    pub fn refuse(&mut self, term: u64) {
+        self.propose.take_if(|propose| term_of(propose.view) == term);
+        self.verify.take_if(|verify| term_of(verify.view) == term);
+    }
+
+    /// Answers what can be answered. Returns what we proposed, and in which view.
+    pub fn answer<V: Validator, S: Sender<PublicKey = PublicKey>>(
+        &mut self,
+        replica: &mut Replica<V, S>,
+        now: SystemTime,
+    ) -> Option<(u64, Digest)> {
+        if let Some(verify) = self.verify.take().filter(|verify| !verify.reply.is_closed()) {
+            let parent = block_of(verify.parent, replica);
+            let is_heartbeat = verify.digest == verify.parent;
+            match is_heartbeat.then_some(true).or_else(|| replica.verify(&parent, &verify.digest)) {
+                Some(verdict) => drop(verify.reply.send(verdict)),
+                None => self.verify = Some(verify),
+            }
+        }
+
+        // A notarized block is valid, so the answer is never no: only not yet.
+        self.certify.retain(|certify| !certify.reply.is_closed());
+        let is_stored = |it: &mut Certify| it.digest == GENESIS || replica.store(&it.digest);
+        for certify in self.certify.extract_if(.., is_stored) {
+            let _ = certify.reply.send(true);
+        }
+
+        // A leader that is far behind hands over at once.
+        let wanted = |propose: &Propose| !propose.reply.is_closed() && replica.is_caught_up();
+        let propose = self.propose.take().filter(wanted)?;
+        let Some(digest) = self.next_proposal(propose.parent, replica, now) else {
+            self.propose = Some(propose);
+            return None;
+        };
+        self.last_proposal = now;
+        let _ = propose.reply.send(blake3::Digest(digest));
+        Some((propose.view, digest))
+    }
+
+    /// When a proposal may fall due without any other event.
+    pub fn deadline(&self, now: SystemTime) -> Option<SystemTime> {
+        self.propose.as_ref()?;
+        let block = self.last_block + self.timing.block_gap;
+        Some(if block > now { block } else { self.last_proposal + self.timing.heartbeat })
+    }
+
+    /// The blocks that the open questions hang on.
+    pub fn awaited(&self, guardians: usize) -> Vec<Awaited> {
+        let certify = self.certify.iter().map(|it| (it.view, it.digest, true));
+        let verify = self.verify.iter().map(|it| (it.view, it.digest, false));
+        let propose = self.propose.iter().map(|it| (it.view, it.parent, false));
+        let awaited = |(view, digest, vouched)| Awaited {
+            digest,
+            leader: leader_of(term_of(view), guardians),
+            vouched,
+        };
+        certify.chain(verify).chain(propose).filter(|it| it.1 != GENESIS).map(awaited).collect()
+    }
+
+    fn next_proposal<V: Validator, S: Sender<PublicKey = PublicKey>>(
+        &mut self,
+        parent: Digest,
+        replica: &mut Replica<V, S>,
+        now: SystemTime,
+    ) -> Option<Digest> {
+        // In case the clock was set back.
+        self.last_block = self.last_block.min(now);
+        self.last_proposal = self.last_proposal.min(now);
+        if elapsed(self.last_block, now) < self.timing.block_gap {
+            return None;
+        }
+        if let Some(block) = replica.propose(&block_of(parent, replica), now) {
+            self.last_block = now;
+            return Some(block);
+        }
+        (elapsed(self.last_proposal, now) >= self.timing.heartbeat).then_some(parent)
+    }
+}
+
+/// The block that a proposal with this parent builds on.
+fn block_of<V: Validator, S: Sender<PublicKey = PublicKey>>(
+    parent: Digest,
+    replica: &Replica<V, S>,
+) -> Digest {
+    if parent == GENESIS { replica.head().digest } else { parent }
+}

@@ -1,0 +1,239 @@
+//! Keeps a guardian with an old or empty disk from voting twice in one view (promise 8).
+//!
+//! At boot it asks its peers for the newest votes that they hold from it. If its disk accounts for
+//! them all, it votes at once. If not, it has forgotten votes, and must find a view above them.
+//!
+//! # Why the wait is long enough
+//!
+//! The lane's name has a nonce drawn at this boot. Let a finalization in view `v` be for a block
+//! with that name in it. The honest guardians that voted for that block in `v` did so after this
+//! boot began. A certificate for `v` or later needs one of them to have been through `v`, because
+//! any two quorums share an honest guardian. Nor can an earlier view of that term be nullified,
+//! since `v` is final. So no earlier boot saw a certificate that took it beyond view `v`. Simplex
+//! votes at most `OPTIMISTIC_VIEWS` ahead of its view, and we never propose early across a term's
+//! end. So every forgotten vote is in a view up to `v + OPTIMISTIC_VIEWS`. An engine started from a
+//! finalization at or above that signs only in later views. The same finalization also shows that
+//! no forgotten vote to nullify can still succeed.
+
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Decode as _, DecodeExt as _, Encode as _};
+use commonware_consensus::{Viewable as _, simplex::scheme::ed25519::Scheme};
+use commonware_cryptography::certificate::Verifier as _;
+use commonware_parallel::Sequential;
+use commonware_storage::metadata::{self, Metadata};
+use commonware_utils::sequence::U64;
+use tracing::{info, warn};
+
+use super::{
+    engine::read_journal,
+    votes::{Finalization, Vote, voter},
+};
+use crate::{
+    Error, Role, Runtime,
+    limits::{OPTIMISTIC_VIEWS, quorum},
+    network::Federation,
+    wire::encode,
+};
+
+const KEY: U64 = U64::new(0);
+
+/// Marks a data folder as new, so that an unmarked one always means loss.
+///
+/// Call it once, before this guardian's key has ever voted in the federation. It leaves a folder
+/// that has been marked or used as it is.
+pub async fn initialize(context: impl Runtime) -> Result<(), Error> {
+    let store = open_store(context).await?;
+    if store.get(&KEY).is_none() {
+        store.put_sync(KEY, encode(&Mark::Intact { floor: None })).await.map_err(Error::disk)?;
+    }
+    Ok(())
+}
+
+pub(super) struct Standing<E: Runtime> {
+    scheme: Scheme,
+    store: Option<Store<E>>,
+    stage: Stage,
+}
+
+type Store<E> = Metadata<E, U64, Vec<u8>>;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Mark {
+    /// The engine's journal has every vote above this finalization.
+    Intact {
+        floor: Option<Vec<u8>>,
+    },
+    Recovering,
+}
+
+enum Stage {
+    Probing(Box<Probe>),
+    Recovering(Option<Fresh>),
+    Voting,
+}
+
+struct Probe {
+    nonce: u64,
+    floor: Option<Finalization>,
+    /// What the disk remembers: the last finalized view, and our votes since.
+    finalized_view: u64,
+    votes: Vec<Vote>,
+    answered: Vec<u8>,
+    forgot: bool,
+    /// When we stop waiting for the peers beyond a quorum.
+    deadline: Option<SystemTime>,
+}
+
+/// A finalization of a block that was made after this boot began.
+#[derive(Clone, Copy)]
+pub(super) struct Fresh {
+    pub view: u64,
+    pub height: u64,
+}
+
+/// Leave to vote, in the views above this finalization.
+pub(super) struct Permit(pub Option<Finalization>);
+
+impl<E: Runtime> Standing<E> {
+    /// Also returns the last finalization on the disk.
+    pub async fn open(
+        mut context: E,
+        scheme: Scheme,
+    ) -> Result<(Self, Option<Finalization>), Error> {
+        let store = open_store(context.child("mark")).await?;
+        let (votes, last) = read_journal(context.child("journal"), &scheme).await?;
+        let damaged = || Error::Damaged("the record of whether this disk may vote".into());
+        let mark = store.get(&KEY).map(|bytes| borsh::from_slice(bytes).map_err(|_| damaged()));
+        let mut standing = Self { scheme, store: Some(store), stage: Stage::Recovering(None) };
+        match mark.transpose()? {
+            Some(Mark::Intact { floor }) => {
+                let floor = floor.map(|bytes| standing.decode(bytes).ok_or_else(damaged));
+                let floor = floor.transpose()?;
+                let views = last.iter().chain(&floor).map(|known| known.view().get());
+                standing.stage = Stage::Probing(Box::new(Probe {
+                    nonce: context.next_u64(),
+                    finalized_view: views.max().unwrap_or(0),
+                    floor,
+                    votes,
+                    answered: Vec::new(),
+                    forgot: false,
+                    deadline: None,
+                }));
+            }
+            Some(Mark::Recovering) | None => standing.begin_recovery().await?,
+        }
+        Ok((standing, last))
+    }
+
+    pub fn role(&self) -> Role {
+        match self.stage {
+            Stage::Probing(_) => Role::Probing,
+            Stage::Recovering(_) => Role::Recovering,
+            Stage::Voting => Role::Voting,
+        }
+    }
+
+    /// The nonce to probe `peer` with, if we still wait for its answer.
+    pub fn probe_for(&self, peer: u8) -> Option<u64> {
+        let Stage::Probing(probe) = &self.stage else { return None };
+        (!probe.answered.contains(&peer)).then_some(probe.nonce)
+    }
+
+    /// Takes a peer's answer to our probe, believing only what bears our own signature.
+    pub fn answered(
+        &mut self,
+        rng: &mut E,
+        me: u8,
+        (peer, nonce): (u8, u64),
+        votes: Vec<Vec<u8>>,
+        finalization: Option<Vec<u8>>,
+    ) {
+        if self.probe_for(peer) != Some(nonce) {
+            return;
+        }
+        let finalization = finalization.and_then(|bytes| self.decode(bytes));
+        let Stage::Probing(probe) = &mut self.stage else { return };
+        probe.answered.push(peer);
+        for vote in votes.into_iter().filter_map(|it| Vote::decode(bytes::Bytes::from(it)).ok()) {
+            probe.forgot |= vote.view().get() > probe.finalized_view
+                && !probe.votes.iter().any(|known| known.encode() == vote.encode())
+                && voter(&self.scheme, &vote) == Some(me);
+        }
+        // Peers forget votes when they restart, but not their last finalization.
+        if let Some(shown) = finalization {
+            let is_ours =
+                |vote: &Vote| matches!(vote, Vote::Finalize(it) if it.proposal == shown.proposal);
+            probe.forgot |= shown.view().get() > probe.finalized_view
+                && shown.certificate.signers.iter().any(|signer| signer.get() == u32::from(me))
+                && !probe.votes.iter().any(is_ours)
+                && shown.verify(rng, &self.scheme, &Sequential);
+        }
+    }
+
+    /// Ends the probe if it can be ended. Once a quorum has answered, the rest get `grace`.
+    pub async fn conclude_probe(
+        &mut self,
+        federation: &Federation,
+        grace: Duration,
+        now: SystemTime,
+    ) -> Result<Option<Permit>, Error> {
+        let Stage::Probing(probe) = &mut self.stage else { return Ok(None) };
+        if probe.forgot {
+            return self.begin_recovery().await.map(|()| None);
+        }
+        let heard = probe.answered.len() + 1;
+        if heard < quorum(federation.size())
+            || (heard < federation.size() && now < *probe.deadline.get_or_insert(now + grace))
+        {
+            return Ok(None);
+        }
+        let floor = probe.floor.take();
+        self.stage = Stage::Voting;
+        Ok(Some(Permit(floor)))
+    }
+
+    /// Ends the recovery if it can be ended. `fresh` describes `latest`, if that is fresh.
+    pub async fn conclude_recovery(
+        &mut self,
+        latest: &Finalization,
+        fresh: Option<Fresh>,
+        delivered_height: u64,
+    ) -> Result<Option<Permit>, Error> {
+        let Stage::Recovering(first) = &mut self.stage else { return Ok(None) };
+        *first = first.or(fresh);
+        let Some(Fresh { view, height }) = *first else { return Ok(None) };
+        if latest.view().get() < view + OPTIMISTIC_VIEWS || delivered_height < height {
+            return Ok(None);
+        }
+        self.write(Mark::Intact { floor: Some(latest.encode().to_vec()) }).await?;
+        info!(view = latest.view().get(), "recovered: voting again");
+        self.stage = Stage::Voting;
+        Ok(Some(Permit(Some(latest.clone()))))
+    }
+
+    /// Persisted, because the peer that showed us the loss may be gone at the next boot.
+    async fn begin_recovery(&mut self) -> Result<(), Error> {
+        warn!("this disk is empty or old: following without voting until it has caught up");
+        self.stage = Stage::Recovering(None);
+        self.write(Mark::Recovering).await
+    }
+
+    async fn write(&mut self, mark: Mark) -> Result<(), Error> {
+        let store = self.store.take().ok_or(Error::Stopped)?;
+        self.store = Some(store.put_sync(KEY, encode(&mark)).await.map_err(Error::disk)?);
+        Ok(())
+    }
+
+    fn decode(&self, bytes: Vec<u8>) -> Option<Finalization> {
+        let config = self.scheme.certificate_codec_config();
+        Finalization::decode_cfg(bytes::Bytes::from(bytes), &config).ok()
+    }
+}
+
+async fn open_store<E: Runtime>(context: E) -> Result<Store<E>, Error> {
+    let partition = "ordering-standing".into();
+    let config = metadata::Config { partition, codec_config: ((0..=1 << 16).into(), ()) };
+    Metadata::init(context, config).await.map_err(Error::disk)
+}

@@ -1,0 +1,74 @@
+//! Doubles the timeouts while nothing is finalized, and halves them when they are more than ample.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
+
+use crate::{
+    elapsed,
+    limits::{MAILBOX_MESSAGES_MAX, TIMEOUT_DOUBLINGS_MAX},
+};
+
+/// Timeouts double after this many have passed with no finalization: enough for two dead leaders.
+const STALL_TIMEOUTS: u32 = 4;
+/// Timeouts halve after this many finalizations in a row that would have met the shorter ones.
+const CALM_FINALIZATIONS: u32 = 8;
+
+pub(super) struct Timeouts {
+    base: Duration,
+    doublings: u32,
+    stalled: Duration,
+    last_tick: SystemTime,
+    calm: u32,
+    /// When we saw each view's proposal.
+    proposed: BTreeMap<u64, SystemTime>,
+}
+
+impl Timeouts {
+    pub fn new(base: Duration, now: SystemTime) -> Self {
+        let (stalled, proposed) = (Duration::ZERO, BTreeMap::new());
+        Self { base, doublings: 0, stalled, last_tick: now, calm: 0, proposed }
+    }
+
+    pub fn slowdown(&self) -> u32 {
+        1 << self.doublings
+    }
+
+    /// The leader timeout now in force. All others are multiples of it.
+    pub fn leader(&self) -> Duration {
+        self.base * self.slowdown()
+    }
+
+    /// Time without a quorum does not count. No timeout would help, and a long one would slow the
+    /// return to service.
+    pub fn tick(&mut self, quorum_is_up: bool, now: SystemTime) {
+        let passed = elapsed(std::mem::replace(&mut self.last_tick, now), now);
+        if quorum_is_up {
+            self.stalled += passed.min(self.base);
+        }
+        if self.stalled > self.leader() * STALL_TIMEOUTS && self.doublings < TIMEOUT_DOUBLINGS_MAX {
+            self.doublings += 1;
+            self.calm = 0;
+        }
+    }
+
+    pub fn proposed(&mut self, view: u64, now: SystemTime) {
+        self.proposed.entry(view).or_insert(now);
+        if self.proposed.len() > MAILBOX_MESSAGES_MAX {
+            self.proposed.pop_first();
+        }
+    }
+
+    pub fn finalized(&mut self, view: u64, now: SystemTime) {
+        self.stalled = Duration::ZERO;
+        let proposed = self.proposed.get(&view).copied();
+        self.proposed = self.proposed.split_off(&(view + 1));
+        let Some(proposed) = proposed else { return };
+        self.calm = if elapsed(proposed, now) < self.leader() / 2 { self.calm + 1 } else { 0 };
+        if self.calm == CALM_FINALIZATIONS {
+            self.calm = 0;
+            self.doublings = self.doublings.saturating_sub(1);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! What guardians say to each other, apart from the engine's votes and certificates.
+//!
+//! Any message may be lost. Whoever lacks something asks for it again.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Cut, Digest, SignedBatch, Tip};
+
+/// A large message, on the fourth channel. It yields to all others.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Bulk {
+    /// The next batch in the sender's own lane.
+    Push(SignedBatch),
+    /// Answers [`Control::GetBatches`], newest first. It may stop short.
+    Batches(Vec<SignedBatch>),
+    /// Answers [`Control::GetBlocks`], newest first. It may stop short.
+    Blocks(Vec<Cut>),
+}
+
+/// A small message, on the fifth channel.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Control {
+    /// The block behind the digest that the sender is about to propose.
+    Proposal(Cut),
+    /// Sent to all, many times a second.
+    Report(Report),
+    /// Asks for a block and those before it.
+    GetBlocks {
+        /// The newest block wanted.
+        digest: Digest,
+        /// The height that the sender has already.
+        above: u64,
+    },
+    /// Asks for a batch and those before it in its lane.
+    GetBatches {
+        /// Whose lane.
+        author: u8,
+        /// The newest batch wanted.
+        tip: Tip,
+        /// The sequence number that the sender has already.
+        above: u64,
+    },
+    /// Asks, with a nonce, for the newest things that the sender has signed.
+    Probe(u64),
+    /// Answers [`Control::Probe`].
+    Signed {
+        /// The probe's nonce.
+        nonce: u64,
+        /// The asker's newest vote of each kind, in the engine's encoding.
+        votes: Vec<Vec<u8>>,
+        /// The newest finalization, which may bear the asker's signature too.
+        finalization: Option<Vec<u8>>,
+    },
+}
+
+/// Where a guardian stands. Nothing here is proven, so safety rests on none of it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// It can serve the blocks above this height.
+    pub pruned_height: u64,
+    /// The height of its last committed block.
+    pub committed_height: u64,
+    /// How far it could order each lane now.
+    pub tips: Vec<Tip>,
+    /// Whether it votes.
+    pub voting: bool,
+    /// The term whose leader it wants replaced.
+    pub complaint: Option<u64>,
+}
+
+pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("a vector takes any bytes")
+}
