@@ -28,6 +28,7 @@ enum Command {
     Dev(dev::Command),
     #[command(subcommand)]
     Ceremony(ceremony::Command),
+    Gateway(harbormint_gateway::Config),
     Reserve(reserve::Command),
     VerifyHistory(verify_history::Command),
 }
@@ -38,6 +39,7 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Dev(command) => command.run(),
         Command::Ceremony(command) => command.run(),
+        Command::Gateway(config) => harbormint_gateway::serve(config).map_err(Into::into),
         Command::Reserve(command) => command.run(),
         Command::VerifyHistory(command) => command.run(),
     };
