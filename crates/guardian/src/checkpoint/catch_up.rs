@@ -1,0 +1,160 @@
+//! Turns a certified checkpoint into this guardian's state. Nothing is replayed or verified again:
+//! the checkpoint names every byte by hash.
+
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use commonware_macros::select;
+use commonware_p2p::Sender;
+use harbormint_store::{
+    Files,
+    transfer::{Fetcher, Progress},
+};
+use tokio::sync::Mutex as AsyncMutex;
+
+use super::{Certified, Checkpoint, notary::Desk, shelf::Shelf};
+use crate::{
+    Error, Phase, Runtime,
+    guardian::Guardian,
+    limits::{CHECKPOINTS_KEPT, NEWS_INTERVAL, SUPERSEDED_PATIENCE},
+};
+
+pub(crate) struct CatchUp<E: Runtime, S: Sender> {
+    pub guardian: Arc<Guardian<E>>,
+    pub desk: Desk,
+    pub shelf: Arc<AsyncMutex<Shelf<E>>>,
+    pub fetcher: Fetcher<E, S>,
+}
+
+impl<E: Runtime, S: Sender> CatchUp<E, S> {
+    /// Loads the state on our own disk, with the peers' help if it is damaged.
+    pub async fn restore(&self) -> Result<Checkpoint, Error> {
+        let newest = {
+            let shelf = self.shelf.lock().await;
+            shelf.show(&self.guardian);
+            shelf.kept.back().cloned()
+        };
+        match newest {
+            None => Ok(Checkpoint::genesis(&self.guardian.federation)),
+            Some(own) if self.install(&own.checkpoint).await? => Ok(own.checkpoint),
+            Some(own) => self.run(Some(own)).await,
+        }
+    }
+
+    /// Moves to `target`, or else to the newest certified checkpoint.
+    pub async fn run(&self, mut target: Option<Certified>) -> Result<Checkpoint, Error> {
+        let mut shelf = self.shelf.lock().await;
+        let certified = loop {
+            let endorsement = match &target {
+                Some(target) => target.endorsement.clone(),
+                None => self.desk.newest().expect("one was known, and none is forgotten"),
+            };
+            let epoch = endorsement.heading.epoch;
+            let fetch = async {
+                let certified = match target.take() {
+                    Some(target) => target,
+                    None => self.desk.download(endorsement).await?,
+                };
+                self.fetch(&certified.checkpoint).await.map(|()| certified)
+            };
+            let certified = select! {
+                certified = fetch => certified?,
+                () = self.superseded(epoch) => continue,
+            };
+            if self.install(&certified.checkpoint).await? {
+                break certified;
+            }
+        };
+        let checkpoint = certified.checkpoint.clone();
+        // The shelf first: once ordering has jumped, no restart may begin from an older anchor.
+        shelf.keep(&self.guardian, certified).await?;
+        shelf.ordering.jump(checkpoint.anchor.clone());
+        tracing::info!(epoch = checkpoint.epoch, position = %checkpoint.books.mark().position, "caught up to a checkpoint");
+        Ok(checkpoint)
+    }
+
+    /// Returns false, and changes nothing, if a file is missing or damaged.
+    async fn install(&self, checkpoint: &Checkpoint) -> Result<bool, Error> {
+        checkpoint.books.check()?;
+        let mut state = self.guardian.state.write().await;
+        match state.store.advance(&checkpoint.manifest).await {
+            Ok(()) => {}
+            Err(harbormint_store::Error::Damaged(files)) => {
+                tracing::warn!(?files, "files are missing or damaged, and will be fetched");
+                return Ok(false);
+            }
+            Err(error) => return Err(error.into()),
+        }
+        state.books = checkpoint.books.clone();
+        self.guardian.monitor.show_books(&state.books);
+        Ok(true)
+    }
+
+    async fn fetch(&self, checkpoint: &Checkpoint) -> Result<(), Error> {
+        let context = &self.guardian.context;
+        let mut fetch = self.fetcher.fetch(&checkpoint.manifest.files());
+        let (progress, since) = (fetch.progress(), context.current());
+        let mut logged = SystemTime::UNIX_EPOCH;
+        loop {
+            let now = context.current();
+            let phase = phase(*progress.borrow(), now.duration_since(since).unwrap_or_default());
+            self.guardian.monitor.update(|status| status.phase = phase);
+            if now > logged + Duration::from_secs(2) {
+                tracing::info!(epoch = checkpoint.epoch, "{phase}");
+                logged = now;
+            }
+            select! {
+                done = &mut fetch => return Ok(done?),
+                () = context.sleep(NEWS_INTERVAL) => {},
+            }
+        }
+    }
+
+    /// Returns when the peers may have dropped the tail of `epoch`. What has been fetched by then
+    /// is not lost, since every later checkpoint has the same segments and more.
+    async fn superseded(&self, epoch: u64) {
+        let mut waited = Duration::ZERO;
+        loop {
+            let ahead = self.desk.newest().map_or(0, |n| n.heading.epoch.saturating_sub(epoch));
+            if ahead >= CHECKPOINTS_KEPT as u64 || waited >= SUPERSEDED_PATIENCE {
+                return;
+            }
+            self.guardian.context.sleep(NEWS_INTERVAL).await;
+            if ahead > 0 {
+                waited += NEWS_INTERVAL;
+            }
+        }
+    }
+}
+
+/// Fetches each file again that is found damaged while the guardian runs.
+pub(crate) async fn repair<E: Runtime, S: Sender>(
+    files: Files<E>,
+    fetcher: Fetcher<E, S>,
+) -> Result<Infallible, Error> {
+    let mut damaged = files.damaged();
+    loop {
+        let wanted = damaged.borrow_and_update().clone();
+        if wanted.is_empty() {
+            damaged.changed().await.map_err(|_| Error::Stopped)?;
+            continue;
+        }
+        select! {
+            done = fetcher.fetch(&wanted) => done?,
+            changed = damaged.changed() => changed.map_err(|_| Error::Stopped)?,
+        }
+    }
+}
+
+fn phase(Progress { done_bytes, total_bytes }: Progress, elapsed: Duration) -> Phase {
+    let left_bytes = u128::from(total_bytes.saturating_sub(done_bytes));
+    let ms_left = (left_bytes * elapsed.as_millis()).checked_div(done_bytes.into());
+    Phase::CatchingUp {
+        done_bytes,
+        total_bytes,
+        seconds_left: ms_left.map(|ms| ms.div_ceil(1000) as u64),
+    }
+}

@@ -1,0 +1,85 @@
+//! The certified checkpoints on this guardian's disk, and the pruning that they allow.
+
+use std::collections::VecDeque;
+
+use commonware_runtime::Storage;
+use harbormint_ordering::Handle;
+use harbormint_protocol::{Federation, decode, encode};
+use harbormint_store::Files;
+
+use super::Certified;
+use crate::{
+    Error, Runtime, folder, guardian::Guardian, limits::CHECKPOINTS_KEPT, metrics::show,
+    validate::Checked,
+};
+
+const PARTITION: &str = "checkpoints";
+
+/// A guardian restarts from the newest of these, and replays the blocks after it.
+pub(crate) struct Shelf<E: Runtime> {
+    /// Oldest first.
+    pub kept: VecDeque<Certified>,
+    pub files: Files<E>,
+    pub ordering: Handle<Checked>,
+}
+
+/// Reads the checkpoints that are whole, oldest first, and removes what a crash left half written.
+pub(crate) async fn load(
+    disk: &impl Storage,
+    federation: &Federation,
+) -> Result<VecDeque<Certified>, Error> {
+    let mut kept = VecDeque::new();
+    for (name, bytes) in folder::read_all(disk, PARTITION).await? {
+        match decode::<Certified>(&bytes) {
+            Ok(certified) if certified.verify(federation) => kept.push_back(certified),
+            _ => folder::remove(disk, PARTITION, &name).await?,
+        }
+    }
+    Ok(kept)
+}
+
+pub(crate) async fn write(disk: &impl Storage, certified: &Certified) -> Result<(), Error> {
+    folder::write(disk, PARTITION, &name(certified), encode(certified)).await
+}
+
+impl<E: Runtime> Shelf<E> {
+    /// The epoch of the newest checkpoint.
+    pub fn epoch(&self) -> u64 {
+        self.kept.back().map_or(0, |certified| certified.checkpoint.epoch)
+    }
+
+    /// Adds a checkpoint *whose files are on disk*, and drops what is no longer needed.
+    ///
+    /// The one before stays, with its files and blocks, for peers that are a little behind.
+    pub async fn keep(
+        &mut self,
+        guardian: &Guardian<E>,
+        certified: Certified,
+    ) -> Result<(), Error> {
+        if certified.checkpoint.epoch > self.epoch() {
+            write(&guardian.context, &certified).await?;
+            self.kept.push_back(certified);
+        }
+        self.show(guardian);
+        while self.kept.len() > CHECKPOINTS_KEPT {
+            folder::remove(&guardian.context, PARTITION, &name(&self.kept[0])).await?;
+            self.kept.pop_front();
+        }
+        if self.kept.len() == CHECKPOINTS_KEPT {
+            self.ordering.prune(self.kept[0].checkpoint.anchor.height());
+        }
+        let manifests: Vec<_> =
+            self.kept.iter().map(|kept| kept.checkpoint.manifest.clone()).collect();
+        Ok(self.files.retain(&manifests).await?)
+    }
+
+    pub fn show(&self, guardian: &Guardian<E>) {
+        guardian.monitor.update(|status| status.certified_epoch = self.epoch());
+        show(&guardian.metrics.certified_epoch, self.epoch());
+    }
+}
+
+/// Big-endian, so that names sort as epochs do.
+fn name(certified: &Certified) -> [u8; 8] {
+    certified.checkpoint.epoch.to_be_bytes()
+}

@@ -1,0 +1,35 @@
+//! Why a guardian stopped.
+
+use std::{io, path::PathBuf};
+
+/// Something that a guardian cannot work around. It stops rather than give a wrong answer.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("cannot read {0}: {1}")]
+    File(PathBuf, io::Error),
+    #[error("{0}")]
+    Config(String),
+    #[error("the key file does not match any guardian in the federation file")]
+    ForeignKeys,
+    #[error("the data folder belongs to another federation")]
+    ForeignFolder,
+    #[error("cannot listen on {0}: {1}")]
+    Listen(std::net::SocketAddr, String),
+    #[error("cannot use the data folder (is the disk full?): {0}")]
+    Disk(#[source] commonware_runtime::Error),
+    #[error("{0} (is the disk full?)")]
+    Store(#[from] harbormint_store::Error),
+    #[error(transparent)]
+    Ordering(#[from] harbormint_ordering::Error),
+    #[error(transparent)]
+    Transport(#[from] harbormint_transport::Error),
+    #[error(transparent)]
+    Imbalance(#[from] harbormint_ledger::Imbalance),
+    #[error("block {0} holds a batch that no honest guardian would vote for")]
+    InvalidBlock(u64),
+    #[error("this guardian's state at the end of epoch {0} differs from the certified one")]
+    Diverged(u64),
+    #[error("a part of the guardian has stopped")]
+    Stopped,
+}

@@ -1,0 +1,212 @@
+//! The one task that changes the state. It applies blocks, ends epochs, catches up when it is far
+//! behind, and decides when the guardian may answer.
+
+use std::{convert::Infallible, mem::discriminant, pin::pin, sync::Arc, time::SystemTime};
+
+use commonware_macros::select;
+use commonware_p2p::Sender;
+use futures::FutureExt;
+use harbormint_ordering::{Anchor, Block, Event, Events, Role};
+use harbormint_protocol::GuardianId;
+use tokio::sync::watch;
+
+use crate::{
+    Checkpoint, Error, Misconduct, Phase, Runtime, apply,
+    checkpoint::catch_up::CatchUp,
+    guardian::Guardian,
+    limits::{FOLLOW_INTERVAL, JUMP_PATIENCE, JUMP_POSITIONS_MIN, LIVE_LAG_BLOCKS_MAX},
+    metrics::show,
+    validate::Checked,
+};
+
+struct Follower<E: Runtime, S: Sender> {
+    guardian: Arc<Guardian<E>>,
+    catch_up: CatchUp<E, S>,
+    ordering: watch::Receiver<harbormint_ordering::Status>,
+    live: watch::Sender<bool>,
+    place: Place,
+    /// Every block that this disk remembers has been applied.
+    replayed: bool,
+    /// What was final when this guardian was first allowed to vote.
+    voting_from: Option<u64>,
+    /// Since when a certified checkpoint has been ahead, and no block has come.
+    stuck_since: Option<SystemTime>,
+}
+
+/// How far the state goes. All of it follows from the blocks, so epochs end alike everywhere.
+struct Place {
+    height: u64,
+    epoch: u64,
+    epoch_blocks: u64,
+    epoch_batch_bytes: u64,
+}
+
+pub(crate) async fn run<E: Runtime, S: Sender>(
+    catch_up: CatchUp<E, S>,
+    mut events: Events<Checked>,
+    ordering: watch::Receiver<harbormint_ordering::Status>,
+    live: watch::Sender<bool>,
+) -> Result<Infallible, Error> {
+    let guardian = catch_up.guardian.clone();
+    let mut follower = Follower {
+        place: Place::after(&catch_up.restore().await?),
+        guardian: guardian.clone(),
+        catch_up,
+        ordering,
+        live,
+        replayed: false,
+        voting_from: None,
+        stuck_since: None,
+    };
+    let mut tick = pin!(guardian.context.sleep(FOLLOW_INTERVAL));
+    loop {
+        follower.show();
+        select! {
+            () = &mut tick => {
+                follower.take_stock().await?;
+                tick.set(guardian.context.sleep(FOLLOW_INTERVAL));
+            },
+            event = events.recv() => follower.handle(event?).await?,
+        }
+    }
+}
+
+impl<E: Runtime, S: Sender> Follower<E, S> {
+    async fn handle(&mut self, event: Event<Checked>) -> Result<(), Error> {
+        match event {
+            // It was queued before we jumped over it.
+            Event::Block(block) if block.anchor.height() <= self.place.height => {}
+            Event::Block(block) => self.apply(block).await?,
+            Event::Replayed => self.replayed = true,
+            Event::Evidence(evidence) => {
+                let guardian = self.guardian.clone();
+                let case = async move { guardian.try_case(Misconduct::Ordering(evidence)).await };
+                self.guardian.context.child("evidence").spawn(|_| case);
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply(&mut self, block: Block<Checked>) -> Result<(), Error> {
+        assert_eq!(block.anchor.height(), self.place.height + 1, "blocks come without gaps");
+        apply::block(&self.guardian, &block).await?;
+        self.stuck_since = None;
+
+        let (place, rules) = (&mut self.place, self.guardian.federation.charter().epochs);
+        place.height += 1;
+        place.epoch_blocks += 1;
+        place.epoch_batch_bytes +=
+            block.batches.iter().map(|b| b.payload.len() as u64).sum::<u64>();
+        if place.epoch_blocks >= rules.blocks_max
+            || place.epoch_batch_bytes >= rules.batch_bytes_max
+        {
+            self.end_epoch(block.anchor).await?;
+        }
+        Ok(())
+    }
+
+    /// Freezes the state. Writing and signing it go on beside the next blocks.
+    async fn end_epoch(&mut self, anchor: Anchor) -> Result<(), Error> {
+        let epoch = self.place.epoch + 1;
+        self.place =
+            Place { height: anchor.height(), epoch, epoch_blocks: 0, epoch_batch_bytes: 0 };
+        let (books, manifest) = {
+            let mut state = self.guardian.state.write().await;
+            let rules = self.guardian.federation.charter().epochs;
+            let seal = state.store.tail_entries() >= rules.segment_entries_min;
+            (state.books.clone(), state.store.snapshot(seal))
+        };
+        books.check()?;
+        let snapshot =
+            async move { Ok(Checkpoint { epoch, anchor, books, manifest: manifest.await? }) };
+        self.catch_up.desk.snapshots.send(snapshot.boxed()).await.map_err(|_| Error::Stopped)
+    }
+
+    async fn take_stock(&mut self) -> Result<(), Error> {
+        if self.is_far_behind() {
+            self.enter(Phase::CatchingUp { done_bytes: 0, total_bytes: 0, seconds_left: None });
+            self.place = Place::after(&self.catch_up.run(None).await?);
+            self.stuck_since = None;
+            self.show();
+        }
+        let phase = self.phase();
+        self.enter(phase);
+        Ok(())
+    }
+
+    /// Whether to fetch the newest checkpoint rather than apply the blocks up to it.
+    fn is_far_behind(&mut self) -> bool {
+        let newest = self.catch_up.desk.newest().map(|newest| newest.heading);
+        let Some(newest) = newest.filter(|newest| newest.height > self.place.height) else {
+            return false;
+        };
+        let position = self.guardian.monitor.read(|status| status.mark.position);
+        let now = self.guardian.context.current();
+        self.ordering.borrow().needs_jump
+            || newest.position.0.saturating_sub(position.0) >= JUMP_POSITIONS_MIN
+            || now >= *self.stuck_since.get_or_insert(now) + JUMP_PATIENCE
+    }
+
+    /// Promises 3 and 8: a guardian answers only when it is past all that it ever signed.
+    ///
+    /// With an intact disk, that is the end of the replay. With a lost one, it is what was final
+    /// when ordering let it vote again. Being close to the peers as well only spares clients a wait.
+    fn phase(&mut self) -> Phase {
+        let ordering = self.ordering.borrow().clone();
+        let voting_from = match ordering.role {
+            Role::Voting => *self.voting_from.get_or_insert(ordering.finalized_height),
+            Role::Probing => return Phase::Probing,
+            Role::Recovering => {
+                self.voting_from = None;
+                return Phase::Recovering;
+            }
+        };
+        if *self.live.borrow() {
+            return Phase::Live;
+        }
+        if !self.replayed {
+            return Phase::Starting;
+        }
+        let (desk, federation) = (&self.catch_up.desk, &self.guardian.federation);
+        let Some(peers) = desk.peers_height(federation.f(), federation.t()) else {
+            return Phase::Probing;
+        };
+        let certified = desk.newest().map_or(0, |newest| newest.heading.height);
+        let needed = voting_from.max(certified).max(peers.saturating_sub(LIVE_LAG_BLOCKS_MAX));
+        match needed.saturating_sub(self.place.height) {
+            0 => Phase::Live,
+            blocks_behind => Phase::Following { blocks_behind },
+        }
+    }
+
+    fn enter(&self, phase: Phase) {
+        let is_live = phase == Phase::Live;
+        self.live.send_if_modified(|live| std::mem::replace(live, is_live) != is_live);
+        show(&self.guardian.metrics.live, u8::from(is_live));
+        self.guardian.monitor.update(|status| {
+            if discriminant(&status.phase) != discriminant(&phase) {
+                tracing::info!(position = %status.mark.position, "{phase}");
+            }
+            status.phase = phase;
+        });
+    }
+
+    fn show(&self) {
+        let leader = self.ordering.borrow().leader.map(GuardianId);
+        self.guardian.monitor.update(|status| {
+            (status.height, status.epoch, status.leader) =
+                (self.place.height, self.place.epoch, leader);
+        });
+    }
+}
+
+impl Place {
+    fn after(checkpoint: &Checkpoint) -> Self {
+        Self {
+            height: checkpoint.anchor.height(),
+            epoch: checkpoint.epoch,
+            epoch_blocks: 0,
+            epoch_batch_bytes: 0,
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! What the steps of the pipeline share.
+
+use std::sync::Arc;
+
+use commonware_utils::sync::Mutex;
+use harbormint_protocol::{
+    Bulletin, Federation, GuardianId, GuardianKeys, Header, OpenBulletin, Statement,
+};
+use tokio::sync::{RwLock, Semaphore, mpsc};
+
+use crate::{
+    Conviction, Monitor, Runtime, admit::Gates, metrics::Metrics, pool::Pool, spread::Admitted,
+    state::State, watches::Watches,
+};
+
+pub(crate) struct Guardian<E: Runtime> {
+    pub context: E,
+    pub federation: Arc<Federation>,
+    pub keys: Arc<GuardianKeys>,
+    pub me: GuardianId,
+    /// Only the task in `follow.rs` writes to it.
+    pub state: RwLock<State<E>>,
+    pub watches: Mutex<Watches>,
+    pub pool: Pool<E>,
+    pub gates: Gates,
+    pub sign_jobs: Arc<Semaphore>,
+    pub lane: mpsc::Sender<Admitted>,
+    /// Bounded by there being one conviction for each guardian and offence.
+    pub docket: mpsc::UnboundedSender<Conviction>,
+    pub monitor: Monitor,
+    pub metrics: Arc<Metrics>,
+}
+
+impl<E: Runtime> Guardian<E> {
+    /// Puts this guardian's name to `statements`.
+    pub fn attest(&self, statements: Vec<Statement>) -> OpenBulletin {
+        let header = Header { guardian: self.me, mark: self.monitor.read(|status| status.mark) };
+        Bulletin::sign(&self.keys.identity, self.federation.id(), header, statements)
+    }
+}

@@ -1,0 +1,56 @@
+//! A guardian: keeps the ledger with its peers, and signs for the requests that it accepts.
+//!
+//! A request passes through these files in this order:
+//!
+//! | file | step |
+//! |---|---|
+//! | `session.rs` | A client's frames arrive. |
+//! | `intake.rs` | Requests that the ledger has already decided are answered. |
+//! | `admit.rs` | The rest are verified. Garbage stops here. |
+//! | `spread.rs` | They go into this guardian's lane. |
+//! | `validate.rs` | Every other guardian verifies them before it votes. |
+//! | `apply.rs` | Finalized blocks go through the ledger. |
+//! | `sign.rs` | Accepted requests get their shares. |
+//! | `reply.rs` | Statements go out, many under one signature. |
+//!
+//! `follow.rs` decides when the guardian may answer, and [`checkpoint`] lets it catch up.
+//!
+//! All but the `process` module takes its clock, randomness, disk and network from a commonware
+//! runtime, so the simulator runs the same code. Nothing here knows how to cheat.
+
+mod admit;
+mod apply;
+mod batches;
+pub mod checkpoint;
+mod chores;
+mod docket;
+mod error;
+mod folder;
+mod follow;
+mod guardian;
+mod intake;
+mod limits;
+mod metrics;
+mod misconduct;
+mod payouts;
+mod pool;
+mod process;
+mod read;
+mod reply;
+mod run;
+mod session;
+mod sign;
+mod spread;
+mod state;
+mod status;
+mod validate;
+mod watches;
+
+pub use checkpoint::{Certified, Checkpoint};
+pub use docket::Conviction;
+pub use error::Error;
+pub use folder::initialize_folder;
+pub use misconduct::Misconduct;
+pub use process::{Config, initialize, initialize_from, serve};
+pub use run::{Channels, Runtime, Setup, connect, run, run_on};
+pub use status::{Monitor, Phase, Status};

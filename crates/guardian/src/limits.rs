@@ -1,0 +1,99 @@
+//! Every bound and delay that is this guardian's own choice.
+
+use std::time::Duration;
+
+// Sessions.
+
+/// Clients connected at once.
+pub const SESSIONS_MAX: usize = 16_384;
+/// A session is not read while more replies than this wait for it.
+pub const OUTBOX_BYTES_PAUSE: usize = 512 << 10;
+/// A session is closed when more replies than this wait for it.
+pub const OUTBOX_BYTES_MAX: usize = 16 << 20;
+/// Statements go into a bulletin until it is this long. The last may add 128 KiB.
+pub const BULLETIN_BYTES_TARGET: usize = 256 << 10;
+/// Notices in one frame.
+pub const FRAME_NOTICES_MAX: usize = 4096;
+/// Queries that are looked up in one view of the ledger.
+pub const INTAKE_QUERIES_MAX: usize = 512;
+/// Slow jobs that wait for one session.
+pub const CHORES_QUEUED_MAX: usize = 256;
+/// Slow jobs that run for one session.
+pub const CHORES_RUNNING_MAX: usize = 16;
+/// How long the reserve has to answer.
+pub const RESERVE_TIMEOUT: Duration = Duration::from_secs(15);
+
+// Watches.
+
+/// Requests watched in each of two generations. A flood ages the older one out early.
+pub const WATCHES_MAX: usize = 500_000;
+/// Sessions that watch one request. Others can still ask once it is decided.
+pub const WATCHERS_MAX: usize = 32;
+
+// Admission.
+
+/// Requests of one session that wait to be verified.
+pub const ADMIT_QUEUE_REQUESTS_MAX: usize = 1024;
+/// Bytes of such requests.
+pub const ADMIT_QUEUE_BYTES_MAX: usize = 2 << 20;
+/// A request that has waited this long to be verified is turned away.
+pub const ADMIT_WAIT_MAX: Duration = Duration::from_millis(400);
+/// No request is admitted while work waits this long for a core.
+pub const POOL_WAIT_MAX: Duration = Duration::from_millis(120);
+/// What a client is told when it is turned away.
+pub const RETRY_AFTER_MS: u32 = 250;
+/// Notes in the first batch of a session, and in each batch of a forger.
+pub const PROBATION_NOTES_MAX: usize = 64;
+
+// Batches.
+
+/// The least time between two verification batches of one source. Each pays for its pairings.
+pub const VERIFY_GAP: Duration = Duration::from_millis(20);
+/// A verification batch starts at once when it has this many notes, in and out.
+pub const VERIFY_NOTES_TARGET: usize = 1024;
+/// Batches from peers that wait to be verified. Ordering has a tighter bound of its own.
+pub const VALIDATE_QUEUE_BATCHES_MAX: usize = 1024;
+/// Admitted entries that wait for a place in the lane.
+pub const LANE_QUEUE_ENTRIES_MAX: usize = 2048;
+/// The least time between two batches in this guardian's lane.
+pub const LANE_GAP: Duration = Duration::from_millis(5);
+/// Entries go into a lane batch until it is this long.
+pub const LANE_BATCH_BYTES_TARGET: usize = 128 << 10;
+/// Outputs go into a signing job until it has this many.
+pub const SIGN_OUTPUTS_TARGET: usize = 96;
+/// Signing jobs that may wait or run before the next block has to wait.
+pub const SIGN_JOBS_MAX: usize = 4096;
+
+// Payouts.
+
+/// How often unpaid payouts are delivered.
+pub const PAYOUT_INTERVAL: Duration = Duration::from_millis(200);
+/// Payouts in one delivery.
+pub const PAYOUT_DELIVERY_MAX: usize = 512;
+/// How long an acknowledgement may take to be ordered before the payout is delivered again.
+pub const PAYOUT_ORDERING_PATIENCE: Duration = Duration::from_secs(5);
+/// Redemptions are turned away while this many are unpaid.
+pub const UNPAID_MAX: usize = 10_000;
+
+// Checkpoints and catching up.
+
+/// How often a guardian tells its peers where it stands.
+pub const NEWS_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a guardian asks itself whether it is behind.
+pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
+/// Recent checkpoints of which votes, seals and bytes are remembered.
+pub const CHECKPOINTS_REMEMBERED_MAX: usize = 4;
+/// Certified checkpoints kept on disk, with their files and the blocks after them.
+pub const CHECKPOINTS_KEPT: usize = 2;
+/// A checkpoint travels in parts of this size.
+pub const CHECKPOINT_PART_BYTES: usize = 256 << 10;
+/// A checkpoint this many changes ahead is fetched. A nearer one is reached through the blocks,
+pub const JUMP_POSITIONS_MIN: u64 = 50_000;
+/// unless no block comes for this long.
+pub const JUMP_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a fetch goes on once a newer checkpoint is known.
+pub const SUPERSEDED_PATIENCE: Duration = Duration::from_secs(10);
+/// A guardian goes live when it is at most this many blocks behind its peers.
+pub const LIVE_LAG_BLOCKS_MAX: u64 = 8;
+/// How fast segments are read back to find rot: 300 million notes in about an hour.
+pub const SCRUB_BYTES_PER_S: u64 = 4_000_000;

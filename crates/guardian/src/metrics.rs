@@ -1,0 +1,123 @@
+//! Where the time goes.
+
+use std::{
+    sync::atomic::AtomicU64,
+    time::{Duration, SystemTime},
+};
+
+use commonware_runtime::telemetry::metrics::{
+    CounterFamily, GaugeFamily, MetricsExt, Registered, raw,
+};
+use commonware_runtime::telemetry::metrics::{Gauge, GaugeExt};
+use rustix::time::{ClockId, clock_gettime};
+
+/// A step on a request's way, or a kind of work beside it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Stage {
+    Intake,
+    Admit,
+    Validate,
+    /// From a batch being known as valid to its block being delivered.
+    Order,
+    Apply,
+    Sign,
+    Reply,
+    /// Shares that are asked for again, and accusations.
+    Chore,
+}
+
+type Label = [(&'static str, &'static str); 1];
+type Histograms = raw::Family<Label, raw::Histogram, fn() -> raw::Histogram>;
+
+pub(crate) struct Metrics {
+    seconds: Registered<Histograms>,
+    cpu_seconds: Registered<raw::Family<Label, raw::Counter<f64, AtomicU64>>>,
+    depth: GaugeFamily<Label>,
+    requests: CounterFamily<Label>,
+    convictions: GaugeFamily<[(&'static str, String); 2]>,
+    pub sessions: Gauge,
+    pub live: Gauge,
+    pub position: Gauge,
+    pub certified_epoch: Gauge,
+}
+
+/// Counts towards a stage's queue depth until it is dropped.
+pub(crate) struct Queued(raw::Gauge);
+
+impl Metrics {
+    pub fn new(context: &impl commonware_runtime::Metrics) -> Self {
+        let buckets = || raw::Histogram::new((0..17).map(|i| 0.000_25 * f64::from(1 << i)));
+        Self {
+            seconds: context.register(
+                "stage_seconds",
+                "Time that a batch spent in a stage, waiting included",
+                Histograms::new_with_constructor(buckets),
+            ),
+            cpu_seconds: context.family("stage_cpu_seconds", "Processor time used by a stage"),
+            depth: context.family("stage_queue_depth", "Batches that are in a stage now"),
+            requests: context.family("requests", "Requests, by what became of them here"),
+            convictions: context.family("convictions", "1 for each proof held against a guardian"),
+            sessions: context.gauge("sessions", "Clients that are connected"),
+            live: context.gauge("live", "1 while this guardian votes and answers"),
+            position: context.gauge("position", "Changes applied to the ledger"),
+            certified_epoch: context.gauge("certified_epoch", "The newest checkpoint on disk"),
+        }
+    }
+
+    /// Runs `work`, and charges this thread's processor time to `stage`.
+    pub fn charge<T>(&self, stage: Stage, work: impl FnOnce() -> T) -> T {
+        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let before = used();
+        let result = work();
+        let seconds = used().saturating_sub(before).as_secs_f64();
+        self.cpu_seconds.get_or_create(&stage.label()).inc_by(seconds);
+        result
+    }
+
+    pub fn observe(&self, stage: Stage, since: SystemTime, now: SystemTime) {
+        let elapsed = now.duration_since(since).unwrap_or_default();
+        self.seconds.get_or_create(&stage.label()).observe(elapsed.as_secs_f64());
+    }
+
+    pub fn enqueue(&self, stage: Stage) -> Queued {
+        let depth = self.depth.get_or_create(&stage.label()).clone();
+        depth.inc();
+        Queued(depth)
+    }
+
+    pub fn count(&self, fate: &'static str, requests: usize) {
+        self.requests.get_or_create(&[("fate", fate)]).inc_by(requests as u64);
+    }
+
+    pub fn convict(&self, guardian: impl ToString, offence: &str) {
+        let labels = [("guardian", guardian.to_string()), ("offence", offence.to_owned())];
+        self.convictions.get_or_create(&labels).set(1);
+    }
+}
+
+/// Sets a gauge, unless the value is too large for one.
+pub(crate) fn show(gauge: &Gauge, value: impl TryInto<i64>) {
+    let _ = gauge.try_set(value);
+}
+
+impl Drop for Queued {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+impl Stage {
+    fn label(self) -> Label {
+        let name = match self {
+            Self::Intake => "intake",
+            Self::Admit => "admit",
+            Self::Validate => "validate",
+            Self::Order => "order",
+            Self::Apply => "apply",
+            Self::Sign => "sign",
+            Self::Reply => "reply",
+            Self::Chore => "chore",
+        };
+        [("stage", name)]
+    }
+}

@@ -1,0 +1,55 @@
+//! Every kind of proof against a guardian. Its encoding is a proof file.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_ordering::{Evidence, Verdict};
+use harbormint_protocol::{Federation, GuardianId, Proof, decode};
+use harbormint_transport::keys::{self, PeerKey};
+use rand_core::CryptoRng;
+
+use crate::validate::verify_batches;
+
+/// Signed bytes that no honest guardian would have signed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Misconduct {
+    /// A lie to a client.
+    Statement(Box<Proof>),
+    /// A lie to the other guardians.
+    Ordering(Evidence),
+}
+
+impl Misconduct {
+    /// The guardian that this convicts, if it holds. It needs nothing but the federation file.
+    pub fn culprit(&self, federation: &Federation, rng: &mut impl CryptoRng) -> Option<GuardianId> {
+        let evidence = match self {
+            Self::Statement(proof) => return proof.culprit(federation),
+            Self::Ordering(evidence) => evidence,
+        };
+        match evidence.verify(&federation.id().0, &roster(federation).ok()?)? {
+            Verdict::Guilty(guardian) => Some(GuardianId(guardian)),
+            Verdict::GuiltyIfInvalid { author, payload } => {
+                let mut valid = |entries| verify_batches(federation, &[entries], rng)[0].is_some();
+                (!decode(&payload).is_ok_and(&mut valid)).then_some(GuardianId(author))
+            }
+        }
+    }
+
+    /// A short name for the offence, for logs and metrics.
+    pub fn offence(&self) -> &'static str {
+        match self {
+            Self::Statement(proof) => proof.offence(),
+            Self::Ordering(Evidence::ForkedLane(_)) => "forked_lane",
+            Self::Ordering(Evidence::DoubleVote(_)) => "double_vote",
+            Self::Ordering(Evidence::InvalidBatch { .. }) => "invalid_batch",
+        }
+    }
+}
+
+/// The guardians' identity keys, as commonware wants them.
+pub(crate) fn roster(federation: &Federation) -> Result<Vec<PeerKey>, harbormint_transport::Error> {
+    federation
+        .charter()
+        .guardians
+        .iter()
+        .map(|guardian| keys::to_peer(&guardian.identity))
+        .collect()
+}

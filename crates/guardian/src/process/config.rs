@@ -1,0 +1,111 @@
+//! What an operator tells a guardian.
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    num::{NonZeroU64, NonZeroUsize},
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+};
+
+use harbormint_ordering::Timing;
+use harbormint_protocol::{Federation, GuardianKeys};
+use harbormint_reserve::HttpReserve;
+use harbormint_store::transfer::DONATE_BYTES_PER_S;
+use serde::Deserialize;
+use zeroize::Zeroizing;
+
+use crate::{Error, Monitor, Setup};
+
+/// A guardian's folders and addresses.
+#[derive(Clone, Debug, Default, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The federation file.
+    #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
+    pub federation: PathBuf,
+
+    /// This guardian's key file: the one thing to back up.
+    #[arg(long, env = "HARBORMINT_KEYS", value_name = "FILE")]
+    pub keys: PathBuf,
+
+    /// The data folder. If it is empty or old, the guardian catches up from the others.
+    #[arg(long, env = "HARBORMINT_DATA", value_name = "FOLDER")]
+    pub data: PathBuf,
+
+    /// Where to listen for guardians [default: every interface, on the federation file's port].
+    #[arg(long, env = "HARBORMINT_LISTEN_PEERS", value_name = "IP:PORT")]
+    pub listen_peers: Option<SocketAddr>,
+
+    /// Where to listen for gateways and wallets [default: likewise].
+    #[arg(long, env = "HARBORMINT_LISTEN_CLIENTS", value_name = "IP:PORT")]
+    pub listen_clients: Option<SocketAddr>,
+
+    /// Where to serve /ready, /status, /metrics, /proofs and /federation [default: likewise].
+    #[arg(long, env = "HARBORMINT_LISTEN_HTTP", value_name = "IP:PORT")]
+    pub listen_http: Option<SocketAddr>,
+
+    /// Where to dial each guardian, in roster order [default: as in the federation file].
+    #[arg(long, env = "HARBORMINT_PEERS", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    pub peers: Option<Vec<String>>,
+
+    /// The reserve's API [default: as in the federation file].
+    #[arg(long, env = "HARBORMINT_RESERVE_URL", value_name = "URL")]
+    pub reserve_url: Option<String>,
+
+    /// How many cores to use [default: all].
+    #[arg(long, env = "HARBORMINT_THREADS")]
+    pub threads: Option<NonZeroUsize>,
+
+    /// The most to send each second to guardians that are catching up [default: 40000000].
+    #[arg(long, env = "HARBORMINT_DONATE_BYTES_PER_S", value_name = "BYTES")]
+    pub donate_bytes_per_s: Option<NonZeroU64>,
+}
+
+impl Config {
+    /// Reads the files. Also returns where to serve HTTP.
+    pub(super) fn load(&self) -> Result<(Setup<HttpReserve>, SocketAddr), Error> {
+        let federation: Federation = serde_json::from_slice(&read(&self.federation)?)
+            .map_err(|error| Error::File(self.federation.clone(), error.into()))?;
+        let keys = GuardianKeys::from_bytes(&Zeroizing::new(read(&self.keys)?))
+            .ok_or(Error::ForeignKeys)?;
+        let me = keys.owner(&federation).ok_or(Error::ForeignKeys)?;
+        let guardians = &federation.charter().guardians;
+        let public = &guardians[me.index()];
+
+        let listed = || guardians.iter().map(|guardian| guardian.peer_address.clone()).collect();
+        let peers = self.peers.clone().unwrap_or_else(listed);
+        if peers.len() != guardians.len() {
+            return Err(Error::Config(format!("`peers` must have {} addresses", guardians.len())));
+        }
+        let all_cores = || thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        let listen_http = listen(self.listen_http, &public.url, "listen-http")?;
+        tracing::info!(guardian = %me, name = public.name, federation = %federation.id(), "starting");
+        let setup = Setup {
+            listen_peers: listen(self.listen_peers, &public.peer_address, "listen-peers")?,
+            listen_clients: listen(self.listen_clients, &public.client_address, "listen-clients")?,
+            peers,
+            reserve: HttpReserve::new(&federation, self.reserve_url.as_deref()),
+            cores: self.threads.unwrap_or_else(all_cores),
+            timing: Timing::default(),
+            donate_bytes_per_s: self.donate_bytes_per_s.unwrap_or(DONATE_BYTES_PER_S),
+            monitor: Monitor::new(&federation),
+            keys: Arc::new(keys),
+            federation: Arc::new(federation),
+        };
+        Ok((setup, listen_http))
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, Error> {
+    fs::read(path).map_err(|error| Error::File(path.to_owned(), error))
+}
+
+/// The address given, or else every interface at the port in `public`.
+fn listen(given: Option<SocketAddr>, public: &str, option: &str) -> Result<SocketAddr, Error> {
+    let port = || public.trim_end_matches('/').rsplit_once(':')?.1.parse().ok();
+    given
+        .or_else(|| Some((Ipv4Addr::UNSPECIFIED, port()?).into()))
+        .ok_or_else(|| Error::Config(format!("`{public}` has no port, so `{option}` is needed")))
+}

@@ -1,0 +1,45 @@
+//! The pages that tell operators and auditors how a guardian is doing. They change nothing.
+
+use std::{convert::Infallible, net::SocketAddr, sync::Arc};
+
+use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
+use commonware_runtime::Metrics;
+use harbormint_protocol::{Federation, encode};
+use serde_json::json;
+use tokio::net::TcpListener;
+
+use crate::{Conviction, Error, Monitor, Phase};
+
+pub(super) async fn serve(
+    context: impl Metrics,
+    address: SocketAddr,
+    federation: Arc<Federation>,
+    monitor: Monitor,
+) -> Result<Infallible, Error> {
+    let context = Arc::new(context);
+    let file = bytes::Bytes::from(serde_json::to_vec(&*federation).expect("the file is JSON"));
+    let pages = Router::new()
+        .route("/ready", get(async |State(monitor)| ready(&monitor)))
+        .route("/status", get(async |State::<Monitor>(monitor)| Json(monitor.status())))
+        .route("/proofs", get(async |State(monitor)| proofs(&monitor)))
+        .route("/metrics", get(async move || context.encode()))
+        .route("/federation", get(async move || ([("content-type", "application/json")], file)))
+        .with_state(monitor);
+
+    let failed = |error: std::io::Error| Error::Listen(address, error.to_string());
+    let listener = TcpListener::bind(address).await.map_err(failed)?;
+    axum::serve(listener, pages).await.map_err(failed)?;
+    Err(Error::Stopped)
+}
+
+fn ready(monitor: &Monitor) -> (StatusCode, String) {
+    let phase = monitor.read(|status| status.phase);
+    let code = if phase == Phase::Live { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (code, format!("{phase}\n"))
+}
+
+/// Each `proof` is a proof file, in hex.
+fn proofs(monitor: &Monitor) -> Json<Vec<serde_json::Value>> {
+    let show = |Conviction { guardian, misconduct }| json!({ "guardian": guardian, "offence": misconduct.offence(), "proof": hex::encode(encode(&misconduct)) });
+    Json(monitor.convictions().into_iter().map(show).collect())
+}

@@ -1,0 +1,197 @@
+//! Sends a session its replies: all that is waiting goes under one signature.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use commonware_runtime::SinkOf;
+use commonware_utils::sync::Mutex;
+use harbormint_protocol::{
+    Notice, Reply, RequestId, Statement, encode, limits::BULLETIN_STATEMENTS_MAX,
+};
+use harbormint_transport::session::Sender;
+use tokio::sync::Notify;
+
+use crate::{
+    Runtime,
+    guardian::Guardian,
+    limits::{
+        BULLETIN_BYTES_TARGET, FRAME_NOTICES_MAX, OUTBOX_BYTES_MAX, OUTBOX_BYTES_PAUSE,
+        RETRY_AFTER_MS,
+    },
+    metrics::Stage,
+};
+
+/// Takes replies for one session. It never waits: a client that falls too far behind is dropped.
+#[derive(Clone)]
+pub(crate) struct Outbox(Arc<Shared>);
+
+/// The other end. Dropping it closes the outbox.
+pub(crate) struct Replies(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    /// `None` once closed.
+    queue: Mutex<Option<Queue>>,
+    filled: Notify,
+    drained: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Groups that stay in one bulletin, each with its length in bytes.
+    statements: VecDeque<(Vec<Statement>, usize)>,
+    notices: VecDeque<Notice>,
+    bytes: usize,
+}
+
+const NOTICE_BYTES: usize = size_of::<Notice>();
+
+impl Outbox {
+    pub fn new() -> (Self, Replies) {
+        let shared =
+            Arc::new(Shared { queue: Mutex::new(Some(Queue::default())), ..Shared::default() });
+        (Self(shared.clone()), Replies(shared))
+    }
+
+    /// Queues a few statements, to be signed together.
+    pub fn state(&self, statements: Vec<Statement>) {
+        let bytes = borsh::object_length(&statements).expect("statements encode");
+        self.push(bytes, |queue| queue.statements.push_back((statements, bytes)));
+    }
+
+    pub fn notify(&self, notice: Notice) {
+        self.push(NOTICE_BYTES, |queue| queue.notices.push_back(notice));
+    }
+
+    pub fn busy(&self, id: RequestId) {
+        self.notify(Notice::Busy { id, retry_after_ms: RETRY_AFTER_MS });
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.0.queue.lock().is_some()
+    }
+
+    /// Waits until the client has read most of its replies, so that asking cannot fill our memory.
+    pub async fn room(&self) {
+        loop {
+            let drained = self.0.drained.notified();
+            if self.0.queue.lock().as_ref().is_some_and(|queue| queue.bytes <= OUTBOX_BYTES_PAUSE) {
+                return;
+            }
+            drained.await;
+        }
+    }
+
+    fn push(&self, bytes: usize, add: impl FnOnce(&mut Queue)) {
+        let mut slot = self.0.queue.lock();
+        match slot.as_mut() {
+            Some(queue) if queue.bytes + bytes <= OUTBOX_BYTES_MAX => {
+                queue.bytes += bytes;
+                add(queue);
+            }
+            _ => *slot = None,
+        }
+        self.0.filled.notify_one();
+    }
+}
+
+/// Returns when the session is to end.
+pub(crate) async fn write<E: Runtime>(
+    guardian: &Guardian<E>,
+    replies: Replies,
+    mut sender: Sender<SinkOf<E>>,
+) {
+    loop {
+        let Some((statements, notices)) = replies.0.queue.lock().as_mut().map(Queue::take) else {
+            return;
+        };
+        if statements.is_empty() && notices.is_empty() {
+            replies.0.filled.notified().await;
+            continue;
+        }
+        replies.0.drained.notify_waiters();
+
+        let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Reply));
+        let frames: Vec<_> = guardian.metrics.charge(Stage::Reply, || {
+            let bulletin =
+                (!statements.is_empty()).then(|| guardian.attest(statements).into_bulletin());
+            let notices = (!notices.is_empty()).then_some(Reply::Notices(notices));
+            bulletin.map(Reply::Bulletin).iter().chain(&notices).map(encode).collect()
+        });
+        if sender.send_many(frames).await.is_err() {
+            return;
+        }
+        guardian.metrics.observe(Stage::Reply, since, guardian.context.current());
+    }
+}
+
+impl Queue {
+    /// As much as fits in one bulletin and one frame of notices.
+    fn take(&mut self) -> (Vec<Statement>, Vec<Notice>) {
+        let (mut statements, mut bytes) = (Vec::new(), 0);
+        while let Some((group, len)) = self.statements.pop_front_if(|(group, _)| {
+            bytes < BULLETIN_BYTES_TARGET
+                && statements.len() + group.len() <= BULLETIN_STATEMENTS_MAX
+        }) {
+            statements.extend(group);
+            bytes += len;
+        }
+        let notices: Vec<_> =
+            self.notices.drain(..self.notices.len().min(FRAME_NOTICES_MAX)).collect();
+        self.bytes -= bytes + notices.len() * NOTICE_BYTES;
+        (statements, notices)
+    }
+}
+
+impl PartialEq for Outbox {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Drop for Replies {
+    fn drop(&mut self) {
+        *self.0.queue.lock() = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use harbormint_crypto::bls::EncodedPoint;
+    use harbormint_protocol::{
+        Shares,
+        limits::{FRAME_BYTES_MAX, OUTPUTS_MAX},
+    };
+
+    use super::*;
+
+    fn largest_shares() -> Vec<Statement> {
+        let shares = vec![EncodedPoint([0; 48]); OUTPUTS_MAX];
+        vec![Statement::Shares(Shares { id: RequestId([0; 32]), shares })]
+    }
+
+    #[test]
+    fn a_client_that_does_not_read_is_paused_and_then_dropped() {
+        let (outbox, _replies) = Outbox::new();
+        let len = encode(&largest_shares()).len();
+        assert!(outbox.room().now_or_never().is_some());
+        (0..OUTBOX_BYTES_MAX / len).for_each(|_| outbox.state(largest_shares()));
+        assert!(outbox.room().now_or_never().is_none() && outbox.is_open());
+        outbox.state(largest_shares());
+        assert!(!outbox.is_open());
+    }
+
+    #[test]
+    fn a_backlog_comes_out_whole_in_frames_that_fit() {
+        let (outbox, replies) = Outbox::new();
+        (0..1000).for_each(|_| outbox.state(largest_shares()));
+        let mut queue = replies.0.queue.lock().take().unwrap();
+        let mut taken = 0;
+        while queue.bytes > 0 {
+            let (statements, _) = queue.take();
+            assert!(encode(&statements).len() < FRAME_BYTES_MAX / 2);
+            taken += statements.len();
+        }
+        assert_eq!(taken, 1000);
+    }
+}

@@ -1,0 +1,159 @@
+//! What a guardian shows of itself.
+
+use std::{collections::BTreeMap, fmt, sync::Arc};
+
+use commonware_utils::sync::Mutex;
+use harbormint_ledger::Books;
+use harbormint_protocol::{Amount, Federation, GuardianId, KeysetId, Mark};
+use serde::{Deserialize, Serialize};
+
+use crate::Conviction;
+
+/// A window on a running guardian.
+#[derive(Clone)]
+pub struct Monitor {
+    status: Arc<Mutex<Status>>,
+    convictions: Arc<Mutex<Vec<Conviction>>>,
+}
+
+/// Where a guardian stands. This is its own word, and is not signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// What it is doing.
+    pub phase: Phase,
+    /// How far its ledger goes.
+    pub mark: Mark,
+    /// The last block that it applied.
+    pub height: u64,
+    /// How many epochs have ended.
+    pub epoch: u64,
+    /// The epoch of the newest certified checkpoint on its disk.
+    pub certified_epoch: u64,
+    /// Who proposes blocks, as far as it knows.
+    pub leader: Option<GuardianId>,
+    /// All deposits ever credited.
+    pub deposited: u128,
+    /// All payouts ever accepted.
+    pub redeemed: u128,
+    /// What the unspent notes of each keyset are worth.
+    pub outstanding: BTreeMap<KeysetId, Amount>,
+    /// How many payouts the reserve has yet to acknowledge.
+    pub unpaid: usize,
+    /// The guardians that it holds proof against.
+    pub convicted: Vec<GuardianId>,
+}
+
+/// What a guardian is doing. It answers clients only when it is live.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Reading its own disk.
+    Starting,
+    /// Waiting to hear from enough peers to know whether its disk is up to date.
+    Probing,
+    /// Its disk was empty or old. It follows without voting.
+    Recovering,
+    /// Fetching the state of a certified checkpoint.
+    CatchingUp {
+        /// Bytes that have arrived.
+        done_bytes: u64,
+        /// Bytes that were missing.
+        total_bytes: u64,
+        /// At the rate so far.
+        seconds_left: Option<u64>,
+    },
+    /// Applying the blocks that it missed.
+    Following {
+        /// How many there are.
+        blocks_behind: u64,
+    },
+    /// Voting and answering.
+    Live,
+}
+
+impl Monitor {
+    /// A window for a guardian that is yet to start.
+    pub fn new(federation: &Federation) -> Self {
+        let status = Status {
+            phase: Phase::Starting,
+            mark: Books::new(federation.id()).mark(),
+            height: 0,
+            epoch: 0,
+            certified_epoch: 0,
+            leader: None,
+            deposited: 0,
+            redeemed: 0,
+            outstanding: BTreeMap::new(),
+            unpaid: 0,
+            convicted: Vec::new(),
+        };
+        Self { status: Arc::new(Mutex::new(status)), convictions: Arc::default() }
+    }
+
+    /// Where the guardian stands now.
+    pub fn status(&self) -> Status {
+        self.read(Status::clone)
+    }
+
+    /// The proofs that it holds: the first of each kind against each guardian.
+    pub fn convictions(&self) -> Vec<Conviction> {
+        self.convictions.lock().clone()
+    }
+
+    pub(crate) fn read<T>(&self, read: impl FnOnce(&Status) -> T) -> T {
+        read(&self.status.lock())
+    }
+
+    pub(crate) fn update(&self, update: impl FnOnce(&mut Status)) {
+        update(&mut self.status.lock());
+    }
+
+    pub(crate) fn show_books(&self, books: &Books) {
+        self.update(|status| {
+            status.mark = books.mark();
+            status.deposited = books.deposited();
+            status.redeemed = books.redeemed();
+            status.outstanding.clone_from(books.outstanding());
+            status.unpaid = books.unpaid().len();
+        });
+    }
+
+    /// Returns whether it is news.
+    pub(crate) fn convict(&self, conviction: &Conviction) -> bool {
+        let mut convictions = self.convictions.lock();
+        if convictions.iter().any(|known| known.charge() == conviction.charge()) {
+            return false;
+        }
+        convictions.push(conviction.clone());
+        self.update(|status| {
+            status.convicted.push(conviction.guardian);
+            status.convicted.sort_unstable();
+            status.convicted.dedup();
+        });
+        true
+    }
+
+    pub(crate) fn has_convicted(&self, charge: (GuardianId, &str)) -> bool {
+        self.convictions.lock().iter().any(|known| known.charge() == charge)
+    }
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Starting => write!(f, "starting: reading the data folder"),
+            Self::Probing => write!(f, "starting: waiting to hear from enough other guardians"),
+            Self::Recovering => write!(f, "recovering: the data folder was empty or old"),
+            Self::CatchingUp { done_bytes, total_bytes, seconds_left } => {
+                let [done, total] =
+                    [done_bytes, total_bytes].map(|bytes| bytes.div_ceil(1_000_000));
+                write!(f, "catching up: {done} of {total} MB")?;
+                seconds_left.map_or(Ok(()), |seconds| write!(f, ", about {seconds} s to go"))
+            }
+            Self::Following { blocks_behind } => {
+                write!(f, "catching up: {blocks_behind} blocks to go")
+            }
+            Self::Live => write!(f, "live"),
+        }
+    }
+}
