@@ -29,7 +29,8 @@ impl HttpReserve {
     /// Connects to nothing yet. `url` is for a reserve that is not where the federation file says.
     pub fn new(federation: &Federation, url: Option<&str>) -> Self {
         let url = url.unwrap_or(&federation.charter().reserve.url).trim_end_matches('/').into();
-        Self { federation: Arc::new(federation.clone()), url, http: Client::new() }
+        let http = Client::builder().no_proxy().build().expect("plain HTTP needs no set-up");
+        Self { federation: Arc::new(federation.clone()), url, http }
     }
 
     /// Opens the mint's account. Other calls do this by themselves when they need to.

@@ -1,0 +1,157 @@
+//! The operations that need a network. Each is written down, and then handed to `finish.rs`.
+
+use harbormint_client::Mint;
+use harbormint_protocol::{
+    Address, Amount, Denomination, Inputs, Nonce, OwnedNote, Payout, Rejection, Token,
+    limits::{INPUTS_MAX, TOKEN_NOTES_MAX},
+};
+use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
+
+use crate::{
+    Error, Kind, Network, Operation, Wallet,
+    change::{Selection, restock, select},
+    store::State,
+    wallet::{check_amount, worth},
+};
+
+impl Wallet {
+    /// Fills the member's account at the simulated reserve.
+    pub async fn faucet(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+    ) -> Result<Operation, Error> {
+        check_amount(amount)?;
+        let transfer =
+            Transfer::faucet(self.keys.account().public(), amount, Nonce(rand::random()));
+        let operation = self.store.add_operation(Kind::Faucet(self.sign(transfer)), amount)?;
+        self.succeed(network, operation).await
+    }
+
+    /// Turns money in the member's account at the reserve into notes.
+    pub async fn deposit(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+    ) -> Result<Operation, Error> {
+        check_amount(amount)?;
+        let nonce = Nonce(rand::random());
+        let transfer = Transfer {
+            from: Some(self.address().0),
+            to: self.federation.account(),
+            amount,
+            claim: Some(self.keys.claim(nonce).public()),
+            nonce,
+        };
+        let operation = self.store.add_operation(Kind::Deposit(self.sign(transfer)), amount)?;
+        self.succeed(network, operation).await
+    }
+
+    /// Verifies a token and reissues its notes. If only some are spent, it keeps the others.
+    pub async fn receive(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        token: &Token,
+    ) -> Result<Operation, Error> {
+        let operation = self.receive_offline(token)?;
+        self.succeed(network, operation).await
+    }
+
+    /// Has the mint pay `amount` to an account at the reserve: all of it, or nothing.
+    pub async fn redeem(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+        Address(account): Address,
+    ) -> Result<Operation, Error> {
+        if account == self.federation.account() {
+            return Err(Rejection::BadPayout.into());
+        }
+        loop {
+            let Selection { mut taken, mut left, missing } =
+                select(self.spendable(amount)?, amount);
+            if missing > Amount::ZERO {
+                taken.push(left.remove(0));
+            }
+            if taken.len() > INPUTS_MAX {
+                self.merge(network, taken).await?;
+                continue;
+            }
+            let change = restock(worth(&taken)?.try_sub(amount)?, &left);
+            let payout = Some(Payout { account, amount });
+            let operation = self.spend(Kind::Redeem(account), amount, &taken, change, payout)?;
+            return self.succeed(network, operation).await;
+        }
+    }
+
+    /// Splits or merges notes until [`Self::send`] can pay `amount`.
+    pub async fn make_change(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+    ) -> Result<(), Error> {
+        loop {
+            let Selection { taken, left, missing } = select(self.spendable(amount)?, amount);
+            if taken.len() > TOKEN_NOTES_MAX {
+                self.merge(network, taken).await?;
+            } else if missing > Amount::ZERO {
+                // The largest note goes furthest in making up the small ones.
+                let (largest, kept) = left.split_at(1);
+                let total = worth(largest)?;
+                let mut wanted = restock(total.try_sub(missing)?, kept);
+                wanted.extend(missing.denominations());
+                let operation = self.spend(Kind::Change, total, largest, wanted, None)?;
+                self.succeed(network, operation).await?;
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Turns as many of `notes` as one request can take into fewer.
+    async fn merge(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        mut notes: Vec<OwnedNote>,
+    ) -> Result<Operation, Error> {
+        notes.truncate(INPUTS_MAX);
+        let total = worth(&notes)?;
+        let wanted = total.denominations().collect();
+        let operation = self.spend(Kind::Change, total, &notes, wanted, None)?;
+        self.succeed(network, operation).await
+    }
+
+    /// Writes down an operation that hands in notes of our own, and locks them.
+    fn spend(
+        &self,
+        kind: Kind,
+        amount: Amount,
+        notes: &[OwnedNote],
+        wanted: Vec<Denomination>,
+        payout: Option<Payout>,
+    ) -> Result<Operation, Error> {
+        self.store.transact(|| {
+            let mut operation = self.store.add_operation(kind, amount)?;
+            for owned in notes {
+                self.store.move_note(owned.note.serial, State::Locked, operation.number)?;
+            }
+            let inputs = Inputs::Notes(notes.iter().map(|owned| owned.note).collect());
+            self.draft(&mut operation, inputs, wanted, payout)?;
+            self.store.save(&operation)?;
+            Ok(operation)
+        })
+    }
+
+    async fn succeed(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        operation: Operation,
+    ) -> Result<Operation, Error> {
+        let operation = self.finish(network, operation).await?;
+        operation.failure().map_or(Ok(operation), Err)
+    }
+
+    fn sign(&self, transfer: Transfer) -> SignedTransfer {
+        transfer.sign(&self.federation.charter().reserve.identity, &self.keys.account())
+    }
+}

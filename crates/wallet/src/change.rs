@@ -1,0 +1,101 @@
+//! Which notes to hand over, and which to ask for. Nothing here touches a disk or a network.
+
+use harbormint_protocol::{Amount, Denomination, OwnedNote, limits::OUTPUTS_MAX};
+
+use crate::limits::STOCK_NOTES;
+
+/// A wallet's notes, divided for a payment.
+pub(crate) struct Selection {
+    /// Worth as much of the amount as is possible without going over. Largest first.
+    pub taken: Vec<OwnedNote>,
+    /// Largest first. Each is worth more than `missing`.
+    pub left: Vec<OwnedNote>,
+    /// What `taken` lacks.
+    pub missing: Amount,
+}
+
+/// Takes the largest note that fits, again and again. With powers of two, that finds the exact
+/// amount whenever it can be found, and with the fewest notes.
+pub(crate) fn select(mut notes: Vec<OwnedNote>, amount: Amount) -> Selection {
+    notes.sort_by_key(|owned| std::cmp::Reverse(owned.note.denomination));
+    let mut missing = amount;
+    let (taken, left) = notes.into_iter().partition(|owned| {
+        missing.try_sub(owned.note.denomination.amount()).map(|rest| missing = rest).is_ok()
+    });
+    Selection { taken, left, missing }
+}
+
+/// Divides `amount` into new notes, first making up the small ones that `kept` lacks.
+pub(crate) fn restock(amount: Amount, kept: &[OwnedNote]) -> Vec<Denomination> {
+    let (mut wanted, mut rest) = (Vec::new(), amount);
+    for denomination in Denomination::all() {
+        let held = kept.iter().filter(|owned| owned.note.denomination == denomination).count();
+        for _ in held..STOCK_NOTES {
+            if let Ok(less) = rest.try_sub(denomination.amount()) {
+                wanted.push(denomination);
+                rest = less;
+            }
+        }
+    }
+    wanted.extend(rest.denominations());
+    if wanted.len() > OUTPUTS_MAX { amount.denominations().collect() } else { wanted }
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_crypto::{bls::EncodedPoint, ed25519::SigningKey};
+    use harbormint_protocol::{KeysetId, Note, Serial, TrySum};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::limits::AMOUNT_MAX;
+
+    fn notes(denominations: impl IntoIterator<Item = Denomination>) -> Vec<OwnedNote> {
+        let (keyset, serial) = (KeysetId([0; 8]), Serial([0; 32]));
+        let (signature, key) = (EncodedPoint([0; 48]), SigningKey::from_seed([0; 32]));
+        let note = |denomination| Note { keyset, denomination, serial, signature };
+        denominations.into_iter().map(|d| OwnedNote { note: note(d), key: key.clone() }).collect()
+    }
+
+    fn denominations(most: usize, exponent_max: u8) -> impl Strategy<Value = Vec<Denomination>> {
+        let one = (0..=exponent_max).prop_map(|exponent| Denomination::new(exponent).unwrap());
+        prop::collection::vec(one, 0..most)
+    }
+
+    proptest! {
+        #[test]
+        fn exact_change_is_found_whenever_it_exists(held in denominations(10, 6), amount in 0..200u64) {
+            let worth = |subset: u32| -> u64 {
+                let chosen = held.iter().enumerate().filter(|(index, _)| subset >> index & 1 == 1);
+                chosen.map(|(_, denomination)| denomination.amount().0).sum()
+            };
+            let exists = (0..1 << held.len()).any(|subset| worth(subset) == amount);
+            let Selection { left, missing, .. } = select(notes(held.clone()), Amount(amount));
+            prop_assert_eq!(missing == Amount::ZERO, exists);
+            prop_assert!(left.iter().all(|owned| owned.note.denomination.amount() > missing));
+        }
+
+        #[test]
+        fn new_notes_add_up_and_fit_a_request(kept in denominations(60, 39), amount in 0..=AMOUNT_MAX.0) {
+            let wanted = restock(Amount(amount), &notes(kept));
+            prop_assert!(wanted.len() < OUTPUTS_MAX);
+            prop_assert_eq!(wanted.iter().map(|d| d.amount()).try_sum(), Ok(Amount(amount)));
+        }
+
+        #[test]
+        fn a_deposit_pays_any_three_small_prices(prices in [1..=10_000u64, 1..=10_000, 1..=10_000]) {
+            let mut held = notes(restock(Amount(50_000), &[]));
+            for price in prices {
+                let Selection { left, missing, .. } = select(held, Amount(price));
+                prop_assert_eq!(missing, Amount::ZERO);
+                held = left;
+            }
+        }
+    }
+
+    #[test]
+    fn the_largest_request_is_not_made_larger() {
+        let amount = Amount(Denomination::LARGEST.amount().0 * OUTPUTS_MAX as u64);
+        assert_eq!(restock(amount, &[]), [Denomination::LARGEST; OUTPUTS_MAX]);
+    }
+}

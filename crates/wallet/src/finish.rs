@@ -1,0 +1,239 @@
+//! Carrying an operation from wherever it stands to its end.
+//!
+//! Each step asks the network what is safe to ask again, and then changes the store in one
+//! transaction. Only a signed answer changes anything. Without one, notes stay locked and the same
+//! request is sent next time, because a cheat may say no today and have it ordered tomorrow.
+
+use harbormint_client::{Answer, Issued, Mint};
+use harbormint_protocol::{
+    Conflict, Denomination, Inputs, OutputSecret, OwnedNote, Payout, Request, Tag, Terms,
+    limits::INPUTS_MAX,
+};
+use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
+
+use crate::{
+    Error, Kind, Network, Operation, Party, Status, Wallet,
+    change::restock,
+    limits::COUNTER_GAP_MAX,
+    operation::InFlight,
+    store::{Counters, State},
+};
+
+impl Wallet {
+    /// Carries on every pending operation, and returns those that have ended, well or badly.
+    ///
+    /// The others stay pending. It waits only once for a party that does not answer.
+    pub async fn resume(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<Vec<Operation>, Error> {
+        let (mut ended, mut silent) = (Vec::new(), Vec::new());
+        for operation in self.pending()? {
+            if needs(&operation).iter().any(|party| silent.contains(party)) {
+                continue;
+            }
+            match self.finish(network, operation).await {
+                Ok(operation) => ended.push(operation),
+                Err(Error::Unfinished { party, .. }) => silent.push(party),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(ended)
+    }
+
+    pub(crate) async fn finish(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        mut operation: Operation,
+    ) -> Result<Operation, Error> {
+        let number = operation.number;
+        while operation.status == Status::Pending {
+            self.step(network, &mut operation).await.map_err(|error| match error {
+                Error::NoAnswer { party, cause } => Error::Unfinished { number, party, cause },
+                other => other,
+            })?;
+        }
+        Ok(operation)
+    }
+
+    /// Signs `operation`'s next request under a new tag. The caller saves it before it is sent.
+    pub(crate) fn draft(
+        &self,
+        operation: &mut Operation,
+        inputs: Inputs,
+        mut wanted: Vec<Denomination>,
+        payout: Option<Payout>,
+    ) -> Result<(), Error> {
+        let Counters { next, recorded } = self.store.counters()?;
+        let counter = next.min(recorded + COUNTER_GAP_MAX);
+        self.store.mark_used(counter)?;
+
+        // Any other order could show which outputs are the payment and which the change.
+        wanted.sort_unstable();
+        let secrets = self.keys.outputs(counter, inputs.digest(), wanted);
+        let (federation, tag) = (self.federation.id(), self.keys.tag(counter));
+        let terms = Terms {
+            tag: Tag::of(&tag),
+            keyset: self.federation.active_keyset().id(),
+            outputs: secrets.iter().map(OutputSecret::output).collect(),
+            payout,
+        };
+        let request = match (inputs, operation.kind) {
+            (Inputs::Deposit(attested), Kind::Deposit(SignedTransfer { transfer, .. })) => {
+                Request::deposit(
+                    federation,
+                    attested,
+                    &self.keys.claim(transfer.nonce),
+                    terms,
+                    &tag,
+                )
+            }
+            (inputs, _) => {
+                let mut notes = Vec::new();
+                for &note in inputs.notes() {
+                    notes.push(OwnedNote { note, key: self.store.key(note.serial)? });
+                }
+                Request::spend(federation, &notes, terms, &tag)
+            }
+        };
+        // A request that no guardian would take could never be refused either, nor its notes freed.
+        request.check_shape(&self.federation)?;
+        operation.in_flight = Some(InFlight { counter, request });
+        Ok(())
+    }
+
+    async fn step(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        operation: &mut Operation,
+    ) -> Result<(), Error> {
+        if let Some(sent) = operation.in_flight.take() {
+            return match network.submit(&sent.request).await? {
+                Answer::Issued(issued) => self.commit(operation, |op| self.keep(op, sent, issued)),
+                Answer::Refused(refusal) if refusal.fact.conflict == Conflict::TagUsed => {
+                    self.commit(operation, |op| self.redraft(op, sent))
+                }
+                Answer::Refused(_) => {
+                    let spent = network.which_are_spent(sent.request.inputs.notes()).await?;
+                    self.commit(operation, |op| self.release(op, &sent.request.inputs, &spent))
+                }
+            };
+        }
+        match operation.kind {
+            Kind::Faucet(transfer) => {
+                let refusal = network.transfer(transfer).await?;
+                self.end(operation, refusal.map_or(Status::Done, Status::Refused))
+            }
+            Kind::Deposit(transfer) if operation.receipts.is_empty() => {
+                if let Some(refusal) = network.transfer(transfer).await? {
+                    return self.end(operation, Status::Refused(refusal));
+                }
+                let inputs = Inputs::Deposit(network.attest(&transfer.transfer).await?);
+                self.exchange(operation, inputs)
+            }
+            Kind::Receive => {
+                let notes = self.store.notes_of(operation.number, State::Received)?;
+                if notes.is_empty() {
+                    let whole = operation.lost.0 == 0;
+                    return self.end(operation, if whole { Status::Done } else { Status::Spent });
+                }
+                let part = notes.iter().take(INPUTS_MAX).map(|owned| owned.note).collect();
+                self.exchange(operation, Inputs::Notes(part))
+            }
+            Kind::Redeem(_) => {
+                // The guardians deliver the receipt too. Doing it here tells us when it is paid.
+                for receipt in &operation.receipts {
+                    network.deliver(receipt).await?;
+                }
+                self.end(operation, Status::Done)
+            }
+            Kind::Deposit(_) | Kind::Change | Kind::Send => self.end(operation, Status::Done),
+        }
+    }
+
+    /// Stores the notes of an accepted request.
+    fn keep(&self, operation: &mut Operation, sent: InFlight, issued: Issued) -> Result<(), Error> {
+        let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
+        let denominations = terms.outputs.iter().map(|output| output.denomination);
+        let secrets = self.keys.outputs(counter, inputs.digest(), denominations);
+        for ((secret, output), signature) in
+            secrets.iter().zip(&terms.outputs).zip(&issued.signatures)
+        {
+            // A good signature on our own blinded message unblinds to a good note.
+            let note =
+                secret.unblind(terms.keyset, signature).filter(|_| secret.output() == *output);
+            let note =
+                note.ok_or_else(|| Error::Storage("a request is not from this seed".into()))?;
+            self.store.add_note(&note, State::Held, operation.number)?;
+        }
+        for note in inputs.notes() {
+            self.store.move_note(note.serial, State::Spent, operation.number)?;
+        }
+        operation.receipts.push(issued.receipt);
+        Ok(self.store.mark_recorded(counter)?)
+    }
+
+    /// Asks for the same again, under another tag than the one that a copy of this wallet took.
+    fn redraft(&self, operation: &mut Operation, sent: InFlight) -> Result<(), Error> {
+        let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
+        self.store.mark_recorded(counter)?;
+        let wanted = terms.outputs.iter().map(|output| output.denomination).collect();
+        self.draft(operation, inputs, wanted, terms.payout)
+    }
+
+    /// Promise 1: the loser of a race keeps its other notes.
+    fn release(
+        &self,
+        operation: &mut Operation,
+        inputs: &Inputs,
+        spent: &[bool],
+    ) -> Result<(), Error> {
+        if let Inputs::Deposit(attested) = inputs {
+            operation.lost = attested.fact.amount;
+        }
+        for (note, _) in inputs.notes().iter().zip(spent).filter(|(_, spent)| **spent) {
+            self.store.move_note(note.serial, State::Spent, operation.number)?;
+            operation.lost = operation.lost.try_add(note.denomination.amount())?;
+        }
+        for owned in self.store.notes_of(operation.number, State::Locked)? {
+            self.store.move_note(owned.note.serial, State::Held, operation.number)?;
+        }
+        // What is left of a token is still to be reissued.
+        if operation.kind != Kind::Receive {
+            operation.status = Status::Spent;
+        }
+        Ok(())
+    }
+
+    /// Writes down a request that turns all of `inputs` into notes.
+    fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
+        let wanted = restock(inputs.amount()?, &self.store.notes(State::Held)?);
+        self.commit(operation, |operation| self.draft(operation, inputs, wanted, None))
+    }
+
+    fn end(&self, operation: &mut Operation, status: Status) -> Result<(), Error> {
+        operation.status = status;
+        Ok(self.store.save(operation)?)
+    }
+
+    fn commit(
+        &self,
+        operation: &mut Operation,
+        change: impl FnOnce(&mut Operation) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.store.transact(|| {
+            change(operation)?;
+            Ok(self.store.save(operation)?)
+        })
+    }
+}
+
+/// Who must answer for `operation` to get anywhere.
+fn needs(operation: &Operation) -> &'static [Party] {
+    match operation.kind {
+        _ if operation.in_flight.is_some() => &[Party::Mint],
+        Kind::Faucet(_) | Kind::Redeem(_) => &[Party::Reserve],
+        Kind::Deposit(_) => &[Party::Reserve, Party::Mint],
+        Kind::Send | Kind::Receive | Kind::Change => &[Party::Mint],
+    }
+}

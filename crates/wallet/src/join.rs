@@ -1,0 +1,36 @@
+//! Getting the federation file that an invite pins.
+
+use std::time::Duration;
+
+use harbormint_protocol::{Digest, Federation, Invite};
+use reqwest::Client;
+
+use crate::{
+    Error, Party,
+    limits::FEDERATION_BYTES_MAX,
+    network::{Miss, Routes},
+};
+
+/// Fetches the file from the first place that has the right one. None of them is trusted.
+pub async fn fetch_federation(invite: &Invite, timeout: Duration) -> Result<Federation, Error> {
+    let http = Client::builder().no_proxy().build().expect("plain HTTP needs no set-up");
+    let urls = Routes::new(Party::Mint, invite.urls().collect());
+    urls.ask(timeout, |url| fetch(&http, url, invite.fingerprint)).await
+}
+
+async fn fetch(http: &Client, url: &str, fingerprint: Digest) -> Result<Federation, Miss> {
+    let url = format!("{}/federation", url.trim_end_matches('/'));
+    let mut response = http.get(url).send().await?.error_for_status()?;
+    let mut file = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        if file.len() + chunk.len() > FEDERATION_BYTES_MAX {
+            return Err(Miss("the federation file is too large".into()));
+        }
+        file.extend_from_slice(&chunk);
+    }
+    let federation: Federation = serde_json::from_slice(&file)?;
+    if federation.fingerprint() != fingerprint {
+        return Err(Miss("the federation file is not the one that the invite names".into()));
+    }
+    Ok(federation)
+}

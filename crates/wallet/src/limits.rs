@@ -1,0 +1,31 @@
+//! Every limit of the wallet.
+
+use harbormint_protocol::Amount;
+
+/// One deposit, payment or redemption. Its notes always fit one request, with room for change.
+pub const AMOUNT_MAX: Amount = Amount(1 << 45);
+
+/// Notes of each small denomination that the wallet tries to keep, and so about the number of
+/// payments that it can make without a network.
+pub const STOCK_NOTES: usize = 3;
+
+/// How far the counter may run ahead of the last one whose tag is in the ledger.
+///
+/// A restore stops after 100 absent tags. Spent tokens, which anyone can hand to a wallet, must not
+/// be able to make a longer gap.
+pub const COUNTER_GAP_MAX: u64 = 64;
+
+/// Gateways that are tried before the guardians.
+pub const GATEWAYS_MAX: usize = 4;
+
+/// How long one route may be silent before the next is tried as well.
+pub const ROUTE_PATIENCE_MS: u64 = 2_000;
+
+/// How long a route that has failed is left alone.
+pub const RETRY_DELAY_MS: u64 = 500;
+
+/// How long a wallet that is done waits for late shares, in case one of them proves a lie.
+pub const FAREWELL_MS: u64 = 1_000;
+
+/// A federation file. One with 31 guardians has about 260 KiB for each keyset.
+pub const FEDERATION_BYTES_MAX: usize = 4 << 20;

@@ -1,0 +1,97 @@
+//! One thing that a member asked for, and how far it has come.
+
+use std::time::SystemTime;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_protocol::{Account, Amount, Receipt, Request};
+use harbormint_reserve::{Refusal, SignedTransfer};
+
+use crate::Error;
+
+/// A line of the wallet's history.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Operation {
+    /// Counts from 1.
+    pub number: u64,
+    /// When it began, in Unix time.
+    pub began_at_s: u64,
+    /// What it does.
+    pub kind: Kind,
+    /// How much it is meant to move.
+    pub amount: Amount,
+    /// How far it has come.
+    pub status: Status,
+    /// What it handed in that turned out to be spent already.
+    pub lost: Amount,
+    /// One for each of its requests that was accepted.
+    pub receipts: Vec<Receipt>,
+    /// The request whose outcome is unknown.
+    pub(crate) in_flight: Option<InFlight>,
+}
+
+/// What an operation does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    /// Fills the member's account at the simulated reserve.
+    Faucet(SignedTransfer),
+    /// Turns money at the reserve into notes.
+    Deposit(SignedTransfer),
+    /// Puts notes in a token.
+    Send,
+    /// Reissues a token's notes, so that the payer can no longer spend them.
+    Receive,
+    /// Turns notes into money in this account at the reserve.
+    Redeem(Account),
+    /// Splits or merges the wallet's own notes.
+    Change,
+}
+
+/// How far an operation has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Status {
+    /// The wallet has more to do.
+    Pending,
+    /// The token is made, and the wallet has not seen its notes spent.
+    Unclaimed,
+    /// It has succeeded.
+    Done,
+    /// The mint refused it, or a part of it: see [`Operation::lost`].
+    Spent,
+    /// The reserve refused it.
+    Refused(Refusal),
+}
+
+/// A request, and the counter from which its secrets follow.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct InFlight {
+    pub counter: u64,
+    pub request: Request,
+}
+
+impl Operation {
+    /// Why it failed, if it did.
+    pub fn failure(&self) -> Option<Error> {
+        match (self.status, self.kind) {
+            (Status::Refused(refusal), _) => Some(refusal.into()),
+            (Status::Spent, Kind::Receive) => {
+                let kept = self.amount.try_sub(self.lost).unwrap_or_default();
+                Some(Error::Spent { lost: self.lost, kept })
+            }
+            (Status::Spent, _) => Some(Error::Spent { lost: self.lost, kept: Amount::ZERO }),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn new(number: u64, kind: Kind, amount: Amount) -> Self {
+        Self {
+            number,
+            began_at_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+            kind,
+            amount,
+            status: if kind == Kind::Send { Status::Unclaimed } else { Status::Pending },
+            lost: Amount::ZERO,
+            receipts: Vec::new(),
+            in_flight: None,
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! How a wallet is kept in SQLite. No rule lives here.
+
+use std::{
+    fs::{DirBuilder, File, TryLockError},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::Path,
+};
+
+use borsh::BorshDeserialize;
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_protocol::{Amount, Federation, OwnedNote, Serial, decode, encode};
+use rusqlite::{
+    Connection, OptionalExtension, Params, Result, Row,
+    types::FromSqlError::{self as Damaged, InvalidType},
+};
+use zeroize::Zeroizing;
+
+use crate::{Error, Kind, Operation, Seed, Status};
+
+/// The database. While this exists, no other process can open the wallet.
+pub(crate) struct Store {
+    connection: Connection,
+    _lock: File,
+}
+
+/// What a wallet is made with.
+pub(crate) struct Membership {
+    pub seed: Seed,
+    pub federation: Federation,
+    pub gateways: Vec<String>,
+}
+
+/// Where a note stands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum State {
+    /// Ours alone, and free to spend.
+    Held = 0,
+    /// Ours alone, but handed in by a request whose outcome is unknown.
+    Locked = 1,
+    /// From a token. The payer can still spend it.
+    Received = 2,
+    /// In a token that we made.
+    Sent = 3,
+    /// Remembered so that no token can bring it back.
+    Spent = 4,
+}
+
+/// Both are counters of recovery tags.
+pub(crate) struct Counters {
+    /// One more than the last that was used.
+    pub next: u64,
+    /// One more than the highest that is known to be in the ledger.
+    pub recorded: u64,
+}
+
+const FILE: &str = "wallet.sqlite";
+const VERSION: u32 = 1;
+const SCHEMA: &str = "
+    CREATE TABLE wallet (
+        words TEXT NOT NULL,
+        federation TEXT NOT NULL,
+        gateways BLOB NOT NULL,
+        next_counter INTEGER NOT NULL DEFAULT 0,
+        recorded_counter INTEGER NOT NULL DEFAULT 0
+    ) STRICT;
+    CREATE TABLE operations (
+        number INTEGER PRIMARY KEY,
+        status BLOB NOT NULL,
+        operation BLOB NOT NULL
+    ) STRICT;
+    CREATE INDEX operations_by_status ON operations (status);
+    CREATE TABLE notes (
+        serial BLOB PRIMARY KEY,
+        note BLOB NOT NULL,
+        key BLOB NOT NULL,
+        state INTEGER NOT NULL,
+        operation INTEGER NOT NULL
+    ) STRICT;
+    CREATE INDEX notes_by_state ON notes (state, operation);
+";
+
+impl Store {
+    pub fn exists(folder: &Path) -> bool {
+        folder.join(FILE).exists()
+    }
+
+    /// Makes the folder and the file if they are missing, for their owner's eyes only.
+    pub fn open(folder: &Path) -> Result<Self, Error> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let private =
+            |name| File::options().append(true).create(true).mode(0o600).open(folder.join(name));
+        let lock = private("lock")?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::InUse(folder.into()),
+            TryLockError::Error(error) => error.into(),
+        })?;
+        // SQLite gives its journal the rights of this file.
+        private(FILE)?;
+        let connection = Connection::open(folder.join(FILE))?;
+        connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;")?;
+        Ok(Self { connection, _lock: lock })
+    }
+
+    /// Makes all of `changes` durable, or none.
+    pub fn transact<T>(&self, changes: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        let transaction = self.connection.unchecked_transaction()?;
+        let result = changes()?;
+        transaction.commit()?;
+        Ok(result)
+    }
+
+    /// `None` until [`Self::found`] has run to its end.
+    pub fn membership(&self) -> Result<Option<Membership>, Error> {
+        let parse = |row: &Row| {
+            let seed = Seed::from_words(row.get_ref(0)?.as_str()?).ok_or(InvalidType)?;
+            let federation = serde_json::from_str(row.get_ref(1)?.as_str()?);
+            let federation = federation.map_err(Damaged::other)?;
+            Ok(Membership { seed, federation, gateways: decoded(row, 2)? })
+        };
+        match self.connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+            0 => Ok(None),
+            VERSION => {
+                let query = "SELECT words, federation, gateways FROM wallet";
+                Ok(Some(self.connection.query_row(query, (), parse)?))
+            }
+            _ => Err(Error::Storage("they are from a newer version of this program".into())),
+        }
+    }
+
+    /// Makes the tables of a new wallet.
+    pub fn found(&self, seed: &Seed) -> Result<()> {
+        self.connection.execute_batch(SCHEMA)?;
+        self.connection.pragma_update(None, "user_version", VERSION)?;
+        let query = "INSERT INTO wallet (words, federation, gateways) VALUES (?, '', x'')";
+        self.write(query, [seed.words().as_str()])
+    }
+
+    pub fn set_mint(&self, federation: &Federation, gateways: &[String]) -> Result<()> {
+        let file = serde_json::to_string(federation).map_err(Damaged::other)?;
+        self.write("UPDATE wallet SET federation = ?, gateways = ?", (file, encode(gateways)))
+    }
+
+    pub fn counters(&self) -> Result<Counters> {
+        let parse = |row: &Row| Ok(Counters { next: row.get(0)?, recorded: row.get(1)? });
+        self.connection.query_row("SELECT next_counter, recorded_counter FROM wallet", (), parse)
+    }
+
+    pub fn mark_used(&self, counter: u64) -> Result<()> {
+        self.write("UPDATE wallet SET next_counter = max(next_counter, ? + 1)", [counter])
+    }
+
+    pub fn mark_recorded(&self, counter: u64) -> Result<()> {
+        self.write("UPDATE wallet SET recorded_counter = max(recorded_counter, ? + 1)", [counter])
+    }
+
+    pub fn add_operation(&self, kind: Kind, amount: Amount) -> Result<Operation> {
+        let query = "SELECT coalesce(max(number), 0) + 1 FROM operations";
+        let number = self.connection.query_row(query, (), |row| row.get(0))?;
+        let operation = Operation::new(number, kind, amount);
+        self.save(&operation)?;
+        Ok(operation)
+    }
+
+    pub fn save(&self, operation: &Operation) -> Result<()> {
+        let values = (operation.number, encode(&operation.status), encode(operation));
+        self.write("REPLACE INTO operations VALUES (?, ?, ?)", values)
+    }
+
+    /// Oldest first.
+    pub fn operations(&self, status: Status) -> Result<Vec<Operation>> {
+        let query = "SELECT operation FROM operations WHERE status = ? ORDER BY number";
+        self.read(query, [encode(&status)], |row| decoded(row, 0))
+    }
+
+    /// Newest first.
+    pub fn history(&self, count: u32) -> Result<Vec<Operation>> {
+        let query = "SELECT operation FROM operations ORDER BY number DESC LIMIT ?";
+        self.read(query, [count], |row| decoded(row, 0))
+    }
+
+    pub fn notes(&self, state: State) -> Result<Vec<OwnedNote>> {
+        self.read("SELECT note, key FROM notes WHERE state = ?", [state as u8], owned_note)
+    }
+
+    /// The notes that `operation` put in this state.
+    pub fn notes_of(&self, operation: u64, state: State) -> Result<Vec<OwnedNote>> {
+        let query = "SELECT note, key FROM notes WHERE state = ? AND operation = ? ORDER BY serial";
+        self.read(query, (state as u8, operation), owned_note)
+    }
+
+    pub fn key(&self, serial: Serial) -> Result<SigningKey> {
+        let query = "SELECT note, key FROM notes WHERE serial = ?";
+        Ok(self.connection.query_row(query, [serial.0], owned_note)?.key)
+    }
+
+    /// Whether the note is known, and in any state but this one.
+    pub fn is_known_unless(&self, serial: Serial, state: State) -> Result<bool> {
+        let query = "SELECT 1 FROM notes WHERE serial = ? AND state != ?";
+        let found = self.connection.query_row(query, (serial.0, state as u8), |_| Ok(()));
+        Ok(found.optional()?.is_some())
+    }
+
+    /// Leaves a note that is known as it is.
+    pub fn add_note(&self, owned: &OwnedNote, state: State, operation: u64) -> Result<()> {
+        let OwnedNote { note, key } = owned;
+        let values = (note.serial.0, encode(note), key.seed(), state as u8, operation);
+        self.write("INSERT OR IGNORE INTO notes VALUES (?, ?, ?, ?, ?)", values)
+    }
+
+    pub fn move_note(&self, serial: Serial, state: State, operation: u64) -> Result<()> {
+        let query = "UPDATE notes SET state = ?, operation = ? WHERE serial = ?";
+        self.write(query, (state as u8, operation, serial.0))
+    }
+
+    fn read<T>(
+        &self,
+        query: &str,
+        values: impl Params,
+        parse: fn(&Row) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        self.connection.prepare_cached(query)?.query_map(values, parse)?.collect()
+    }
+
+    fn write(&self, query: &str, values: impl Params) -> Result<()> {
+        self.connection.prepare_cached(query)?.execute(values).map(drop)
+    }
+}
+
+fn owned_note(row: &Row) -> Result<OwnedNote> {
+    let seed = Zeroizing::new(row.get(1)?);
+    Ok(OwnedNote { note: decoded(row, 0)?, key: SigningKey::from_seed(*seed) })
+}
+
+fn decoded<T: BorshDeserialize>(row: &Row, column: usize) -> Result<T> {
+    Ok(decode(row.get_ref(column)?.as_blob()?).map_err(Damaged::other)?)
+}

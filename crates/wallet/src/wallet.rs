@@ -1,0 +1,220 @@
+//! The wallet, and all that it can do without a network.
+
+use std::{collections::BTreeSet, path::Path, sync::Arc};
+
+use harbormint_crypto::bls;
+use harbormint_protocol::{
+    Account, Address, Amount, Federation, Overflow, OwnedNote, Rejection, Token, TrySum,
+    limits::TOKEN_NOTES_MAX,
+};
+
+use crate::{
+    Error, Keys, Kind, Operation, Seed, Status,
+    change::{Selection, select},
+    limits::AMOUNT_MAX,
+    store::{Membership, State, Store},
+};
+
+/// A member's money at one mint. Only one process can have a wallet open.
+pub struct Wallet {
+    pub(crate) store: Store,
+    pub(crate) federation: Arc<Federation>,
+    pub(crate) keys: Keys,
+    seed: Seed,
+    gateways: Vec<String>,
+}
+
+/// What a wallet holds. No money is counted twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Balance {
+    /// Can be sent or redeemed now.
+    pub spendable: Amount,
+    /// In unfinished deposits, and handed in by requests whose outcome is unknown.
+    pub pending: Amount,
+    /// Received but not yet reissued, so the payer can still spend it.
+    pub unconfirmed: Amount,
+    /// In tokens that the wallet has not seen claimed.
+    pub unclaimed: Amount,
+}
+
+impl Wallet {
+    /// Makes a wallet from `seed` in `folder`.
+    ///
+    /// If this mint's wallet is there already, it keeps its own seed and takes the new addresses.
+    pub fn join(
+        folder: &Path,
+        federation: &Federation,
+        gateways: &[String],
+        seed: &Seed,
+    ) -> Result<Self, Error> {
+        let store = Store::open(folder)?;
+        store.transact(|| {
+            match store.membership()? {
+                None => store.found(seed)?,
+                Some(old) if old.federation.id() == federation.id() => {}
+                Some(_) => return Err(Error::OtherWallet(folder.into())),
+            }
+            Ok(store.set_mint(federation, gateways)?)
+        })?;
+        Self::load(store, folder)
+    }
+
+    /// Opens the wallet in `folder`.
+    pub fn open(folder: &Path) -> Result<Self, Error> {
+        if !Store::exists(folder) {
+            return Err(Error::NoWallet(folder.into()));
+        }
+        Self::load(Store::open(folder)?, folder)
+    }
+
+    /// The mint that it belongs to.
+    pub fn federation(&self) -> &Arc<Federation> {
+        &self.federation
+    }
+
+    /// The URLs of the gateways that its invite named.
+    pub fn gateways(&self) -> &[String] {
+        &self.gateways
+    }
+
+    /// Whoever has this has the money.
+    pub fn seed(&self) -> &Seed {
+        &self.seed
+    }
+
+    /// The member's account at the reserve.
+    pub fn address(&self) -> Address {
+        Address(Account(self.keys.account().public().0))
+    }
+
+    /// What it holds, as far as it knows.
+    pub fn balance(&self) -> Result<Balance, Error> {
+        let total = |state| Ok::<_, Error>(worth(&self.store.notes(state)?)?);
+        let deposits = self.pending()?.into_iter().filter(|op| matches!(op.kind, Kind::Deposit(_)));
+        Ok(Balance {
+            spendable: total(State::Held)?,
+            pending: deposits.map(|op| op.amount).try_sum()?.try_add(total(State::Locked)?)?,
+            unconfirmed: total(State::Received)?,
+            unclaimed: total(State::Sent)?,
+        })
+    }
+
+    /// The last `count` operations, newest first.
+    pub fn history(&self, count: u32) -> Result<Vec<Operation>, Error> {
+        Ok(self.store.history(count)?)
+    }
+
+    /// The operations that [`Self::resume`] would carry on, oldest first.
+    pub fn pending(&self) -> Result<Vec<Operation>, Error> {
+        Ok(self.store.operations(Status::Pending)?)
+    }
+
+    /// Puts exactly `amount` in a token. After [`Error::NoChange`], call [`Self::make_change`].
+    pub fn send(&mut self, amount: Amount) -> Result<(Operation, Token), Error> {
+        let Selection { taken, missing, .. } = select(self.spendable(amount)?, amount);
+        if missing > Amount::ZERO || taken.len() > TOKEN_NOTES_MAX {
+            return Err(Error::NoChange);
+        }
+        let operation = self.store.transact(|| {
+            let operation = self.store.add_operation(Kind::Send, amount)?;
+            for owned in &taken {
+                self.store.move_note(owned.note.serial, State::Sent, operation.number)?;
+            }
+            Ok(operation)
+        })?;
+        let token = self.token(operation.number)?;
+        Ok((operation, token))
+    }
+
+    /// The token of an unclaimed payment, again. Receiving it takes the payment back.
+    pub fn token(&self, number: u64) -> Result<Token, Error> {
+        let notes = match i64::try_from(number) {
+            Ok(_) => self.store.notes_of(number, State::Sent)?,
+            Err(_) => Vec::new(),
+        };
+        let token = Token { federation: self.federation.id(), notes };
+        if token.notes.is_empty() { Err(Error::NoToken(number)) } else { Ok(token) }
+    }
+
+    /// What a token is worth, if its notes are genuine. They may be spent all the same.
+    pub fn verify(&self, token: &Token) -> Result<Amount, Error> {
+        if token.federation != self.federation.id() {
+            return Err(Error::OtherMint);
+        }
+        let (mut serials, mut signed) = (BTreeSet::new(), Vec::new());
+        for OwnedNote { note, key } in &token.notes {
+            let keyset = self.federation.keyset(note.keyset).ok_or(Rejection::UnknownKeyset)?;
+            if note.serial.0 != key.public().0 {
+                return Err(Rejection::BadWitness.into());
+            }
+            if !serials.insert(note.serial.ledger_key()) {
+                return Err(Rejection::RepeatedInput.into());
+            }
+            signed.push((keyset.mint_key(note.denomination), &note.serial.0, &note.signature));
+        }
+        if signed.is_empty() {
+            return Err(Rejection::NoInputs.into());
+        }
+        if !bls::all_valid(&signed, &mut rand::rng()) {
+            return Err(Rejection::ForgedNote.into());
+        }
+        Ok(token.amount()?)
+    }
+
+    /// Verifies a token and keeps it, to be reissued by [`Self::resume`].
+    ///
+    /// Until then the payer can still spend its notes, and may have done so already.
+    pub fn receive_offline(&mut self, token: &Token) -> Result<Operation, Error> {
+        let amount = self.verify(token)?;
+        self.store.transact(|| {
+            let operation = self.store.add_operation(Kind::Receive, amount)?;
+            for owned in &token.notes {
+                if self.store.is_known_unless(owned.note.serial, State::Sent)? {
+                    return Err(Error::SeenBefore);
+                }
+                self.store.add_note(owned, State::Received, operation.number)?;
+                self.store.move_note(owned.note.serial, State::Received, operation.number)?;
+            }
+            self.close_claimed()?;
+            Ok(operation)
+        })
+    }
+
+    /// All the notes that are free to spend, if they are worth at least `amount`.
+    pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<OwnedNote>, Error> {
+        check_amount(amount)?;
+        let notes = self.store.notes(State::Held)?;
+        match worth(&notes)? {
+            total if total < amount => Err(Error::InsufficientFunds(total)),
+            _ => Ok(notes),
+        }
+    }
+
+    /// Ends the payments that have no note left to claim, and returns them.
+    pub(crate) fn close_claimed(&self) -> Result<Vec<Operation>, Error> {
+        let mut claimed = Vec::new();
+        for mut operation in self.store.operations(Status::Unclaimed)? {
+            if self.store.notes_of(operation.number, State::Sent)?.is_empty() {
+                operation.status = Status::Done;
+                self.store.save(&operation)?;
+                claimed.push(operation);
+            }
+        }
+        Ok(claimed)
+    }
+
+    fn load(store: Store, folder: &Path) -> Result<Self, Error> {
+        let Membership { seed, federation, gateways } =
+            store.membership()?.ok_or_else(|| Error::NoWallet(folder.into()))?;
+        let keys = seed.keys(federation.id());
+        Ok(Self { store, federation: Arc::new(federation), keys, seed, gateways })
+    }
+}
+
+pub(crate) fn worth(notes: &[OwnedNote]) -> Result<Amount, Overflow> {
+    notes.iter().map(|owned| owned.note.denomination.amount()).try_sum()
+}
+
+pub(crate) fn check_amount(amount: Amount) -> Result<(), Error> {
+    (Amount(1)..=AMOUNT_MAX).contains(&amount).then_some(()).ok_or(Error::BadAmount)
+}

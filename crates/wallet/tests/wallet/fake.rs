@@ -1,0 +1,245 @@
+//! A whole mint and its reserve in memory, behind routes that can misbehave.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use harbormint_client::{Answer, Error, Issued, Mint, Readings};
+use harbormint_crypto::bls;
+use harbormint_protocol::{
+    Acceptance, Account, Amount, Attested, Bulletin, Certificate, Conflict, Dealt, Deposit, Digest,
+    Fact, GuardianId, Header, LedgerKey, Mark, Nonce, Paid, Position, Proof, Reading, Receipt,
+    Record, Refusal, Rejection, Request, Serial, Statement, Summary, Tag, TransferId, Verified,
+    verify_all,
+};
+use harbormint_reserve::{self as reserve, Accounts, LocalReserve, Page, Reserve, SignedTransfer};
+use harbormint_wallet::Network;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use tokio::sync::Notify;
+
+pub struct World {
+    pub dealt: Dealt,
+    pub reserve: LocalReserve,
+    pub crashed: Notify,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub spent: BTreeSet<LedgerKey>,
+    pub records: BTreeMap<Tag, Record>,
+    /// Every request that any route has been shown.
+    pub seen: Vec<Arc<Request>>,
+    /// How many more moments pass before the wallet crashes. A call has one at each end.
+    pub moments_left: Option<usize>,
+}
+
+/// How a route behaves.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Conduct {
+    Honest,
+    Stalls,
+    /// Claims a rejection, and keeps the request to have it ordered later.
+    Denies,
+    /// Has the request ordered, and then claims a rejection.
+    OrdersAndDenies,
+    /// Passes off what f guardians say as a refusal, or as a reading of "spent".
+    ColludesWithF,
+    /// Returns a true receipt with a wrong signature, or a deposit of another amount.
+    Alters,
+    /// Returns what a quorum truly said about something else.
+    Replays,
+}
+
+#[derive(Clone)]
+pub struct Route(Arc<World>, Conduct);
+
+impl World {
+    pub fn new(seed: u64) -> Arc<Self> {
+        let dealt = Dealt::new(4, &mut ChaCha20Rng::seed_from_u64(seed), |_| {}).unwrap();
+        let reserve = LocalReserve::new(dealt.reserve.clone(), &dealt.federation);
+        Arc::new(Self { dealt, reserve, crashed: Notify::new(), state: Mutex::default() })
+    }
+
+    pub fn network(self: &Arc<Self>, mint: &[Conduct], reserve: Conduct) -> Network<Route, Route> {
+        let routes = mint.iter().map(|conduct| Route(self.clone(), *conduct)).collect();
+        let (federation, reserve) = (self.dealt.federation.clone(), Route(self.clone(), reserve));
+        Network::new(Arc::new(federation), routes, reserve, Duration::from_secs(30))
+    }
+
+    pub fn honest(self: &Arc<Self>) -> Network<Route, Route> {
+        self.network(&[Conduct::Honest], Conduct::Honest)
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    pub fn order(&self, request: Arc<Request>) -> Result<Answer, Rejection> {
+        let verified = verify_all(&self.dealt.federation, [request], &mut rand::rng()).remove(0)?;
+        let (id, terms, mut state) = (verified.id(), &verified.request().terms, self.state());
+        let refuse = |conflict| Ok(Answer::Refused(self.certify(Refusal { id, conflict }, 2)));
+        match state.records.get(&terms.tag) {
+            Some(record) if record.acceptance.id == id => return Ok(self.issue(&verified, record)),
+            _ if verified.input_keys().iter().any(|key| state.spent.contains(key)) => {
+                return refuse(Conflict::InputSpent);
+            }
+            Some(_) => return refuse(Conflict::TagUsed),
+            None => {}
+        }
+        let position = Position(state.records.len() as u64 + 1);
+        let record = Record {
+            acceptance: Acceptance { id, position, payout: terms.payout },
+            inputs_digest: verified.inputs_digest(),
+            keyset: terms.keyset,
+            denominations: terms.outputs.iter().map(|output| output.denomination).collect(),
+        };
+        state.spent.extend(verified.input_keys());
+        Ok(self.issue(&verified, state.records.entry(terms.tag).or_insert(record)))
+    }
+
+    fn issue(&self, verified: &Verified, record: &Record) -> Answer {
+        let keys =
+            record.denominations.iter().map(|d| &self.dealt.mint_keys[d.exponent() as usize]);
+        let signatures = bls::sign_all(&keys.zip(verified.blinded().unwrap()).collect::<Vec<_>>());
+        Answer::Issued(Issued { receipt: self.certify(record.acceptance, 3), signatures })
+    }
+
+    fn attest(&self, statement: Statement, signers: u8) -> Vec<Attested> {
+        let attest = |guardian: u8| {
+            let mark = Mark { position: Position(0), head: Digest([0; 32]) };
+            let header = Header { guardian: GuardianId(guardian), mark };
+            let key = &self.dealt.guardians[usize::from(guardian)].identity;
+            Bulletin::sign(key, self.dealt.federation.id(), header, vec![statement.clone()])
+                .attested(0)
+        };
+        (0..signers).map(attest).collect()
+    }
+
+    fn certify<F: Fact>(&self, fact: F, signers: u8) -> Certificate<F> {
+        let attested = self.attest(fact.statement(), signers).into_iter();
+        Certificate::new(fact, attested.map(|attested| attested.attestation).collect())
+    }
+
+    async fn moment(&self) {
+        let left = self.state().moments_left;
+        self.state().moments_left = left.and_then(|left| left.checked_sub(1));
+        if left == Some(0) {
+            self.crashed.notify_one();
+            pending().await
+        }
+    }
+}
+
+impl Route {
+    async fn call<T>(&self, answer: impl Future<Output = T>) -> T {
+        if self.1 == Conduct::Stalls {
+            return pending().await;
+        }
+        self.0.moment().await;
+        let answer = answer.await;
+        self.0.moment().await;
+        answer
+    }
+}
+
+impl Mint for Route {
+    async fn submit(&self, request: Arc<Request>) -> Result<Answer, Error> {
+        let Self(world, conduct) = self;
+        world.state().seen.push(request.clone());
+        let refusal = |id, signers| {
+            Answer::Refused(world.certify(Refusal { id, conflict: Conflict::InputSpent }, signers))
+        };
+        let id = request.id(world.dealt.federation.id());
+        let answer = async {
+            match conduct {
+                Conduct::Denies => Err(Rejection::ForgedNote),
+                Conduct::OrdersAndDenies => world.order(request).and(Err(Rejection::ForgedNote)),
+                Conduct::ColludesWithF => Ok(refusal(id, 1)),
+                Conduct::Replays => Ok(refusal(harbormint_protocol::RequestId([0; 32]), 4)),
+                Conduct::Alters => match world.order(request)? {
+                    Answer::Issued(mut issued) if !issued.signatures.is_empty() => {
+                        issued.signatures[0] = world.dealt.mint_keys[0].sign_message(&id.0);
+                        Ok(Answer::Issued(issued))
+                    }
+                    _ => Err(Rejection::Malformed),
+                },
+                Conduct::Honest | Conduct::Stalls => world.order(request),
+            }
+        };
+        Ok(self.call(answer).await?)
+    }
+
+    async fn check(&self, nonce: Nonce, serials: Vec<Serial>) -> Result<Readings, Error> {
+        let Self(world, conduct) = self;
+        let (nonce, signers) = match conduct {
+            Conduct::Honest => (nonce, 3),
+            Conduct::Replays => (Nonce([0; 32]), 4),
+            _ => (nonce, 1),
+        };
+        let is_spent = |serial: Serial| world.state().spent.contains(&serial.ledger_key());
+        let items = serials.into_iter().map(|s| (s, is_spent(s) || *conduct != Conduct::Honest));
+        let reading = Reading { nonce, position: Position(0), items: items.collect() };
+        self.call(async { Ok(Readings(world.attest(Statement::Checked(reading), signers))) }).await
+    }
+
+    async fn attest_deposit(&self, transfer: TransferId) -> Result<Certificate<Deposit>, Error> {
+        let Self(world, conduct) = self;
+        let deposit = self.call(world.reserve.deposit(transfer)).await.unwrap().unwrap();
+        let mut attested = world.certify(deposit, 3);
+        match conduct {
+            Conduct::Denies => return Err(Rejection::NoSuchDeposit.into()),
+            Conduct::ColludesWithF => attested.attestations.truncate(1),
+            Conduct::Alters => attested.fact.amount = Amount(1),
+            Conduct::Replays => {
+                attested = world.certify(Deposit { transfer: TransferId([0; 32]), ..deposit }, 3);
+            }
+            _ => {}
+        }
+        Ok(attested)
+    }
+
+    async fn collect(&self, _: Summary) -> Result<Issued, Error> {
+        Err(Error::Unknown("a wallet that has its request submits it".into()))
+    }
+
+    async fn find(&self, _: Nonce, _: Vec<Tag>) -> Result<Readings, Error> {
+        Err(Error::Unknown("only a restore looks up tags".into()))
+    }
+
+    async fn accuse(&self, _: Proof) -> Result<(), Error> {
+        Ok(())
+    }
+}
+
+impl Accounts for Route {
+    async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, reserve::Error> {
+        let made = self.call(self.0.reserve.transfer(transfer)).await;
+        match self.1 {
+            Conduct::OrdersAndDenies => Err(reserve::Rejection::BadSignature.into()),
+            _ => made,
+        }
+    }
+
+    async fn balance(&self, account: Account) -> Result<Amount, reserve::Error> {
+        self.call(self.0.reserve.balance(account)).await
+    }
+
+    async fn journal(&self, after: u64) -> Result<Page, reserve::Error> {
+        self.call(self.0.reserve.journal(after)).await
+    }
+}
+
+impl Reserve for Route {
+    async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, reserve::Error> {
+        self.call(self.0.reserve.deposit(transfer)).await
+    }
+
+    async fn endorse(&self, receipts: Vec<Receipt>) -> Result<Vec<Paid>, reserve::Error> {
+        self.call(self.0.reserve.endorse(receipts)).await
+    }
+}

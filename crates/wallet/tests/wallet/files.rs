@@ -1,0 +1,56 @@
+//! The wallet's folder, and the federation file that it starts from.
+
+use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
+
+use axum::{Json, Router, routing::get};
+use harbormint_protocol::{Federation, Invite};
+use harbormint_wallet::{Seed, Wallet, fetch_federation};
+use tokio::net::TcpListener;
+
+use crate::fake::World;
+
+#[test]
+fn a_wallet_is_private_has_one_user_and_is_never_replaced() {
+    let (world, parent) = (World::new(1), tempfile::tempdir().unwrap());
+    let folder = parent.path().join("wallet");
+    let join = |world: &World| {
+        Wallet::join(&folder, &world.dealt.federation, &[], &Seed::random(&mut rand::rng()))
+    };
+    let code = |result: Result<Wallet, harbormint_wallet::Error>| result.err().unwrap().code();
+    assert_eq!(code(Wallet::open(&folder)), 701);
+
+    let wallet = join(&world).unwrap();
+    let files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
+    for path in files.chain([folder.clone()]) {
+        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o077, 0);
+    }
+    assert_eq!(code(Wallet::open(&folder)), 703);
+
+    let words = wallet.seed().words();
+    drop(wallet);
+    assert_eq!(code(join(&World::new(2))), 702);
+    assert_eq!(join(&world).unwrap().seed().words(), words);
+}
+
+async fn serve(federation: Federation) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let routes = Router::new().route("/federation", get(async move || Json(federation)));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    url
+}
+
+#[tokio::test]
+async fn only_the_file_that_the_invite_pins_is_taken() {
+    let federation = World::new(1).dealt.federation.clone();
+    let mut charter = federation.charter().clone();
+    charter.reserve.url = "http://elsewhere".into();
+    let altered = Federation::new(charter, federation.keyset_specs().to_vec()).unwrap();
+    let (liar, fingerprint) = (serve(altered).await, federation.fingerprint());
+
+    let mut invite = Invite { fingerprint, gateways: vec![liar, "junk".into()], guardians: vec![] };
+    assert_eq!(fetch_federation(&invite, Duration::from_secs(1)).await.unwrap_err().code(), 721);
+    invite.guardians.push(serve(federation).await);
+    let fetched = fetch_federation(&invite, Duration::from_secs(60)).await.unwrap();
+    assert_eq!(fetched.fingerprint(), fingerprint);
+}

@@ -1,0 +1,103 @@
+//! The wallet against a mint in memory. Time is simulated, so waiting costs nothing.
+
+#![allow(clippy::unwrap_used, reason = "all of this is a test")]
+
+mod crashes;
+mod fake;
+mod files;
+mod liars;
+mod payments;
+mod secrets;
+
+use std::{
+    ops::{Deref, DerefMut},
+    sync::Arc,
+};
+
+use fake::World;
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_protocol::{Amount, Denomination, Token};
+use harbormint_reserve::Accounts;
+use harbormint_wallet::{Balance, Seed, Wallet};
+use tempfile::TempDir;
+
+/// A wallet with its folder.
+struct Member {
+    wallet: Wallet,
+    folder: TempDir,
+}
+
+impl Member {
+    fn new(world: &World) -> Self {
+        Self::with_seed(world, &Seed::random(&mut rand::rng()))
+    }
+
+    fn with_seed(world: &World, seed: &Seed) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let wallet = Wallet::join(folder.path(), &world.dealt.federation, &[], seed).unwrap();
+        Self { wallet, folder }
+    }
+
+    async fn funded(world: &Arc<World>, amount: u64) -> Self {
+        let mut member = Self::new(world);
+        member.faucet(&world.honest(), Amount(amount)).await.unwrap();
+        member.deposit(&world.honest(), Amount(amount)).await.unwrap();
+        member
+    }
+
+    /// Keeps only what is on disk.
+    fn restart(self) -> Self {
+        drop(self.wallet);
+        Self { wallet: Wallet::open(self.folder.path()).unwrap(), folder: self.folder }
+    }
+
+    /// A second device, made from a copy of the files.
+    fn copy(&self) -> Self {
+        let (folder, file) = (tempfile::tempdir().unwrap(), "wallet.sqlite");
+        std::fs::copy(self.folder.path().join(file), folder.path().join(file)).unwrap();
+        Self { wallet: Wallet::open(folder.path()).unwrap(), folder }
+    }
+
+    fn holds(&self) -> Balance {
+        self.balance().unwrap()
+    }
+
+    async fn at_reserve(&self, world: &World) -> u64 {
+        world.reserve.balance(self.address().0).await.unwrap().0
+    }
+
+    /// Shows that the wallet has `amount` and nothing else, in notes that the mint takes.
+    async fn prove(mut self, world: &Arc<World>, amount: u64) {
+        assert_eq!(self.holds(), spendable(amount));
+        assert!(self.pending().unwrap().is_empty());
+        let (_, token) = self.send(Amount(amount)).unwrap();
+        Self::new(world).receive(&world.honest(), &token).await.unwrap();
+    }
+}
+
+impl Deref for Member {
+    type Target = Wallet;
+
+    fn deref(&self) -> &Wallet {
+        &self.wallet
+    }
+}
+
+impl DerefMut for Member {
+    fn deref_mut(&mut self) -> &mut Wallet {
+        &mut self.wallet
+    }
+}
+
+fn spendable(amount: u64) -> Balance {
+    Balance { spendable: Amount(amount), ..Balance::default() }
+}
+
+/// A token of notes worth 2^exponent each, made out of nothing.
+fn token(world: &World, exponents: &[u8]) -> Token {
+    let note = |exponent: &u8| {
+        let key = SigningKey::random(&mut rand::rng());
+        world.dealt.mint(Denomination::new(*exponent).unwrap(), key)
+    };
+    Token { federation: world.dealt.federation.id(), notes: exponents.iter().map(note).collect() }
+}
