@@ -6,6 +6,7 @@ mod files;
 mod process;
 mod reserve;
 mod verify_history;
+mod wallet;
 
 use std::process::ExitCode;
 
@@ -26,6 +27,7 @@ struct Options {
 #[derive(Subcommand)]
 enum Command {
     Dev(dev::Command),
+    Wallet(wallet::Command),
     #[command(subcommand)]
     Ceremony(ceremony::Command),
     Gateway(harbormint_gateway::Config),
@@ -38,6 +40,7 @@ fn main() -> ExitCode {
     process::prepare(tethered);
     let outcome = match command {
         Command::Dev(command) => command.run(),
+        Command::Wallet(command) => return command.run(),
         Command::Ceremony(command) => command.run(),
         Command::Gateway(config) => harbormint_gateway::serve(config).map_err(Into::into),
         Command::Reserve(command) => command.run(),

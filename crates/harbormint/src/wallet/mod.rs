@@ -1,0 +1,262 @@
+//! `harbormint wallet`: a member's commands.
+
+mod report;
+
+use std::{
+    io::{self, Read},
+    path::PathBuf,
+    process::ExitCode,
+    time::Duration,
+};
+
+use clap::{Args, Subcommand};
+use harbormint_protocol::{Amount, Invite, Token, limits::TEXT_CHARS_MAX};
+use harbormint_reserve::HttpReserve;
+use harbormint_wallet::{Error, Network, Operation, Route, Seed, Wallet, fetch_federation};
+use report::Report;
+use tokio::time::{Instant, sleep};
+
+/// Hold, pay and receive a mint's notes.
+#[derive(Args)]
+pub struct Command {
+    #[command(subcommand)]
+    action: Action,
+
+    /// Where the wallet is kept [default: ~/.harbormint/wallet]
+    #[arg(long, global = true, env = "HARBORMINT_WALLET")]
+    folder: Option<PathBuf>,
+
+    /// Print one JSON object, also for an error.
+    #[arg(long, global = true)]
+    json: bool,
+
+    /// Talk to the guardians, not to a gateway.
+    #[arg(long, global = true, conflicts_with = "gateway")]
+    direct: bool,
+
+    /// Use this gateway in place of those in the invite. May be repeated.
+    #[arg(long, global = true, value_name = "URL")]
+    gateway: Vec<String>,
+
+    /// How long to wait for each answer.
+    #[arg(long, global = true, default_value_t = 30, value_name = "SECONDS")]
+    timeout: u32,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Make a wallet for the mint that an invite code names.
+    Join { invite: String },
+    /// Show what the wallet holds.
+    Balance {
+        /// Do not first try to finish what is pending.
+        #[arg(long)]
+        offline: bool,
+    },
+    /// Get play money in your account at the simulated reserve.
+    Faucet { amount: u64 },
+    /// Turn money in your account at the reserve into notes.
+    Deposit { amount: u64 },
+    /// Print a token to hand to the payee. Needs no network when the change is at hand.
+    Send {
+        amount: u64,
+        /// Fail rather than ask the mint for change.
+        #[arg(long)]
+        offline: bool,
+    },
+    /// Take the money in a token. With a token of your own, take the payment back.
+    Receive {
+        /// The token, or - to read it from standard input, where other users cannot see it.
+        token: String,
+        /// Only verify it for now. The payer can still spend it until it is reissued.
+        #[arg(long)]
+        offline: bool,
+    },
+    /// Turn notes into money at the reserve.
+    Redeem {
+        amount: u64,
+        /// The account to pay [default: your own]
+        #[arg(long, value_name = "ADDRESS")]
+        to: Option<String>,
+    },
+    /// Finish what is pending and see which payments are claimed, or ask if a token is spent.
+    Check {
+        /// The token, or - to read it from standard input.
+        token: Option<String>,
+        /// Ask about the wallet's own notes too, as after using a copy of it. This lets the
+        /// guardians link your next payments to each other.
+        #[arg(long, conflicts_with = "token")]
+        all: bool,
+    },
+    /// List what the wallet has done, newest last.
+    History {
+        /// How many operations to show.
+        #[arg(long, default_value_t = 20)]
+        last: u32,
+    },
+    /// Print the token of an unclaimed payment again.
+    Token {
+        /// Its number in the history.
+        number: u64,
+    },
+    /// Show your address at the reserve, and what the account holds.
+    Account,
+    /// Show the 12 words from which all the wallet's secrets follow.
+    Words,
+}
+
+/// How long earlier work may hold up a command that is about something else.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Command {
+    /// Prints its own errors, since they have numbers and a JSON form.
+    pub fn run(self) -> ExitCode {
+        let mut finished = Vec::new();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let outcome = runtime.map_err(Error::from).and_then(|runtime| {
+            let outcome = runtime.block_on(self.perform(&mut finished));
+            // A name that is still being looked up must not keep the process alive.
+            runtime.shutdown_background();
+            outcome
+        });
+        report::print(outcome, &finished, self.json).unwrap_or(ExitCode::FAILURE)
+    }
+
+    async fn perform(&self, finished: &mut Vec<Operation>) -> Result<Report, Error> {
+        let mut wallet = self.open().await?;
+        let gateways = match (self.direct, self.gateway.as_slice()) {
+            (false, []) => wallet.gateways(),
+            (_, chosen) => chosen,
+        };
+        let network = Network::over(wallet.federation(), gateways, self.timeout());
+        let mut visit = Visit { wallet: &mut wallet, network, finished };
+        let outcome = visit.act(&self.action).await;
+        visit.network.close().await;
+        outcome
+    }
+
+    /// Waits its turn if another command is using the wallet.
+    async fn open(&self) -> Result<Wallet, Error> {
+        let home = || std::env::home_dir().unwrap_or_default().join(".harbormint/wallet");
+        let folder = self.folder.clone().unwrap_or_else(home);
+        let mut joining = None;
+        if let Action::Join { invite } = &self.action {
+            let invite: Invite = invite.parse()?;
+            joining = Some((fetch_federation(&invite, self.timeout()).await?, invite.gateways));
+        }
+        let deadline = Instant::now() + self.timeout();
+        loop {
+            let opened = match &joining {
+                Some((federation, gateways)) => {
+                    Wallet::join(&folder, federation, gateways, &Seed::random(&mut rand::rng()))
+                }
+                None => Wallet::open(&folder),
+            };
+            if !matches!(opened, Err(Error::InUse(_))) || Instant::now() >= deadline {
+                return opened;
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    fn timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
+    }
+}
+
+/// One command's use of an open wallet.
+struct Visit<'a> {
+    wallet: &'a mut Wallet,
+    network: Network<Route, HttpReserve>,
+    /// Earlier operations that have ended during this command.
+    finished: &'a mut Vec<Operation>,
+}
+
+impl Visit<'_> {
+    async fn act(&mut self, action: &Action) -> Result<Report, Error> {
+        let operation = match *action {
+            Action::Join { .. } => return Ok(report::joined(self.wallet)),
+            Action::Words => return Ok(report::words(self.wallet)),
+            Action::History { last } => return Ok(report::history(&self.wallet.history(last)?)),
+            Action::Token { number } => return report::token(&self.wallet.token(number)?),
+            Action::Send { amount, offline } => return self.send(Amount(amount), offline).await,
+            Action::Check { token: None, all } => return self.check(all).await,
+            Action::Check { token: Some(ref token), .. } => {
+                let token = read_token(token)?;
+                let spent = self.wallet.check_token(&self.network, &token).await?;
+                return Ok(report::checked_token(token.amount()?, spent));
+            }
+            Action::Balance { offline } => {
+                if !offline {
+                    self.resume().await?;
+                }
+                return report::balance(self.wallet);
+            }
+            Action::Account => {
+                let address = self.wallet.address();
+                self.network.timeout = self.network.timeout.min(RESUME_TIMEOUT);
+                return Ok(report::account(address, self.network.reserve_balance(address).await));
+            }
+            Action::Faucet { amount } => {
+                self.resume().await?;
+                self.wallet.faucet(&self.network, Amount(amount)).await?
+            }
+            Action::Deposit { amount } => {
+                self.resume().await?;
+                self.wallet.deposit(&self.network, Amount(amount)).await?
+            }
+            Action::Receive { ref token, offline: true } => {
+                self.wallet.receive_offline(&read_token(token)?)?
+            }
+            Action::Receive { ref token, offline: false } => {
+                let token = read_token(token)?;
+                self.resume().await?;
+                self.wallet.receive(&self.network, &token).await?
+            }
+            Action::Redeem { amount, ref to } => {
+                let to = to.as_deref().map_or(Ok(self.wallet.address()), str::parse)?;
+                self.resume().await?;
+                self.wallet.redeem(&self.network, Amount(amount), to).await?
+            }
+        };
+        report::operation(self.wallet, &operation)
+    }
+
+    /// Touches the network only if the notes at hand will not do.
+    async fn send(&mut self, amount: Amount, offline: bool) -> Result<Report, Error> {
+        let (payment, token) = match self.wallet.send(amount) {
+            Err(Error::NoChange | Error::InsufficientFunds(_)) if !offline => {
+                self.resume().await?;
+                self.wallet.make_change(&self.network, amount).await?;
+                self.wallet.send(amount)?
+            }
+            sent => sent?,
+        };
+        report::sent(self.wallet, &payment, &token)
+    }
+
+    async fn check(&mut self, all: bool) -> Result<Report, Error> {
+        self.finished.extend(self.wallet.resume(&self.network).await?);
+        self.finished.extend(self.wallet.check_sent(&self.network).await?);
+        let gone = if all { self.wallet.check_held(&self.network).await? } else { Amount::ZERO };
+        report::checked(self.wallet, gone)
+    }
+
+    async fn resume(&mut self) -> Result<(), Error> {
+        let timeout = self.network.timeout;
+        self.network.timeout = timeout.min(RESUME_TIMEOUT);
+        self.finished.extend(self.wallet.resume(&self.network).await?);
+        self.network.timeout = timeout;
+        Ok(())
+    }
+}
+
+fn read_token(argument: &str) -> Result<Token, Error> {
+    if argument != "-" {
+        return Ok(argument.parse()?);
+    }
+    // Twice the limit leaves room for line breaks.
+    let mut text = Vec::new();
+    io::stdin().take(2 * TEXT_CHARS_MAX as u64).read_to_end(&mut text)?;
+    Ok(String::from_utf8_lossy(&text).parse()?)
+}

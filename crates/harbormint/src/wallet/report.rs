@@ -1,0 +1,279 @@
+//! What the wallet's commands print, for people and as JSON.
+
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+    time::SystemTime,
+};
+
+use harbormint_protocol::{Address, Amount, Token, encode};
+use harbormint_wallet::{Balance, Error, Kind, Operation, Status, Wallet};
+use serde_json::{Value, json};
+
+/// One command's result, in both forms.
+#[derive(Default)]
+pub struct Report {
+    text: String,
+    /// For people only. It goes to standard error, so that `text` can be piped.
+    aside: String,
+    json: Value,
+    /// The command was to finish all that is pending, and could not.
+    unfinished: bool,
+}
+
+/// The exit status of an operation that may yet succeed, and so must not be repeated.
+const UNFINISHED: u8 = 3;
+
+/// Prints a command's outcome, after the earlier operations that it `finished` on its way.
+pub fn print(
+    outcome: Result<Report, Error>,
+    finished: &[Operation],
+    as_json: bool,
+) -> io::Result<ExitCode> {
+    let status = match outcome {
+        Ok(Report { unfinished: true, .. }) | Err(Error::Unfinished { .. }) => UNFINISHED.into(),
+        Ok(_) => ExitCode::SUCCESS,
+        Err(_) => ExitCode::FAILURE,
+    };
+    let Report { text, aside, mut json, .. } = outcome.unwrap_or_else(|error| Report {
+        aside: format!("error {}: {error}", error.code()),
+        json: json!({ "error": error_json(&error) }),
+        ..Report::default()
+    });
+    if as_json {
+        json["finished"] = finished.iter().map(operation_json).collect();
+        writeln!(io::stdout(), "{json}")?;
+        return Ok(status);
+    }
+    for operation in finished {
+        eprintln!("Operation {}: {}", operation.number, sentence(operation));
+    }
+    if !text.is_empty() {
+        writeln!(io::stdout(), "{text}")?;
+    }
+    if !aside.is_empty() {
+        eprintln!("{aside}");
+    }
+    Ok(status)
+}
+
+pub fn joined(wallet: &Wallet) -> Report {
+    let (federation, address) = (wallet.federation(), wallet.address().to_string());
+    let (name, n, t) = (&federation.charter().name, federation.n(), federation.t());
+    Report {
+        text: format!(
+            "Joined {name:?}: {n} guardians, of which any {t} can issue notes.\n\
+             Your address at the reserve is {address}"
+        ),
+        aside: "\nTo get some notes:\n  harbormint wallet faucet 1000\n  harbormint wallet deposit 1000"
+            .into(),
+        json: json!({
+            "federation": federation.id(), "name": name, "guardians": n, "threshold": t,
+            "address": address,
+        }), ..Report::default() }
+}
+
+pub fn words(wallet: &Wallet) -> Report {
+    let words = wallet.seed().words().to_string();
+    Report {
+        json: json!({ "words": words }),
+        text: words,
+        aside: "Whoever has these words can take your money. This version cannot yet restore a \
+                wallet from them, so back up the wallet's folder too."
+            .into(),
+        ..Report::default()
+    }
+}
+
+pub fn account(address: Address, held: Result<Amount, Error>) -> Report {
+    Report {
+        text: address.to_string(),
+        json: json!({ "address": address.to_string(), "amount": held.as_ref().ok() }),
+        aside: match held {
+            Ok(amount) => format!("This account at the reserve holds {amount}."),
+            Err(error) => format!("What it holds is not known: {error}."),
+        },
+        ..Report::default()
+    }
+}
+
+pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
+    let (balance, unfinished) = (wallet.balance()?, wallet.pending()?);
+    let others = [
+        (balance.pending, "pending: waiting for an answer"),
+        (balance.unconfirmed, "unconfirmed: received, but the payer can still spend it"),
+        (balance.unclaimed, "sent, and not yet seen claimed"),
+    ];
+    let shown = others.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
+    let rows: Vec<_> = [(balance.spendable, "spendable")].into_iter().chain(shown).collect();
+    let width = rows.iter().map(|(amount, _)| amount.to_string().len()).max().unwrap_or(0);
+    Ok(Report {
+        text: lines(rows.iter().map(|(amount, label)| format!("{amount:>width$} {label}"))),
+        aside: lines(unfinished.iter().map(|operation| {
+            let (number, kind, amount) = (operation.number, kind(operation), operation.amount);
+            format!("Operation {number} ({kind} {amount}) is not finished.")
+        })),
+        json: json!({
+            "balance": balance_json(balance),
+            "unfinished": unfinished.iter().map(operation_json).collect::<Value>(),
+        }),
+        ..Report::default()
+    })
+}
+
+/// The balance, after `gone` was found to be spent by a copy of the wallet.
+pub fn checked(wallet: &Wallet, gone: Amount) -> Result<Report, Error> {
+    let mut report = balance(wallet)?;
+    if gone > Amount::ZERO {
+        report.text.insert_str(0, &format!("A copy of this wallet had spent {gone}.\n"));
+    }
+    report.json["spent_elsewhere"] = json!(gone);
+    report.unfinished = !wallet.pending()?.is_empty();
+    Ok(report)
+}
+
+pub fn checked_token(amount: Amount, spent: Amount) -> Report {
+    let state = match spent {
+        Amount::ZERO => "none of it is spent. It is not yours until you receive it".into(),
+        _ if spent == amount => "all of it is spent".into(),
+        _ => format!("{spent} of it is spent"),
+    };
+    Report {
+        text: format!("The token is genuine and for {amount}, and {state}."),
+        json: json!({ "amount": amount, "spent": spent }),
+        ..Report::default()
+    }
+}
+
+pub fn operation(wallet: &Wallet, operation: &Operation) -> Result<Report, Error> {
+    let balance = wallet.balance()?;
+    let mut json =
+        json!({ "operation": operation_json(operation), "balance": balance_json(balance) });
+    let text = match (operation.kind, operation.status) {
+        (Kind::Faucet(_), _) => sentence(operation),
+        (Kind::Receive, Status::Pending) => {
+            let warning = "The token can still be double-spent until it is reissued: the payer \
+                           can spend it again, and may have done so already.";
+            json["warning"] = warning.into();
+            format!(
+                "The token is genuine and for {}, but the money is NOT yours yet.\n{warning}\n\
+                 Run `harbormint wallet check` as soon as you are online.",
+                operation.amount
+            )
+        }
+        _ => format!("{} You can spend {}.", sentence(operation), balance.spendable),
+    };
+    Ok(Report { text, json, ..Report::default() })
+}
+
+pub fn sent(wallet: &Wallet, payment: &Operation, token: &Token) -> Result<Report, Error> {
+    let mut json = operation(wallet, payment)?.json;
+    json["token"] = token.to_string().into();
+    let (amount, left) = (payment.amount, wallet.balance()?.spendable);
+    let aside = format!("Whoever has this token can take the {amount}. You can spend {left}.");
+    Ok(Report { text: token.to_string(), aside, json, ..Report::default() })
+}
+
+pub fn token(token: &Token) -> Result<Report, Error> {
+    let text = token.to_string();
+    let json = json!({ "token": text, "amount": token.amount()? });
+    Ok(Report { text, json, ..Report::default() })
+}
+
+pub fn history(newest_first: &[Operation]) -> Report {
+    let row = |number: &str, when: &str, kind: &str, amount: &str, status: &str| {
+        format!("{number:>4}  {when:<12}{kind:<8}{amount:>15}  {status}")
+    };
+    let rows = newest_first.iter().rev().map(|op| {
+        let status = op.failure().map_or(status(op).into(), |error| format!("failed: {error}"));
+        row(&op.number.to_string(), &ago(op.began_at_s), kind(op), &op.amount.to_string(), &status)
+    });
+    Report {
+        text: lines([row("#", "when", "what", "amount", "status")].into_iter().chain(rows)),
+        json: json!({ "operations": newest_first.iter().rev().map(operation_json).collect::<Value>() }),
+        ..Report::default()
+    }
+}
+
+/// How an operation has ended.
+fn sentence(operation: &Operation) -> String {
+    let amount = operation.amount;
+    if let Some(error) = operation.failure() {
+        return format!("FAILED to {} {amount}: {error}.", kind(operation));
+    }
+    match operation.kind {
+        Kind::Faucet(_) => format!("The faucet put {amount} in your account at the reserve."),
+        Kind::Deposit(_) => format!("Deposited {amount}."),
+        Kind::Send => format!("The token for {amount} has been claimed."),
+        Kind::Receive => format!("Received {amount}."),
+        Kind::Redeem(account) => format!("The reserve paid {amount} to {}.", Address(account)),
+        Kind::Change => format!("Made change for {amount}."),
+    }
+}
+
+fn kind(operation: &Operation) -> &'static str {
+    match operation.kind {
+        Kind::Faucet(_) => "faucet",
+        Kind::Deposit(_) => "deposit",
+        Kind::Send => "send",
+        Kind::Receive => "receive",
+        Kind::Redeem(_) => "redeem",
+        Kind::Change => "change",
+    }
+}
+
+fn status(operation: &Operation) -> &'static str {
+    match operation.status {
+        Status::Pending => "pending",
+        Status::Unclaimed => "unclaimed",
+        Status::Done => "done",
+        Status::Spent | Status::Refused(_) => "failed",
+    }
+}
+
+fn ago(time_s: u64) -> String {
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    match now_s.saturating_sub(time_s) / 60 {
+        0 => "just now".into(),
+        minutes @ ..120 => format!("{minutes} min ago"),
+        minutes @ ..2880 => format!("{} h ago", minutes / 60),
+        minutes => format!("{} d ago", minutes / 1440),
+    }
+}
+
+fn lines(lines: impl Iterator<Item = String>) -> String {
+    lines.collect::<Vec<_>>().join("\n")
+}
+
+fn operation_json(operation: &Operation) -> Value {
+    let receipts = operation.receipts.iter().map(|receipt| {
+        let (fact, bytes) = (receipt.fact, hex::encode(encode(receipt)));
+        json!({ "request": fact.id, "position": fact.position, "bytes": bytes })
+    });
+    json!({
+        "number": operation.number,
+        "time": operation.began_at_s,
+        "kind": kind(operation),
+        "amount": operation.amount,
+        "status": status(operation),
+        "error": operation.failure().as_ref().map(error_json),
+        "receipts": receipts.collect::<Value>(),
+    })
+}
+
+fn balance_json(Balance { spendable, pending, unconfirmed, unclaimed }: Balance) -> Value {
+    json!({
+        "spendable": spendable, "pending": pending,
+        "unconfirmed": unconfirmed, "unclaimed": unclaimed,
+    })
+}
+
+fn error_json(error: &Error) -> Value {
+    let mut json = json!({ "code": error.code(), "message": error.to_string() });
+    match error {
+        Error::Spent { lost, kept } => (json["lost"], json["kept"]) = (json!(lost), json!(kept)),
+        Error::Unfinished { number, .. } => json["operation"] = json!(number),
+        _ => {}
+    }
+    json
+}
