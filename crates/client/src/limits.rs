@@ -45,8 +45,8 @@ pub const LATENCY_GUESS: Duration = ms(250);
 /// The least time that a guardian gets to have a request ordered,
 pub const PATIENCE_MIN: Duration = ms(250);
 
-/// and the most.
-pub const PATIENCE_MAX: Duration = ms(15_000);
+/// and the most. When every message takes 5 s, a request takes about 30.
+pub const PATIENCE_MAX: Duration = ms(60_000);
 
 /// How long a request for one particular guardian waits for the session with it.
 pub const SESSION_WAIT: Duration = ms(2_000);

@@ -100,7 +100,8 @@ impl Pace {
     /// A request that went to `guardian` first was accepted after `took`.
     pub fn timed(&mut self, guardian: GuardianId, took: Duration, now: SystemTime) {
         let form = &mut self.guardians[guardian.index()];
-        form.latency = (form.latency * 3 + took) / 4;
+        // One prompt answer shows that a stall is over, however long it was.
+        form.latency = ((form.latency * 3 + took) / 4).min(took * 2);
         if took <= self.patience {
             form.next_trial = now;
         }
