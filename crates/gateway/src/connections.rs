@@ -122,3 +122,19 @@ fn connections_max() -> usize {
     }
     allowed.min(CONNECTIONS_MAX)
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_is_idle_only_while_no_call_is_under_way() {
+        let calls = Arc::new(Calls::default());
+        let call = calls.begin();
+        assert!(timeout(10 * IDLE_TIMEOUT, calls.idle()).await.is_err());
+        drop(call);
+        assert!(timeout(2 * IDLE_TIMEOUT, calls.idle()).await.is_ok());
+    }
+}

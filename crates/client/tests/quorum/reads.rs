@@ -1,0 +1,107 @@
+//! Reads and deposits.
+
+use futures::join;
+use harbormint_client::{Mint, Readings, Route};
+use harbormint_protocol::{Nonce, Rejection, Serial, TransferId};
+
+use crate::{
+    Scene,
+    fakes::{Conduct, DEPOSIT},
+    keys::{FEDERATION, request},
+    ms, simulate,
+};
+
+const NONCE: Nonce = Nonce([7; 32]);
+
+fn serial(number: u32) -> Serial {
+    request(number).inputs.notes()[0].serial
+}
+
+async fn spent(scene: &Scene, serials: &[Serial]) -> Vec<bool> {
+    let readings = scene.quorum.check(NONCE, serials.to_vec()).await.unwrap();
+    readings.spent(&FEDERATION, NONCE, serials).unwrap()
+}
+
+#[test]
+fn two_guardians_that_are_behind_or_lie_hide_nothing_and_only_liars_are_named() {
+    let named = [(0, "false_absence"), (0, "outvoted"), (6, "false_absence"), (6, "outvoted")];
+    for (conduct, convicted) in [(Conduct::Behind, &[][..]), (Conduct::StaleReads, &named)] {
+        simulate(async |scene| {
+            scene.reissue(0, Route::Any).await;
+            scene.fakes.state().delay = [1, 40, 40, 40, 40, 40, 500].map(ms);
+            scene.fakes.set(0, conduct);
+            scene.fakes.set(6, conduct);
+            assert_eq!(spent(scene, &[serial(0), serial(1)]).await, [true, false]);
+
+            let tags = [request(0).terms.tag, request(1).terms.tag];
+            let readings = scene.quorum.find(NONCE, tags.to_vec()).await.unwrap();
+            let records = readings.records(&FEDERATION, NONCE, &tags).unwrap();
+            let ids: Vec<_> = records.into_iter().map(|r| Some(r?.acceptance.id)).collect();
+            assert_eq!(ids, [Some(request(0).id(FEDERATION.id())), None]);
+
+            scene.sleep(1_000).await;
+            assert_eq!(scene.convicted(), convicted);
+        });
+    }
+}
+
+#[test]
+fn mixed_answers_are_asked_for_again() {
+    simulate(async |scene| {
+        scene.reissue(0, Route::Any).await;
+        (0..2).for_each(|guardian| scene.fakes.set(guardian, Conduct::Dead));
+        (2..5).for_each(|guardian| scene.fakes.set(guardian, Conduct::Behind));
+        let catch_up = async {
+            scene.sleep(300).await;
+            scene.fakes.set(2, Conduct::Honest);
+        };
+        let serials = [serial(0)];
+        assert_eq!(join!(spent(scene, &serials), catch_up).0, [true]);
+        assert_eq!(scene.convicted(), []);
+    });
+}
+
+#[test]
+fn two_questions_under_one_nonce_are_kept_apart() {
+    simulate(async |scene| {
+        scene.reissue(0, Route::Any).await;
+        let (one, other) = ([serial(0)], [serial(1)]);
+        assert_eq!(join!(spent(scene, &one), spent(scene, &other)), (vec![true], vec![false]));
+        let too_many = scene.quorum.check(NONCE, vec![serial(0); 257]).await;
+        assert_eq!(too_many, Err(Rejection::TooManyItems.into()));
+    });
+}
+
+#[test]
+fn a_wallet_takes_no_readings_that_are_too_few_repeated_old_or_forged() {
+    simulate(async |scene| {
+        scene.reissue(0, Route::Any).await;
+        for (number, is_spent, quorum) in [(0, true, 3), (1, false, 5)] {
+            let serials = [serial(number)];
+            let Readings(all) = scene.quorum.check(NONCE, serials.to_vec()).await.unwrap();
+            let read = |some: &[_]| Readings(some.to_vec()).spent(&FEDERATION, NONCE, &serials);
+            assert_eq!((all.len(), read(&all)), (quorum, Some(vec![is_spent])));
+            assert_eq!(read(&all[1..]), None);
+            assert_eq!(read(&[&all[1..2], &all[1..]].concat()), None);
+            let mut forged = all.clone();
+            forged[0].attestation.signature = all[1].attestation.signature;
+            assert_eq!(read(&forged), None);
+
+            let readings = Readings(all);
+            assert_eq!(readings.spent(&FEDERATION, Nonce([8; 32]), &serials), None);
+            assert_eq!(readings.spent(&FEDERATION, NONCE, &[serial(2)]), None);
+        }
+    });
+}
+
+#[test]
+fn two_guardians_cannot_deny_a_deposit_and_three_can() {
+    simulate(async |scene| {
+        scene.fakes.state().delay[..2].fill(ms(1));
+        (0..2).for_each(|guardian| scene.fakes.set(guardian, Conduct::DeniesDeposits));
+        let certificate = scene.quorum.attest_deposit(DEPOSIT.transfer).await.unwrap();
+        assert!(certificate.fact == DEPOSIT && certificate.verify(&FEDERATION));
+        let unknown = scene.quorum.attest_deposit(TransferId([9; 32])).await;
+        assert_eq!(unknown, Err(Rejection::NoSuchDeposit.into()));
+    });
+}

@@ -1,0 +1,190 @@
+//! The server and its client over real sockets, in front of scripted guardians.
+
+#![allow(clippy::unwrap_used)]
+
+#[allow(dead_code, reason = "the client's tests use the rest")]
+#[path = "../../client/tests/quorum/fakes.rs"]
+mod fakes;
+#[path = "../../client/tests/quorum/keys.rs"]
+mod keys;
+
+use std::{net::SocketAddr, time::Duration};
+
+use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
+use futures::future::join_all;
+use harbormint_client::{Answer, Error, Mint};
+use harbormint_gateway::{Endpoint, Gateway, Problem, Response, serve_on};
+use harbormint_protocol::{GuardianId, Nonce, Rejection, encode};
+use rustix::process::{Resource, getrlimit};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+
+use crate::{
+    fakes::{Conduct, DEPOSIT, Fakes},
+    keys::{FEDERATION, damaged, request, rival},
+};
+
+struct Scene {
+    fakes: Fakes,
+    address: SocketAddr,
+    gateway: Gateway,
+}
+
+fn run(test: impl AsyncFnOnce(Scene)) {
+    let unused = tempfile::tempdir().unwrap();
+    let settings = runtime::Config::new().with_storage_directory(unused.path());
+    runtime::Runner::new(settings).start(|context| async move {
+        let (fakes, config) = Fakes::start(&context).await;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        context.child("gateway").spawn(|context| serve_on(context, listener, config));
+        let scene = Scene { fakes, address, gateway: Gateway::new(&url(address)).unwrap() };
+        until(async || scene.get("/metrics").await.contains("quorum_connected 7")).await;
+        timeout(Duration::from_secs(120), test(scene)).await.unwrap();
+    });
+}
+
+fn url(address: SocketAddr) -> String {
+    format!("http://{address}/")
+}
+
+async fn until(holds: impl AsyncFn() -> bool) {
+    while !holds().await {
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+impl Scene {
+    /// The whole response, with its headers.
+    async fn get(&self, path: &str) -> String {
+        let mut stream = TcpStream::connect(self.address).await.unwrap();
+        let head = format!("GET {path} HTTP/1.0\r\nOrigin: https://wallet.example\r\n\r\n");
+        stream.write_all(head.as_bytes()).await.unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        response
+    }
+}
+
+async fn reissue(gateway: &Gateway, number: u32) -> Answer {
+    let answer = gateway.submit(request(number)).await.unwrap();
+    assert!(matches!(answer, Answer::Issued(_)));
+    assert!(answer.verify(&FEDERATION, &request(number).summary(), &mut keys::rng()));
+    answer
+}
+
+#[test]
+fn every_call_works_in_both_versions_of_http() {
+    run(async |scene| {
+        let multiplexed = Gateway::multiplexed(&url(scene.address)).unwrap();
+        for (number, gateway) in (0..).zip([scene.gateway, multiplexed]) {
+            gateway.ready().await.unwrap();
+            assert_eq!(gateway.federation().await.unwrap().fingerprint(), FEDERATION.fingerprint());
+            reissue(&gateway, number).await;
+            assert!(matches!(gateway.submit(rival(number)).await, Ok(Answer::Refused(_))));
+
+            let (summary, nonce) = (request(number).summary(), Nonce([number as u8; 32]));
+            let collected = gateway.collect(summary.clone()).await.unwrap();
+            assert!(collected.verify(&FEDERATION, &summary, &mut keys::rng()));
+            let serials = [request(number).inputs.notes()[0].serial];
+            let readings = gateway.check(nonce, serials.to_vec()).await.unwrap();
+            assert_eq!(readings.spent(&FEDERATION, nonce, &serials), Some(vec![true]));
+            let readings = gateway.find(nonce, vec![summary.terms.tag]).await.unwrap();
+            assert!(
+                readings.records(&FEDERATION, nonce, &[summary.terms.tag]).unwrap()[0].is_some()
+            );
+            assert!(gateway.attest_deposit(DEPOSIT.transfer).await.unwrap().verify(&FEDERATION));
+        }
+    });
+}
+
+#[test]
+fn bad_input_gets_its_number() {
+    run(async |Scene { gateway, .. }| {
+        let sound = encode(&request(0));
+        for (body, status, rejection) in [
+            (sound[..sound.len() - 1].to_vec(), 400, Rejection::Malformed),
+            (vec![0; (64 << 10) + 1], 413, Rejection::TooLarge),
+            (encode(&keys::spend(0, 0, &[1], &[2])), 400, Rejection::Unbalanced),
+            (encode(&damaged(&request(0))), 400, Rejection::BadWitness),
+        ] {
+            let response = gateway.post(Endpoint::Submit, body.into(), None).await.unwrap();
+            let problem: Problem = serde_json::from_slice(&response.body).unwrap();
+            assert_eq!((response.status, problem.code), (status, rejection.code()));
+            assert_eq!(response.decode::<Answer>(), Err(rejection.into()));
+        }
+        reissue(&gateway, 0).await;
+    });
+}
+
+#[test]
+fn the_hint_picks_the_first_guardian_and_a_senseless_one_is_ignored() {
+    for hint in [5, 200] {
+        run(async |Scene { gateway, fakes, .. }| {
+            let (body, first) = (encode(&request(0)).into(), Some(GuardianId(hint)));
+            assert_eq!(gateway.post(Endpoint::Submit, body, first).await.unwrap().status, 200);
+            assert!(hint == 200 || fakes.submits()[0] == 5);
+        });
+    }
+}
+
+#[test]
+fn without_a_quorum_members_are_told_to_try_later() {
+    run(async |scene| {
+        (0..3).for_each(|guardian| scene.fakes.set(guardian, Conduct::Dead));
+        until(async || matches!(scene.gateway.submit(request(0)).await, Err(Error::Busy { .. })))
+            .await;
+        let response = scene.get("/ready").await;
+        for part in [" 503 ", "retry-after: 1\r", "access-control-allow-origin: *", "\"code\":301"]
+        {
+            assert!(response.contains(part), "{part} in {response}");
+        }
+    });
+}
+
+#[test]
+fn a_proof_is_published_and_can_be_handed_in() {
+    run(async |Scene { gateway, fakes, .. }| {
+        fakes.set(2, Conduct::WrongShares(1));
+        fakes.state().delay[2] = Duration::ZERO;
+        reissue(&gateway, 0).await;
+        until(async || !gateway.proofs().await.unwrap().is_empty()).await;
+        let proof = gateway.proofs().await.unwrap()[0].decode().unwrap();
+        assert_eq!(proof.culprit(&FEDERATION), Some(GuardianId(2)));
+        gateway.accuse(proof).await.unwrap();
+    });
+}
+
+#[test]
+fn thousands_of_idle_and_slow_connections_leave_members_served() {
+    run(async |scene| {
+        // Both ends are in this process, and the gateway has raised the limit as far as it goes.
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let mut held = Vec::new();
+        for turn in 0..10_000.min(files / 3) as usize {
+            let starts = ["", "POST /sub", "POST /submit HTTP/1.1\r\nContent-Length: 999\r\n\r\n."];
+            let mut stream = TcpStream::connect(scene.address).await.unwrap();
+            stream.write_all(starts[turn % 3].as_bytes()).await.unwrap();
+            held.push(stream);
+        }
+        join_all((0..20).map(|number| reissue(&scene.gateway, number))).await;
+
+        let mut response = [0; 12];
+        held[2].read_exact(&mut response).await.unwrap();
+        assert_eq!(&response, b"HTTP/1.1 504", "a body that never ends is not waited for");
+    });
+}
+
+#[test]
+fn a_lying_gateway_can_neither_stall_a_wallet_for_long_nor_write_to_its_terminal() {
+    let error = |body: &'static str| Response { status: 503, body: body.into() }.decode::<Answer>();
+    let retry_after = Duration::from_secs(10);
+    let for_ever = r#"{"code": 301, "message": "", "retry_after_ms": 18446744073709551615}"#;
+    assert_eq!(error(for_ever), Err(Error::Busy { retry_after }));
+    for body in [r#"{"code": 201, "message": "\u001b[2J"}"#, "<html>"] {
+        assert!(matches!(error(body), Err(Error::Unknown(why)) if !why.contains('\u{1b}')));
+    }
+}
