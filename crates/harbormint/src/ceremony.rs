@@ -117,6 +117,7 @@ impl Founder {
         let keys = GuardianKeys::from_bytes(&Zeroizing::new(files::read(&unfinished)?));
         let me = keys.and_then(|keys| keys.owner(&federation));
         let me = me.with_context(|| format!("{} is another federation's", unfinished.display()))?;
+        harbormint_guardian::initialize(&self.data, &federation)?;
         files::rename(&unfinished, &self.keys)?;
 
         println!("This is guardian {me} of the federation with the fingerprint");

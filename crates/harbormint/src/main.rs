@@ -3,6 +3,7 @@
 mod ceremony;
 mod dev;
 mod files;
+mod guardian;
 mod process;
 mod reserve;
 mod verify_history;
@@ -10,7 +11,8 @@ mod wallet;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use anyhow::Result;
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// A federated ecash mint.
 #[derive(Parser)]
@@ -30,25 +32,31 @@ enum Command {
     Wallet(wallet::Command),
     #[command(subcommand)]
     Ceremony(ceremony::Command),
+    Guardian(guardian::Command),
     Gateway(harbormint_gateway::Config),
     Reserve(reserve::Command),
     VerifyHistory(verify_history::Command),
 }
 
 fn main() -> ExitCode {
-    let Options { command, tethered } = Options::parse();
-    process::prepare(tethered);
-    let outcome = match command {
-        Command::Dev(command) => command.run(),
-        Command::Wallet(command) => return command.run(),
-        Command::Ceremony(command) => command.run(),
-        Command::Gateway(config) => harbormint_gateway::serve(config).map_err(Into::into),
-        Command::Reserve(command) => command.run(),
-        Command::VerifyHistory(command) => command.run(),
-    };
-    if let Err(error) = outcome {
+    run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        return ExitCode::FAILURE;
+        ExitCode::FAILURE
+    })
+}
+
+fn run() -> Result<ExitCode> {
+    let program = guardian::with_defaults_from_file(Options::command())?;
+    let Options { command, tethered } = Options::from_arg_matches(&program.get_matches())?;
+    process::prepare(tethered);
+    match command {
+        Command::Dev(command) => command.run()?,
+        Command::Wallet(command) => return Ok(command.run()),
+        Command::Ceremony(command) => command.run()?,
+        Command::Guardian(command) => command.run()?,
+        Command::Gateway(config) => harbormint_gateway::serve(config)?,
+        Command::Reserve(command) => command.run()?,
+        Command::VerifyHistory(command) => command.run()?,
     }
-    ExitCode::SUCCESS
+    Ok(ExitCode::SUCCESS)
 }

@@ -56,6 +56,7 @@ impl Local {
         harbormint_reserve::save_identity(&layout.data(Node::Reserve), &dealt.reserve)?;
         for (id, keys) in federation.guardian_ids().zip(&dealt.guardians) {
             write_secret(&layout.keys(Node::Guardian(id)), &keys.to_bytes())?;
+            harbormint_guardian::initialize(&layout.data(Node::Guardian(id)), federation)?;
         }
         fs::write(layout.federation(), serde_json::to_vec_pretty(federation)?)?;
         Ok(Self::new(program, federation.clone(), layout, ports))

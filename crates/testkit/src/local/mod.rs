@@ -18,6 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use harbormint_guardian::Status;
 use harbormint_protocol::{Federation, GuardianId};
 use rustix::process::Signal;
 
@@ -160,6 +161,11 @@ impl Local {
             Ok(self.get(node, "/ready").is_ok())
         });
         waited.with_context(|| format!("{node} did not get ready"))
+    }
+
+    /// What a guardian says of itself.
+    pub fn status(&self, guardian: Node) -> Result<Status> {
+        Ok(serde_json::from_str(&self.get(guardian, "/status").context(guardian)?)?)
     }
 
     /// Where `node` serves HTTP, with no slash at the end.

@@ -1,0 +1,58 @@
+//! `harbormint guardian`, whose options can also come from a file.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use harbormint_guardian::{Config, serve};
+use toml::{Table, Value};
+
+use crate::files;
+
+/// Run one guardian.
+#[derive(Args)]
+pub struct Command {
+    /// A TOML file with any of the options below, such as `listen_http = "127.0.0.1:7402"`.
+    /// Flags come first, then the environment, then this file.
+    #[arg(long = "config", id = FILE_OPTION, env = "HARBORMINT_CONFIG", value_name = "FILE")]
+    _file: Option<PathBuf>,
+
+    #[command(flatten)]
+    config: Config,
+}
+
+const FILE_OPTION: &str = "config";
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let Err(failure) = serve(self.config);
+        Err(failure.into())
+    }
+}
+
+/// Makes what the config file says, if there is one, the default of each option.
+pub fn with_defaults_from_file(program: clap::Command) -> Result<clap::Command> {
+    let given = program.clone().ignore_errors(true).try_get_matches().unwrap_or_default();
+    let Some(("guardian", given)) = given.subcommand() else { return Ok(program) };
+    let Some(path) = given.get_one::<PathBuf>(FILE_OPTION) else { return Ok(program) };
+    let file: Table = toml::from_slice(&files::read(path)?)
+        .with_context(|| format!("cannot use {}", path.display()))?;
+
+    let options = Config::augment_args(clap::Command::default());
+    for name in file.keys() {
+        let is_known = options.get_arguments().any(|option| option.get_id() == name);
+        ensure!(is_known, "{}: there is no option `{name}`", path.display());
+    }
+    let set = |guardian: clap::Command, (name, value): (&String, &Value)| {
+        guardian.mut_arg(name, |option| option.required(false).default_value(as_flag(value)))
+    };
+    Ok(program.mut_subcommand("guardian", |guardian| file.iter().fold(guardian, set)))
+}
+
+fn as_flag(value: &Value) -> String {
+    match value {
+        Value::String(text) => text.clone(),
+        Value::Array(items) => items.iter().map(as_flag).collect::<Vec<_>>().join(","),
+        other => other.to_string(),
+    }
+}
