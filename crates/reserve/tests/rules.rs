@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use common::{Cast, PAYEE, redemption};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Account, Amount, Nonce, Payout, TransferId};
+use harbormint_protocol::{Account, Amount, Nonce, Payout, Receipt, TransferId};
 use harbormint_reserve::{
     Accounts, Error, LocalReserve, Movement, Refusal, Rejection, Reserve, Transfer,
     limits::{ENDORSEMENTS_PER_GUARDIAN_MAX, FAUCET_AMOUNT_MAX, PAGE_MOVEMENTS_MAX, SUPPLY_MAX},
@@ -155,6 +155,8 @@ async fn a_backlog_longer_than_the_piles_is_paid_while_cheats_flood() {
             reserve.endorse(cast.endorsements(guardian, &unpaid)).await.unwrap();
         }
         assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(expected)));
+        let oldest = Receipt::new(redemption(1, 1), Vec::new());
+        assert_eq!(reserve.endorse(vec![oldest]).await.unwrap().len(), 1);
     }
 }
 

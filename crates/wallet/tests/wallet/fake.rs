@@ -196,7 +196,8 @@ impl Mint for Route {
             Conduct::ColludesWithF => attested.attestations.truncate(1),
             Conduct::Alters => attested.fact.amount = Amount(1),
             Conduct::Replays => {
-                attested = world.certify(Deposit { transfer: TransferId([0; 32]), ..deposit }, 3);
+                let other = Deposit { transfer: TransferId([0; 32]), amount: Amount(1), ..deposit };
+                attested = world.certify(other, 3);
             }
             _ => {}
         }
