@@ -22,6 +22,12 @@ impl BlindedMessage {
         encoded.iter().map(Self::decode).collect()
     }
 
+    /// The sum of `parts`, unless it is infinity. Nobody can unblind a signature on it, but it
+    /// costs a guardian as much as any other and a benchmark far less.
+    pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
+        G1::sum(parts.into_iter().map(|part| &part.0)).map(Self)
+    }
+
     /// The point as it travels.
     pub fn encode(&self) -> EncodedPoint {
         self.0.encode()

@@ -189,6 +189,17 @@ impl G1 {
         Self(to_affine(&product))
     }
 
+    /// `Σ point`, unless that is infinity.
+    pub fn sum<'a>(points: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
+        let mut sum = blst_p1::default();
+        let out = &raw mut sum;
+        for point in points {
+            // SAFETY: `out` points to a live local.
+            unsafe { blst_p1_add_or_double_affine(out, out, &point.0) };
+        }
+        Some(Self(to_affine(&sum))).filter(|sum| !sum.is_infinity())
+    }
+
     /// `Σ weight · point`, for little-endian weights.
     pub fn vartime_sum(points: &[Self], weights: &[[u8; 8]]) -> Self {
         assert_eq!(points.len(), weights.len());
