@@ -1,6 +1,7 @@
 //! The command line, and nothing else: each subcommand reads its options and calls a library.
 
 mod ceremony;
+mod cheat;
 mod dev;
 mod files;
 mod guardian;
@@ -36,6 +37,8 @@ enum Command {
     Gateway(harbormint_gateway::Config),
     Reserve(reserve::Command),
     VerifyHistory(verify_history::Command),
+    #[command(hide = true)]
+    Cheat(cheat::Command),
 }
 
 fn main() -> ExitCode {
@@ -57,6 +60,7 @@ fn run() -> Result<ExitCode> {
         Command::Gateway(config) => harbormint_gateway::serve(config)?,
         Command::Reserve(command) => command.run()?,
         Command::VerifyHistory(command) => command.run()?,
+        Command::Cheat(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)
 }

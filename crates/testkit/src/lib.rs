@@ -1,4 +1,5 @@
 //! What it takes to test and measure a federation. No guardian, gateway or wallet may use it.
 
+pub mod attackers;
 pub mod history;
 pub mod local;

@@ -51,6 +51,11 @@ impl Layout {
         self.0.join("logs").join(format!("{node}.log"))
     }
 
+    /// What a corrupt guardian is to do.
+    pub(super) fn orders(&self, node: Node) -> PathBuf {
+        self.0.join(format!("{node}.orders"))
+    }
+
     /// Where the founders leave what only the ceremony needs.
     pub(super) fn ceremony(&self) -> PathBuf {
         self.0.join("keys/ceremony")

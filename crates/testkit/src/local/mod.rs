@@ -26,6 +26,7 @@ pub use self::{
     layout::Layout,
     ports::{GATEWAYS_MAX, Ports},
 };
+use crate::attackers::{Orders, write_orders};
 use process::Process;
 
 /// A federation's folder, its ports and those of its processes that are running.
@@ -103,6 +104,21 @@ impl Local {
             }
         }
         self.nodes().try_for_each(|node| self.wait_until_ready(node))
+    }
+
+    /// Makes `guardian` one that can [`Self::cheat`], from its next start on.
+    pub fn corrupt(&mut self, guardian: GuardianId) {
+        let node = Node::Guardian(guardian);
+        let orders = self.layout.orders(node);
+        let arguments = self.command_line(node);
+        if std::mem::replace(&mut arguments[0], "cheat".into()) != "cheat" {
+            arguments.extend(["--orders".into(), orders.into()]);
+        }
+    }
+
+    /// Has a corrupt guardian make these attacks and no others, with no restart.
+    pub fn cheat(&self, guardian: GuardianId, orders: &Orders) -> Result<()> {
+        write_orders(&self.layout.orders(Node::Guardian(guardian)), orders)
     }
 
     /// Starts `node`, and does not wait for it.

@@ -1,0 +1,134 @@
+//! Guardians and gateways that cheat.
+//!
+//! A cheat is the production guardian inside a `rig`, which holds the same keys and stands between
+//! it and everyone else. Each other file here is one attacker: it is shown what passes through the
+//! rig, and may change it, drop it or send more. With no attack on, everything passes unchanged.
+//!
+//! [`run`] starts a cheat on any runtime, and its [`Switches`] turn each [`Attack`] on and off.
+//! [`serve`] does the same for a process, which takes its [`Orders`] from a file.
+
+mod bad_segments;
+mod bad_shares;
+mod censor;
+mod dawdle;
+mod equivocate;
+mod false_outcomes;
+mod flood;
+mod forged_batches;
+mod frame;
+mod lying_gateway;
+mod process;
+mod replay;
+mod rig;
+mod stale_reads;
+mod steal;
+mod switches;
+mod withhold_shares;
+
+use std::fmt;
+
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    lying_gateway::{GatewayLie, LyingGateway},
+    process::{serve, write_orders},
+    rig::run,
+    switches::{Orders, Switches},
+};
+use bad_shares::{BadShares, Style};
+use rig::Attacker;
+
+/// A way for a guardian to cheat. Its *share* is the fraction of chances that it takes, unless
+/// said otherwise.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Attack {
+    /// Returns valid points that are wrong shares: plainly wrong, or as in the next two.
+    BadShares,
+    /// Returns two wrong shares of one request, whose errors cancel in a sum.
+    CancellingShares,
+    /// Returns wrong shares whose errors cancel against another such cheat's, when interpolated.
+    ColludingShares,
+    /// Orders requests and attests them, but returns no shares.
+    WithholdShares,
+    /// Drops the requests that it is handed. As leader, it leaves out that share of the lanes.
+    Censor,
+    /// As leader, proposes only just before the timeout. The share scales the pause.
+    Dawdle,
+    /// Sends conflicting batches, proposals and votes to different peers.
+    Equivocate,
+    /// Answers reads from the empty ledger, sometimes saying so and sometimes not.
+    StaleReads,
+    /// Signs outcomes and heads that are not the ledger's.
+    FalseOutcomes,
+    /// Redirects or damages the requests that it sees, and tries to have its copy ordered first.
+    Steal,
+    /// Puts requests with forged notes in its lane, and as leader proposes them.
+    ForgedBatches,
+    /// Serves wrong, slow or endless data to a guardian that catches up.
+    BadSegments,
+    /// Sends what can never be ordered, to fill its peers' memory. The share scales the size.
+    Flood,
+    /// Fills its lane with valid copies of old requests. The share scales the size.
+    Replay,
+    /// Accuses honest guardians, and speaks in their names.
+    Frame,
+}
+
+impl Attack {
+    /// Every attack.
+    pub const ALL: [Self; 15] = [
+        Self::BadShares,
+        Self::CancellingShares,
+        Self::ColludingShares,
+        Self::WithholdShares,
+        Self::Censor,
+        Self::Dawdle,
+        Self::Equivocate,
+        Self::StaleReads,
+        Self::FalseOutcomes,
+        Self::Steal,
+        Self::ForgedBatches,
+        Self::BadSegments,
+        Self::Flood,
+        Self::Replay,
+        Self::Frame,
+    ];
+
+    /// Whether it signs something false. The others must never lead to a conviction.
+    pub fn is_provable(self) -> bool {
+        use Attack::*;
+        !matches!(self, WithholdShares | Censor | Dawdle | BadSegments | Replay | Frame)
+    }
+
+    fn attacker(self) -> Box<dyn Attacker> {
+        match self {
+            Self::BadShares => {
+                Box::new(BadShares(&[Style::Negated, Style::Cancelling, Style::Colluding]))
+            }
+            Self::CancellingShares => Box::new(BadShares(&[Style::Cancelling])),
+            Self::ColludingShares => Box::new(BadShares(&[Style::Colluding])),
+            Self::WithholdShares => Box::new(withhold_shares::WithholdShares),
+            Self::Censor => Box::new(censor::Censor),
+            Self::Dawdle => Box::new(dawdle::Dawdle::default()),
+            Self::Equivocate => Box::new(equivocate::Equivocate::default()),
+            Self::StaleReads => Box::new(stale_reads::StaleReads),
+            Self::FalseOutcomes => Box::new(false_outcomes::FalseOutcomes),
+            Self::Steal => Box::new(steal::Steal::default()),
+            Self::ForgedBatches => Box::new(forged_batches::ForgedBatches::default()),
+            Self::BadSegments => Box::new(bad_segments::BadSegments::default()),
+            Self::Flood => Box::new(flood::Flood::default()),
+            Self::Replay => Box::new(replay::Replay::default()),
+            Self::Frame => Box::new(frame::Frame::default()),
+        }
+    }
+}
+
+impl fmt::Display for Attack {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Serialize::serialize(self, f)
+    }
+}

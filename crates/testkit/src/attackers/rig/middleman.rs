@@ -1,0 +1,117 @@
+//! Stands between the guardian and its clients, who cannot tell: it has the same identity key.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use bytes::Bytes;
+use commonware_macros::select;
+use commonware_runtime::{Listener, SinkOf, StreamOf};
+use harbormint_guardian::Runtime;
+use harbormint_protocol::{
+    Bulletin, FederationId, GuardianKeys, Header, Query, Reply, Statement, decode, encode,
+    limits::{BULLETIN_STATEMENTS_MAX, FRAME_BYTES_MAX},
+};
+use harbormint_transport::session;
+use tokio::sync::mpsc;
+
+use super::{
+    Gang,
+    limits::{REPLIES_MAX, TICK},
+};
+
+#[derive(Clone)]
+struct Middleman {
+    gang: Gang,
+    keys: Arc<GuardianKeys>,
+    federation: FederationId,
+    private: SocketAddr,
+}
+
+pub(super) async fn run<E: Runtime>(
+    context: E,
+    gang: Gang,
+    keys: Arc<GuardianKeys>,
+    mut listener: E::Listener,
+    private: SocketAddr,
+) {
+    let federation = gang.with(|cheat| cheat.federation.id());
+    let middleman = Middleman { gang, keys, federation, private };
+    loop {
+        let Ok((_, sink, stream)) = listener.accept().await else {
+            context.sleep(TICK).await;
+            continue;
+        };
+        let middleman = middleman.clone();
+        context.child("session").spawn(|context| middleman.relay(context, sink, stream));
+    }
+}
+
+impl Middleman {
+    /// Ends when either side does.
+    async fn relay<E: Runtime>(
+        self,
+        context: E,
+        sink: SinkOf<E>,
+        stream: StreamOf<E>,
+    ) -> Option<()> {
+        let (namespace, identity) = (&self.federation.0, &self.keys.identity);
+        let (private, limit) = (self.private.to_string(), FRAME_BYTES_MAX as u32);
+        // The guardian first: one that is not live must look to the client as it always does.
+        let inner =
+            session::dial(context.child("dial"), namespace, &private, identity.public(), limit);
+        let (mut to_guardian, mut from_guardian) = inner.await.ok()?;
+        let outer = session::accept(context, namespace, identity, sink, stream, limit);
+        let (mut to_client, mut from_client) = outer.await.ok()?;
+
+        let (replies, mut queued) = mpsc::channel(REPLIES_MAX);
+        let up = async {
+            loop {
+                let (frame, early) = self.asked(from_client.recv().await.ok()?);
+                if let Some(early) = early {
+                    replies.send(early).await.ok()?;
+                }
+                to_guardian.send(frame).await.ok()?;
+            }
+        };
+        let down = async {
+            loop {
+                if let Some(frame) = self.answering(from_guardian.recv().await.ok()?) {
+                    replies.send(frame).await.ok()?;
+                }
+            }
+        };
+        let write = async {
+            loop {
+                to_client.send(queued.recv().await?).await.ok()?;
+            }
+        };
+        select! {
+            end = write => end,
+            end = down => end,
+            end = up => end,
+        }
+    }
+
+    /// The frame for the guardian, and perhaps one for the client.
+    fn asked(&self, frame: Bytes) -> (Bytes, Option<Bytes>) {
+        let queries = (!self.gang.is_idle()).then(|| decode::<Vec<Query>>(&frame));
+        let Some(Ok(mut queries)) = queries else { return (frame, None) };
+        let mut early = Vec::new();
+        self.gang.each(|attacker, cheat| attacker.asked(cheat, &mut queries, &mut early));
+        (encode(&queries).into(), self.sign(self.gang.with(|cheat| cheat.header()), early))
+    }
+
+    fn answering(&self, frame: Bytes) -> Option<Bytes> {
+        let reply = (!self.gang.is_idle()).then(|| decode(&frame));
+        let Some(Ok(Reply::Bulletin(bulletin))) = reply else { return Some(frame) };
+        let Bulletin { mut header, mut statements, .. } = bulletin;
+        self.gang.each(|attacker, cheat| attacker.answering(cheat, &mut header, &mut statements));
+        self.sign(header, statements)
+    }
+
+    fn sign(&self, header: Header, mut statements: Vec<Statement>) -> Option<Bytes> {
+        statements.truncate(BULLETIN_STATEMENTS_MAX);
+        statements.first()?;
+        let bulletin = Bulletin::sign(&self.keys.identity, self.federation, header, statements);
+        Some(encode(&Reply::Bulletin(bulletin.into_bulletin())).into())
+    }
+}
