@@ -42,6 +42,23 @@ impl Misconduct {
             Self::Ordering(Evidence::InvalidBatch { .. }) => "invalid_batch",
         }
     }
+
+    /// What the culprit did, for people. It follows the culprit's name in a sentence.
+    pub fn deed(&self) -> &'static str {
+        match self {
+            Self::Statement(proof) => match **proof {
+                Proof::BadShare { .. } => "signed for a share that its key did not make",
+                Proof::FalseOutcome { .. } => "signed an outcome other than the certified one",
+                Proof::FalseAbsence { .. } => "signed a read that leaves out an accepted request",
+                Proof::Outvoted { .. } => "signed what more than f other guardians contradict",
+            },
+            Self::Ordering(Evidence::ForkedLane(_)) => "signed two batches for one place",
+            Self::Ordering(Evidence::DoubleVote(_)) => {
+                "voted twice in one view: it cheated, or its disk was rolled back"
+            }
+            Self::Ordering(Evidence::InvalidBatch { .. }) => "signed a batch that is not valid",
+        }
+    }
 }
 
 /// The guardians' identity keys, as commonware wants them.

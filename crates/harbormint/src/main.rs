@@ -6,6 +6,7 @@ mod dev;
 mod files;
 mod guardian;
 mod process;
+mod proof;
 mod reserve;
 mod verify_history;
 mod wallet;
@@ -36,6 +37,8 @@ enum Command {
     Guardian(guardian::Command),
     Gateway(harbormint_gateway::Config),
     Reserve(reserve::Command),
+    #[command(subcommand)]
+    Proof(proof::Command),
     VerifyHistory(verify_history::Command),
     #[command(hide = true)]
     Cheat(cheat::Command),
@@ -59,6 +62,7 @@ fn run() -> Result<ExitCode> {
         Command::Guardian(command) => command.run()?,
         Command::Gateway(config) => harbormint_gateway::serve(config)?,
         Command::Reserve(command) => command.run()?,
+        Command::Proof(command) => command.run()?,
         Command::VerifyHistory(command) => command.run()?,
         Command::Cheat(command) => command.run()?,
     }

@@ -1,0 +1,111 @@
+//! `harbormint proof`.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use harbormint_guardian::Misconduct;
+use harbormint_protocol::{Federation, GuardianId, decode, encode};
+use serde::Deserialize;
+
+use crate::files;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
+const PAGE_BYTES_MAX: u64 = 256 << 20;
+
+/// Fetch and check proofs that a guardian has cheated.
+#[derive(Subcommand)]
+pub enum Command {
+    /// Check a proof file, and name the guardian that it convicts. This needs no network.
+    Verify {
+        /// The proof file.
+        file: PathBuf,
+
+        /// The federation file.
+        #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
+        federation: PathBuf,
+    },
+    /// Save each proof that a guardian or gateway holds as a file, after checking it.
+    Fetch {
+        /// The guardian's or gateway's HTTP address.
+        url: String,
+
+        /// The federation file.
+        #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
+        federation: PathBuf,
+
+        /// Where to put the files.
+        #[arg(long, value_name = "FOLDER", default_value = ".")]
+        to: PathBuf,
+    },
+}
+
+/// An item at `/proofs`. The rest of it is only the server's word.
+#[derive(Deserialize)]
+struct Listed {
+    #[serde(with = "hex")]
+    proof: Vec<u8>,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Verify { file, federation } => verify(&file, &read_federation(&federation)?),
+            Self::Fetch { url, federation, to } => fetch(&url, &read_federation(&federation)?, &to),
+        }
+    }
+}
+
+fn verify(file: &Path, federation: &Federation) -> Result<()> {
+    let misconduct: Misconduct = decode(&files::read(file)?)
+        .with_context(|| format!("{} is no proof file", file.display()))?;
+    let culprit = misconduct.culprit(federation, &mut rand::rng());
+    let culprit = culprit.context("this proves nothing against any guardian of this federation")?;
+    println!("{}", verdict(federation, culprit, &misconduct));
+    Ok(())
+}
+
+fn fetch(url: &str, federation: &Federation, folder: &Path) -> Result<()> {
+    let listed = get(url).with_context(|| format!("cannot get the proofs from {url}"))?;
+    let mut false_ones = 0;
+    for Listed { proof } in &listed {
+        // A guardian lists whole proof files. A gateway knows only of lies to clients.
+        let readings = [decode(proof), decode(proof).map(Misconduct::Statement)];
+        let holds = |it: Misconduct| Some((it.culprit(federation, &mut rand::rng())?, it));
+        let Some((culprit, misconduct)) = readings.into_iter().flatten().find_map(holds) else {
+            false_ones += 1;
+            continue;
+        };
+        let file = folder.join(format!("guardian-{culprit}-{}.proof", misconduct.offence()));
+        fs::create_dir_all(folder)
+            .and_then(|()| fs::write(&file, encode(&misconduct)))
+            .with_context(|| format!("cannot write {}", file.display()))?;
+        println!("{}: {}", file.display(), verdict(federation, culprit, &misconduct));
+    }
+    if listed.is_empty() {
+        println!("{url} holds no proof against any guardian.");
+    }
+    ensure!(false_ones == 0, "{false_ones} of the {} proofs at {url} do not hold", listed.len());
+    Ok(())
+}
+
+fn get(url: &str) -> Result<Vec<Listed>> {
+    let request = ureq::get(format!("{}/proofs", url.trim_end_matches('/'))).config();
+    let mut response = request.timeout_global(Some(FETCH_TIMEOUT)).build().call()?;
+    let page = response.body_mut().with_config().limit(PAGE_BYTES_MAX).read_to_vec()?;
+    Ok(serde_json::from_slice(&page)?)
+}
+
+fn verdict(federation: &Federation, culprit: GuardianId, misconduct: &Misconduct) -> String {
+    let name = &federation.charter().guardians[culprit.index()].name;
+    format!("Guardian {culprit} ({name}) {} [{}].", misconduct.deed(), misconduct.offence())
+}
+
+fn read_federation(path: &Path) -> Result<Federation> {
+    serde_json::from_slice(&files::read(path)?)
+        .with_context(|| format!("{} is no federation file", path.display()))
+}
