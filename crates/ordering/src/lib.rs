@@ -22,6 +22,8 @@ mod metrics;
 mod network;
 mod replica;
 mod simplex;
+#[cfg(test)]
+mod tests;
 mod validator;
 pub mod wire;
 

@@ -1,0 +1,203 @@
+//! Plays the guardian: appends, reads events, prunes and jumps, and checks all that it is told.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use commonware_macros::select;
+use commonware_runtime::{Clock as _, Spawner as _, Supervisor as _, deterministic::Context};
+use commonware_utils::sync::Mutex;
+
+use super::{
+    machine::Machine,
+    network::{Inlet, Port},
+};
+use crate::{Anchor, Block, Channels, Config, Error, Event, Evidence, Handle, Status, Validator};
+
+/// Payloads that start with this are invalid.
+pub const POISON: u8 = 0xff;
+
+#[derive(Clone)]
+pub struct Checker(pub Arc<Context>);
+
+impl Validator for Checker {
+    type Checked = Bytes;
+
+    fn validate(&self, _: u8, payload: Bytes) -> impl Future<Output = Option<Bytes>> + 'static {
+        let work = self.0.sleep(Duration::from_millis(5));
+        async move {
+            work.await;
+            (payload[0] != POISON).then_some(payload)
+        }
+    }
+}
+
+/// What all guardians together have seen.
+#[derive(Default)]
+pub struct History {
+    pub blocks: BTreeMap<u64, (Anchor, Vec<(u8, Bytes)>)>,
+    /// Appended by a guardian that is still up, and when.
+    pub waiting: BTreeMap<Bytes, (usize, SystemTime)>,
+    pub ordered: BTreeSet<Bytes>,
+    pub ordered_twice: usize,
+    pub slowest: Duration,
+    pub evidence: Vec<Evidence>,
+    /// How long each guardian waits between appends, if it appends.
+    pub load: Option<Duration>,
+    pub payload_bytes: usize,
+    /// How many blocks a guardian keeps, if it prunes.
+    pub retention: Option<u64>,
+    /// The node that appends invalid payloads.
+    pub poisoner: Option<usize>,
+    pub appended: u64,
+}
+
+/// What one guardian knows.
+#[derive(Clone)]
+pub struct Memory {
+    /// Where its next boot starts.
+    pub checkpoint: Anchor,
+    /// The highest block that it has been given, in any boot on this disk.
+    pub seen_height: u64,
+    pub height: u64,
+    pub replayed: bool,
+    pub stalled: bool,
+    pub jumps: usize,
+    pub status: Option<Status>,
+    pub failure: Option<Error>,
+}
+
+impl Memory {
+    pub fn new(checkpoint: Anchor) -> Self {
+        Self {
+            checkpoint,
+            seen_height: 0,
+            height: 0,
+            replayed: false,
+            stalled: false,
+            jumps: 0,
+            status: None,
+            failure: None,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Guardian {
+    pub node: usize,
+    pub memory: Arc<Mutex<Memory>>,
+    pub history: Arc<Mutex<History>>,
+}
+
+impl Guardian {
+    pub async fn run(self, machine: Machine, config: Config, channels: Channels<Port, Inlet>) {
+        let checker = Checker(machine.clock.clone());
+        let started = crate::start(machine.child("ordering"), config, checker, channels).await;
+        let (handle, mut events) = started.unwrap();
+        let (appender, appends) = (self.clone(), handle.clone());
+        machine.child("load").spawn(|machine| appender.append(machine, appends));
+        let status = handle.status();
+        loop {
+            self.memory.lock().status = Some(status.borrow().clone());
+            if status.borrow().needs_jump {
+                self.jump(&handle);
+            }
+            while self.memory.lock().stalled {
+                machine.sleep(Duration::from_millis(50)).await;
+            }
+            select! {
+                event = events.recv() => match event {
+                    Ok(event) => self.take(event, &handle, machine.current()),
+                    Err(error) => return self.memory.lock().failure = Some(error),
+                },
+                () = machine.sleep(Duration::from_millis(50)) => {},
+            }
+        }
+    }
+
+    async fn append(self, machine: Machine, handle: Handle<Bytes>) {
+        loop {
+            let load = self.history.lock().load;
+            machine.sleep(load.unwrap_or(Duration::from_millis(50))).await;
+            let payload = {
+                let mut history = self.history.lock();
+                if history.load.is_none() {
+                    continue;
+                }
+                history.appended += 1;
+                let mut payload = history.appended.to_be_bytes().to_vec();
+                payload.resize(history.payload_bytes, 1);
+                if history.poisoner == Some(self.node) {
+                    payload[0] = POISON;
+                }
+                let payload = Bytes::from(payload);
+                history.waiting.insert(payload.clone(), (self.node, machine.current()));
+                payload
+            };
+            let _ = handle.append(payload.clone(), payload).await;
+        }
+    }
+
+    fn jump(&self, handle: &Handle<Bytes>) {
+        let (history, mut memory) = (self.history.lock(), self.memory.lock());
+        if let Some((anchor, _)) = history.blocks.values().next_back()
+            && anchor.height() > memory.height
+        {
+            (memory.checkpoint, memory.height) = (anchor.clone(), anchor.height());
+            memory.jumps += 1;
+            handle.jump(anchor.clone());
+        }
+    }
+
+    fn take(&self, event: Event<Bytes>, handle: &Handle<Bytes>, now: SystemTime) {
+        let (mut history, mut memory) = (self.history.lock(), self.memory.lock());
+        match event {
+            Event::Evidence(evidence) => history.evidence.push(evidence),
+            Event::Replayed => {
+                assert!(!std::mem::replace(&mut memory.replayed, true), "replayed twice");
+                assert!(memory.height >= memory.seen_height, "a delivered block was lost");
+            }
+            Event::Block(block) if memory.jumps > 0 && block.anchor.height() <= memory.height => {}
+            Event::Block(block) => {
+                let height = block.anchor.height();
+                assert_eq!(height, memory.height + 1, "blocks come in order, without gaps");
+                (memory.height, memory.seen_height) = (height, memory.seen_height.max(height));
+                history.record(block, now);
+                if let Some(old) = history.retention.and_then(|kept| height.checked_sub(kept))
+                    && let Some((anchor, _)) = history.blocks.get(&old)
+                    && old > memory.checkpoint.height()
+                {
+                    memory.checkpoint = anchor.clone();
+                    handle.prune(old);
+                }
+            }
+        }
+    }
+}
+
+impl History {
+    fn record(&mut self, Block { anchor, batches }: Block<Bytes>, now: SystemTime) {
+        for batch in &batches {
+            assert_ne!(batch.payload[0], POISON, "an invalid batch was ordered");
+            assert!(batch.checked.as_ref().is_none_or(|checked| *checked == batch.payload));
+        }
+        let first = anchor.height() as usize % anchor.tips().len();
+        let turn = |author: u8| (usize::from(author) < first, author);
+        assert!(batches.is_sorted_by_key(|batch| turn(batch.author)), "lanes rotate");
+
+        let block = (anchor, batches.into_iter().map(|it| (it.author, it.payload)).collect());
+        if let Some(known) = self.blocks.get(&block.0.height()) {
+            return assert_eq!(*known, block, "the chain forked");
+        }
+        for (_, payload) in &block.1 {
+            self.ordered_twice += usize::from(!self.ordered.insert(payload.clone()));
+            if let Some((_, appended)) = self.waiting.remove(payload) {
+                self.slowest = self.slowest.max(crate::elapsed(appended, now));
+            }
+        }
+        self.blocks.insert(block.0.height(), block);
+    }
+}

@@ -1,0 +1,262 @@
+//! The deterministic runtime with a disk for each guardian, which can lose power on its own.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use commonware_runtime::{
+    Blob, BlobVersion, Clock, Error, Handle, IoBufMut, IoBufs, IoBufsMut, Metrics, Name,
+    ReadOptions, Spawner, Storage, Supervisor, WriteOptions,
+    deterministic::Context,
+    signal::Signal,
+    telemetry::metrics::{Metric, Registered},
+};
+use commonware_utils::sync::Mutex;
+use rand::{Rng, RngExt as _, TryCryptoRng, TryRng};
+
+const FSYNC: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Default)]
+pub struct Disk(Arc<Mutex<Files>>);
+
+#[derive(Default)]
+struct Files {
+    by_name: BTreeMap<(String, Vec<u8>), Arc<Mutex<Contents>>>,
+    /// Writes to this partition fail.
+    full: Option<&'static str>,
+}
+
+#[derive(Default)]
+struct Contents {
+    written: Vec<u8>,
+    synced: Vec<u8>,
+}
+
+impl Disk {
+    /// What a power cut would leave now: any part of each write that was not fsynced.
+    pub fn after_power_cut(&self, rng: &mut impl Rng) -> Self {
+        let copy = Self::default();
+        for (name, contents) in &self.0.lock().by_name {
+            let Contents { written, synced } = &*contents.lock();
+            let mut left = synced.clone();
+            left.resize(rng.random_range(left.len()..=left.len().max(written.len())), 0);
+            let survival = [0.0, 0.9, 1.0][rng.random_range(0..3)];
+            for (old, new) in left.chunks_mut(64).zip(written.chunks(64)) {
+                let shared = old.len().min(new.len());
+                if old != new && rng.random_bool(survival) {
+                    old[..shared].copy_from_slice(&new[..shared]);
+                }
+            }
+            let contents = Contents { written: left.clone(), synced: left };
+            copy.0.lock().by_name.insert(name.clone(), Arc::new(Mutex::new(contents)));
+        }
+        copy
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.lock().by_name.values().map(|contents| contents.lock().written.len()).sum()
+    }
+
+    pub fn fill(&self, partition: &'static str) {
+        self.0.lock().full = Some(partition);
+    }
+}
+
+pub struct File {
+    contents: Arc<Mutex<Contents>>,
+    partition: String,
+    disk: Disk,
+    clock: Arc<Context>,
+}
+
+impl Blob for File {
+    async fn read_at_buf(
+        &self,
+        offset: u64,
+        length: usize,
+        buffers: impl Into<IoBufsMut> + Send,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
+        drop(buffers);
+        self.read_at(offset, length, options).await
+    }
+
+    async fn read_at(&self, at: u64, length: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+        let contents = self.contents.lock();
+        let bytes = contents.written.get(at as usize..at as usize + length);
+        Ok(IoBufMut::from(bytes.ok_or(Error::BlobInsufficientLength)?).into())
+    }
+
+    async fn write_at(
+        &self,
+        offset: u64,
+        buffers: impl Into<IoBufs> + Send,
+        options: WriteOptions,
+    ) -> Result<(), Error> {
+        if self.disk.0.lock().full == Some(&self.partition) {
+            return Err(Error::WriteFailed);
+        }
+        {
+            let bytes = buffers.into().coalesce();
+            let (start, end) = (offset as usize, offset as usize + bytes.len());
+            let written = &mut self.contents.lock().written;
+            written.resize(written.len().max(end), 0);
+            written[start..end].copy_from_slice(bytes.as_ref());
+        }
+        if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
+    }
+
+    async fn resize(&self, length: u64) -> Result<(), Error> {
+        self.contents.lock().written.resize(length as usize, 0);
+        Ok(())
+    }
+
+    async fn sync(&self) -> Result<(), Error> {
+        let written = self.contents.lock().written.clone();
+        self.clock.sleep(FSYNC).await;
+        self.contents.lock().synced = written;
+        Ok(())
+    }
+
+    async fn start_sync(&self) -> Handle<()> {
+        Handle::ready(self.sync().await)
+    }
+}
+
+pub struct Machine {
+    pub context: Context,
+    pub disk: Disk,
+    pub clock: Arc<Context>,
+}
+
+impl Storage for Machine {
+    type Blob = File;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(File, u64, BlobVersion), Error> {
+        let key = (partition.to_owned(), name.to_vec());
+        let contents = self.disk.0.lock().by_name.entry(key).or_default().clone();
+        let size = contents.lock().written.len() as u64;
+        let (disk, clock) = (self.disk.clone(), self.clock.clone());
+        Ok((File { contents, partition: partition.into(), disk, clock }, size, *versions.end()))
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        let files = &mut self.disk.0.lock().by_name;
+        files.retain(|key, _| key.0 != partition || name.is_some_and(|name| key.1 != name));
+        Ok(())
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        let files = &self.disk.0.lock().by_name;
+        Ok(files.keys().filter(|key| key.0 == partition).map(|key| key.1.clone()).collect())
+    }
+}
+
+impl Supervisor for Machine {
+    fn name(&self) -> Name {
+        self.context.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        let (disk, clock) = (self.disk.clone(), self.clock.clone());
+        Self { context: self.context.child(label), disk, clock }
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
+        Self { context: self.context.with_attribute(key, value), ..self }
+    }
+}
+
+impl Spawner for Machine {
+    fn shared(self, _: bool) -> Self {
+        self
+    }
+
+    fn dedicated(self) -> Self {
+        self
+    }
+
+    fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        let Self { context, disk, clock } = self;
+        context.spawn(move |context| task(Self { context, disk, clock }))
+    }
+
+    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
+        self.context.stop(value, timeout).await
+    }
+
+    fn stopped(&self) -> Signal {
+        self.context.stopped()
+    }
+}
+
+impl Metrics for Machine {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(
+        &self,
+        name: N,
+        help: H,
+        metric: M,
+    ) -> Registered<M> {
+        self.context.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.context.encode()
+    }
+}
+
+impl Clock for Machine {
+    fn current(&self) -> SystemTime {
+        self.context.current()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.context.sleep(duration)
+    }
+
+    fn sleep_until(&self, at: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.context.sleep_until(at)
+    }
+}
+
+impl governor::clock::Clock for Machine {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl governor::clock::ReasonablyRealtime for Machine {}
+
+impl TryRng for Machine {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        self.context.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        self.context.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        self.context.try_fill_bytes(bytes)
+    }
+}
+
+impl TryCryptoRng for Machine {}

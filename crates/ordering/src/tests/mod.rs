@@ -1,0 +1,10 @@
+//! Whole federations on the deterministic runtime. All times here are simulated.
+
+mod chaos;
+mod cheats;
+mod crashes;
+mod guardian;
+mod machine;
+mod network;
+mod steady;
+mod world;

@@ -1,0 +1,93 @@
+//! All guardians are up and honest.
+
+use super::world::{ms, simulate};
+use crate::PAYLOAD_BYTES_MAX;
+
+#[test]
+fn batches_are_ordered_in_four_hops() {
+    for guardians in [4, 7, 16] {
+        simulate(0, guardians, async |world| {
+            world.warm_up().await;
+            world.wait(1000).await;
+            world.settle(1, &[]).await;
+            let slowest = world.history().slowest;
+            assert!(slowest < ms(4 * 40 + 50), "{slowest:?}");
+        });
+    }
+}
+
+#[test]
+fn a_lone_batch_wakes_an_idle_leader() {
+    simulate(0, 7, async |world| {
+        world.network.links().delay = ms(0);
+        world.warm_up().await;
+        world.settle(1, &[]).await;
+        (world.history().slowest, world.history().load) = (ms(0), Some(ms(1030)));
+        world.wait(3500).await;
+        let slowest = world.history().slowest;
+        assert!(ms(0) < slowest && slowest < ms(45), "{slowest:?}");
+    });
+}
+
+#[test]
+fn an_idle_federation_keeps_its_leader_and_its_disk_does_not_grow() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.settle(1, &[]).await;
+        world.wait(3000).await;
+        let before = (world.height(), world.leader(0), world.nodes[0].disk.bytes());
+        world.wait(30_000).await;
+        assert_eq!((world.height(), world.leader(0)), (before.0, before.1));
+        assert!(world.nodes[0].disk.bytes() < before.2 + 4096);
+    });
+}
+
+#[test]
+fn pruning_bounds_the_disk() {
+    simulate(0, 4, async |world| {
+        (world.history().retention, world.history().payload_bytes) = (Some(20), 2000);
+        world.warm_up().await;
+        world.wait(10_000).await;
+        let ordered = world.history().ordered.len() * 2000;
+        assert!(world.nodes[0].disk.bytes() < ordered / 8);
+        world.cut_power(0);
+        world.start(0);
+        world.settle(5, &[]).await;
+    });
+}
+
+#[test]
+fn ordering_goes_on_while_a_reader_stalls() {
+    simulate(0, 4, async |world| {
+        // With one guardian down, the stalled one is needed for every quorum.
+        for node in 0..3 {
+            world.start(node);
+        }
+        (world.history().payload_bytes, world.history().load) = (PAYLOAD_BYTES_MAX, Some(ms(60)));
+        world.nodes[0].memory.lock().stalled = true;
+        world.wait_until(10, "more than memory holds", |it| it.history().ordered.len() > 200).await;
+        world.nodes[0].memory.lock().stalled = false;
+        world.settle(2, &[]).await;
+    });
+}
+
+#[test]
+fn timeouts_grow_to_fit_a_slow_network_and_shrink_again() {
+    simulate(0, 4, async |world| {
+        world.history().load = Some(ms(1000));
+        world.start_all();
+        world.wait(3000).await;
+        world.network.links().delay = ms(5000);
+        world.wait(6000).await;
+        for _ in 0..3 {
+            let height = world.height();
+            world
+                .wait_until(60, "progress at 5 s a hop", |world| world.height() > height + 5)
+                .await;
+        }
+        world.network.links().delay = ms(40);
+        world.wait(30_000).await;
+        assert_eq!(world.metric("leader_timeout_ms"), [250; 4]);
+        world.settle(2, &[]).await;
+    });
+}
