@@ -51,11 +51,15 @@ impl Peers {
         self.report(peer).filter(|_| self.silence(peer, now) <= Some(within))
     }
 
-    /// Whether enough voters were heard `within` this long to make a quorum with us.
+    /// Whether the peer votes, and was heard `within` this long.
+    pub fn is_up(&self, peer: u8, within: Duration, now: SystemTime) -> bool {
+        self.recent(peer, within, now).is_some_and(|report| report.voting)
+    }
+
+    /// Whether enough peers are up to make a quorum with us.
     pub fn quorum_is_up(&self, within: Duration, now: SystemTime) -> bool {
-        let recent =
-            (0..).take(self.reports.len()).filter_map(|peer| self.recent(peer, within, now));
-        recent.filter(|report| report.voting).count() + 1 >= quorum(self.reports.len())
+        let up = (0..).take(self.reports.len()).filter(|peer| self.is_up(*peer, within, now));
+        up.count() + 1 >= quorum(self.reports.len())
     }
 
     /// The greatest value that an honest guardian reports or exceeds.

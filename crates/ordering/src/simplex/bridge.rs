@@ -160,21 +160,45 @@ impl Reporter for Bridge {
     }
 }
 
-/// Bans nobody: a guardian that misbehaved may be repaired, and needed for the quorum.
+/// Stands in for the network's list of banned peers.
+///
+/// It bans nobody: a guardian that misbehaved may be repaired, and needed for the quorum. It lists
+/// the peers that are down instead. The engine asks a random unlisted peer for each certificate that
+/// it lacks, and would otherwise wait out a timeout for every dead one that it picks.
 #[derive(Clone, Default)]
-pub(super) struct NoBans(Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>);
+pub(super) struct Absentees(Arc<Mutex<Roll>>);
 
-impl Blocker for NoBans {
+#[derive(Default)]
+struct Roll {
+    absent: Set<PublicKey>,
+    subscriber: Option<ring::Sender<Set<PublicKey>>>,
+}
+
+impl Absentees {
+    pub fn set(&self, absent: Set<PublicKey>) {
+        let mut roll = self.0.lock();
+        if roll.absent != absent {
+            roll.absent = absent.clone();
+            if let Some(subscriber) = &roll.subscriber {
+                subscriber.send_lossy(absent);
+            }
+        }
+    }
+}
+
+impl Blocker for Absentees {
     type PublicKey = PublicKey;
 
     fn block(&mut self, _: PublicKey) -> Feedback {
         Feedback::Ok
     }
 
+    /// Only the engine's resolver subscribes, once.
     fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
-        let (sender, subscription) = ring::channel(NZUsize!(1));
-        // Kept, because a closed subscription would mean that the network has shut down.
-        self.0.lock().push(sender);
+        let (subscriber, subscription) = ring::channel(NZUsize!(1));
+        let mut roll = self.0.lock();
+        subscriber.send_lossy(roll.absent.clone());
+        roll.subscriber = Some(subscriber);
         subscription
     }
 }

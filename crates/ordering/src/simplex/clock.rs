@@ -19,6 +19,9 @@ use commonware_utils::sync::Mutex;
 use rand_core::{TryCryptoRng, TryRng};
 use tokio::sync::Notify;
 
+/// The engine sleeps until the end of time when it has nothing to do, and that cannot be multiplied.
+const NAP_MAX: Duration = Duration::from_secs(3600);
+
 /// Sets the pace of the engine's time.
 pub(super) struct Dial<E> {
     real: E,
@@ -75,7 +78,7 @@ impl<E: Clock> Dial<E> {
             let slowdown = self.pace.lock().slowdown;
             select! {
                 () = turned => {},
-                () = self.real.sleep(left.saturating_mul(slowdown)) => {},
+                () = self.real.sleep(left.min(NAP_MAX) * slowdown) => {},
             }
         }
     }

@@ -9,13 +9,14 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_macros::select;
 use commonware_p2p::Sender;
 use commonware_runtime::telemetry::metrics::GaugeExt as _;
+use commonware_utils::ordered::Set;
 use futures::{StreamExt as _, stream::FuturesUnordered};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
 use super::{
     GENESIS,
-    bridge::{Progress, Question},
+    bridge::{Absentees, Progress, Question},
     clock::Dial,
     complaints::Complaints,
     engine::NewestVotes,
@@ -51,6 +52,7 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
     pub complaints: Complaints,
     pub timeouts: Timeouts,
     pub dial: Arc<Dial<E>>,
+    pub absentees: Absentees,
     pub last_tick: SystemTime,
     pub last_report: SystemTime,
 }
@@ -161,7 +163,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
 
         // Don't wait for a leader that has been silent while a quorum was not, or cannot vote.
         let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
-        let is_up = peers.recent(leader, timeout, now).is_some_and(|report| report.voting);
+        let is_up = peers.is_up(leader, timeout, now);
         let is_proven = term_of(self.progress.finalized_view()) == self.progress.term;
         if leader != self.federation.me && !is_up && !is_proven && peers.quorum_is_up(timeout, now)
         {
@@ -253,6 +255,9 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let quorum_is_up = is_voting && peers.quorum_is_up(self.timing.leader_timeout, now);
         self.timeouts.tick(quorum_is_up, now);
         self.dial.set_slowdown(self.timeouts.slowdown());
+        let keys = self.federation.guardians().zip(&self.federation.roster);
+        let absent = keys.filter(|(peer, _)| !peers.is_up(*peer, timeout, now));
+        self.absentees.set(Set::from_iter_dedup(absent.map(|(_, key)| key.clone())));
 
         let before = (self.complaints.is_complaining(), self.complaints.is_deposed());
         if is_voting && self.replica.is_caught_up() {

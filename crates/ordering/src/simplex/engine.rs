@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 
 use super::{
     GENESIS,
-    bridge::{Bridge, NoBans},
+    bridge::{Absentees, Bridge},
     clock::Slowed,
     votes::{Finalization, Vote},
 };
@@ -40,6 +40,7 @@ const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
 pub(super) struct Engine<S, R> {
     pub scheme: Scheme,
     pub bridge: Bridge,
+    pub absentees: Absentees,
     pub leader_timeout: Duration,
     pub votes: (S, Witness<R>),
     pub certificates: (S, R),
@@ -72,7 +73,7 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Engin
                 3 * timeout,
                 ViewDelta::new(OPTIMISTIC_VIEWS),
             ),
-            blocker: NoBans::default(),
+            blocker: self.absentees,
             automaton: self.bridge.clone(),
             relay: self.bridge.clone(),
             reporter: self.bridge,

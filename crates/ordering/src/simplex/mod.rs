@@ -30,7 +30,7 @@ use crate::{
     network::{Federation, Inbox, Outbox},
     replica::Replica,
 };
-use bridge::{Bridge, Progress};
+use bridge::{Absentees, Bridge, Progress};
 use clock::{Dial, Slowed};
 use complaints::Complaints;
 use driver::{Driver, Inputs};
@@ -90,9 +90,11 @@ where
     let witness =
         Witness { channel: votes.1, federation: federation.clone(), newest: newest.clone() };
     let leader_timeout = timing.leader_timeout;
+    let absentees = Absentees::default();
     let engine = Engine {
         scheme,
         bridge,
+        absentees: absentees.clone(),
         leader_timeout,
         votes: (votes.0, witness),
         certificates,
@@ -126,6 +128,7 @@ where
         complaints: Complaints::new(guardians),
         timeouts: Timeouts::new(leader_timeout, context.current()),
         dial,
+        absentees,
         last_tick: SystemTime::UNIX_EPOCH,
         last_report: SystemTime::UNIX_EPOCH,
     };
