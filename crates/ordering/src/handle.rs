@@ -55,7 +55,7 @@ pub struct Status {
     pub role: Role,
     /// The guardian that proposes blocks now, as far as we know.
     pub leader: Option<u8>,
-    /// The height of the last block put in [`Events`].
+    /// The height of the last block put in [`Events`], or jumped over.
     pub delivered_height: u64,
     /// The greatest height known to be final.
     pub finalized_height: u64,

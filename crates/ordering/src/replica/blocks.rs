@@ -90,11 +90,10 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         false
     }
 
-    /// Takes the engine's word that a block is final.
+    /// Takes the engine's word that a block is final. Each is at least as high as the one before.
     pub fn finalize(&mut self, digest: Digest) {
-        if !self.is_committed(&digest) {
-            self.chain.finalize(digest);
-        }
+        let is_known = self.is_committed(&digest) || self.chain.get(&digest).is_some();
+        self.chain.finalize(digest, is_known);
     }
 
     /// Commits the final blocks whose batches are all here.
@@ -132,7 +131,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
 
     /// Deletes the blocks up to `height`, as far as they have been delivered.
     pub fn prune(&mut self, height: u64) {
-        let height = height.min(self.delivery.queued_height());
+        let height = height.min(self.delivery.height());
         if height <= self.pruned_height {
             return;
         }

@@ -74,7 +74,7 @@ impl Chain {
         }
         self.insert(digest, cut);
         if is_final {
-            return self.finalize(digest);
+            return self.mark_final(digest);
         }
         let loose = &mut self.loose[usize::from(peer)];
         loose.push_back(digest);
@@ -90,14 +90,22 @@ impl Chain {
         self.insert(cut.digest(), cut).logged = Some(location);
     }
 
-    /// Marks a block final, and its ancestors as far as we have them.
-    pub fn finalize(&mut self, mut digest: Digest) {
-        if self.position(&digest).is_none() && !self.unknown_finals.contains(&digest) {
+    /// Takes the newest final digest, whose block `is_known` if it is here or committed.
+    pub fn finalize(&mut self, digest: Digest, is_known: bool) {
+        if is_known {
+            // It leads back to all earlier ones that we still need.
+            self.unknown_finals.clear();
+            self.mark_final(digest);
+        } else if !self.unknown_finals.contains(&digest) {
             self.unknown_finals.push_back(digest);
             if self.unknown_finals.len() > FINAL_DIGESTS_MAX {
                 self.unknown_finals.pop_front();
             }
         }
+    }
+
+    /// Marks a block final, and its ancestors as far as we have them.
+    fn mark_final(&mut self, mut digest: Digest) {
         while let Some(block) = self.blocks.get(&digest)
             && self.finals.insert(block.cut.height, digest).is_none()
         {

@@ -18,7 +18,9 @@ pub(super) struct Delivery<C> {
     jobs: mpsc::Sender<Job<C>>,
     /// The last block that has left `jobs`.
     delivered: watch::Receiver<u64>,
-    /// The last block put in `jobs`.
+    /// The last block that the guardian has jumped over.
+    skipped_height: u64,
+    /// The last block put in `jobs`, or jumped over.
     queued_height: u64,
     /// The last block that an earlier boot can have delivered, until we have said `Replayed`.
     replay_height: Option<u64>,
@@ -47,6 +49,7 @@ impl<C: Send + 'static> Delivery<C> {
         let delivery = Self {
             jobs,
             delivered,
+            skipped_height: height,
             queued_height: height,
             replay_height: Some(replay_height),
             in_memory: BTreeMap::new(),
@@ -56,8 +59,9 @@ impl<C: Send + 'static> Delivery<C> {
         (delivery, run(queued, reader, events, publish))
     }
 
+    /// The last block that the guardian has been given, or has jumped over.
     pub fn height(&self) -> u64 {
-        *self.delivered.borrow()
+        self.skipped_height.max(*self.delivered.borrow())
     }
 
     /// Waits until an event has been handed over.
@@ -80,16 +84,12 @@ impl<C: Send + 'static> Delivery<C> {
 
     /// Leaves out the blocks up to `height`.
     pub fn skip_to(&mut self, height: u64) {
+        self.skipped_height = self.skipped_height.max(height);
         if height > self.queued_height {
             self.queued_height = height;
             self.in_memory.retain(|kept, _| *kept > height);
             self.in_memory_weight = self.in_memory.values().map(|all| total_weight(all)).sum();
         }
-    }
-
-    /// The last block that has been queued or skipped.
-    pub fn queued_height(&self) -> u64 {
-        self.queued_height
     }
 
     /// Queues as much as there is room for.

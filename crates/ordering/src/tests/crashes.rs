@@ -1,6 +1,6 @@
 //! Guardians lose power, disks or time, but none lies.
 
-use super::world::{ms, simulate};
+use super::world::{World, ms, simulate};
 use crate::{Anchor, Error, Role};
 
 #[test]
@@ -138,6 +138,22 @@ fn an_empty_or_old_disk_is_noticed_and_never_votes_twice() {
 }
 
 #[test]
+fn an_empty_disk_recovers_in_an_idle_federation_by_jumping_over_its_own_nonce() {
+    simulate(0, 4, async |world| {
+        world.history().retention = Some(0);
+        world.warm_up().await;
+        world.settle(1, &[]).await;
+        world.cut_power(0);
+        world.wipe(0);
+        world.nodes[0].memory.lock().stalled = true;
+        world.start(0);
+        world.wait(1000).await;
+        world.nodes[0].memory.lock().stalled = false;
+        world.settle(3, &[]).await;
+    });
+}
+
+#[test]
 fn an_empty_disk_does_not_make_up_a_quorum() {
     simulate(0, 4, async |world| {
         world.warm_up().await;
@@ -145,7 +161,7 @@ fn an_empty_disk_does_not_make_up_a_quorum() {
         world.cut_power(1);
         world.wipe(1);
         world.wait(500).await;
-        let votes_of_1 = |world: &super::world::World| {
+        let votes_of_1 = |world: &World| {
             world.network.links().votes.keys().filter(|(node, _)| *node == 1).count()
         };
         let before = (world.height(), votes_of_1(world));
