@@ -167,7 +167,7 @@ impl Gate {
             Control::Report(report) => report.tips.len() == guardians,
             Control::GetBatches { author, .. } => usize::from(*author) < guardians,
             Control::Signed { votes, .. } => votes.len() <= 3,
-            Control::GetBlocks { .. } | Control::Probe(_) => true,
+            Control::GetBlocks { .. } | Control::Probe(_) | Control::Dispute(_) => true,
         }
     }
 

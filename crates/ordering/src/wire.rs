@@ -51,6 +51,8 @@ pub enum Control {
         /// The newest finalization, which may bear the asker's signature too.
         finalization: Option<Vec<u8>>,
     },
+    /// The leader's vote as the sender got it, in a view where the recipient voted for another block.
+    Dispute(Vec<u8>),
 }
 
 /// Where a guardian stands. Nothing here is proven, so safety rests on none of it.

@@ -128,7 +128,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         }
     }
 
-    /// Probes and their answers are the engine's business, and are ignored here.
+    /// Messages about votes are the engine's business, and are ignored here.
     pub fn receive(&mut self, peer: u8, message: Control, now: SystemTime) {
         match message {
             Control::Proposal(cut) => self.chain.add(peer, cut, true),
@@ -140,7 +140,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
                 self.peers.record_lack(peer, author, now);
                 self.serve(peer, || self.find_batches(author, tip, above));
             }
-            Control::Probe(_) | Control::Signed { .. } => {}
+            Control::Probe(_) | Control::Signed { .. } | Control::Dispute(_) => {}
         }
     }
 

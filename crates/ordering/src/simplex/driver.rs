@@ -19,11 +19,11 @@ use super::{
     bridge::{Absentees, Progress, Question},
     clock::Dial,
     complaints::Complaints,
-    engine::NewestVotes,
     questions::Questions,
     standing::{Fresh, Permit, Standing},
     timeouts::Timeouts,
     votes::{Finalization, leader_of, term_of},
+    witness::Witness,
 };
 use crate::{
     Digest, Error, Evidence, LaneName, Role, Runtime, Status, Timing, Validator, Verdict, elapsed,
@@ -43,7 +43,7 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
 
     pub standing: Standing<E>,
     pub permit: Option<oneshot::Sender<Option<Finalization>>>,
-    pub newest_votes: NewestVotes,
+    pub witness: Witness,
     /// The lane that we last put an empty batch in, to see it finalized.
     pub announced: Option<LaneName>,
 
@@ -174,8 +174,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     fn receive(&mut self, context: &mut E, peer: u8, message: Control) {
         match message {
             Control::Probe(nonce) => {
-                let newest = self.newest_votes.lock()[usize::from(peer)].clone();
-                let votes = newest.iter().flatten().map(|vote| vote.encode().to_vec()).collect();
+                let votes = self.witness.newest_votes(peer);
                 let finalization =
                     self.progress.finalization.as_ref().map(|it| it.encode().to_vec());
                 self.replica.send(Some(peer), &Control::Signed { nonce, votes, finalization });
@@ -184,11 +183,16 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
                 let me = self.federation.me;
                 self.standing.answered(context, me, (peer, nonce), votes, finalization);
             }
+            Control::Dispute(proposal) => {
+                if let Some(evidence) = self.witness.compare(proposal.into()) {
+                    self.weigh(evidence);
+                }
+            }
             other => self.replica.receive(peer, other, context.current()),
         }
     }
 
-    /// The engine reports votes before it has checked their signatures.
+    /// Neither the engine nor the witness has checked the signatures.
     fn weigh(&mut self, evidence: Evidence) {
         let Federation { namespace, roster, .. } = &*self.federation;
         if let Some(Verdict::Guilty(culprit)) = evidence.verify(namespace, roster) {
@@ -276,17 +280,25 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let is_due =
             !(self.last_report..self.last_report + self.timing.heartbeat / 2).contains(&now);
         if is_due || self.complaints.is_complaining() != before.0 {
-            self.last_report = now;
-            self.replica.report(is_voting, self.complaints.is_complaining().then_some(term));
-            for peer in self.federation.guardians().filter(|peer| *peer != self.federation.me) {
-                if let Some(nonce) = self.standing.probe_for(peer) {
-                    self.replica.send(Some(peer), &Control::Probe(nonce));
-                }
-            }
-            self.replica.update_metrics(now);
-            self.metrics.leader.set(self.leader().into());
-            let _ = self.metrics.leader_timeout_ms.try_set(timeout.as_millis());
+            self.report(now);
         }
+    }
+
+    fn report(&mut self, now: SystemTime) {
+        self.last_report = now;
+        let complaint = self.complaints.is_complaining().then_some(self.progress.term);
+        self.replica.report(self.standing.role() == Role::Voting, complaint);
+        for peer in self.federation.guardians().filter(|peer| *peer != self.federation.me) {
+            if let Some(nonce) = self.standing.probe_for(peer) {
+                self.replica.send(Some(peer), &Control::Probe(nonce));
+            }
+            if let Some(proposal) = self.witness.take_dispute(peer) {
+                self.replica.send(Some(peer), &Control::Dispute(proposal));
+            }
+        }
+        self.replica.update_metrics(now);
+        self.metrics.leader.set(self.leader().into());
+        let _ = self.metrics.leader_timeout_ms.try_set(self.timeouts.leader().as_millis());
     }
 
     fn leader(&self) -> u8 {

@@ -1,8 +1,8 @@
 //! Runs Simplex, once this guardian may vote. Until then, only watches for finalizations.
 
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, time::Duration};
 
-use commonware_codec::{Decode as _, DecodeExt as _};
+use commonware_codec::Decode as _;
 use commonware_consensus::{
     Viewable as _,
     simplex::{
@@ -19,7 +19,7 @@ use commonware_p2p::{Message, Receiver, Sender};
 use commonware_parallel::Sequential;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable as journal;
-use commonware_utils::{NZU16, NZU32, NZUsize, NonZeroDuration, sync::Mutex};
+use commonware_utils::{NZU16, NZU32, NZUsize, NonZeroDuration};
 use tokio::sync::oneshot;
 
 use super::{
@@ -27,11 +27,11 @@ use super::{
     bridge::{Absentees, Bridge},
     clock::Slowed,
     votes::{Finalization, Vote},
+    witness::Witnessed,
 };
 use crate::{
     Error, Runtime,
     limits::{OPTIMISTIC_VIEWS, TERM_VIEWS},
-    network::Federation,
 };
 
 const PARTITION: &str = "ordering-votes";
@@ -42,7 +42,7 @@ pub(super) struct Engine<S, R> {
     pub bridge: Bridge,
     pub absentees: Absentees,
     pub leader_timeout: Duration,
-    pub votes: (S, Witness<R>),
+    pub votes: (S, Witnessed<R>),
     pub certificates: (S, R),
     pub resolver: (S, R),
 }
@@ -143,47 +143,4 @@ pub(super) async fn read_journal(
 
 fn page_cache() -> CacheRef {
     CacheRef::new(NZU16!(4084), NZUsize!(64))
-}
-
-/// Each peer's newest vote of each kind, to show it should it ask. Only it need check them.
-pub(super) type NewestVotes = Arc<Mutex<Vec<[Option<Vote>; 3]>>>;
-
-/// The vote channel, which notes each peer's newest votes as they pass.
-pub(super) struct Witness<R> {
-    pub channel: R,
-    pub federation: Arc<Federation>,
-    pub newest: NewestVotes,
-}
-
-impl<R> std::fmt::Debug for Witness<R> {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("Witness")
-    }
-}
-
-impl<R: Receiver<PublicKey = PublicKey>> Receiver for Witness<R> {
-    type Error = R::Error;
-    type PublicKey = PublicKey;
-
-    async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
-        let (key, bytes) = self.channel.recv().await?;
-        if let Some(peer) = self.federation.peer(&key)
-            && let Ok(vote) = Vote::decode(bytes.clone())
-        {
-            let kind = match vote {
-                Vote::Notarize(_) => 0,
-                Vote::Nullify(_) => 1,
-                Vote::Finalize(_) => 2,
-            };
-            let newest = &mut self.newest.lock()[usize::from(peer)][kind];
-            if newest.as_ref().is_none_or(|newest| newest.view() < vote.view()) {
-                *newest = Some(vote);
-            }
-        }
-        Ok((key, bytes))
-    }
-
-    fn capacity(&self) -> NonZeroUsize {
-        self.channel.capacity()
-    }
 }

@@ -13,13 +13,15 @@ mod questions;
 mod standing;
 mod timeouts;
 mod votes;
+mod witness;
 
 use std::{sync::Arc, time::SystemTime};
 
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Receiver, Sender};
-use commonware_utils::{ordered::Set, sync::Mutex};
+use commonware_runtime::Spawner as _;
+use commonware_utils::ordered::Set;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
@@ -34,13 +36,14 @@ use bridge::{Absentees, Bridge, Progress};
 use clock::{Dial, Slowed};
 use complaints::Complaints;
 use driver::{Driver, Inputs};
-use engine::{Engine, Witness};
+use engine::Engine;
 use questions::Questions;
 use standing::Standing;
 pub use standing::initialize;
 use timeouts::Timeouts;
 pub(crate) use votes::double_voter;
 pub use votes::{Vote, vote_domain};
+use witness::{Witness, Witnessed};
 
 /// What the engine builds on before the first block. It stands for whichever anchor the federation
 /// starts from, so the engine need not be restarted when a guardian learns that anchor late.
@@ -86,9 +89,7 @@ where
         bridge.finalized(finalization);
     }
 
-    let newest = Arc::new(Mutex::new(vec![Default::default(); guardians]));
-    let witness =
-        Witness { channel: votes.1, federation: federation.clone(), newest: newest.clone() };
+    let witness = Witness::new(federation.clone());
     let leader_timeout = timing.leader_timeout;
     let absentees = Absentees::default();
     let engine = Engine {
@@ -96,14 +97,14 @@ where
         bridge,
         absentees: absentees.clone(),
         leader_timeout,
-        votes: (votes.0, witness),
+        votes: (votes.0, Witnessed(votes.1, witness.clone())),
         certificates,
         resolver,
     };
     let (permit, permitted) = oneshot::channel();
     let dial = Dial::new(context.child("clock"));
     let slowed = Slowed { inner: context.child("simplex"), dial: dial.clone() };
-    tasks.push(commonware_runtime::Spawner::spawn(slowed, |it| engine.run(it, permitted)));
+    tasks.push(slowed.spawn(|context| engine.run(context, permitted)));
 
     let height = config.anchor.height;
     let (status, shown) = watch::channel(Status {
@@ -121,7 +122,7 @@ where
         replica,
         standing,
         permit: Some(permit),
-        newest_votes: newest,
+        witness,
         announced: None,
         progress: origin,
         questions: Questions::new(timing),

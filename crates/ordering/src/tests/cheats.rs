@@ -17,7 +17,7 @@ use commonware_utils::ordered::Set;
 
 use super::{
     guardian::POISON,
-    network::{BULK, CONTROL, Packet},
+    network::{BULK, CONTROL, Packet, VOTES},
     world::{NAMESPACE, World, ms, signers, simulate},
 };
 use crate::{
@@ -163,6 +163,22 @@ fn twins_are_convicted_and_cannot_fork_the_chain() {
         world.warm_up().await;
         world.wait(2000).await;
         world.settle(5, &[1]).await;
+        assert_eq!(world.convicted(), BTreeSet::from([1]));
+    });
+}
+
+#[test]
+fn a_leader_that_tells_each_half_another_story_is_convicted() {
+    simulate(0, 4, async |world| {
+        // No guardian hears the votes of both twins.
+        let twin = world.add_node(1).await;
+        let unheard = [(1, 0), (twin, 2), (twin, 3)];
+        world.network.links().tamper = Box::new(move |packet| {
+            packet.channel != VOTES || !unheard.contains(&(packet.from, packet.to))
+        });
+        world.warm_up().await;
+        world.settle(5, &[1]).await;
+        assert!(world.history().evidence.iter().any(|it| matches!(it, Evidence::DoubleVote(_))));
         assert_eq!(world.convicted(), BTreeSet::from([1]));
     });
 }
