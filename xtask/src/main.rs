@@ -1,4 +1,5 @@
 //! `cargo xtask test`: every check that a change must pass. It installs the tools that it lacks.
+//! `cargo xtask simulate`: the deterministic simulator. See its `--help`.
 //!
 //! It has no dependencies, so that it starts at once on a clean clone.
 
@@ -15,7 +16,8 @@ fn main() -> ExitCode {
     let outcome = match env::args().nth(1).as_deref() {
         Some("test") => lint().and_then(|()| test()),
         Some("lint") => lint(),
-        _ => Err("usage: cargo xtask test | lint".into()),
+        Some("simulate") => simulate(env::args().skip(2)),
+        _ => Err("usage: cargo xtask test | lint | simulate [--seeds A..B]".into()),
     };
     if let Err(message) = outcome {
         eprintln!("xtask: {message}");
@@ -37,7 +39,14 @@ fn lint() -> Outcome {
 }
 
 fn test() -> Outcome {
-    step("tests", &mut cargo("test --workspace --locked --no-fail-fast"))
+    step("tests", &mut cargo("test --workspace --locked --no-fail-fast"))?;
+    simulate(["--seeds", "0..200"].map(String::from))
+}
+
+/// Built as the tests are: it keeps their assertions, and survives a guardian's panic.
+fn simulate(arguments: impl IntoIterator<Item = String>) -> Outcome {
+    let mut simulator = cargo("run --locked --package harbormint-testkit --bin simulate --");
+    step("simulation", simulator.args(arguments))
 }
 
 fn require_component(subcommand: &str, component: &str) -> Outcome {

@@ -3,3 +3,4 @@
 pub mod attackers;
 pub mod history;
 pub mod local;
+pub mod simulator;

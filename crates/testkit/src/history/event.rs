@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::bls::EncodedPoint;
 use harbormint_protocol::{
-    Amount, Attested, Deposit, GuardianId, Mark, Outcome, Payout, Position, Proof, RequestId,
-    Serial,
+    Amount, Attested, Deposit, Federation, GuardianId, Mark, Outcome, Payout, Position, Proof,
+    RequestId, Serial,
 };
+use harbormint_reserve::Movement;
 
 /// Where a run starts from. Every part of a run states the same, but for its own number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -86,4 +87,22 @@ pub struct Books {
     pub outstanding: Amount,
     /// Payouts ordered that the reserve has not acknowledged.
     pub unpaid: Amount,
+}
+
+impl Event {
+    /// A line of the reserve's journal, if it moves money into or out of `federation`'s account.
+    pub fn of_movement(federation: &Federation, movement: &Movement) -> Option<Self> {
+        match movement {
+            Movement::Transfer(signed) => {
+                let made = signed.transfer;
+                let claim = made.claim.filter(|_| made.to == federation.account())?;
+                let transfer = made.id(&federation.charter().reserve.identity);
+                Some(Self::ReserveIn(Deposit { transfer, amount: made.amount, claim }))
+            }
+            Movement::Payout { mint, receipt } => {
+                let payout = receipt.fact.payout.filter(|_| *mint == federation.id())?;
+                Some(Self::ReserveOut(receipt.fact.id, payout))
+            }
+        }
+    }
 }

@@ -1,0 +1,330 @@
+//! The guardians' machines, and which of them may be faulty.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::{NonZeroU64, NonZeroUsize},
+    sync::Arc,
+    time::Duration,
+};
+
+use commonware_runtime::{Supervisor, deterministic};
+use harbormint_guardian::{self as guardian, Misconduct, Monitor, Phase, Setup, Status};
+use harbormint_protocol::{Dealt, Federation, GuardianId, GuardianKeys};
+use harbormint_reserve::LocalReserve;
+use rand::{Rng, RngExt, seq::IndexedRandom};
+use tokio::sync::oneshot;
+use tracing::info;
+
+use super::{
+    Log,
+    reserve::RemoteReserve,
+    runtime::{Context, Image, Machine, MachineId, Network, Stop},
+    scenario::Scenario,
+};
+use crate::history::Event;
+
+/// Machines 0 to n-1 are the guardians, the next n stand by for their twins, and clients follow.
+pub(super) struct Cluster {
+    pub federation: Arc<Federation>,
+    pub network: Arc<Network>,
+    pub reserve: RemoteReserve,
+    machines: Vec<Machine>,
+    setups: Vec<Setup<RemoteReserve>>,
+    backups: Vec<Vec<Image>>,
+    /// At most f at a time.
+    faulty: BTreeMap<GuardianId, Faultiness>,
+    /// For each guardian with a twin, the machines that reach the twin instead.
+    twins: BTreeMap<GuardianId, BTreeSet<MachineId>>,
+    log: Log,
+}
+
+/// What a guardian restarts with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Loss {
+    Empty,
+    Old,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Faultiness {
+    /// It is honest, but its segments may be of no use to others.
+    Rotten,
+    /// It lost its disk, and has not yet noticed.
+    Unaware(Loss),
+    /// It noticed, and stops counting toward f once it is live.
+    Recovering,
+    /// Nothing is expected of it.
+    Cheat,
+}
+
+const CLIENTS: usize = 2;
+
+impl Cluster {
+    /// Makes each guardian's first data folder and starts it. Returns the clients' machines too.
+    pub async fn found(
+        runtime: &deterministic::Context,
+        scenario: &Scenario,
+        dealt: &Dealt,
+        log: Log,
+    ) -> (Self, Vec<Context>) {
+        let (federation, n) = (Arc::new(dealt.federation.clone()), scenario.n);
+        let network = Network::new(runtime.child("network"));
+        let local = LocalReserve::new(dealt.reserve.clone(), &federation);
+        let reserve = RemoteReserve::new(local, runtime.child("reserve"));
+        let ids = 0..(2 * n + CLIENTS) as MachineId;
+        ids.clone().for_each(|id| network.set_weather(id, scenario.weather));
+        let mut machines: Vec<_> = ids.map(|id| Machine::new(runtime, &network, id)).collect();
+
+        for machine in &mut machines[..n] {
+            let context = idle(machine).await;
+            let made = guardian::initialize_folder(context, &federation, None).await;
+            made.expect("the disk is sound");
+            machine.stop(Stop::PowerCut);
+        }
+        let mut clients = Vec::new();
+        for machine in &mut machines[2 * n..] {
+            clients.push(idle(machine).await);
+        }
+
+        let roster = &federation.charter().guardians;
+        let setup = |(keys, me): (&GuardianKeys, &harbormint_protocol::Guardian)| Setup {
+            federation: federation.clone(),
+            keys: Arc::new(GuardianKeys {
+                identity: keys.identity.clone(),
+                shares: keys.shares.clone(),
+            }),
+            reserve: reserve.clone(),
+            listen_peers: me.peer_address.parse().expect("it is numeric"),
+            listen_clients: me.client_address.parse().expect("it is numeric"),
+            peers: roster.iter().map(|peer| peer.peer_address.clone()).collect(),
+            cores: NonZeroUsize::new(2).expect("it is not zero"),
+            timing: scenario.timing,
+            donate_bytes_per_s: NonZeroU64::new(1 << 20).expect("it is not zero"),
+            monitor: Monitor::new(&federation),
+        };
+        let setups = dealt.guardians.iter().zip(roster).cycle().take(2 * n).map(setup).collect();
+        let (backups, faulty, twins) = (vec![Vec::new(); n], BTreeMap::new(), BTreeMap::new());
+        let mut cluster =
+            Self { federation, network, reserve, machines, setups, backups, faulty, twins, log };
+        (0..n as MachineId).for_each(|machine| cluster.start(machine));
+        (cluster, clients)
+    }
+
+    pub fn machine(&self, id: MachineId) -> &Machine {
+        &self.machines[usize::from(id)]
+    }
+
+    /// The guardians' machines that are on, twins included.
+    pub fn running(&self) -> impl Iterator<Item = MachineId> {
+        self.machines[..self.setups.len()].iter().filter(|m| m.is_on()).map(|machine| machine.id)
+    }
+
+    /// Every machine that is in use, clients included.
+    pub fn everyone(&self) -> impl Iterator<Item = MachineId> {
+        (0..self.machines.len() as MachineId).filter(|&machine| self.is_in_use(machine))
+    }
+
+    /// The guardians that must keep every promise.
+    pub fn honest(&self) -> impl Iterator<Item = GuardianId> {
+        self.federation.guardian_ids().filter(|id| self.faulty.get(id) != Some(&Faultiness::Cheat))
+    }
+
+    /// The guardians that can be made faulty without there being more than f.
+    pub fn expendable(&self) -> impl Iterator<Item = GuardianId> {
+        let has_room = self.faulty.len() < self.federation.f();
+        self.federation.guardian_ids().filter(move |id| has_room || self.faulty.contains_key(id))
+    }
+
+    pub fn status(&self, guardian: GuardianId) -> Option<Status> {
+        self.machine(guardian.0).is_on().then(|| self.setups[guardian.index()].monitor.status())
+    }
+
+    /// Whom the guardian that is furthest ahead takes for the leader.
+    pub fn leader(&self) -> Option<MachineId> {
+        let statuses = self.federation.guardian_ids().filter_map(|id| self.status(id));
+        Some(statuses.max_by_key(|status| status.height)?.leader?.0)
+    }
+
+    /// Starts the guardian on `id`, unless it is running.
+    pub fn start(&mut self, id: MachineId) {
+        let index = usize::from(id);
+        if self.machines[index].is_on() || !self.is_in_use(id) {
+            return;
+        }
+        self.setups[index].monitor = Monitor::new(&self.federation);
+        let setup = self.setups[index].clone();
+        self.machines[index].start(|context| async {
+            let Err(error) = guardian::run(context, setup).await;
+            error.to_string()
+        });
+    }
+
+    pub fn stop(&mut self, id: MachineId, how: Stop) {
+        self.observe(id);
+        let writes = self.machines[usize::from(id)].stop(how);
+        if writes > 0 {
+            info!(machine = id, writes, "a crash dropped or tore unsynced writes");
+        }
+    }
+
+    /// Restarts guardians that a failing disk stopped. Any other exit fails the run.
+    pub fn supervise(&mut self) -> Result<(), String> {
+        for id in 0..self.machines.len() as MachineId {
+            self.observe(id);
+            if self.is_wrongly_recovering(GuardianId(id)) {
+                return Err(format!("guardian {id} took its intact disk for an old one"));
+            }
+            let Some(why) = self.machine(id).exit() else { continue };
+            let is_cheat = self.guardian_on(id).is_some_and(|g| !self.honest().any(|h| h == g));
+            if !self.machine(id).disk.has_failed() && !is_cheat {
+                return Err(format!("machine {id} stopped: {why}"));
+            }
+            info!(machine = id, why, is_cheat, "a guardian stopped, and is restarted");
+            self.stop(id, Stop::Kill);
+            self.start(id);
+        }
+        Ok(())
+    }
+
+    /// Keeps a copy of each guardian's disk, for [`Loss::Old`].
+    pub fn back_up(&mut self) {
+        for (backups, machine) in self.backups.iter_mut().zip(&self.machines) {
+            backups.push(machine.disk.image());
+        }
+    }
+
+    /// Leaves `guardian` switched off, with an empty or old disk.
+    pub fn lose_disk(
+        &mut self,
+        guardian: GuardianId,
+        loss: Loss,
+        rng: &mut impl Rng,
+    ) -> Option<()> {
+        let image = match loss {
+            Loss::Empty => Image::default(),
+            Loss::Old => self.backups[guardian.index()].choose(rng)?.clone(),
+        };
+        self.stop(guardian.0, Stop::PowerCut);
+        self.machine(guardian.0).disk.restore(&image);
+        self.log.record(Event::LostDisk(guardian));
+        self.mark(guardian, Faultiness::Unaware(loss));
+        Some(())
+    }
+
+    /// Damages one of `guardian`'s segments, if it has one.
+    pub fn rot(&mut self, guardian: GuardianId) -> bool {
+        let is_done = self.machine(guardian.0).disk.rot(harbormint_store::PARTITION);
+        if is_done {
+            self.faulty.entry(guardian).or_insert(Faultiness::Rotten);
+        }
+        is_done
+    }
+
+    /// Gives `guardian` a twin with a copy of its disk, or deals the others anew between the two.
+    pub fn split(&mut self, guardian: GuardianId, rng: &mut impl Rng) -> MachineId {
+        let twin = self.twin_of(guardian);
+        if !self.twins.contains_key(&guardian) {
+            self.machine(twin).disk.restore(&self.machine(guardian.0).disk.image());
+            self.mark(guardian, Faultiness::Cheat);
+        }
+        // A twin votes only once most of its peers have answered it.
+        let side =
+            (0..self.machines.len() as MachineId).filter(|_| rng.random_bool(0.65)).collect();
+        self.twins.insert(guardian, side);
+        // A peer takes a new connection only when the old one is gone.
+        let cuts: BTreeSet<_> = self.twin_cuts().collect();
+        self.network.reset(|from, to| cuts.contains(&(from, to)));
+        twin
+    }
+
+    /// The links that keep each machine away from one of two twins.
+    pub fn twin_cuts(&self) -> impl Iterator<Item = (MachineId, MachineId)> {
+        self.twins.iter().flat_map(move |(&guardian, side)| {
+            (0..self.machines.len() as MachineId).flat_map(move |other| {
+                let hidden =
+                    if side.contains(&other) { guardian.0 } else { self.twin_of(guardian) };
+                [(other, hidden), (hidden, other)]
+            })
+        })
+    }
+
+    pub fn end_twins(&mut self) {
+        for guardian in std::mem::take(&mut self.twins).into_keys() {
+            self.stop(self.twin_of(guardian), Stop::Kill);
+        }
+    }
+
+    /// Records every proof that honest guardians hold.
+    pub fn record_convictions(&self) {
+        for conviction in self.honest().flat_map(|id| self.setups[id.index()].monitor.convictions())
+        {
+            self.log.record(match &*conviction.misconduct {
+                Misconduct::Statement(proof) => Event::Proof(proof.clone()),
+                Misconduct::Ordering(_) => Event::Convicted(conviction.guardian),
+            });
+        }
+    }
+
+    /// Follows a guardian that lost its disk on its way back.
+    fn observe(&mut self, id: MachineId) {
+        let guardian = GuardianId(id);
+        let Some(&faultiness) = self.faulty.get(&guardian) else { return };
+        match (faultiness, self.status(guardian).map(|status| status.phase)) {
+            (Faultiness::Unaware(_), Some(Phase::Recovering)) => {
+                self.mark(guardian, Faultiness::Recovering)
+            }
+            // No peer that it asked had seen what it forgot, so it may contradict itself.
+            (Faultiness::Unaware(Loss::Old), Some(Phase::Live | Phase::Following { .. })) => {
+                info!(%guardian, "a rollback went unnoticed");
+                self.mark(guardian, Faultiness::Cheat);
+            }
+            (Faultiness::Recovering, Some(Phase::Live)) => {
+                info!(%guardian, "a guardian came back from a lost disk");
+                self.faulty.remove(&guardian);
+            }
+            _ => {}
+        }
+    }
+
+    /// More than f such mistakes after one power cut would halt the mint for good.
+    fn is_wrongly_recovering(&self, guardian: GuardianId) -> bool {
+        guardian.index() < self.federation.n()
+            && self.faulty.get(&guardian).is_none_or(|faultiness| *faultiness == Faultiness::Rotten)
+            && self.status(guardian).is_some_and(|status| status.phase == Phase::Recovering)
+    }
+
+    fn mark(&mut self, guardian: GuardianId, faultiness: Faultiness) {
+        if self.faulty.get(&guardian) != Some(&Faultiness::Cheat) {
+            self.faulty.insert(guardian, faultiness);
+        }
+        if faultiness == Faultiness::Cheat {
+            self.log.record(Event::Cheats(guardian));
+        }
+    }
+
+    fn guardian_on(&self, id: MachineId) -> Option<GuardianId> {
+        (usize::from(id) < self.setups.len()).then(|| GuardianId(id % self.federation.n() as u8))
+    }
+
+    fn twin_of(&self, guardian: GuardianId) -> MachineId {
+        guardian.0 + self.federation.n() as MachineId
+    }
+
+    fn is_in_use(&self, id: MachineId) -> bool {
+        self.guardian_on(id)
+            .is_none_or(|guardian| guardian.0 == id || self.twins.contains_key(&guardian))
+    }
+}
+
+/// How often [`Cluster::back_up`] is called.
+pub(super) const BACKUP_INTERVAL: Duration = Duration::from_millis(700);
+
+/// Starts a process that does nothing itself, and returns a context under it.
+async fn idle(machine: &mut Machine) -> Context {
+    let (sender, receiver) = oneshot::channel();
+    machine.start(|context| async move {
+        drop(sender.send(context.child("idle")));
+        std::future::pending().await
+    });
+    receiver.await.expect("the process runs")
+}

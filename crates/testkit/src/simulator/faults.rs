@@ -1,0 +1,334 @@
+//! The storm: faults at random times, each undone a little later.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use harbormint_protocol::GuardianId;
+use rand::{RngExt, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use tracing::info;
+
+use super::{
+    cluster::{Cluster, Loss},
+    runtime::{DiskFault, MachineId, Stop, Weather},
+    scenario::{Scenario, pick},
+};
+
+/// A kind of fault. Those from [`Self::RottenSegment`] on count toward f. The rest may hit all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// One guardian is killed or loses power.
+    CrashOne,
+    /// The leader does.
+    CrashLeader,
+    /// Any number do at one instant.
+    CrashMany,
+    /// All lose power at one instant.
+    CrashAll,
+    /// One loses power again and again while it starts.
+    CrashLoop,
+    /// One is away for so long that its peers prune what it lacks.
+    LongAbsence,
+    /// One is frozen.
+    Freeze,
+    /// Machines are split into two sides.
+    Partition,
+    /// One side hears the other, and is not heard.
+    OneWayPartition,
+    /// Links are cut at random, so that who reaches whom is not transitive.
+    BrokenLinks,
+    /// Connections are reset, with messages on their way.
+    Resets,
+    /// Some machines' packets are slow, or often lost.
+    BadWeather,
+    /// Every packet takes up to five seconds.
+    LongDelay,
+    /// A clock is set forward or back.
+    ClockStep,
+    /// The reserve does not answer.
+    ReserveDown,
+    /// A disk is full.
+    FullDisk,
+    /// A sync fails.
+    FailedSync,
+    /// A bit flips in a segment.
+    RottenSegment,
+    /// A guardian restarts with nothing but its keys.
+    EmptyDisk,
+    /// A guardian restarts from a backup.
+    OldDisk,
+    /// One key runs on two machines, each of which reaches some of the others.
+    Twin,
+}
+
+/// Causes faults, and remembers how to undo them.
+pub(super) struct Storm<'a> {
+    scenario: &'a Scenario,
+    rng: ChaCha8Rng,
+    now: Duration,
+    next_fault: Duration,
+    agenda: Vec<(Duration, Step)>,
+    /// Directions that are cut, each until some time.
+    cuts: BTreeMap<(MachineId, MachineId), Duration>,
+}
+
+enum Step {
+    Start(MachineId),
+    Crash(MachineId, Duration),
+    Thaw(MachineId),
+    FairWeather(MachineId),
+    FreeSpace(MachineId),
+    ReserveUp,
+    Recut,
+}
+
+impl Fault {
+    /// Every kind.
+    pub const ALL: [Self; 21] = [
+        Self::CrashOne,
+        Self::CrashLeader,
+        Self::CrashMany,
+        Self::CrashAll,
+        Self::CrashLoop,
+        Self::LongAbsence,
+        Self::Freeze,
+        Self::Partition,
+        Self::OneWayPartition,
+        Self::BrokenLinks,
+        Self::Resets,
+        Self::BadWeather,
+        Self::LongDelay,
+        Self::ClockStep,
+        Self::ReserveDown,
+        Self::FullDisk,
+        Self::FailedSync,
+        Self::RottenSegment,
+        Self::EmptyDisk,
+        Self::OldDisk,
+        Self::Twin,
+    ];
+}
+
+impl<'a> Storm<'a> {
+    pub fn new(scenario: &'a Scenario, mut rng: ChaCha8Rng) -> Self {
+        let next_fault = rng.random_range(Duration::ZERO..scenario.fault_gap * 2);
+        Self {
+            scenario,
+            rng,
+            now: Duration::ZERO,
+            next_fault,
+            agenda: Vec::new(),
+            cuts: BTreeMap::new(),
+        }
+    }
+
+    /// Does what is due by `now`.
+    pub fn advance(&mut self, cluster: &mut Cluster, now: Duration) {
+        self.now = now;
+        let due: Vec<_> = self.agenda.extract_if(.., |(at, _)| *at <= now).collect();
+        due.into_iter().for_each(|(_, step)| self.take(cluster, step));
+        if now >= self.next_fault {
+            self.next_fault =
+                now + self.rng.random_range(Duration::ZERO..self.scenario.fault_gap * 2);
+            let fault = pick(&mut self.rng, &self.scenario.faults);
+            if let Some(machine) = self.cause(cluster, fault) {
+                info!(machine, "fault: {fault:?}");
+            }
+        }
+    }
+
+    /// Undoes all faults.
+    pub fn heal(mut self, cluster: &mut Cluster) {
+        info!("healed");
+        self.cuts.clear();
+        cluster.end_twins();
+        for (_, step) in std::mem::take(&mut self.agenda) {
+            match step {
+                Step::Crash(machine, _) => cluster.start(machine),
+                step => self.take(cluster, step),
+            }
+        }
+        for machine in cluster.everyone() {
+            cluster.machine(machine).disk.set_fault(None);
+        }
+        self.recut(cluster);
+    }
+
+    /// Returns a machine that was hit, or `None` if the fault could not be caused now.
+    fn cause(&mut self, cluster: &mut Cluster, fault: Fault) -> Option<MachineId> {
+        let rng = &mut self.rng;
+        let mut victim = cluster.running().choose(rng)?;
+        let how = pick(rng, &[Stop::Kill, Stop::PowerCut, Stop::PowerCut]);
+        let lasting = Duration::from_millis(pick(rng, &[100, 600, 2_000, 4_000]));
+        let lasting = rng.random_range(lasting / 4..lasting);
+        let everyone: Vec<_> = cluster.everyone().collect();
+        let some: BTreeSet<_> = everyone.iter().copied().filter(|_| rng.random()).collect();
+        let pairs = everyone.iter().flat_map(|&a| everyone.iter().map(move |&b| (a, b)));
+        match fault {
+            Fault::CrashOne => self.crash(cluster, victim, how, lasting),
+            Fault::CrashLeader => {
+                victim = cluster.leader()?;
+                self.crash(cluster, victim, how, lasting);
+            }
+            Fault::CrashMany | Fault::CrashAll => {
+                let is_all = fault == Fault::CrashAll;
+                let hit: Vec<_> =
+                    cluster.running().filter(|m| is_all || some.contains(m)).collect();
+                for machine in hit {
+                    let lasting = self.rng.random_range(lasting / 2..lasting);
+                    self.crash(
+                        cluster,
+                        machine,
+                        if is_all { Stop::PowerCut } else { how },
+                        lasting,
+                    );
+                }
+            }
+            Fault::CrashLoop => {
+                let mut at = Duration::ZERO;
+                for _ in 0..4 {
+                    self.later(at, Step::Crash(victim, Duration::ZERO));
+                    at += Duration::from_millis(self.rng.random_range(20..400));
+                }
+            }
+            Fault::LongAbsence => self.crash(cluster, victim, how, self.scenario.storm * 2 / 3),
+            Fault::Freeze => {
+                cluster.machine(victim).freeze(true);
+                self.later(lasting, Step::Thaw(victim));
+            }
+            Fault::Partition => {
+                self.cut(
+                    cluster,
+                    pairs.filter(|(a, b)| some.contains(a) != some.contains(b)),
+                    lasting,
+                );
+            }
+            Fault::OneWayPartition => {
+                self.cut(
+                    cluster,
+                    pairs.filter(|(a, b)| some.contains(a) && !some.contains(b)),
+                    lasting,
+                );
+            }
+            Fault::BrokenLinks => {
+                let broken: Vec<_> = pairs.filter(|_| rng.random_bool(0.2)).collect();
+                self.cut(cluster, broken.into_iter(), lasting * 3);
+            }
+            Fault::Resets => cluster.network.reset(|_, _| rng.random_bool(0.3)),
+            Fault::BadWeather => {
+                let delay = Duration::from_millis(rng.random_range(1..400));
+                let weather = Weather { delay, jitter: delay, loss: pick(rng, &[0.0, 0.05, 0.3]) };
+                self.spoil(cluster, some.into_iter(), weather, lasting);
+            }
+            Fault::LongDelay => {
+                let delay = Duration::from_millis(rng.random_range(500..5_000));
+                self.spoil(
+                    cluster,
+                    everyone.iter().copied(),
+                    Weather { delay, ..Weather::default() },
+                    lasting,
+                );
+            }
+            Fault::ClockStep => {
+                victim = pick(rng, &everyone);
+                cluster.machine(victim).step_clock(rng.random_range(-3_000..3_000));
+            }
+            Fault::ReserveDown => {
+                cluster.reserve.set_reachable(false);
+                self.later(lasting, Step::ReserveUp);
+            }
+            Fault::FullDisk => {
+                cluster.machine(victim).disk.set_fault(Some(DiskFault::Full));
+                self.later(lasting, Step::FreeSpace(victim));
+            }
+            Fault::FailedSync => {
+                cluster.machine(victim).disk.set_fault(Some(DiskFault::FailedSync))
+            }
+            Fault::RottenSegment | Fault::EmptyDisk | Fault::OldDisk | Fault::Twin => {
+                let leader = cluster.expendable().find(|id| Some(id.0) == cluster.leader());
+                let guardian =
+                    leader.filter(|_| rng.random()).or(cluster.expendable().choose(rng))?;
+                victim = guardian.0;
+                self.harm(cluster, fault, guardian, lasting)?;
+            }
+        }
+        Some(victim)
+    }
+
+    fn harm(
+        &mut self,
+        cluster: &mut Cluster,
+        fault: Fault,
+        guardian: GuardianId,
+        lasting: Duration,
+    ) -> Option<()> {
+        match fault {
+            Fault::RottenSegment => cluster.rot(guardian).then_some(())?,
+            Fault::Twin => {
+                let twin = cluster.split(guardian, &mut self.rng);
+                self.recut(cluster);
+                cluster.start(twin);
+            }
+            _ => {
+                let loss = if fault == Fault::EmptyDisk { Loss::Empty } else { Loss::Old };
+                cluster.lose_disk(guardian, loss, &mut self.rng)?;
+                self.later(lasting / 4, Step::Start(guardian.0));
+            }
+        }
+        Some(())
+    }
+
+    fn take(&mut self, cluster: &mut Cluster, step: Step) {
+        match step {
+            Step::Start(machine) => cluster.start(machine),
+            Step::Crash(machine, lasting) => self.crash(cluster, machine, Stop::PowerCut, lasting),
+            Step::Thaw(machine) => cluster.machine(machine).freeze(false),
+            Step::FairWeather(machine) => {
+                cluster.network.set_weather(machine, self.scenario.weather)
+            }
+            Step::FreeSpace(machine) => cluster.machine(machine).disk.set_fault(None),
+            Step::ReserveUp => cluster.reserve.set_reachable(true),
+            Step::Recut => self.recut(cluster),
+        }
+    }
+
+    fn crash(&mut self, cluster: &mut Cluster, machine: MachineId, how: Stop, lasting: Duration) {
+        cluster.stop(machine, how);
+        self.later(lasting, Step::Start(machine));
+    }
+
+    fn spoil(
+        &mut self,
+        cluster: &Cluster,
+        machines: impl Iterator<Item = MachineId>,
+        weather: Weather,
+        lasting: Duration,
+    ) {
+        for machine in machines {
+            cluster.network.set_weather(machine, weather);
+            self.later(lasting, Step::FairWeather(machine));
+        }
+    }
+
+    fn cut(
+        &mut self,
+        cluster: &Cluster,
+        links: impl Iterator<Item = (MachineId, MachineId)>,
+        lasting: Duration,
+    ) {
+        self.cuts.extend(links.map(|link| (link, self.now + lasting)));
+        self.later(lasting, Step::Recut);
+        self.recut(cluster);
+    }
+
+    fn recut(&mut self, cluster: &Cluster) {
+        self.cuts.retain(|_, until| *until > self.now);
+        cluster.network.set_cuts(self.cuts.keys().copied().chain(cluster.twin_cuts()).collect());
+    }
+
+    fn later(&mut self, after: Duration, step: Step) {
+        self.agenda.push((self.now + after, step));
+    }
+}

@@ -1,0 +1,389 @@
+//! Members, who share one purse and use the production client. All money starts as a deposit.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_runtime::{Clock, Supervisor};
+use commonware_utils::sync::Mutex;
+use futures::future::join_all;
+use harbormint_client::{Answer, Config, Direction, Error, Issued, Mint, Quorum, Route};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_protocol::{
+    Account, Amount, Denomination, Federation, GuardianId, Nonce, Outcome, OutputSecret, OwnedNote,
+    Payout, Request, Serial, Tag, Terms, encode,
+};
+use harbormint_reserve::{Accounts, LocalReserve, Transfer};
+use rand::{RngExt, seq::IndexedRandom};
+use tracing::{debug, info};
+
+use super::{Log, runtime::Context, scenario::pick};
+use crate::history::Event;
+
+/// Something that a member does.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Errand {
+    /// A deposit that gives the other errands their first notes.
+    Endow,
+    Deposit,
+    /// Two requests claim one deposit.
+    DepositTwice,
+    Reissue,
+    Redeem,
+    /// Different requests for one note go to different guardians at once.
+    Race,
+    /// Two requests with different notes have one tag.
+    ShareTag,
+    Replay,
+    Retry,
+    Collect,
+    Read,
+    Forge,
+}
+
+/// What all members know.
+pub(super) struct Members {
+    log: Log,
+    federation: Arc<Federation>,
+    reserve: LocalReserve,
+    clients: Vec<Quorum>,
+    purse: Mutex<Purse>,
+}
+
+#[derive(Default)]
+struct Purse {
+    notes: Vec<OwnedNote>,
+    spent: Vec<OwnedNote>,
+    ended: Vec<(Arc<Request>, bool)>,
+}
+
+/// A request, and the secrets that turn its answer into notes.
+struct Draft {
+    request: Arc<Request>,
+    secrets: Vec<OutputSecret>,
+}
+
+/// One errand under way.
+pub(super) struct Member {
+    pub context: Context,
+    pub members: Arc<Members>,
+}
+
+const PAUSE_BEFORE_RETRY: Duration = Duration::from_millis(500);
+
+impl Errand {
+    pub const MIX: [Self; 16] = [
+        Self::Deposit,
+        Self::DepositTwice,
+        Self::Reissue,
+        Self::Reissue,
+        Self::Reissue,
+        Self::Redeem,
+        Self::Redeem,
+        Self::Race,
+        Self::Race,
+        Self::ShareTag,
+        Self::Replay,
+        Self::Retry,
+        Self::Collect,
+        Self::Read,
+        Self::Read,
+        Self::Forge,
+    ];
+}
+
+impl Members {
+    /// Starts a client on each of `machines`.
+    pub fn new(
+        machines: &[Context],
+        federation: Arc<Federation>,
+        reserve: LocalReserve,
+        log: Log,
+    ) -> Arc<Self> {
+        let client = |context: &Context| {
+            let log = log.clone();
+            let tap = move |guardian, direction, frame: &[u8]| {
+                log.record(match direction {
+                    Direction::Sent => Event::FrameSent(guardian, frame.into()),
+                    Direction::Received => Event::FrameReceived(guardian, frame.into()),
+                });
+            };
+            let config = Config { tap: Some(Arc::new(tap)), ..Config::new(federation.clone()) };
+            Quorum::start(context.child("client"), config)
+        };
+        let clients = machines.iter().map(client).collect();
+        Arc::new(Self { clients, log, federation, reserve, purse: Mutex::default() })
+    }
+
+    /// Records the proofs that the clients have made.
+    pub fn record_proofs(&self) {
+        let convictions = self.clients.iter().flat_map(Quorum::convictions);
+        convictions.for_each(|conviction| self.log.record(Event::Proof(conviction.proof.into())));
+    }
+}
+
+impl Member {
+    /// Runs `errand` to its end, however long that takes. Without the notes for it, deposits.
+    pub async fn run(mut self, errand: Errand) {
+        let done = match errand {
+            Errand::Endow => self.deposit(Amount(32), 1).await,
+            Errand::Deposit => None,
+            Errand::DepositTwice => self.deposit(Amount(2), 2).await,
+            Errand::Reissue => self.reissue(false).await,
+            Errand::Redeem => self.reissue(true).await,
+            Errand::Race => self.race().await,
+            Errand::ShareTag => self.share_tag().await,
+            Errand::Replay => self.replay().await,
+            Errand::Retry => self.repeat(false).await,
+            Errand::Collect => self.repeat(true).await,
+            Errand::Read => self.read().await,
+            Errand::Forge => self.forge().await,
+        };
+        if done.is_none() {
+            self.deposit(Amount(4), 1).await;
+        }
+        info!("errand: {:?}", done.map_or(Errand::Deposit, |()| errand));
+    }
+
+    async fn deposit(&mut self, amount: Amount, claims: usize) -> Option<()> {
+        let members = self.members.clone();
+        let (owner, claim) = (self.key(), self.key());
+        let bank = members.federation.charter().reserve.identity;
+        let fill = Transfer::faucet(owner.public(), amount, Nonce([0; 32]));
+        let pay_in =
+            Transfer::deposit(owner.public(), members.federation.account(), amount, claim.public());
+        for transfer in [fill, pay_in] {
+            members
+                .reserve
+                .transfer(transfer.sign(&bank, &owner))
+                .await
+                .expect("the transfer is sound");
+        }
+        let client = self.client();
+        let attested = self.persist(|| client.attest_deposit(pay_in.id(&bank))).await;
+        let mut drafts = Vec::new();
+        for _ in 0..claims {
+            let tag = self.key();
+            let (terms, secrets) = self.terms(&tag, amount.0, None);
+            let request =
+                Request::deposit(members.federation.id(), attested.clone(), &claim, terms, &tag);
+            drafts.push(Draft { request: Arc::new(request), secrets });
+        }
+        self.submit_all(drafts).await;
+        Some(())
+    }
+
+    async fn reissue(&mut self, is_redemption: bool) -> Option<()> {
+        let mut notes = vec![self.take_note()?];
+        if self.context.random_bool(0.3) {
+            notes.extend(self.take_note());
+        }
+        let account = Account(self.key().public().0);
+        let (tag, payout) =
+            (self.key(), is_redemption.then_some(Payout { account, amount: Amount(1) }));
+        let draft = self.draft(&notes, &tag, payout);
+        self.spend(vec![(draft, notes)]).await;
+        Some(())
+    }
+
+    async fn race(&mut self) -> Option<()> {
+        let contested = self.take_note()?;
+        let mut contenders = Vec::new();
+        for number in 0..self.context.random_range(2..=3) {
+            // A loser must keep its other note.
+            let other = if number == 0 { self.take_note() } else { None };
+            let (notes, tag): (Vec<_>, _) =
+                (other.into_iter().chain([contested.clone()]).collect(), self.key());
+            contenders.push((self.draft(&notes, &tag, None), notes));
+        }
+        self.spend(contenders).await;
+        Some(())
+    }
+
+    async fn share_tag(&mut self) -> Option<()> {
+        let (notes, tag) = ([Some(self.take_note()?), self.take_note()], self.key());
+        let contender = |note| (self.draft(std::slice::from_ref(&note), &tag, None), vec![note]);
+        let contenders = notes.into_iter().flatten().map(contender).collect();
+        self.spend(contenders).await;
+        Some(())
+    }
+
+    async fn replay(&mut self) -> Option<()> {
+        let note = self.members.purse.lock().spent.choose(&mut self.context)?.clone();
+        let tag = self.key();
+        let draft = self.draft(&[note], &tag, None);
+        self.submit_all(vec![draft]).await;
+        Some(())
+    }
+
+    /// Asks again about a request that has ended, by sending it or by collecting its shares.
+    async fn repeat(&mut self, by_summary: bool) -> Option<()> {
+        let (request, is_accepted) =
+            self.members.purse.lock().ended.choose(&mut self.context)?.clone();
+        let client = self.client();
+        if by_summary && is_accepted {
+            self.record(&Answer::Issued(self.persist(|| client.collect(request.summary())).await));
+        } else {
+            self.record(&self.persist(|| client.submit(request.clone())).await);
+        }
+        Some(())
+    }
+
+    /// Reads the notes and tags that were touched last, where a stale answer would show.
+    async fn read(&mut self) -> Option<()> {
+        let (members, client) = (self.members.clone(), self.client());
+        let (mut serials, mut tags): (Vec<_>, Vec<_>) = {
+            let purse = members.purse.lock();
+            let notes = purse.spent.iter().rev().take(3).chain(purse.notes.last());
+            let tags = purse.ended.iter().rev().take(3).map(|(request, _)| request.terms.tag);
+            (notes.map(|owned| owned.note.serial).collect(), tags.collect())
+        };
+        let unused = self.key();
+        serials.push(Serial::of(&unused));
+        tags.push(Tag::of(&unused));
+
+        let (nonce, asked_us) =
+            (Nonce(self.context.random()), members.log.now().as_micros() as u64);
+        let (believed, readings) = if self.context.random_bool(0.7) {
+            let readings = self.persist(|| client.check(nonce, serials.clone())).await;
+            let spent =
+                readings.spent(&members.federation, nonce, &serials).expect("it is settled");
+            (serials.into_iter().zip(spent).collect(), readings)
+        } else {
+            (Vec::new(), self.persist(|| client.find(nonce, tags.clone())).await)
+        };
+        members.log.record(Event::Read { asked_us, believed, answers: readings.0 });
+        Some(())
+    }
+
+    /// Sends a note with another's signature, or a request with its witnesses swapped.
+    async fn forge(&mut self) -> Option<()> {
+        let mut note = self.members.purse.lock().notes.last()?.clone();
+        let (is_forged, tag) = (self.context.random(), self.key());
+        if is_forged {
+            note.key = self.key();
+            note.note.serial = Serial::of(&note.key);
+        }
+        let mut request = Request::clone(&self.draft(&[note], &tag, None).request);
+        if !is_forged {
+            request.witnesses.reverse();
+        }
+        self.members.log.record(Event::Sent { bytes: encode(&request), suspect: true });
+        if let Ok(answer) = self.client().submit(Arc::new(request)).await {
+            self.record(&answer);
+        }
+        Some(())
+    }
+
+    /// Sends all at once, puts back the notes that no winner spent, and may read them at once.
+    async fn spend(&mut self, contenders: Vec<(Draft, Vec<OwnedNote>)>) {
+        let (drafts, inputs): (Vec<_>, Vec<_>) = contenders.into_iter().unzip();
+        let mut inputs: Vec<_> = self.submit_all(drafts).await.into_iter().zip(inputs).collect();
+        inputs.sort_by_key(|(has_won, _)| !has_won);
+        {
+            let purse = &mut *self.members.purse.lock();
+            for (has_won, notes) in inputs {
+                let is_free =
+                    |owned: &OwnedNote| purse.spent.iter().all(|spent| spent.note != owned.note);
+                let notes: Vec<_> = notes.into_iter().filter(is_free).collect();
+                if has_won { &mut purse.spent } else { &mut purse.notes }.extend(notes);
+            }
+        }
+        if self.context.random() {
+            self.read().await;
+        }
+    }
+
+    /// Returns which were accepted, once their notes are in the purse.
+    async fn submit_all(&mut self, drafts: Vec<Draft>) -> Vec<bool> {
+        let n = self.members.federation.n();
+        let first = self.context.random_range(0..n);
+        let clients: Vec<_> = drafts.iter().map(|_| self.client()).collect();
+        let (member, is_race) = (&*self, drafts.len() > 1);
+        let submit = |((draft, client), number): ((Draft, Quorum), usize)| async move {
+            let guardian = GuardianId((number % n) as u8);
+            let route = if is_race { Route::Exactly(guardian) } else { Route::Any };
+            member
+                .members
+                .log
+                .record(Event::Sent { bytes: encode(&draft.request), suspect: false });
+            let answer = member.persist(|| client.submit_via(draft.request.clone(), route)).await;
+            member.record(&answer);
+            member.keep(draft, &answer)
+        };
+        join_all(drafts.into_iter().zip(clients).zip(first..).map(submit)).await
+    }
+
+    fn keep(&self, Draft { request, secrets }: Draft, answer: &Answer) -> bool {
+        let (mut purse, keyset) = (self.members.purse.lock(), request.terms.keyset);
+        let is_accepted = matches!(answer, Answer::Issued(_));
+        if let Answer::Issued(Issued { signatures, .. }) = answer {
+            let unblinded =
+                secrets.iter().zip(signatures).filter_map(|(s, point)| s.unblind(keyset, point));
+            purse.notes.extend(unblinded);
+        }
+        purse.ended.push((request, is_accepted));
+        is_accepted
+    }
+
+    /// Tries until there is an answer. Nothing that comes here deserves to be rejected.
+    async fn persist<T, F: Future<Output = Result<T, Error>>>(&self, call: impl Fn() -> F) -> T {
+        loop {
+            match call().await {
+                Ok(answer) => return answer,
+                Err(Error::Rejected(rejection)) => panic!("a sound call was rejected: {rejection}"),
+                Err(error) => debug!(%error, "a member tries again"),
+            }
+            self.context.sleep(PAUSE_BEFORE_RETRY).await;
+        }
+    }
+
+    fn record(&self, answer: &Answer) {
+        let (outcome, signatures) = match answer.clone() {
+            Answer::Issued(Issued { receipt, signatures }) => {
+                (Outcome::Accepted(receipt), signatures)
+            }
+            Answer::Refused(refusal) => (Outcome::Refused(refusal), Vec::new()),
+        };
+        self.members.log.record(Event::Outcome { outcome, signatures });
+    }
+
+    fn draft(&mut self, notes: &[OwnedNote], tag: &SigningKey, payout: Option<Payout>) -> Draft {
+        let worth: u64 = notes.iter().map(|owned| owned.note.denomination.amount().0).sum();
+        let (terms, secrets) = self.terms(tag, worth - payout.map_or(0, |p| p.amount.0), payout);
+        let request = Request::spend(self.members.federation.id(), notes, terms, tag);
+        Draft { request: Arc::new(request), secrets }
+    }
+
+    /// Asks for `worth` in notes of 1 and 2. Each further denomination would cost a pairing.
+    fn terms(
+        &mut self,
+        tag: &SigningKey,
+        mut worth: u64,
+        payout: Option<Payout>,
+    ) -> (Terms, Vec<OutputSecret>) {
+        let mut secrets = Vec::new();
+        while worth > 0 {
+            let exponent = u8::from(worth > 1 && self.context.random_bool(0.7));
+            let denomination = Denomination::new(exponent).expect("it is small");
+            secrets.push(OutputSecret::from_seed(denomination, &self.context.random()));
+            worth -= denomination.amount().0;
+        }
+        let (keyset, outputs) = (
+            self.members.federation.active_keyset().id(),
+            secrets.iter().map(OutputSecret::output),
+        );
+        (Terms { tag: Tag::of(tag), keyset, outputs: outputs.collect(), payout }, secrets)
+    }
+
+    fn take_note(&mut self) -> Option<OwnedNote> {
+        let notes = &mut self.members.purse.lock().notes;
+        (!notes.is_empty()).then(|| notes.swap_remove(self.context.random_range(0..notes.len())))
+    }
+
+    fn client(&mut self) -> Quorum {
+        pick(&mut self.context, &self.members.clients)
+    }
+
+    fn key(&mut self) -> SigningKey {
+        SigningKey::random(&mut self.context)
+    }
+}

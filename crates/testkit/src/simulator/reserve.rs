@@ -1,0 +1,55 @@
+//! The reserve as guardians reach it: after a while, and not always.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use commonware_runtime::{Clock, deterministic};
+use harbormint_protocol::{Deposit, Paid, Receipt, TransferId};
+use harbormint_reserve::{Error, LocalReserve, Reserve};
+
+#[derive(Clone)]
+pub struct RemoteReserve {
+    pub local: LocalReserve,
+    clock: Arc<deterministic::Context>,
+    is_reachable: Arc<AtomicBool>,
+}
+
+const ONE_WAY_TIME: Duration = Duration::from_millis(15);
+
+impl RemoteReserve {
+    pub fn new(local: LocalReserve, clock: deterministic::Context) -> Self {
+        Self { local, clock: Arc::new(clock), is_reachable: Arc::new(AtomicBool::new(true)) }
+    }
+
+    pub fn set_reachable(&self, is_reachable: bool) {
+        self.is_reachable.store(is_reachable, Ordering::Relaxed);
+    }
+
+    /// The call may be lost on its way there, or its answer on the way back.
+    async fn call<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        self.travel().await?;
+        let answer = call.await;
+        self.travel().await.and(answer)
+    }
+
+    async fn travel(&self) -> Result<(), Error> {
+        self.clock.sleep(ONE_WAY_TIME).await;
+        let is_reachable = self.is_reachable.load(Ordering::Relaxed);
+        is_reachable.then_some(()).ok_or_else(|| Error::Unknown("it cannot be reached".into()))
+    }
+}
+
+impl Reserve for RemoteReserve {
+    async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
+        self.call(self.local.deposit(transfer)).await
+    }
+
+    async fn endorse(&self, receipts: Vec<Receipt>) -> Result<Vec<Paid>, Error> {
+        self.call(self.local.endorse(receipts)).await
+    }
+}

@@ -1,0 +1,223 @@
+//! One run from start to end: found, storm, heal, require progress, close the record.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_runtime::{Clock, Handle, Spawner, Supervisor, deterministic};
+use futures::FutureExt;
+use harbormint_guardian::{Phase, Status};
+use harbormint_protocol::{
+    Amount, Attested, Dealt, Federation, GuardianId, Nonce, Query, Reply, TrySum, decode, encode,
+    limits::FRAME_BYTES_MAX,
+};
+use harbormint_reserve::Accounts;
+use harbormint_transport::session;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{
+    Log,
+    cluster::{BACKUP_INTERVAL, Cluster},
+    faults::{Fault, Storm},
+    members::{Errand, Member, Members},
+    runtime::Context,
+    scenario::{Scenario, pick},
+};
+use crate::history::{Books, Event};
+
+/// How often faults are caused and undone, and guardians looked at.
+const TICK: Duration = Duration::from_millis(7);
+
+/// How long each thing that must happen after healing may take. Timeouts may have grown to 32 s.
+const HEALING_TIME_MAX: Duration = Duration::from_secs(120);
+
+pub(super) struct Run {
+    runtime: deterministic::Context,
+    pub cluster: Cluster,
+    clients: Vec<Context>,
+    members: Arc<Members>,
+    errands: Vec<(Errand, Handle<()>)>,
+    log: Log,
+}
+
+impl Run {
+    pub async fn found(
+        runtime: deterministic::Context,
+        scenario: &Scenario,
+        dealt: &Dealt,
+        log: Log,
+    ) -> Self {
+        let (cluster, clients) = Cluster::found(&runtime, scenario, dealt, log.clone()).await;
+        let (federation, reserve) = (cluster.federation.clone(), cluster.reserve.local.clone());
+        let members = Members::new(&clients, federation, reserve, log.clone());
+        Self { runtime, cluster, clients, members, errands: Vec::new(), log }
+    }
+
+    /// An error is a failure that the record cannot show: a guardian stopped, or progress did.
+    pub async fn play(&mut self, scenario: &Scenario) -> Result<(), String> {
+        self.begin(Errand::Endow);
+        if scenario.starts_calm {
+            self.finish_errands().await?;
+        }
+        self.weather(scenario).await?;
+        self.finish_errands().await?;
+
+        // The mint must take new work, and every note's past must still be there.
+        for errand in [Errand::Reissue, Errand::Replay, Errand::Collect, Errand::Retry] {
+            self.begin(errand);
+        }
+        self.finish_errands().await?;
+        self.wait("every honest guardian to be live, level and without debts", Self::is_settled)
+            .await?;
+        self.close().await
+    }
+
+    /// Records what is known even of a run that failed, so that the checker can say more.
+    pub async fn record_the_rest(&self) {
+        self.members.record_proofs();
+        self.cluster.record_convictions();
+        let mut after = 0;
+        while let Ok(page) = self.cluster.reserve.local.journal(after).await
+            && !page.movements.is_empty()
+        {
+            after += page.movements.len() as u64;
+            let lines = page
+                .movements
+                .iter()
+                .filter_map(|m| Event::of_movement(&self.cluster.federation, m));
+            lines.for_each(|line| self.log.record(line));
+        }
+    }
+
+    async fn weather(&mut self, scenario: &Scenario) -> Result<(), String> {
+        let mut storm = Storm::new(scenario, ChaCha8Rng::from_rng(&mut self.runtime));
+        let (start, mut next_backup) = (self.log.now(), Duration::ZERO);
+        let errands_per_tick = f64::from(scenario.errands) * TICK.div_duration_f64(scenario.storm);
+        while let now = self.log.now() - start
+            && now < scenario.storm
+        {
+            if now >= next_backup && scenario.faults.contains(&Fault::OldDisk) {
+                self.cluster.back_up();
+                next_backup = now + BACKUP_INTERVAL;
+            }
+            if self.runtime.random_bool(errands_per_tick) {
+                let errand = pick(&mut self.runtime, &Errand::MIX);
+                self.begin(errand);
+            }
+            self.cluster.supervise()?;
+            storm.advance(&mut self.cluster, now);
+            self.runtime.sleep(TICK).await;
+        }
+        storm.heal(&mut self.cluster);
+        Ok(())
+    }
+
+    fn begin(&mut self, errand: Errand) {
+        let members = self.members.clone();
+        let machine = &self.clients[self.runtime.random_range(0..self.clients.len())];
+        let run = move |context| Member { context, members }.run(errand);
+        self.errands.push((errand, machine.child("member").spawn(run)));
+    }
+
+    async fn finish_errands(&mut self) -> Result<(), String> {
+        let have_ended = |run: &mut Self| {
+            run.errands.retain_mut(|(_, task)| task.now_or_never().is_none());
+            run.errands.is_empty()
+        };
+        self.wait("every errand to end", have_ended).await
+    }
+
+    fn is_settled(&mut self) -> bool {
+        let statuses: Vec<_> = self.cluster.honest().map(|id| self.cluster.status(id)).collect();
+        let mark = statuses[0].as_ref().map(|status| status.mark);
+        let is_settled = |status: &Status| {
+            let has_checkpoint = status.certified_epoch == status.epoch;
+            status.phase == Phase::Live
+                && Some(status.mark) == mark
+                && status.unpaid == 0
+                && has_checkpoint
+        };
+        statuses.iter().all(|status| status.as_ref().is_some_and(is_settled))
+    }
+
+    /// Has each honest guardian sign where it stands.
+    async fn close(&mut self) -> Result<(), String> {
+        let mut asked = Vec::new();
+        for guardian in self.cluster.honest() {
+            let federation = self.cluster.federation.clone();
+            let ask = move |context| last_word(context, federation, guardian);
+            asked.push((guardian, self.clients[0].child("closing").spawn(ask)));
+        }
+        let have_answered = |run: &mut Self| {
+            asked.retain_mut(|(guardian, task)| {
+                let Some(Ok(attested)) = task.now_or_never() else { return true };
+                let status = run.cluster.status(*guardian).expect("nothing stops it now");
+                let outstanding = status.outstanding.into_values().try_sum().expect("it is little");
+                let books =
+                    Books { position: status.mark.position, outstanding, unpaid: Amount::ZERO };
+                run.log.record(Event::Closing { attested: Box::new(attested), books });
+                false
+            });
+            asked.is_empty()
+        };
+        self.wait("every honest guardian to answer a read", have_answered).await
+    }
+
+    async fn wait(
+        &mut self,
+        what: &str,
+        mut is_done: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), String> {
+        let deadline = self.log.now() + HEALING_TIME_MAX;
+        while !is_done(self) {
+            if self.log.now() > deadline {
+                return Err(format!("waited in vain for {what}\n{}", self.describe()));
+            }
+            self.cluster.supervise()?;
+            self.runtime.sleep(TICK).await;
+        }
+        Ok(())
+    }
+
+    fn describe(&self) -> String {
+        let line = |guardian| match self.cluster.status(guardian) {
+            Some(Status {
+                phase, mark, height, epoch, certified_epoch, unpaid, leader, ..
+            }) => format!(
+                "  guardian {guardian}: {phase:?}, position {}, height {height}, epoch {epoch} \
+                 ({certified_epoch} certified), {unpaid} unpaid, leader {leader:?}\n",
+                mark.position
+            ),
+            None => format!("  guardian {guardian}: off\n"),
+        };
+        let lines: String = self.cluster.federation.guardian_ids().map(line).collect();
+        let errands: Vec<_> = self.errands.iter().map(|(errand, _)| errand).collect();
+        format!("{lines}  unfinished: {errands:?}")
+    }
+}
+
+async fn last_word(
+    mut context: Context,
+    federation: Arc<Federation>,
+    guardian: GuardianId,
+) -> Attested {
+    let (namespace, public) =
+        (federation.id().0, &federation.charter().guardians[guardian.index()]);
+    loop {
+        let query = Query::Check { nonce: Nonce(context.random()), serials: Vec::new() };
+        let ask = async {
+            let (dialer, address) = (context.child("dial"), &public.client_address);
+            let dial =
+                session::dial(dialer, &namespace, address, public.identity, FRAME_BYTES_MAX as u32);
+            let (mut sender, mut receiver) = dial.await.ok()?;
+            sender.send(encode(&vec![query])).await.ok()?;
+            match decode(&receiver.recv().await.ok()?).ok()? {
+                Reply::Bulletin(bulletin) => Some(bulletin.open(&federation)?.attested(0)),
+                Reply::Notices(_) => None,
+            }
+        };
+        if let Some(attested) = ask.await {
+            return attested;
+        }
+        context.sleep(Duration::from_secs(1)).await;
+    }
+}

@@ -1,0 +1,15 @@
+//! Many machines inside commonware's deterministic runtime.
+//!
+//! That runtime has one clock and one disk, and can only crash as a whole. Here it supplies the
+//! scheduler and the randomness, and each [`Machine`] has its own clock, disk and network card.
+
+mod clock;
+mod context;
+mod disk;
+mod machine;
+mod network;
+
+pub use context::Context;
+pub use disk::{DiskFault, Image};
+pub use machine::{Machine, Stop, running_machine};
+pub use network::{MachineId, Network, Weather};

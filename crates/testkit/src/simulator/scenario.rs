@@ -1,0 +1,94 @@
+//! What a seed decides before its run begins.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, PoisonError},
+    time::Duration,
+};
+
+use harbormint_ordering::Timing;
+use harbormint_protocol::{Dealt, EpochRules};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::{faults::Fault, runtime::Weather};
+
+/// One run's federation, network, load and kinds of fault.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// How many guardians there are.
+    pub n: usize,
+    /// Tiny, so that every run seals, checkpoints and prunes.
+    pub epochs: EpochRules,
+    /// The guardians' timeouts.
+    pub timing: Timing,
+    /// The network between faults.
+    pub weather: Weather,
+    /// Whether faults wait until members have notes. If not, they hit the very first blocks.
+    pub starts_calm: bool,
+    /// How long faults go on.
+    pub storm: Duration,
+    /// The mean time between them.
+    pub fault_gap: Duration,
+    /// Leaving kinds out lets the rest reach states that a mix of all would keep disturbing.
+    pub faults: Vec<Fault>,
+    /// How many things members do during the storm.
+    pub errands: u32,
+}
+
+const EPOCHS: [EpochRules; 3] = [
+    EpochRules { blocks_max: 4, batch_bytes_max: 4 << 10, segment_entries_min: 1 },
+    EpochRules { blocks_max: 12, batch_bytes_max: 2 << 10, segment_entries_min: 8 },
+    EpochRules { blocks_max: 32, batch_bytes_max: 8 << 10, segment_entries_min: 4 },
+];
+
+impl Scenario {
+    /// The scenario of `seed`.
+    pub fn draw(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let ms = Duration::from_millis;
+        let delay = ms(pick(rng, &[1, 10, 40, 40]));
+        let share_of_kinds = pick(rng, &[0.15, 0.4, 1.0]);
+        let mut faults: Vec<_> =
+            Fault::ALL.into_iter().filter(|_| rng.random_bool(share_of_kinds)).collect();
+        faults.push(pick(rng, &Fault::ALL));
+        Self {
+            // A run's cost grows with the square of this.
+            n: pick(rng, &[4, 4, 4, 4, 4, 4, 5, 7]),
+            epochs: pick(rng, &EPOCHS),
+            timing: Timing { block_gap: ms(pick(rng, &[20, 50, 100])), ..Timing::default() },
+            weather: Weather {
+                delay,
+                jitter: delay * pick(rng, &[0, 1, 4]) / 4,
+                loss: pick(rng, &[0.0, 0.0, 0.002]),
+            },
+            starts_calm: rng.random_bool(0.9),
+            storm: ms(rng.random_range(4_000..12_000)),
+            fault_gap: ms(pick(rng, &[400, 1_000, 1_000, 2_000])),
+            faults,
+            errands: rng.random_range(15..35),
+        }
+    }
+
+    /// The federation's keys. Dealing takes longer than many a run, so runs share them.
+    pub fn keys(&self) -> Arc<Dealt> {
+        static DEALT: Mutex<BTreeMap<(usize, u64), Arc<Dealt>>> = Mutex::new(BTreeMap::new());
+        let deal = || {
+            let dealt = Dealt::new(self.n, &mut ChaCha8Rng::seed_from_u64(0), |charter| {
+                charter.epochs = self.epochs;
+                for (number, guardian) in charter.guardians.iter_mut().enumerate() {
+                    guardian.peer_address = format!("10.0.{number}.1:1");
+                    guardian.client_address = format!("10.0.{number}.1:2");
+                }
+            });
+            Arc::new(dealt.expect("the size is allowed"))
+        };
+        let mut known = DEALT.lock().unwrap_or_else(PoisonError::into_inner);
+        known.entry((self.n, self.epochs.blocks_max)).or_insert_with(deal).clone()
+    }
+}
+
+/// One of `options`, of which there must be some.
+pub(super) fn pick<T: Clone>(rng: &mut impl rand::Rng, options: &[T]) -> T {
+    options.choose(rng).expect("there is something to choose").clone()
+}
