@@ -237,6 +237,9 @@ impl Visit<'_> {
 
     async fn check(&mut self, all: bool) -> Result<Report, Error> {
         self.finished.extend(self.wallet.resume(&self.network).await?);
+        if !self.wallet.pending()?.is_empty() {
+            return report::checked(self.wallet, Amount::ZERO);
+        }
         self.finished.extend(self.wallet.check_sent(&self.network).await?);
         let gone = if all { self.wallet.check_held(&self.network).await? } else { Amount::ZERO };
         report::checked(self.wallet, gone)
