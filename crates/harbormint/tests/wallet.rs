@@ -1,0 +1,115 @@
+//! The wallet's commands, against a federation of real processes.
+
+#![allow(clippy::unwrap_used, reason = "all of this is a test")]
+
+use std::{
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    thread,
+    time::Duration,
+};
+
+use harbormint_protocol::Invite;
+use harbormint_testkit::local::{Layout, Local, Node, Ports};
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_harbormint");
+
+/// A wallet's folder.
+struct Member(PathBuf);
+
+impl Member {
+    fn join(local: &Local, folder: PathBuf) -> Self {
+        let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
+        let member = Self(folder);
+        member.succeeds(&format!("join {invite}"));
+        member
+    }
+
+    fn start(&self, arguments: &str) -> Child {
+        let mut command = Command::new(PROGRAM);
+        command.args(["wallet", "--json"]).args(arguments.split(' '));
+        command.env("HARBORMINT_WALLET", &self.0).stdout(Stdio::piped()).spawn().unwrap()
+    }
+
+    fn exits(&self, status: i32, arguments: &str) -> Value {
+        let output = self.start(arguments).wait_with_output().unwrap();
+        let json = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(output.status.code(), Some(status), "{arguments}: {json}");
+        json
+    }
+
+    fn succeeds(&self, arguments: &str) -> Value {
+        self.exits(0, &format!("{arguments} --timeout 600"))
+    }
+
+    fn token(&self, arguments: &str) -> String {
+        self.succeeds(arguments)["token"].as_str().unwrap().into()
+    }
+}
+
+fn federation(folder: &Path) -> Local {
+    let (layout, ports) = (Layout::new(folder.join("mint")), Ports::any().unwrap());
+    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| ()).unwrap();
+    local.start_all().unwrap();
+    local
+}
+
+#[test]
+fn a_member_pays_past_a_frozen_gateway_and_through_an_outage() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let [alice, bob] = ["alice", "bob"].map(|name| Member::join(&local, folder.path().join(name)));
+    alice.succeeds("faucet 1000");
+    alice.succeeds("deposit 900");
+    local.pause(Node::Gateway(0)).unwrap();
+    alice.succeeds("deposit 100");
+
+    local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
+    assert_eq!(alice.exits(3, "redeem 50 --timeout 1")["error"]["code"], 722);
+    let token = alice.token("send 123");
+    assert_eq!(alice.exits(3, "check --timeout 1")["balance"]["pending"], 50);
+    let offline = bob.succeeds(&format!("receive --offline {token}"));
+    assert!(offline["warning"].as_str().unwrap().contains("double-spent"));
+    assert_eq!(offline["balance"]["unconfirmed"], 123);
+
+    local.guardians().for_each(|guardian| local.resume(guardian).unwrap());
+    assert_eq!(bob.succeeds("check --direct")["balance"]["spendable"], 123);
+    local.resume(Node::Gateway(0)).unwrap();
+    assert_eq!(alice.exits(1, &format!("receive {token} --timeout 600"))["error"]["code"], 201);
+    assert_eq!(alice.succeeds("check")["balance"]["spendable"], 827);
+    assert_eq!(alice.succeeds("account")["amount"], 50);
+
+    let address = alice.succeeds("account")["address"].as_str().unwrap().to_owned();
+    let mistyped = &address[..address.len() - 1];
+    assert_eq!(bob.exits(1, &format!("redeem 23 --to {mistyped}"))["error"]["code"], 152);
+    assert_eq!(bob.succeeds(&format!("redeem 23 --to {address}"))["balance"]["spendable"], 100);
+    assert_eq!(alice.succeeds("account")["amount"], 73);
+}
+
+#[test]
+fn commands_that_run_at_once_and_are_killed_lose_no_money() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let alice = Member::join(&local, folder.path().join("alice"));
+    alice.succeeds("faucet 100000");
+    alice.succeeds("deposit 50000");
+
+    for round in 0..30 {
+        let commands = ["deposit 101", "redeem 77", "send 5"].map(|command| alice.start(command));
+        thread::sleep(Duration::from_millis(30 + 11 * round));
+        for mut command in commands {
+            command.kill().unwrap();
+            command.wait().unwrap();
+        }
+    }
+    alice.succeeds("check");
+    for operation in alice.succeeds("history --last 1000")["operations"].as_array().unwrap() {
+        if operation["status"] == "unclaimed" {
+            let token = alice.token(&format!("token {}", operation["number"]));
+            alice.succeeds(&format!("receive {token}"));
+        }
+    }
+    alice.succeeds(&format!("redeem {}", alice.succeeds("balance")["balance"]["spendable"]));
+    assert_eq!(alice.succeeds("account")["amount"], 100_000);
+}
