@@ -178,6 +178,8 @@ impl<E: Runtime> Engine<E> {
             }
             self.dispatch();
             if self.is_idle() {
+                // No sweep is coming, and the gauges would keep their last values.
+                self.sweep();
                 tell_all(std::mem::take(&mut self.finishers), Ok(()));
             }
         }

@@ -133,6 +133,9 @@ impl Desk {
             while let Some(chunk) = chunks.next().await {
                 let chunk = chunk.map_err(|_| incomplete())?;
                 if bytes.len() + chunk.len() > bytes_max {
+                    // Hanging up on a member who is still sending would lose the answer.
+                    drop((bytes, room));
+                    while let Some(Ok(_)) = chunks.next().await {}
                     return Err(Rejection::TooLarge.into());
                 }
                 let more = self.arriving_bytes.try_acquire_many(chunk.len() as u32);

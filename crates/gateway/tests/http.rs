@@ -108,6 +108,7 @@ fn bad_input_gets_its_number() {
         for (body, status, rejection) in [
             (sound[..sound.len() - 1].to_vec(), 400, Rejection::Malformed),
             (vec![0; (64 << 10) + 1], 413, Rejection::TooLarge),
+            (vec![0; 16 << 20], 413, Rejection::TooLarge),
             (encode(&keys::spend(0, 0, &[1], &[2])), 400, Rejection::Unbalanced),
             (encode(&damaged(&request(0))), 400, Rejection::BadWitness),
         ] {
