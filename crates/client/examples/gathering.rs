@@ -16,7 +16,7 @@ use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use commonware_runtime::{Clock, Runner, Supervisor, tokio as runtime};
 use futures::future::join_all;
-use harbormint_client::{Answer, Mint, Quorum};
+use harbormint_client::{Answer, Error, Mint, Quorum};
 use harbormint_protocol::Request;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -77,19 +77,24 @@ fn measure(
         let reissue = async |(turn, request): (u32, &Arc<Request>)| {
             let due = began + Duration::from_secs(1) * turn / rate;
             context.sleep_until(due).await;
-            assert!(matches!(quorum.submit(request.clone()).await, Ok(Answer::Issued(_))));
-            context.current().duration_since(due).unwrap().as_millis()
+            match quorum.submit(request.clone()).await {
+                Ok(Answer::Issued(_)) => context.current().duration_since(due).ok(),
+                Err(Error::Busy { .. }) => None,
+                other => panic!("{other:?}"),
+            }
         };
-        let mut took = join_all((0..).zip(requests).map(reissue)).await;
+        let took = join_all((0..).zip(requests).map(reissue)).await;
+        let mut took: Vec<_> = took.iter().flatten().map(Duration::as_millis).collect();
         quorum.finish().await.unwrap();
-        let cpu_us = (cpu() - cpu_before).as_micros() / requests.len() as u128;
+        let cpu_us = (cpu() - cpu_before).as_micros() / took.len() as u128;
 
         took.sort_unstable();
         let (p50, p99) = (took[took.len() / 2], took[took.len() * 99 / 100]);
         let blame: Vec<_> = (quorum.convictions().iter())
             .map(|c| c.proved_at.duration_since(c.lied_at).unwrap().as_millis())
             .collect();
-        println!("{cpu_us:5} µs a request, p50 {p50} ms, p99 {p99} ms, named after {blame:?} ms");
+        print!("{cpu_us:5} µs a request, p50 {p50} ms, p99 {p99} ms, ");
+        println!("{} turned away, named after {blame:?} ms", requests.len() - took.len());
     });
 }
 
