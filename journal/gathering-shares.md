@@ -8,7 +8,7 @@ guardians send. It must also name a liar within a second, and a liar must not co
 | option | cost for each output | why not, or why |
 |---|---|---|
 | A pairing for each share | about 0.8 ms a share | Five shares take 4 ms, and a request has eight outputs. |
-| Combine, then verify the results in a batch | 123 or 209 µs to combine, and about 130 to verify | Chosen. But it never sees a late share, or two whose errors cancel. |
+| Combine, then verify the results in a batch | 123 or 209 µs to combine, and less than a note's 133 to verify, since nothing is hashed | Chosen. But it never sees a late share, or two whose errors cancel. |
 | Also verify the late shares in a batch | not built | It needs pairings for each guardian's keys, and still misses the cancelling pair. |
 | Also check that all shares lie on one polynomial | decompressing two more shares, and two short sums | Chosen. It takes no pairing, and with t right shares it sees any wrong one. |
 | Skip the pairing when all seven agree | not built | It is no help with two guardians dead, which is the case to plan for. |
