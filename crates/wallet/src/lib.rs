@@ -23,7 +23,7 @@ mod wallet;
 
 pub use error::{Error, Party};
 pub use join::fetch_federation;
-pub use network::Network;
+pub use network::{Miss, Network, Routes};
 pub use operation::{Kind, Operation, Status};
 pub use route::Route;
 pub use seed::{Keys, Seed};

@@ -34,8 +34,8 @@ pub struct Network<M, R> {
     pub timeout: Duration,
 }
 
-/// Ways to one party.
-pub(crate) struct Routes<T> {
+/// Ways to one party, and the rules for trying them.
+pub struct Routes<T> {
     party: Party,
     routes: Vec<T>,
     /// The route that answered last, which is tried first.
@@ -43,7 +43,7 @@ pub(crate) struct Routes<T> {
 }
 
 /// Why one try failed, in words for the member.
-pub(crate) struct Miss(pub String);
+pub struct Miss(pub String);
 
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// `routes` to the mint are tried in the order given.
@@ -134,6 +134,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
 }
 
 impl<T> Routes<T> {
+    /// They are tried in the order given.
     pub fn new(party: Party, routes: Vec<T>) -> Self {
         Self { party, routes, best: AtomicUsize::new(0) }
     }
