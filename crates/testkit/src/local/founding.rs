@@ -51,15 +51,24 @@ impl Local {
     ///
     /// The charter's addresses are to come from [`Ports::assign`].
     pub fn dealt(program: &Path, layout: Layout, ports: Ports, dealt: &Dealt) -> Result<Self> {
-        let federation = &dealt.federation;
-        create(&layout)?;
-        harbormint_reserve::save_identity(&layout.data(Node::Reserve), &dealt.reserve)?;
-        for (id, keys) in federation.guardian_ids().zip(&dealt.guardians) {
-            write_secret(&layout.keys(Node::Guardian(id)), &keys.to_bytes())?;
-            harbormint_guardian::initialize(&layout.data(Node::Guardian(id)), federation)?;
+        layout.deal(dealt)?;
+        for node in dealt.federation.guardian_ids().map(Node::Guardian) {
+            harbormint_guardian::initialize(&layout.data(node), &dealt.federation)?;
         }
-        fs::write(layout.federation(), serde_json::to_vec_pretty(federation)?)?;
-        Ok(Self::new(program, federation.clone(), layout, ports))
+        Ok(Self::new(program, dealt.federation.clone(), layout, ports))
+    }
+}
+
+impl Layout {
+    /// Writes the dealt keys and the federation file, and none of the guardians' data.
+    pub(crate) fn deal(&self, dealt: &Dealt) -> Result<()> {
+        let federation = &dealt.federation;
+        create(self)?;
+        harbormint_reserve::save_identity(&self.data(Node::Reserve), &dealt.reserve)?;
+        for (id, keys) in federation.guardian_ids().zip(&dealt.guardians) {
+            write_secret(&self.keys(Node::Guardian(id)), &keys.to_bytes())?;
+        }
+        Ok(fs::write(self.federation(), serde_json::to_vec_pretty(federation)?)?)
     }
 }
 

@@ -201,7 +201,12 @@ impl Local {
         Ok(request.call()?.body_mut().read_to_string()?)
     }
 
-    fn new(program: &Path, federation: Federation, layout: Layout, ports: Ports) -> Self {
+    pub(crate) fn new(
+        program: &Path,
+        federation: Federation,
+        layout: Layout,
+        ports: Ports,
+    ) -> Self {
         let (command_lines, running) = Default::default();
         Self { program: program.into(), federation, layout, command_lines, running, ports }
     }

@@ -1,18 +1,22 @@
 //! Ports that stay ours while the processes that listen on them come and go.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::{
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use harbormint_protocol::{Charter, GuardianId, limits::GUARDIANS_MAX};
 
-/// A block of ports on the loopback interface.
+/// A block of ports, on the loopback interface unless it is [`Ports::public`].
 ///
 /// Listening on the block's first port is the lock on all of it. So federations in different
 /// processes never collide, and the lock ends with its holder.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Ports {
+    interface: Ipv4Addr,
     first: u16,
-    _lock: TcpListener,
+    _lock: Option<Arc<TcpListener>>,
 }
 
 /// How many gateways a block has room for.
@@ -41,11 +45,18 @@ impl Ports {
 
     /// Takes the block that starts at `first`.
     pub fn at(first: u16) -> Result<Self> {
-        first.checked_add(BLOCK_PORTS).context("the ports would run past 65535")?;
+        let block = Self::public(first)?;
         let lock = TcpListener::bind((Ipv4Addr::LOCALHOST, first)).with_context(|| {
             format!("port {first} is taken: is this federation running already?")
         })?;
-        Ok(Self { first, _lock: lock })
+        Ok(Self { interface: Ipv4Addr::LOCALHOST, _lock: Some(Arc::new(lock)), ..block })
+    }
+
+    /// The block that starts at `first`, on every interface. It takes no lock, since several
+    /// programs may each run a part of one federation.
+    pub fn public(first: u16) -> Result<Self> {
+        first.checked_add(BLOCK_PORTS).context("the ports would run past 65535")?;
+        Ok(Self { interface: Ipv4Addr::UNSPECIFIED, first, _lock: None })
     }
 
     /// The port that serves as the lock.
@@ -88,6 +99,6 @@ impl Ports {
     }
 
     fn nth(&self, offset: usize) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.first + offset as u16).into()
+        (self.interface, self.first + offset as u16).into()
     }
 }
