@@ -70,7 +70,7 @@ byte_array! {
 }
 
 /// A claim that `key` signed `message`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Signed {
     /// The claimed signer.
     pub key: PublicKey,

@@ -1,5 +1,6 @@
 //! The command line, and nothing else: each subcommand reads its options and calls a library.
 
+mod bench;
 mod ceremony;
 mod cheat;
 mod dev;
@@ -39,6 +40,8 @@ enum Command {
     Reserve(reserve::Command),
     #[command(subcommand)]
     Proof(proof::Command),
+    Bench(Box<bench::Command>),
+    BenchMerge(bench::Merge),
     VerifyHistory(verify_history::Command),
     #[command(hide = true)]
     Cheat(cheat::Command),
@@ -63,6 +66,8 @@ fn run() -> Result<ExitCode> {
         Command::Gateway(config) => harbormint_gateway::serve(config)?,
         Command::Reserve(command) => command.run()?,
         Command::Proof(command) => command.run()?,
+        Command::Bench(command) => command.run()?,
+        Command::BenchMerge(command) => command.run()?,
         Command::VerifyHistory(command) => command.run()?,
         Command::Cheat(command) => command.run()?,
     }

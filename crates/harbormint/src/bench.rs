@@ -1,0 +1,234 @@
+//! `harbormint bench` and `harbormint bench-merge`.
+
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use harbormint_testkit::{
+    bench::{Hosts, Machine, Part, Report, Results, Run, Seed, Setup, Workload, highest_rate},
+    local::Ports,
+};
+
+/// Gateways in a run on one machine. With two, a member has somewhere else to go.
+const LOCAL_GATEWAYS: usize = 2;
+
+/// Run a workload against real processes, check every answer, and report what it took.
+#[derive(clap::Args)]
+pub struct Command {
+    /// The workload file.
+    workload: PathBuf,
+
+    /// Replace the rate of every phase.
+    #[arg(long, value_name = "REQUESTS_PER_S")]
+    rate: Option<f64>,
+
+    /// Repeat the keys, notes and arrivals of an earlier run [default: new ones].
+    #[arg(long)]
+    seed: Option<u64>,
+
+    /// Search for the highest rate that meets the file's expectations, and report that run.
+    #[arg(long, conflicts_with_all = ["record", "parts"])]
+    find_max: bool,
+
+    #[command(flatten)]
+    files: Files,
+
+    /// Keep all that clients sent and got back, for `verify-history`.
+    #[arg(long, value_name = "FOLDER")]
+    record: Option<PathBuf>,
+
+    /// Where the data goes until the run is over [default: the temporary folder].
+    #[arg(long, value_name = "FOLDER")]
+    work_dir: Option<PathBuf>,
+
+    /// How many connections each generator keeps to the gateways [default: enough for its rate].
+    #[arg(long, value_name = "COUNT")]
+    connections: Option<usize>,
+
+    /// How many load generators share the rate.
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    generators: u8,
+
+    #[command(flatten)]
+    machines: Machines,
+}
+
+/// Make one report of the results of a run across machines.
+#[derive(clap::Args)]
+pub struct Merge {
+    /// What each machine wrote with `bench --results`.
+    #[arg(required = true)]
+    results: Vec<PathBuf>,
+
+    #[command(flatten)]
+    files: Files,
+}
+
+#[derive(clap::Args)]
+struct Files {
+    /// Write the figures as JSON.
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+
+    /// Write a page with rate and latency over time.
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Across machines (all but --parts and --results the same on each)")]
+struct Machines {
+    /// What this machine plays: `reserve`, `guardian-N`, `gateway-N`, `generator-N`.
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["report", "html"])]
+    #[arg(requires_all = ["seed", "guardian_hosts", "gateway_hosts", "reserve_host"])]
+    parts: Vec<Part>,
+
+    /// The host of each guardian, in order.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "parts")]
+    guardian_hosts: Vec<String>,
+
+    /// The host of each gateway, in order.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "parts")]
+    gateway_hosts: Vec<String>,
+
+    /// The host of the reserve.
+    #[arg(long, value_name = "HOST", requires = "parts")]
+    reserve_host: Option<String>,
+
+    /// Servers listen on every interface, on ports from this one to 128 above it.
+    #[arg(long, value_name = "PORT", default_value_t = 7000, requires = "parts")]
+    first_port: u16,
+
+    /// When the first phase begins. Without this, only prepare: the data waits for the real start.
+    #[arg(long, value_name = "UNIX_TIME", requires_all = ["parts", "results"])]
+    start_at: Option<u32>,
+
+    /// Where to write this machine's results, for `bench-merge`.
+    #[arg(long, value_name = "FILE", requires = "parts")]
+    results: Option<PathBuf>,
+
+    /// Do not add the workload's delay between guardians, because the network has its own.
+    #[arg(long, requires = "parts")]
+    real_network: bool,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let mut workload = Workload::read(&self.workload)?;
+        if let Some(rate) = self.rate {
+            workload = workload.at_rate(rate)?;
+        }
+        if !self.machines.parts.is_empty() {
+            return self.play_parts(workload);
+        }
+        if self.find_max {
+            return self.find_max(&workload);
+        }
+        let report = self.play_alone(workload)?;
+        self.files.conclude(&report)
+    }
+
+    fn play_alone(&self, workload: Workload) -> Result<Report> {
+        let hosts = Hosts::loopback(workload.guardians, LOCAL_GATEWAYS);
+        let mut report = Report::default();
+        self.prepare(workload, hosts, Ports::any()?)?.play(None, |results| {
+            report = Report::of(&results);
+            Ok(report.passed)
+        })?;
+        Ok(report)
+    }
+
+    fn find_max(&self, workload: &Workload) -> Result<()> {
+        let (mut best, mut limit) = (Report::default(), Vec::new());
+        let highest = highest_rate(workload.peak_rate(), |rate| {
+            let report = self.play_alone(workload.clone().at_rate(rate)?)?;
+            ensure!(report.wrong_answers == 0, "wrong answers at {rate} a second\n{report}");
+            let passed = report.passed;
+            if passed {
+                println!("{rate} a second passes");
+                best = report;
+            } else {
+                println!("{rate} a second fails: {}", report.failures.join("; "));
+                limit = report.failures;
+            }
+            Ok(passed)
+        })?;
+        let highest = highest.context("no rate passes")?;
+        self.files.conclude(&best)?;
+        println!("\nThe highest rate is {highest} a second. Above it: {}", limit.join("; "));
+        Ok(())
+    }
+
+    fn play_parts(&self, workload: Workload) -> Result<()> {
+        let machines = &self.machines;
+        let hosts = Hosts {
+            guardians: machines.guardian_hosts.clone(),
+            gateways: machines.gateway_hosts.clone(),
+            reserve: machines.reserve_host.clone().unwrap_or_default(),
+        };
+        let run = self.prepare(workload, hosts, Ports::public(machines.first_port)?)?;
+        let (Some(start_at), Some(file)) = (machines.start_at, &machines.results) else {
+            println!("prepared: run the same command with --start-at and --results");
+            return Ok(());
+        };
+        let passed =
+            run.play(Some(UNIX_EPOCH + Duration::from_secs(start_at.into())), |results| {
+                results.write(file)?;
+                println!("wrote {}", file.display());
+                results.failures().for_each(|failure| println!("{failure}"));
+                Ok(results.failures().next().is_none())
+            })?;
+        ensure!(passed, "the run failed on this machine");
+        Ok(())
+    }
+
+    fn prepare(&self, workload: Workload, hosts: Hosts, ports: Ports) -> Result<Run> {
+        // Small enough to survive a reader that takes JSON's numbers for floats.
+        let seed = Seed(self.seed.unwrap_or_else(|| rand::random::<u64>() >> 12));
+        eprintln!("{}: about {:.0} requests, seed {}", workload.name, workload.requests(), seed.0);
+        let setup = Setup { workload, seed, generators: self.generators };
+        let parts = match &self.machines.parts[..] {
+            [] => setup.parts(&hosts),
+            some => some.iter().copied().collect(),
+        };
+        let machine = Machine {
+            program: env::current_exe()?,
+            hosts,
+            ports,
+            parts,
+            work_dir: self.work_dir.clone().unwrap_or_else(env::temp_dir),
+            record: self.record.clone(),
+            adds_delay: !self.machines.real_network,
+            connections: self.connections,
+        };
+        Run::prepare(setup, machine)
+    }
+}
+
+impl Merge {
+    pub fn run(self) -> Result<()> {
+        let all = self.results.iter().map(|path| Results::read(path));
+        let merged = all.reduce(|all, more| all?.merge(more?)).context("no results were given")?;
+        self.files.conclude(&Report::of(&merged?))
+    }
+}
+
+impl Files {
+    fn conclude(&self, report: &Report) -> Result<()> {
+        print!("\n{report}");
+        let write = |path: &Path, contents: String| {
+            fs::write(path, contents).with_context(|| format!("cannot write {}", path.display()))
+        };
+        if let Some(path) = &self.report {
+            write(path, serde_json::to_string_pretty(report)? + "\n")?;
+        }
+        if let Some(path) = &self.html {
+            write(path, report.html())?;
+        }
+        ensure!(report.passed, "the run failed");
+        Ok(())
+    }
+}

@@ -1,0 +1,141 @@
+//! `harbormint bench`, against real processes. None of these expects any speed.
+
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use std::{
+    fs,
+    path::Path,
+    process::{Child, Command},
+    thread,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use harbormint_testkit::local::Ports;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Four guardians, and what the smoke workload leaves out: delay, a ramp and the gentler faults.
+const SMALL: &str = r#"
+name = "small"
+guardians = 4
+preloaded_spent = 1_000
+phase = [{ seconds = 8, rate = 5, end_rate = 25 }]
+mix = { reissue = 10, deposit = 1, redeem = 1, replay = 1, race = 1 }
+shape = [{ inputs = 2, outputs = 3 }]
+network = { round_trip_ms = 20, jitter_ms = 2 }
+fault = [
+    { at_s = 1, for_s = 1, guardians = [1], kind = "pause" },
+    { at_s = 3, for_s = 2, guardians = [2], kind = "partition" },
+    { at_s = 4, for_s = 2, guardians = [0, 3], kind = "slow", delay_ms = 50 },
+]
+expect = { completed = 1.0, liars = [] }
+"#;
+
+#[test]
+fn the_smoke_workload_passes_and_leaves_only_what_was_asked_for() {
+    let folder = TempDir::new().unwrap();
+    let smoke = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/smoke.toml");
+    let arguments = "bench --work-dir work --report report.json --html page.html --record record";
+    succeeds(harbormint(&folder, arguments).arg(smoke));
+
+    let report = report(&folder);
+    assert!(report["notes_respent"].as_u64() > Some(0) && report["rejoin_s"].is_number());
+    assert!(report["guardian_cpu_us_per_request"].as_f64() > Some(0.0));
+    assert!(report["stage_cpu_us_per_request"]["sign"].as_f64() > Some(0.0));
+    assert!(fs::read_to_string(folder.path().join("page.html")).unwrap().contains("kill [3]"));
+    assert_eq!(fs::read_dir(folder.path().join("work")).unwrap().count(), 0);
+    succeeds(&mut harbormint(&folder, "verify-history record --full"));
+}
+
+#[test]
+fn parts_that_share_no_folder_make_one_run() {
+    let (folder, ports) = (TempDir::new().unwrap(), Ports::any().unwrap());
+    fs::write(folder.path().join("small.toml"), SMALL).unwrap();
+    let machines = [
+        "guardian-0,guardian-1,gateway-0",
+        "guardian-2,guardian-3,gateway-1,reserve",
+        "generator-0",
+        "generator-1",
+    ];
+    let seed: u32 = rand::random();
+    let machine = |number: usize, more: &str| {
+        let arguments = format!(
+            "bench small.toml --seed {seed} --generators 2 --first-port {} --reserve-host localhost \
+             --guardian-hosts localhost,localhost,localhost,localhost \
+             --gateway-hosts localhost,localhost --parts {} --work-dir {number} \
+             --results {number}.json --record record {more}",
+            ports.first(),
+            machines[number],
+        );
+        harbormint(&folder, &arguments)
+    };
+    (0..4).for_each(|number| succeeds(&mut machine(number, "")));
+
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 20;
+    let start = format!("--start-at {start}");
+    let mut servers = [0, 1].map(|number| Running(machine(number, &start).spawn().unwrap()));
+    let generators = [2, 3].map(|number| Running(machine(number, &start).spawn().unwrap()));
+    assert!(generators.map(|mut generator| generator.0.wait().unwrap().success()) == [true; 2]);
+    for (number, Running(server)) in servers.iter_mut().enumerate() {
+        let results = || fs::read(folder.path().join(format!("{number}.json")));
+        while !results().is_ok_and(|bytes| serde_json::from_slice::<Value>(&bytes).is_ok()) {
+            assert_eq!(server.try_wait().unwrap(), None);
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    fails(
+        &mut harbormint(&folder, "bench-merge 0.json 1.json 2.json"),
+        "no results of generator-1",
+    );
+    succeeds(&mut harbormint(
+        &folder,
+        "bench-merge 0.json 1.json 2.json 3.json --report report.json",
+    ));
+    assert!(report(&folder)["p50_ms"].as_f64() > Some(20.0));
+    succeeds(&mut harbormint(&folder, "verify-history record"));
+}
+
+#[test]
+fn a_missed_expectation_fails_the_command() {
+    let folder = TempDir::new().unwrap();
+    let hopeless = SMALL.replace("completed = 1.0", "p99_ms = 10");
+    fs::write(folder.path().join("hopeless.toml"), hopeless).unwrap();
+    fails(&mut harbormint(&folder, "bench hopeless.toml --rate 5 --work-dir work"), "p99_ms is");
+}
+
+/// Killed when dropped.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+fn harbormint(folder: &TempDir, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_harbormint"));
+    command.args(arguments.split_whitespace()).current_dir(folder);
+    command
+}
+
+fn succeeds(command: &mut Command) {
+    let (success, text) = run(command);
+    assert!(success, "{text}");
+}
+
+fn fails(command: &mut Command, reason: &str) {
+    let (success, text) = run(command);
+    assert!(!success && text.contains(reason), "{text}");
+}
+
+fn run(command: &mut Command) -> (bool, String) {
+    let output = command.output().unwrap();
+    let text = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    (output.status.success(), text)
+}
+
+fn report(folder: &TempDir) -> Value {
+    serde_json::from_slice(&fs::read(folder.path().join("report.json")).unwrap()).unwrap()
+}

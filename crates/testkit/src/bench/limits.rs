@@ -1,0 +1,128 @@
+//! Every limit and patience of the benchmark.
+
+use std::time::Duration;
+
+/// The longest run. With [`RATE_MAX`], it keeps a request's number below 2^40.
+pub const RUN_SECONDS_MAX: f64 = 86_400.0;
+
+/// The highest rate that a workload may ask for.
+pub const RATE_MAX: f64 = 10_000_000.0;
+
+/// Denominations are drawn from 2^0 to 2^19.
+pub const DRAWN_DENOMINATIONS: u64 = 20;
+
+/// The long-spent notes that checks and replays choose from. Half are preloaded.
+pub const HOT_NOTES: u64 = 16_384;
+
+/// About this many requests of each generator get real notes, which are spent after the run.
+pub const SAMPLED_REQUESTS: u64 = 200;
+
+/// How far back the plan looks for a reissue, before it settles for the very first.
+pub const SEARCH_REQUESTS_MAX: usize = 1000;
+
+/// Jobs in memory while they are prepared.
+pub const JOBS_PREPARED_AT_ONCE: usize = 8192;
+
+/// Jobs in memory before they are due.
+pub const JOBS_READ_AHEAD: usize = 32_768;
+
+/// Jobs that have been sent and have no final answer. One more is not sent, and counts as lost.
+pub const JOBS_OPEN_MAX: usize = 500_000;
+
+/// Calls that are repeated at once after healing.
+pub const CALLS_REPEATED_MAX: usize = 2048;
+
+/// Threads that send requests and take in answers. Verifying has threads of its own.
+pub const MEMBER_THREADS_MAX: usize = 8;
+
+/// A connection to a gateway carries 1,024 calls at once. With one for each this many requests a
+/// second, no call waits for a connection unless the mint stalls for five seconds.
+pub const RATE_PER_CONNECTION: f64 = 200.0;
+
+/// A member asks for this long, and then not again until the faults have been healed.
+pub const MEMBER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A preloaded request spent this many notes,
+pub const NOTES_PER_RECORD: u64 = 5;
+
+/// and asked for this many.
+pub const OUTPUTS_PER_RECORD: usize = 8;
+
+/// Notes in a preloaded segment: what an epoch spends at 15,000 requests a second.
+pub const SEGMENT_NOTES: usize = 1_500_000;
+
+/// Each takes about 300 MB while it is built.
+pub const SEGMENTS_BUILT_AT_ONCE: usize = 16;
+
+/// Answers are checked in batches of at most this many, since each waits for its whole batch,
+pub const BATCH_ANSWERS_MAX: usize = 48;
+
+/// and smaller batches are this far apart, since each pays for a pairing with every key.
+pub const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Checked bulletin signatures that are remembered. When it is full, all are forgotten.
+pub const KNOWN_BULLETINS_MAX: usize = 1 << 16;
+
+/// A check waits at most this long for a receipt to follow.
+pub const RECEIPT_WAIT: Duration = Duration::from_millis(250);
+
+/// A lost answer is asked for again after this long.
+pub const LOST_ANSWER_DELAY: Duration = Duration::from_secs(2);
+
+/// The run fails if more than 1% of requests are sent later than this.
+pub const GENERATOR_LAG_P99_MS_MAX: f64 = 100.0;
+
+/// Answers count for this long after the last phase. Then all faults end.
+pub const DRAIN_S: f64 = 15.0;
+
+/// After that, every request has this long to end and every guardian to come back, or as long as
+/// `rejoin_s` allows if that is more.
+pub const HEALING_S: f64 = 60.0;
+
+/// And then the sample has this long to be spent, and the books to be closed.
+pub const CLOSING_S: f64 = 30.0;
+
+/// Servers stay this much longer for generators on other machines, whose clocks may differ.
+pub const LINGER_S: f64 = 5.0;
+
+/// How long a federation may take to start. It is there to end a hang, not to judge speed.
+pub const STARTUP_S: f64 = 300.0;
+
+/// From the moment that all is ready to the start of the first phase.
+pub const LEAD_IN: Duration = Duration::from_secs(1);
+
+/// How often guardians are asked how they are.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A guardian that does not say within this long counts as away.
+pub const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How precisely faults are timed.
+pub const FAULT_TICK: Duration = Duration::from_millis(5);
+
+/// The seconds before a restart with which latency during the catch-up is compared,
+pub const CALM_BEFORE_REJOIN_S: usize = 10;
+
+/// and by how much it may be higher before it counts as a slowdown at all.
+pub const SLOWDOWN_GRACE_MS: f64 = 10.0;
+
+/// What a proxy holds in one direction of one connection,
+pub const LINK_BYTES_MAX: usize = 32 << 20;
+
+/// in at most this many pieces,
+pub const LINK_READS_MAX: usize = 1 << 16;
+
+/// of at most this size.
+pub const LINK_READ_BYTES: usize = 256 << 10;
+
+/// Wrong answers that are described one by one.
+pub const EXAMPLES_MAX: u64 = 10;
+
+/// The search for the highest rate ends when the lowest failure is within this factor of it.
+pub const SEARCH_PRECISION: f64 = 1.05;
+
+/// How often a long step reports, when there is no terminal to draw a bar on.
+pub const LOG_LINE_INTERVAL_S: u64 = 5;
+
+/// How often Ctrl-C tries to remove a folder that is still in use.
+pub const REMOVALS_MAX: usize = 10;

@@ -1,0 +1,188 @@
+//! After the load: spends a sample of the new notes, and completes the record with the guardians'
+//! last words, the reserve's journal and every proof.
+
+use std::{sync::Arc, time::SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use harbormint_client::{Issued, Mint};
+use harbormint_guardian::{Misconduct, Status};
+use harbormint_protocol::{
+    Amount, Attested, Deposit, GuardianId, Nonce, OwnedNote, Request, Serial, Tag, Terms, TrySum,
+};
+use harbormint_reserve::{Accounts, Movement};
+use rayon::prelude::*;
+use tokio::time::{sleep, timeout};
+
+use super::{
+    members::{Members, Visit},
+    patience::Miss,
+    scores::Ticket,
+};
+use crate::{
+    bench::{
+        clock::Clock,
+        limits::{POLL_INTERVAL, POLL_TIMEOUT},
+        prepare::{self, Outputs, OutputsName, Prepared},
+        results::Blame,
+        watch::Watch,
+        workload::FaultKind,
+    },
+    history::{Books, Event},
+};
+
+impl Members {
+    /// Unblinds the real outputs, verifies them as notes and spends them.
+    pub async fn spend_sample(&self, outputs: &Outputs) {
+        let sample = self.memory.take_sample();
+        let requests =
+            sample.par_iter().map(|(earlier, issued)| self.respend(outputs, earlier, issued));
+        let requests: Vec<_> = requests.collect();
+
+        let ticket = &Ticket::uncounted(&self.setup);
+        let entries = self.federation.guardian_ids().cycle();
+        let spend = async |((request, member), entry): ((Option<Prepared>, _), _)| {
+            let request = request.ok_or(Miss::Wrong("it does not unblind to a note".into()))?;
+            self.spend(Visit { ticket, member, entry }, &request).await?;
+            Ok(request.request.inputs.notes().len() as u64)
+        };
+        let mut unanswered = 0;
+        for spent in join_all(requests.into_iter().zip(0..).zip(entries).map(spend)).await {
+            match spent {
+                Ok(notes) => self.scores.update(|results| results.notes_respent += notes),
+                Err(Miss::Unanswered) => unanswered += 1,
+                Err(miss) => self.scores.wrong_answer(format!("a new note: {miss}")),
+            }
+        }
+        if unanswered > 0 {
+            let failure = format!("{unanswered} requests that spend new notes got no answer");
+            self.scores.update(|results| results.failures.push(failure));
+        }
+    }
+
+    /// Waits until every guardian is live, has applied all that we have seen, owes nothing, and
+    /// has as much outstanding as the reserve holds. Then records what each one says.
+    pub async fn close_books(&self, watch: &Watch, clock: Clock) -> Result<()> {
+        let began = SystemTime::now();
+        let words = loop {
+            let serials = vec![Serial(rand::random())];
+            _ = timeout(POLL_TIMEOUT, self.direct.quorum.check(Nonce(rand::random()), serials))
+                .await;
+            sleep(POLL_INTERVAL).await;
+            let backing = self.reserve.balance(self.federation.account()).await.ok();
+            let word = |guardian| {
+                let word = self.last_word(watch, guardian, began, backing);
+                word.with_context(|| format!("guardian {guardian}, after healing"))
+            };
+            let words: Vec<_> = self.federation.guardian_ids().map(word).collect();
+            if words.iter().all(Result::is_ok) || clock.now_s() > self.setup.closed_s() {
+                break words;
+            }
+        };
+        for (attested, books) in words.iter().flatten().cloned() {
+            self.diary.note(Event::Closing { attested: Box::new(attested), books });
+        }
+        self.copy_journal().await.context("cannot read the reserve's journal")?;
+        words.into_iter().try_for_each(|word| word.map(drop))
+    }
+
+    /// Records who was made to misbehave, and who was caught.
+    pub async fn collect_proofs(&self, watch: &Watch, clock: Clock) {
+        for fault in watch.faults() {
+            let event = match fault.kind {
+                FaultKind::WipeDisk | FaultKind::StaleDisk => Event::LostDisk,
+                kind if kind.is_dishonest() => Event::Cheats,
+                _ => continue,
+            };
+            fault.guardians.into_iter().for_each(|guardian| self.diary.note(event(guardian)));
+        }
+
+        let mut blames = Vec::new();
+        for (guardian, charge) in watch.charges() {
+            blames.push(Blame { guardian, lied_at_s: None, proved_at_s: clock.at(charge.seen_at) });
+            self.diary.note(match charge.misconduct {
+                Misconduct::Statement(proof) => Event::Proof(proof),
+                Misconduct::Ordering(_) => Event::Convicted(guardian),
+            });
+        }
+        for held in
+            self.gateways.convictions().await.into_iter().chain(self.direct.quorum.convictions())
+        {
+            if let Some(guardian) = held.proof.culprit(&self.federation) {
+                let (lied_at_s, proved_at_s) = (clock.at(held.lied_at), clock.at(held.proved_at));
+                blames.push(Blame { guardian, lied_at_s: Some(lied_at_s), proved_at_s });
+                self.diary.note(Event::Proof(Box::new(held.proof)));
+            }
+        }
+        self.scores.update(|results| results.blames = blames);
+    }
+
+    fn respend(&self, outputs: &Outputs, earlier: &Prepared, issued: &Issued) -> Option<Prepared> {
+        let Terms { keyset, outputs: asked, .. } = &earlier.request.terms;
+        let denominations: Vec<_> = asked.iter().map(|output| output.denomination).collect();
+        let note = |(index, signature)| -> Option<OwnedNote> {
+            let secret = outputs.secret(earlier.outputs, index, denominations[index])?;
+            secret
+                .unblind(*keyset, signature)
+                .filter(|new| new.note.verify(&self.federation).is_ok())
+        };
+        let notes: Vec<_> =
+            issued.signatures.iter().enumerate().map(note).collect::<Option<_>>()?;
+
+        // No race has a contender with this number.
+        let name = OutputsName { contender: u8::MAX, is_real: false, ..earlier.outputs };
+        let tag = prepare::tag_key(self.setup.seed, name);
+        let outputs = outputs.make(name, &denominations);
+        let terms = Terms { tag: Tag::of(&tag), keyset: *keyset, outputs, payout: None };
+        let request = Request::spend(self.federation.id(), &notes, terms, &tag);
+        Some(Prepared { request: Arc::new(request), outputs: name })
+    }
+
+    fn last_word(
+        &self,
+        watch: &Watch,
+        guardian: GuardianId,
+        since: SystemTime,
+        backing: Option<Amount>,
+    ) -> Result<(Attested, Books)> {
+        let status = watch.live(guardian).filter(|(_, asked)| *asked > since);
+        let (Status { mark, outstanding, unpaid, .. }, _) = status.context("it is not live")?;
+        let attested = self.direct.last_word(guardian).context("it does not answer reads")?;
+        let reached = attested.attestation.header.mark.position.min(mark.position);
+        ensure!(reached >= self.memory.position(), "it is behind, at position {reached}");
+        ensure!(unpaid == 0, "it has {unpaid} payouts left to make");
+
+        let outstanding = outstanding.into_values().try_sum()?;
+        let backing = backing.context("the reserve does not answer")?;
+        ensure!(outstanding == backing, "it has {outstanding} outstanding, backed by {backing}");
+        Ok((attested, Books { position: mark.position, outstanding, unpaid: Amount::ZERO }))
+    }
+
+    async fn copy_journal(&self) -> Result<()> {
+        let (federation, mut after) = (&self.federation, 0);
+        loop {
+            let page = self.reserve.journal(after).await?;
+            after += page.movements.len() as u64;
+            for movement in page.movements {
+                match movement {
+                    Movement::Transfer(signed) => {
+                        let made = signed.transfer;
+                        if let Some(claim) = made.claim.filter(|_| made.to == federation.account())
+                        {
+                            let transfer = made.id(&federation.charter().reserve.identity);
+                            let deposit = Deposit { transfer, amount: made.amount, claim };
+                            self.diary.note(Event::ReserveIn(deposit));
+                        }
+                    }
+                    Movement::Payout { receipt, .. } => {
+                        let payout = receipt.fact.payout.context("a payout has no amount")?;
+                        self.diary.note(Event::ReserveOut(receipt.fact.id, payout));
+                    }
+                }
+            }
+            if after >= page.length {
+                return Ok(());
+            }
+        }
+    }
+}

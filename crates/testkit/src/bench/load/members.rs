@@ -1,0 +1,252 @@
+//! What a member does for each kind of request, and which answers it will take.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use harbormint_client::{Answer, Error, Mint, Quorum, Route};
+use harbormint_gateway::{Endpoint, Gateway};
+use harbormint_protocol::{
+    Federation, GuardianId, Nonce, Request, Serial, Terms, encode, limits::READ_ITEMS_MAX,
+};
+use harbormint_reserve::{self as reserve, Accounts, HttpReserve};
+use rand::RngExt;
+use tokio::time::sleep;
+
+use super::{
+    Ending,
+    diary::Diary,
+    direct::Direct,
+    gateways::Gateways,
+    memory::Memory,
+    patience::{Miss, Patience},
+    scores::{Scores, Ticket},
+    verifier::Verifier,
+};
+use crate::{
+    bench::{
+        Setup,
+        limits::{LOST_ANSWER_DELAY, POLL_INTERVAL},
+        prepare::{self, Errand, Job, OutputsName, Prepared},
+    },
+    history::Event,
+};
+
+/// All the members of one generator.
+pub struct Members {
+    pub setup: Setup,
+    pub federation: Arc<Federation>,
+    pub gateways: Gateways,
+    pub direct: Direct,
+    pub reserve: HttpReserve,
+    pub verifier: Verifier,
+    pub diary: Diary,
+    pub scores: Arc<Scores>,
+    pub patience: Patience,
+    pub memory: Memory,
+}
+
+/// A verified answer.
+#[derive(PartialEq, Eq)]
+enum Fate {
+    Accepted,
+    Refused,
+}
+
+/// Who asks.
+#[derive(Clone, Copy)]
+pub struct Visit<'a> {
+    pub ticket: &'a Ticket,
+    pub member: u64,
+    pub entry: GuardianId,
+}
+
+impl Members {
+    /// Sees a job through to its final answer, even one that comes too late to count.
+    pub async fn perform(&self, job: Job, ticket: Ticket) {
+        self.scores.sending(&ticket);
+        let visit = Visit { ticket: &ticket, member: job.member, entry: job.entry };
+        let answered = |()| Ending::ANSWERED;
+        let ending = match job.errand {
+            Errand::Spend(prepared) => self.spend(visit, &prepared).await,
+            Errand::SpendAndCollect(prepared) => {
+                self.spend_and_collect(visit, &prepared).await.map(answered)
+            }
+            Errand::Deposit { terms, outputs } => self.deposit(visit, terms, outputs).await,
+            Errand::Check { hot, never_spent } => {
+                self.check(visit, hot, never_spent).await.map(answered)
+            }
+            Errand::Replay { request, after } => {
+                self.replay(visit, &request, after).await.map(answered)
+            }
+            Errand::Race(contenders) => self.race(visit, &contenders).await.map(answered),
+            Errand::Invalid(bytes) => self.offer_invalid(visit, bytes).await.map(answered),
+        };
+        if let Err(miss @ (Miss::Wrong(_) | Miss::Rejected(_))) = &ending {
+            self.scores.wrong_answer(format!("{} number {}: {miss}", job.kind, job.number));
+        }
+        self.scores.close(&ticket, ending.ok());
+    }
+
+    /// Has a sound request accepted.
+    pub async fn spend(&self, visit: Visit<'_>, prepared: &Prepared) -> Result<Ending, Miss> {
+        let answer = self.submit(visit, &prepared.request).await?;
+        expect(self.judge(prepared, answer).await?, Fate::Accepted)?;
+        let Request { inputs, terms, .. } = &*prepared.request;
+        Ok(Ending::Answered { notes_in: inputs.notes().len(), notes_out: terms.outputs.len() })
+    }
+
+    async fn spend_and_collect(&self, visit: Visit<'_>, prepared: &Prepared) -> Result<(), Miss> {
+        self.submit(visit, &prepared.request).await?;
+        sleep(LOST_ANSWER_DELAY).await;
+        // Another gateway, if there is one, which cannot have kept anything.
+        let gateways = self.gateways.of(visit.member + 1);
+        let collect = async |at: &Gateway| at.collect(prepared.request.summary()).await;
+        let issued = self.patience.insist(visit.ticket, &gateways, collect).await;
+        let answer = self.record(&prepared.request, issued.map(Answer::Issued))?;
+        expect(self.judge(prepared, answer).await?, Fate::Accepted)
+    }
+
+    async fn deposit(
+        &self,
+        visit: Visit<'_>,
+        terms: Terms,
+        outputs: OutputsName,
+    ) -> Result<Ending, Miss> {
+        let (seed, federation) = (self.setup.seed, &*self.federation);
+        let (owner, claim) = (prepare::member_key(seed, visit.member), seed.key("claim", outputs));
+        let amount = terms.issued().expect("a pattern is worth little");
+        let transfers = prepare::deposit(federation, &owner, amount, claim.public());
+        let pay = async |reserve: &HttpReserve| {
+            let unknown = |error: reserve::Error| Error::Unknown(error.to_string());
+            reserve.transfer(transfers[0]).await.map_err(unknown)?;
+            reserve.transfer(transfers[1]).await.map_err(unknown)
+        };
+        let id = self.patience.insist(visit.ticket, &[&self.reserve], pay).await?;
+
+        let gateways = self.gateways.of(visit.member);
+        let attested =
+            self.patience.insist(visit.ticket, &gateways, |at| at.attest_deposit(id)).await?;
+        let fact = attested.fact;
+        let is_ours = (fact.transfer, fact.amount, fact.claim) == (id, amount, claim.public());
+        require(is_ours && attested.verify(federation), "the deposit was attested falsely")?;
+
+        let tag = prepare::tag_key(seed, outputs);
+        let request = Arc::new(Request::deposit(federation.id(), attested, &claim, terms, &tag));
+        self.spend(visit, &Prepared { request, outputs }).await
+    }
+
+    async fn check(&self, visit: Visit<'_>, hot: Serial, never_spent: Serial) -> Result<(), Miss> {
+        let just_spent = self.memory.next_accepted().await;
+        let notes = just_spent.iter().flat_map(|request| request.inputs.notes());
+        let just_spent: BTreeSet<_> = notes.map(|n| n.serial).take(READ_ITEMS_MAX - 2).collect();
+        let serials: Vec<_> = just_spent.union(&[hot, never_spent].into()).copied().collect();
+
+        let (asked_us, nonce) = (self.diary.now_us(), Nonce(rand::random()));
+        let gateways = self.gateways.of(visit.member);
+        let read =
+            self.patience.insist(visit.ticket, &gateways, |at| at.check(nonce, serials.clone()));
+        let readings = read.await?;
+        let spent = readings.spent(&self.federation, nonce, &serials);
+        let believed: Vec<_> = serials.into_iter().zip(spent.iter().flatten().copied()).collect();
+        // Whether the hot note was spent by then is for the history checker to say.
+        let is_true = |(serial, spent): &(_, bool)| {
+            *spent == just_spent.contains(serial) || *spent && *serial == hot
+        };
+        let is_true = believed.iter().all(is_true);
+        self.diary.note(Event::Read { asked_us, believed, answers: readings.0 });
+        require(spent.is_some(), "the answers to a read do not settle it")?;
+        require(is_true, "a read is false, or older than a receipt")
+    }
+
+    async fn replay(
+        &self,
+        visit: Visit<'_>,
+        again: &Prepared,
+        after: Option<u64>,
+    ) -> Result<(), Miss> {
+        // Any earlier, it would be a race against an honest request.
+        while after.is_some_and(|number| !self.memory.is_accepted(number)) {
+            self.patience.wait(visit.ticket, POLL_INTERVAL).await?;
+        }
+        let answer = self.submit(visit, &again.request).await?;
+        expect(self.judge(again, answer).await?, Fate::Refused)
+    }
+
+    async fn race(&self, visit: Visit<'_>, contenders: &[Prepared]) -> Result<(), Miss> {
+        let within = Duration::from_secs_f64(self.setup.workload.race.within_ms / 1000.0);
+        let entries = self.federation.guardian_ids().cycle().skip(visit.entry.index());
+        let contend = async |(prepared, entry): (&Prepared, _)| {
+            let delay = within.mul_f64(rand::rng().random());
+            sleep(delay).await;
+            let request = &prepared.request;
+            self.diary.note(Event::Sent { bytes: encode(request), suspect: false });
+            let submit = |at| Quorum::submit_via(at, request.clone(), Route::Exactly(entry));
+            let answer = self.patience.insist(visit.ticket, &[&self.direct.quorum], submit).await;
+            self.judge(prepared, self.record(request, answer)?).await
+        };
+        let mut winners = 0;
+        for fate in join_all(contenders.iter().zip(entries).map(contend)).await {
+            winners += usize::from(fate? == Fate::Accepted);
+        }
+        require(winners == 1, &format!("{winners} contenders won"))
+    }
+
+    async fn offer_invalid(&self, visit: Visit<'_>, bytes: Vec<u8>) -> Result<(), Miss> {
+        match self.post(visit, bytes, true).await {
+            Err(Miss::Rejected(_)) => Ok(()),
+            Err(miss) => Err(miss),
+            Ok(answer) => {
+                self.diary.answer(&answer);
+                Err(Miss::Wrong("it was given an outcome".into()))
+            }
+        }
+    }
+
+    async fn submit(&self, visit: Visit<'_>, request: &Request) -> Result<Answer, Miss> {
+        self.record(request, self.post(visit, encode(request), false).await)
+    }
+
+    async fn post(&self, visit: Visit<'_>, bytes: Vec<u8>, suspect: bool) -> Result<Answer, Miss> {
+        let body = Bytes::copy_from_slice(&bytes);
+        self.diary.note(Event::Sent { bytes, suspect });
+        let post = async |at: &Gateway| {
+            at.post(Endpoint::Submit, body.clone(), Some(visit.entry)).await?.decode()
+        };
+        self.patience.insist(visit.ticket, &self.gateways.of(visit.member), post).await
+    }
+
+    fn record(&self, request: &Request, answer: Result<Answer, Miss>) -> Result<Answer, Miss> {
+        match &answer {
+            Ok(answer) => self.diary.answer(answer),
+            Err(_) => self.diary.note(Event::GaveUp(request.id(self.federation.id()))),
+        }
+        answer
+    }
+
+    async fn judge(&self, prepared: &Prepared, answer: Answer) -> Result<Fate, Miss> {
+        match answer {
+            Answer::Issued(issued) => {
+                let issued = Arc::new(issued);
+                let is_valid = self.verifier.verify(prepared, &issued).await;
+                require(is_valid, "the receipt or a signature is invalid")?;
+                self.memory.accept(prepared, issued);
+                Ok(Fate::Accepted)
+            }
+            Answer::Refused(refusal) => {
+                let is_ours = refusal.fact.id == prepared.request.id(self.federation.id());
+                require(is_ours && refusal.verify(&self.federation), "the refusal is invalid")?;
+                Ok(Fate::Refused)
+            }
+        }
+    }
+}
+
+fn expect(fate: Fate, expected: Fate) -> Result<(), Miss> {
+    let what = if fate == Fate::Accepted { "it was accepted" } else { "it was refused" };
+    require(fate == expected, what)
+}
+
+fn require(holds: bool, otherwise: &str) -> Result<(), Miss> {
+    holds.then_some(()).ok_or_else(|| Miss::Wrong(otherwise.into()))
+}

@@ -1,0 +1,179 @@
+//! A load generator: sends each prepared request when it is due, whatever became of the last, and
+//! times it from then until its answer has been verified.
+
+mod closing;
+mod diary;
+mod direct;
+mod gateways;
+mod members;
+mod memory;
+mod patience;
+mod scores;
+mod tally;
+mod verifier;
+mod waits;
+
+use std::{
+    io,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use harbormint_protocol::{Amount, Federation};
+use harbormint_reserve::HttpReserve;
+use tokio::{
+    runtime::Runtime,
+    sync::Semaphore,
+    time::{interval, sleep},
+};
+
+use self::{
+    diary::Diary, direct::Direct, gateways::Gateways, members::Members, patience::Patience,
+    scores::Scores, verifier::Verifier,
+};
+pub use self::{
+    tally::{Arrival, Count, Ending, Tally},
+    waits::Waits,
+};
+use super::{
+    Machine, Part, Setup,
+    clock::Clock,
+    folder::Folder,
+    limits::{JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL},
+    prepare::{self, Job, Outputs, tape},
+    progress::{Progress, say},
+    results::ClientResults,
+    watch::Watch,
+};
+use crate::history::{Effort, Event, Opening, Recorder};
+
+/// What the generators of one machine have in common. It holds no secret of the mint's.
+pub struct Surroundings<'a> {
+    pub setup: &'a Setup,
+    pub machine: &'a Machine,
+    pub folder: &'a Folder,
+    pub federation: Arc<Federation>,
+    pub outputs: Arc<Outputs>,
+    pub outstanding: Amount,
+    pub watch: Watch,
+}
+
+/// A generator whose threads are running, and which waits for the start.
+pub struct Generator<'a> {
+    around: &'a Surroundings<'a>,
+    jobs: mpsc::Receiver<io::Result<Job>>,
+    diary: Diary,
+    gateways: Gateways,
+    direct: Direct,
+    verifier: Verifier,
+    runtime: Runtime,
+}
+
+impl<'a> Generator<'a> {
+    pub fn new(around: &'a Surroundings<'a>, number: u8) -> Result<Self> {
+        let Surroundings { setup, machine, folder, federation, outstanding, .. } = around;
+        let books = prepare::books(federation, setup.workload.preloaded_spent, *outstanding);
+        let opening = Opening {
+            part: number.into(),
+            parts: setup.generators.into(),
+            mark: books.mark(),
+            outstanding: *outstanding,
+        };
+        let record = machine.record.clone().unwrap_or_else(|| folder.record());
+        let record = record.join(Part::Generator(number).to_string());
+        let diary = Diary::new(Recorder::in_folder(&record, federation.clone(), opening)?);
+        diary.note(Event::SpentBefore(prepare::preloaded_serials(setup).collect()));
+
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let threads = thread::available_parallelism()?.get().min(MEMBER_THREADS_MAX);
+        Ok(Self {
+            around,
+            jobs: tape::read(&folder.tape(number))?,
+            gateways: Gateways::new(setup, machine)?,
+            direct: Direct::start(federation.clone(), diary.clone(), folder.scratch(number))?,
+            verifier: Verifier::new(federation.clone(), around.outputs.clone())?,
+            runtime: runtime.worker_threads(threads).thread_name("members").enable_all().build()?,
+            diary,
+        })
+    }
+
+    /// Plays the whole run, and checks its record. Calls `drained` once no answer that counts is
+    /// still to come.
+    pub fn play(self, clock: Clock, drained: impl FnOnce()) -> Result<ClientResults> {
+        let Self { around, jobs, diary, gateways, direct, verifier, runtime } = self;
+        let Surroundings { setup, federation, watch, .. } = around;
+        let scores = Arc::new(Scores::new((*setup).clone(), clock));
+        let members = Arc::new(Members {
+            setup: (*setup).clone(),
+            federation: federation.clone(),
+            reserve: HttpReserve::new(federation, None),
+            patience: Patience::new(around, clock, scores.clone()),
+            memory: Default::default(),
+            gateways,
+            direct,
+            verifier,
+            diary,
+            scores: scores.clone(),
+        });
+        let places = Arc::new(Semaphore::new(JOBS_OPEN_MAX));
+
+        let shown = runtime.spawn(show_progress(scores.clone(), clock, setup.workload.seconds()));
+        for job in jobs {
+            let job = job.context("cannot read the prepared requests")?;
+            thread::sleep(clock.until(job.at_s));
+            let ticket = scores.open(Arrival { kind: job.kind, at_s: job.at_s });
+            let Ok(place) = places.clone().try_acquire_owned() else {
+                scores.sending(&ticket);
+                scores.close(&ticket, None);
+                continue;
+            };
+            let members = members.clone();
+            runtime.spawn(async move {
+                members.perform(job, ticket).await;
+                drop(place);
+            });
+        }
+
+        runtime.block_on(async {
+            _ = shown.await;
+            while scores.waiting() > 0 && clock.now_s() < setup.drained_s() {
+                sleep(POLL_INTERVAL).await;
+            }
+            drained();
+            say("healing, and settling what is open");
+            members.patience.heal();
+            _ = places.acquire_many(JOBS_OPEN_MAX as u32).await;
+            members.spend_sample(&around.outputs).await;
+            if let Err(error) = members.close_books(watch, clock).await {
+                scores.update(|results| results.failures.push(format!("{error:#}")));
+            }
+            members.collect_proofs(watch, clock).await;
+        });
+
+        say("checking the record");
+        let verdict = members.diary.recorder.finish()?.check(Effort::default())?;
+        let mut results = scores.update(std::mem::take);
+        results.wrong_answers += verdict.wrong_answers();
+        results.history.push(verdict.to_string());
+        Ok(results)
+    }
+}
+
+async fn show_progress(scores: Arc<Scores>, clock: Clock, seconds: f64) {
+    clock.sleep_until(0.0).await;
+    let progress = Progress::new("seconds of load", seconds.ceil() as u64);
+    let mut ticks = interval(Duration::from_secs(1));
+    ticks.tick().await;
+    for second in 0..seconds.ceil() as usize {
+        ticks.tick().await;
+        let last = scores.update(|results| results.tally.seconds.get(second).map(|s| s.reissued));
+        progress.comment(format!(
+            "{} reissued a second, {} waiting",
+            last.unwrap_or(0),
+            scores.waiting()
+        ));
+        progress.advance(1);
+    }
+}

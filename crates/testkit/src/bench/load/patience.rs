@@ -1,0 +1,109 @@
+//! How long a member keeps asking: with the wallet's own retries, and once more after healing.
+
+use std::{sync::Arc, time::Duration};
+
+use harbormint_client::Error;
+use harbormint_protocol::Rejection;
+use harbormint_wallet::{Party, Routes};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::sleep,
+};
+
+use super::{
+    Ending, Surroundings,
+    scores::{Scores, Ticket},
+};
+use crate::bench::{
+    clock::Clock,
+    limits::{CALLS_REPEATED_MAX, MEMBER_TIMEOUT},
+    watch::Watch,
+};
+
+/// Shared by all members of one generator.
+pub struct Patience {
+    clock: Clock,
+    scores: Arc<Scores>,
+    /// `None` if nothing can take a guardian away, so that overload is never taken for an outage.
+    outages: Option<Watch>,
+    is_healed: watch::Sender<bool>,
+    repeats: Semaphore,
+}
+
+/// Why a request did not end as it should.
+#[derive(Debug, thiserror::Error)]
+pub enum Miss {
+    #[error("no answer came, even after healing")]
+    Unanswered,
+    #[error("it was rejected: {0}")]
+    Rejected(Rejection),
+    #[error("{0}")]
+    Wrong(String),
+}
+
+impl Patience {
+    pub fn new(around: &Surroundings, clock: Clock, scores: Arc<Scores>) -> Self {
+        let Surroundings { setup, machine, watch, .. } = around;
+        let is_alone = machine.parts == setup.parts(&machine.hosts);
+        let is_calm = is_alone && setup.workload.faults.is_empty();
+        Self {
+            clock,
+            scores,
+            outages: (!is_calm).then(|| watch.clone()),
+            is_healed: watch::Sender::new(false),
+            repeats: Semaphore::new(CALLS_REPEATED_MAX),
+        }
+    }
+
+    /// Asks by `routes`, first to last, as a wallet does. If that times out the request counts as
+    /// lost, but it is asked again after healing, since the record needs an end to every request.
+    pub async fn insist<'a, R, A, F: Future<Output = Result<A, Error>>>(
+        &self,
+        ticket: &Ticket,
+        routes: &[&'a R],
+        question: impl Fn(&'a R) -> F,
+    ) -> Result<A, Miss> {
+        let routes = Routes::new(Party::Mint, routes.to_vec());
+        let ask = |route: &&'a R| {
+            let answer = question(route);
+            async move {
+                match answer.await {
+                    Ok(answer) => Ok(Ok(answer)),
+                    Err(Error::Rejected(rejection)) => Ok(Err(Miss::Rejected(rejection))),
+                    Err(error) => {
+                        self.excuse(ticket, &error);
+                        Err(error.into())
+                    }
+                }
+            }
+        };
+        let left = || self.clock.until(ticket.deadline_s);
+        if let Ok(answer) = routes.ask(MEMBER_TIMEOUT.min(left()), &ask).await {
+            return answer;
+        }
+        self.scores.close(ticket, None);
+        _ = self.is_healed.subscribe().wait_for(|is_healed| *is_healed).await;
+        let _turn = self.repeats.acquire().await;
+        routes.ask(left(), &ask).await.unwrap_or(Err(Miss::Unanswered))
+    }
+
+    /// Sleeps, unless it is time to give up.
+    pub async fn wait(&self, ticket: &Ticket, time: Duration) -> Result<(), Miss> {
+        sleep(time).await;
+        if self.clock.now_s() < ticket.deadline_s { Ok(()) } else { Err(Miss::Unanswered) }
+    }
+
+    /// Lets those who gave up ask again.
+    pub fn heal(&self) {
+        self.is_healed.send_replace(true);
+    }
+
+    /// While more than f guardians are away, a clear "try later" is all that the mint owes.
+    fn excuse(&self, ticket: &Ticket, error: &Error) {
+        let outage_s =
+            self.outages.as_ref().and_then(Watch::last_outage).map(|at| self.clock.at(at));
+        if matches!(error, Error::Busy { .. }) && outage_s >= Some(ticket.arrival.at_s) {
+            self.scores.close(ticket, Some(Ending::Excused));
+        }
+    }
+}

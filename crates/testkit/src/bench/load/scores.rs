@@ -1,0 +1,82 @@
+//! Where all of one generator's members report how they fared.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use commonware_utils::sync::Mutex;
+
+use super::{Arrival, Ending};
+use crate::bench::{
+    Setup, clock::Clock, limits::EXAMPLES_MAX, results::ClientResults, workload::Kind,
+};
+
+/// The results so far.
+pub struct Scores {
+    setup: Setup,
+    clock: Clock,
+    results: Mutex<ClientResults>,
+    open: AtomicUsize,
+}
+
+/// A request's claim on the tally. Only the first way in which it ends counts.
+pub struct Ticket {
+    pub arrival: Arrival,
+    /// When its member gives up for good.
+    pub deadline_s: f64,
+    is_open: AtomicBool,
+}
+
+impl Scores {
+    pub fn new(setup: Setup, clock: Clock) -> Self {
+        Self { setup, clock, results: Mutex::default(), open: AtomicUsize::new(0) }
+    }
+
+    /// Counts a request that is due.
+    pub fn open(&self, arrival: Arrival) -> Ticket {
+        self.open.fetch_add(1, Relaxed);
+        self.results.lock().tally.begin(&self.setup.workload, arrival);
+        Ticket { arrival, deadline_s: self.setup.healed_s(), is_open: AtomicBool::new(true) }
+    }
+
+    /// Notes that a member is about to send the request.
+    pub fn sending(&self, ticket: &Ticket) {
+        let lag_s = self.clock.now_s() - ticket.arrival.at_s;
+        self.results.lock().tally.lag.end(lag_s);
+    }
+
+    /// Without an ending, or after the end of the run, the request stays infinitely slow.
+    pub fn close(&self, ticket: &Ticket, ending: Option<Ending>) {
+        if !ticket.is_open.swap(false, Relaxed) {
+            return;
+        }
+        let now_s = self.clock.now_s();
+        if let Some(ending) = ending.filter(|_| now_s <= self.setup.drained_s()) {
+            self.results.lock().tally.end(&self.setup.workload, ticket.arrival, ending, now_s);
+        }
+        self.open.fetch_sub(1, Relaxed);
+    }
+
+    /// How many tickets are open.
+    pub fn waiting(&self) -> usize {
+        self.open.load(Relaxed)
+    }
+
+    pub fn wrong_answer(&self, what: String) {
+        let mut results = self.results.lock();
+        results.wrong_answers += 1;
+        if results.wrong_answers <= EXAMPLES_MAX {
+            results.failures.push(what);
+        }
+    }
+
+    pub fn update<T>(&self, update: impl FnOnce(&mut ClientResults) -> T) -> T {
+        update(&mut self.results.lock())
+    }
+}
+
+impl Ticket {
+    /// For a request that comes after the workload.
+    pub fn uncounted(setup: &Setup) -> Self {
+        let arrival = Arrival { kind: Kind::Reissue, at_s: setup.drained_s() };
+        Self { arrival, deadline_s: setup.closed_s(), is_open: AtomicBool::new(false) }
+    }
+}

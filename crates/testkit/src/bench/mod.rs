@@ -1,0 +1,36 @@
+//! Runs a [`Workload`] against real processes, checks every answer, and reports what it took.
+//!
+//! A run is made of [`Part`]s: the reserve, guardians, gateways and load generators. One machine
+//! may play them all, or each of several machines some. Machines share nothing but a [`Setup`] and
+//! a start time, and nothing tells them what to do: each works out from the seed what it needs.
+//!
+//! - `prepare` makes the opening state and the requests, with dealt keys.
+//! - `servers` runs the processes and the links between them, and causes the faults.
+//! - `load` sends the requests on time and checks the answers, with public keys only.
+//! - `report` turns the [`Results`] of all parts into figures and a verdict.
+//!
+//! `docs/benchmarks.md` gives the commands, and `workloads/README.md` the meaning of each figure.
+
+mod clock;
+mod folder;
+mod limits;
+mod load;
+mod prepare;
+mod progress;
+mod report;
+mod results;
+mod run;
+mod search;
+mod seed;
+mod servers;
+mod setup;
+mod watch;
+mod workload;
+
+pub use report::Report;
+pub use results::Results;
+pub use run::Run;
+pub use search::highest_rate;
+pub use seed::Seed;
+pub use setup::{Hosts, Machine, Part, Setup};
+pub use workload::Workload;

@@ -1,0 +1,20 @@
+//! All that is made before a run, with dealt keys: the opening state, and the requests.
+//!
+//! Guardians get the opening state and nothing else. They first see a request when it is due.
+
+mod arrivals;
+mod job;
+mod opening;
+mod outputs;
+mod pattern;
+mod plan;
+mod preload;
+pub mod tape;
+mod workshop;
+
+pub use job::{Errand, Job, Prepared};
+pub use opening::{backing, books, deposit, initialize_guardians};
+pub use outputs::{Outputs, OutputsName};
+pub use plan::{Plan, outstanding};
+pub use preload::serials as preloaded_serials;
+pub use workshop::{Workshop, member_key, tag_key};

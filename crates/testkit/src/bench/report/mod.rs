@@ -1,0 +1,195 @@
+//! The figures of a run, and the verdict on it.
+
+mod html;
+mod table;
+mod verdict;
+
+use std::collections::BTreeMap;
+
+use harbormint_protocol::GuardianId;
+use serde::Serialize;
+
+use super::{
+    Part, Results,
+    limits::{CALM_BEFORE_REJOIN_S, SLOWDOWN_GRACE_MS},
+    load::{Count, Waits},
+    results::{Rejoin, Struck, Usage},
+    workload::Kind,
+};
+
+/// JSON has no infinity, and `null` means that a figure does not apply. So this stands in.
+const NEVER: f64 = f64::MAX;
+
+/// What a run has shown. Its `Display` form is a table, and its serde form the `--report` file.
+#[derive(Clone, Debug, Default, Serialize)]
+#[allow(missing_docs, reason = "`workloads/README.md` defines each figure")]
+pub struct Report {
+    pub name: String,
+    pub seed: u64,
+    pub passed: bool,
+    pub failures: Vec<String>,
+    pub requests_per_s: Option<f64>,
+    pub reissues_per_s: Option<f64>,
+    pub notes_in_per_s: Option<f64>,
+    pub notes_out_per_s: Option<f64>,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub max_ms: Option<f64>,
+    pub completed: Option<f64>,
+    pub longest_stall_ms: Option<f64>,
+    pub wrong_answers: u64,
+    pub liars: Vec<GuardianId>,
+    pub blame_s: Option<f64>,
+    pub rejoin_s: Option<f64>,
+    pub rejoin_slowdown: Option<f64>,
+    pub guardian_cpu_us_per_request: Option<f64>,
+    pub stage_cpu_us_per_request: BTreeMap<String, f64>,
+    pub guardian_rss_mb: Option<f64>,
+    pub gateway_cpu_us_per_request: Option<f64>,
+    pub generator_lag_p99_ms: Option<f64>,
+    pub notes_respent: u64,
+    history: Vec<String>,
+    kinds: BTreeMap<Kind, Count>,
+    processes: Vec<Usage>,
+    faults: Vec<Struck>,
+    timeline: Vec<Moment>,
+}
+
+/// One second of the timeline.
+#[derive(Clone, Debug, Serialize)]
+struct Moment {
+    second: usize,
+    measured: bool,
+    sent: u64,
+    reissued: u64,
+    p50_ms: Option<f64>,
+    p99_ms: Option<f64>,
+    max_ms: Option<f64>,
+}
+
+impl Report {
+    /// Works out the figures, and holds them against the workload's `[expect]`.
+    pub fn of(results: &Results) -> Self {
+        let Results { setup, clients, servers, .. } = results;
+        let (workload, tally) = (&setup.workload, &clients.tally);
+        let seconds: f64 = workload.measured().iter().map(|span| span.end - span.start).sum();
+        let per_s = |count: u64| ratio(count as f64, seconds);
+        let requests: u64 = tally.kinds.values().map(|count| count.sent).sum();
+        let us_per_request = |cpu_s: f64| ratio(cpu_s * 1e6, requests as f64);
+
+        let honest = || tally.kinds.iter().filter(|(kind, _)| kind.is_honest());
+        let owed: u64 = honest().map(|(_, count)| count.sent).sum();
+        let completed: u64 = honest().map(|(_, count)| count.answered + count.excused).sum();
+        let stalls = workload.measured().into_iter().map(|span| tally.longest_stall_ms(span));
+        let has_reissues = tally.kinds.contains_key(&Kind::Reissue);
+
+        let guardians = || servers.usage.iter().filter(|u| matches!(u.part, Part::Guardian(_)));
+        let gateways = || servers.usage.iter().filter(|u| matches!(u.part, Part::Gateway(_)));
+        let busiest = guardians().max_by(|a, b| a.cpu_s.total_cmp(&b.cpu_s));
+        let stages = busiest.iter().flat_map(|usage| &usage.stage_cpu_s);
+        let blames = blame_s(results);
+        let rejoin_s = |r: &Rejoin| r.rejoined_s.map_or(NEVER, |back| back - r.restarted_s);
+
+        let mut report = Self {
+            name: workload.name.clone(),
+            seed: setup.seed.0,
+            passed: false,
+            failures: Vec::new(),
+            requests_per_s: per_s(requests),
+            reissues_per_s: per_s(tally.flow.reissues),
+            notes_in_per_s: per_s(tally.flow.notes_in),
+            notes_out_per_s: per_s(tally.flow.notes_out),
+            p50_ms: quantile_ms(&tally.waits, 0.5),
+            p99_ms: quantile_ms(&tally.waits, 0.99),
+            max_ms: quantile_ms(&tally.waits, 1.0),
+            completed: ratio(completed as f64, owed as f64),
+            longest_stall_ms: stalls.max().filter(|_| has_reissues).map(|ms| ms as f64),
+            wrong_answers: clients.wrong_answers,
+            liars: blames.keys().copied().collect(),
+            blame_s: worst(blames.values().flatten().copied()),
+            rejoin_s: worst(servers.rejoins.iter().map(rejoin_s)),
+            rejoin_slowdown: worst(servers.rejoins.iter().filter_map(|r| slowdown(results, r))),
+            guardian_cpu_us_per_request: busiest.and_then(|usage| us_per_request(usage.cpu_s)),
+            stage_cpu_us_per_request: stages
+                .filter_map(|(stage, cpu_s)| Some((stage.clone(), us_per_request(*cpu_s)?)))
+                .collect(),
+            guardian_rss_mb: worst(guardians().map(|usage| usage.rss_mb)),
+            gateway_cpu_us_per_request: (gateways().map(|usage| usage.cpu_s))
+                .reduce(|a, b| a + b)
+                .and_then(us_per_request),
+            generator_lag_p99_ms: quantile_ms(&tally.lag, 0.99),
+            notes_respent: clients.notes_respent,
+            history: clients.history.clone(),
+            kinds: tally.kinds.clone(),
+            processes: servers.usage.clone(),
+            faults: servers.faults.values().cloned().collect(),
+            timeline: timeline(results),
+        };
+        report.failures = verdict::failures(results, &report);
+        report.passed = report.failures.is_empty();
+        report
+    }
+}
+
+fn timeline(Results { setup, clients, .. }: &Results) -> Vec<Moment> {
+    let seconds = clients.tally.seconds.iter().enumerate();
+    let moments = seconds.map(|(second, counts)| Moment {
+        second,
+        measured: setup.workload.is_measured(second as f64 + 0.5),
+        sent: counts.sent,
+        reissued: counts.reissued,
+        p50_ms: quantile_ms(&counts.waits, 0.5),
+        p99_ms: quantile_ms(&counts.waits, 0.99),
+        max_ms: quantile_ms(&counts.waits, 1.0),
+    });
+    moments.collect()
+}
+
+/// For each liar, the time from its first lie to the first proof.
+///
+/// If no client says when it was lied to, the fault's start stands in, which is never later.
+fn blame_s(Results { clients, servers, .. }: &Results) -> BTreeMap<GuardianId, Option<f64>> {
+    let of = |liar: GuardianId| {
+        let blames = || clients.blames.iter().filter(move |blame| blame.guardian == liar);
+        let cheated = servers.faults.values().filter(|fault| fault.kind.is_dishonest());
+        let cheated = cheated.filter(|fault| fault.guardians.contains(&liar));
+        let lied = (blames().filter_map(|blame| blame.lied_at_s).reduce(f64::min))
+            .or_else(|| cheated.map(|fault| fault.start_s).reduce(f64::min))?;
+        Some(blames().map(|blame| blame.proved_at_s).reduce(f64::min)? - lied)
+    };
+    clients.blames.iter().map(|blame| (blame.guardian, of(blame.guardian))).collect()
+}
+
+/// The p99 during a catch-up, less the grace, over the p99 just before it.
+fn slowdown(Results { setup, clients, .. }: &Results, rejoin: &Rejoin) -> Option<f64> {
+    let p99_ms = |seconds: std::ops::Range<usize>| {
+        let mut waits = Waits::default();
+        for (second, counts) in clients.tally.seconds.iter().enumerate() {
+            if seconds.contains(&second) && setup.workload.is_measured(second as f64 + 0.5) {
+                waits.merge(&counts.waits);
+            }
+        }
+        waits.quantile_ms(0.99)
+    };
+    let start = rejoin.restarted_s as usize;
+    let end = rejoin.rejoined_s.map_or(usize::MAX, |back| back as usize + 1);
+    let before = p99_ms(start.saturating_sub(CALM_BEFORE_REJOIN_S)..start)?;
+    let during = p99_ms(start..end)?;
+    let graced = (during - SLOWDOWN_GRACE_MS).max(during.min(before));
+    before.is_finite().then(|| (graced / before).min(NEVER))
+}
+
+fn quantile_ms(waits: &Waits, fraction: f64) -> Option<f64> {
+    waits.quantile_ms(fraction).map(|ms| ms.min(NEVER))
+}
+
+fn ratio(part: f64, whole: f64) -> Option<f64> {
+    (whole > 0.0).then(|| part / whole)
+}
+
+fn worst(figures: impl Iterator<Item = f64>) -> Option<f64> {
+    figures.reduce(f64::max)
+}
+
+#[cfg(test)]
+mod tests;

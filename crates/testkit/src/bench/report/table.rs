@@ -1,0 +1,73 @@
+//! The report as text.
+
+use std::fmt;
+
+use harbormint_protocol::GuardianId;
+
+use super::{NEVER, Report};
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}, seed {}\n", self.name, self.seed)?;
+        let mut row = |name: &str, value: Option<f64>, decimals, unit: &str| match value {
+            Some(_) => writeln!(f, "  {name:<26}{:>12} {unit}", figure(value, decimals)),
+            None => Ok(()),
+        };
+        row("requests sent", self.requests_per_s, 1, "a second")?;
+        row("reissues completed", self.reissues_per_s, 1, "a second")?;
+        row("notes in", self.notes_in_per_s, 1, "a second")?;
+        row("notes out", self.notes_out_per_s, 1, "a second")?;
+        row("latency, p50", self.p50_ms, 1, "ms")?;
+        row("latency, p99", self.p99_ms, 1, "ms")?;
+        row("latency, worst", self.max_ms, 1, "ms")?;
+        row("longest stall", self.longest_stall_ms, 0, "ms")?;
+        row("completed", self.completed.map(|part| part * 100.0), 4, "% of honest requests")?;
+        row("from lie to proof", self.blame_s, 2, "s")?;
+        row("from restart to service", self.rejoin_s, 2, "s")?;
+        row("slowdown meanwhile", self.rejoin_slowdown, 2, "times")?;
+        row("busiest guardian's CPU", self.guardian_cpu_us_per_request, 0, "µs a request")?;
+        for (stage, us) in &self.stage_cpu_us_per_request {
+            row(&format!("  {stage}"), Some(*us), 0, "µs a request")?;
+        }
+        row("largest guardian's memory", self.guardian_rss_mb, 0, "MB")?;
+        row("gateways' CPU", self.gateway_cpu_us_per_request, 0, "µs a request")?;
+        row("generator's lag, p99", self.generator_lag_p99_ms, 1, "ms")?;
+        row("spent after the run", Some(self.notes_respent as f64), 0, "new notes")?;
+        writeln!(f, "  {:<26}{:>12}", "wrong answers", self.wrong_answers)?;
+        writeln!(f, "  {:<26}{:>12}", "liars", list(&self.liars))?;
+
+        writeln!(f, "\n  {:<14}{:>12}{:>12}{:>12}", "", "sent", "answered", "try later")?;
+        for (kind, count) in &self.kinds {
+            let kind = kind.to_string();
+            writeln!(
+                f,
+                "  {kind:<14}{:>12}{:>12}{:>12}",
+                count.sent, count.answered, count.excused
+            )?;
+        }
+        for (index, fault) in self.faults.iter().enumerate() {
+            let gap = if index == 0 { "\n" } else { "" };
+            let (start_s, end_s, guardians) = (fault.start_s, fault.end_s, list(&fault.guardians));
+            writeln!(f, "{gap}  {start_s:6.1} s to {end_s:6.1} s  {} {guardians}", fault.kind)?;
+        }
+        for checked in &self.history {
+            writeln!(f)?;
+            checked.lines().try_for_each(|line| writeln!(f, "  {line}"))?;
+        }
+
+        writeln!(f, "\n{}", if self.passed { "PASSED" } else { "FAILED" })?;
+        self.failures.iter().try_for_each(|failure| writeln!(f, "  {failure}"))
+    }
+}
+
+pub fn figure(value: Option<f64>, decimals: usize) -> String {
+    match value {
+        None => "-".into(),
+        Some(NEVER) => "infinite".into(),
+        Some(value) => format!("{value:.decimals$}"),
+    }
+}
+
+pub fn list(guardians: &[GuardianId]) -> String {
+    format!("{:?}", guardians.iter().map(|guardian| guardian.0).collect::<Vec<_>>())
+}

@@ -1,0 +1,106 @@
+//! Made-up runs whose figures are known, and a way to miss each expectation.
+
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::bench::{
+    Seed, Setup,
+    load::{Arrival, Ending},
+    results::{Blame, ClientResults, ServerResults},
+    workload::{FaultKind, tests::minimal},
+};
+
+/// One of two generators. Together they send a reissue every 10 ms for 20 s, of which the last ten
+/// are not measured. Each is answered after `wait_s` of the second at which it was due.
+fn part(number: u8, expect: &str, wait_s: impl Fn(f64) -> Option<f64>) -> Results {
+    let more = format!("[[phase]]\nseconds = 10\nrate = 100\nmeasured = false\n[expect]\n{expect}");
+    let setup = Setup { workload: minimal(&more).unwrap(), seed: Seed(1), generators: 2 };
+    let mut clients = ClientResults::default();
+    for tick in (u32::from(number)..2000).step_by(2) {
+        let arrival = Arrival { kind: Kind::Reissue, at_s: f64::from(tick) / 100.0 + 0.0005 };
+        clients.tally.begin(&setup.workload, arrival);
+        clients.tally.lag.end(0.001);
+        if let Some(wait_s) = wait_s(arrival.at_s) {
+            let ending = Ending::Answered { notes_in: 2, notes_out: 3 };
+            clients.tally.end(&setup.workload, arrival, ending, arrival.at_s + wait_s);
+        }
+    }
+    let [present, absent] = [number, 1 - number].map(|n| BTreeSet::from([Part::Generator(n)]));
+    Results { setup, present, absent, clients, servers: ServerResults::default() }
+}
+
+fn run(expect: &str, wait_s: impl Fn(f64) -> Option<f64>) -> Results {
+    let file = serde_json::to_vec(&part(1, expect, &wait_s)).unwrap();
+    part(0, expect, &wait_s).merge(serde_json::from_slice(&file).unwrap()).unwrap()
+}
+
+fn fails_with(results: &Results, reason: &str) {
+    let Report { passed, failures, .. } = Report::of(results);
+    assert!(!passed && failures.len() == 1 && failures[0].contains(reason), "{failures:?}");
+}
+
+#[test]
+fn parts_add_up_and_unmeasured_phases_stay_out() {
+    let expect = "p99_ms = 101\ncompleted = 1\nlongest_stall_ms = 100\nliars = []\nrejoin_s = 1";
+    let report = Report::of(&run(expect, |at_s| (at_s < 10.0).then_some(0.1)));
+    assert_eq!(report.failures, [""; 0]);
+    assert_eq!((report.reissues_per_s, report.notes_out_per_s), (Some(99.0), Some(297.0)));
+    assert_eq!((report.completed, report.rejoin_s), (Some(1.0), None));
+    assert_eq!(report.timeline[15].p50_ms, Some(NEVER));
+    assert!(!report.html().contains("NaN"));
+}
+
+#[test]
+fn a_lost_request_is_infinitely_slow() {
+    let lossy = |at_s: f64| (!(5.0..5.11).contains(&at_s)).then_some(0.1);
+    fails_with(&run("p99_ms = 1e9", lossy), "p99_ms is infinite");
+    fails_with(&run("completed = 0.99", lossy), "completed is 0.989");
+    fails_with(&run("longest_stall_ms = 119", lossy), "longest_stall_ms is 120");
+}
+
+#[test]
+fn a_missing_part_a_wrong_answer_or_a_late_generator_fails_any_run() {
+    fails_with(&part(0, "", |_| Some(0.1)), "generator-1");
+
+    let mut results = run("", |_| Some(0.1));
+    assert!(results.clone().merge(part(0, "", |_| None)).is_err());
+    results.clients.wrong_answers = 1;
+    fails_with(&results, "wrong answers");
+    results.clients.wrong_answers = 0;
+    for _ in 0..21 {
+        results.clients.tally.lag.begin();
+        results.clients.tally.lag.end(0.2);
+    }
+    fails_with(&results, "fell behind");
+}
+
+#[test]
+fn blame_runs_from_the_first_lie_to_the_first_proof() {
+    let guardian = GuardianId(1);
+    let mut results = run("liars = [1]\nblame_s = 1", |_| Some(0.1));
+    fails_with(&results, "liars are []");
+
+    let (kind, guardians) = (FaultKind::BadShares, vec![guardian]);
+    results.servers.faults.insert(0, Struck { kind, guardians, start_s: 2.0, end_s: 9.0 });
+    results.clients.blames.push(Blame { guardian, lied_at_s: None, proved_at_s: 4.0 });
+    fails_with(&results, "blame_s is 2.00");
+    results.clients.blames.push(Blame { guardian, lied_at_s: Some(3.5), proved_at_s: 4.5 });
+    assert_eq!(Report::of(&results).blame_s, Some(0.5));
+}
+
+#[test]
+fn a_rejoin_is_held_to_its_time_and_to_the_latency_before_it() {
+    let rejoining = |expect, during_s, rejoined_s| {
+        let mut results = run(expect, |at_s| Some(if at_s < 5.0 { 0.1 } else { during_s }));
+        results.servers.rejoins.push(Rejoin {
+            guardian: GuardianId(0),
+            restarted_s: 5.0,
+            rejoined_s,
+        });
+        results
+    };
+    assert!(Report::of(&rejoining("rejoin_slowdown = 1.1", 0.118, Some(7.0))).passed);
+    fails_with(&rejoining("rejoin_slowdown = 1.1", 0.125, Some(7.0)), "rejoin_slowdown is 1.1");
+    fails_with(&rejoining("rejoin_s = 1", 0.1, Some(7.0)), "rejoin_s is 2.00");
+    fails_with(&rejoining("rejoin_s = 1", 0.1, None), "rejoin_s is infinite");
+}

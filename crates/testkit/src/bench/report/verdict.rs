@@ -1,0 +1,51 @@
+//! Every reason for which a run fails.
+
+use super::{Report, table::figure};
+use crate::bench::{Results, limits::GENERATOR_LAG_P99_MS_MAX};
+
+impl Report {
+    /// Whether the load was not the workload's, because the generator could not keep up.
+    pub fn generator_fell_behind(&self) -> bool {
+        self.generator_lag_p99_ms.is_some_and(|lag| lag > GENERATOR_LAG_P99_MS_MAX)
+    }
+}
+
+/// A figure that does not apply misses no expectation.
+pub fn failures(results: &Results, report: &Report) -> Vec<String> {
+    let expect = &results.setup.workload.expect;
+    let mut failures: Vec<_> = results.failures().cloned().collect();
+    failures.extend(results.absent.iter().map(|part| format!("there are no results of {part}")));
+    if report.wrong_answers > 0 {
+        failures.push(format!("wrong answers: {}", report.wrong_answers));
+    }
+    if report.generator_fell_behind() {
+        let lag = figure(report.generator_lag_p99_ms, 0);
+        failures.push(format!("the generator fell behind: it sent 1% over {lag} ms late"));
+    }
+
+    for (name, found, limit) in [
+        ("p99_ms", report.p99_ms, expect.p99_ms),
+        ("longest_stall_ms", report.longest_stall_ms, expect.longest_stall_ms),
+        ("blame_s", report.blame_s, expect.blame_s),
+        ("rejoin_s", report.rejoin_s, expect.rejoin_s),
+        ("rejoin_slowdown", report.rejoin_slowdown, expect.rejoin_slowdown),
+    ] {
+        if let Some(limit) = limit.filter(|limit| found.is_some_and(|found| found > *limit)) {
+            failures.push(format!("{name} is {}, and may be {limit}", figure(found, 2)));
+        }
+    }
+    if let (Some(found), Some(least)) = (report.completed, expect.completed)
+        && found < least
+    {
+        failures.push(format!("completed is {found}, and must be {least}"));
+    }
+    if let Some(mut expected) = expect.liars.clone() {
+        expected.sort();
+        expected.dedup();
+        if report.liars != expected {
+            let [found, expected] = [&report.liars, &expected].map(|list| super::table::list(list));
+            failures.push(format!("liars are {found}, and must be {expected}"));
+        }
+    }
+    failures
+}

@@ -1,0 +1,150 @@
+//! What the parts of a run have seen. Each writes a small file, and the files add up.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use harbormint_protocol::GuardianId;
+use serde::{Deserialize, Serialize};
+
+use super::{Part, Setup, load::Tally, workload::FaultKind};
+
+/// The raw findings of some parts of a run, of which a [`Report`](super::Report) is made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Results {
+    pub(super) setup: Setup,
+    /// The parts that have reported, and those that have not.
+    pub(super) present: BTreeSet<Part>,
+    pub(super) absent: BTreeSet<Part>,
+    pub(super) clients: ClientResults,
+    pub(super) servers: ServerResults,
+}
+
+/// What load generators have seen.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClientResults {
+    pub tally: Tally,
+    pub wrong_answers: u64,
+    /// The first few wrong answers, and whatever else fails the run.
+    pub failures: Vec<String>,
+    pub blames: Vec<Blame>,
+    /// What the history checker says of each record.
+    pub history: Vec<String>,
+    /// New notes that were unblinded, verified and spent after the run.
+    pub notes_respent: u64,
+}
+
+/// What the machines that run guardians, gateways and the reserve have seen.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ServerResults {
+    pub usage: Vec<Usage>,
+    /// By the fault's number.
+    pub faults: BTreeMap<usize, Struck>,
+    pub rejoins: Vec<Rejoin>,
+    pub failures: Vec<String>,
+}
+
+/// A valid proof against a guardian.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Blame {
+    pub guardian: GuardianId,
+    /// When a client received the lie, if that client says so.
+    pub lied_at_s: Option<f64>,
+    pub proved_at_s: f64,
+}
+
+/// What one process has used, over all its restarts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    pub part: Part,
+    /// In measured phases.
+    pub cpu_s: f64,
+    /// Of that, what a guardian's own metrics put down to each stage.
+    pub stage_cpu_s: BTreeMap<String, f64>,
+    /// The most that it ever held.
+    pub rss_mb: f64,
+}
+
+/// A fault as it happened.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Struck {
+    pub kind: FaultKind,
+    pub guardians: Vec<GuardianId>,
+    pub start_s: f64,
+    pub end_s: f64,
+}
+
+/// A guardian's way back from a restart.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rejoin {
+    pub guardian: GuardianId,
+    pub restarted_s: f64,
+    /// `None` if it never got there.
+    pub rejoined_s: Option<f64>,
+}
+
+impl Results {
+    /// Reads what [`Self::write`] wrote.
+    pub fn read(path: &Path) -> Result<Self> {
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+        read().with_context(|| format!("cannot read the results in {}", path.display()))
+    }
+
+    /// Writes them as JSON.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        let written = fs::write(path, serde_json::to_vec(self)?);
+        written.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Adds the results of other parts of the same run.
+    pub fn merge(mut self, other: Self) -> Result<Self> {
+        ensure!(self.setup == other.setup, "these results are not of one workload, rate and seed");
+        ensure!(self.present.is_disjoint(&other.present), "a part's results are given twice");
+        self.present.extend(other.present);
+        self.absent.extend(other.absent);
+        self.absent.retain(|part| !self.present.contains(part));
+        self.clients.merge(other.clients);
+        self.servers.merge(other.servers);
+        Ok(self)
+    }
+
+    /// Whether these parts saw anything that fails the run, whatever the others saw.
+    pub fn failures(&self) -> impl Iterator<Item = &String> {
+        self.clients.failures.iter().chain(&self.servers.failures)
+    }
+}
+
+impl ClientResults {
+    pub fn merge(&mut self, other: Self) {
+        self.tally.merge(&other.tally);
+        self.wrong_answers += other.wrong_answers;
+        self.failures.extend(other.failures);
+        self.blames.extend(other.blames);
+        self.history.extend(other.history);
+        self.notes_respent += other.notes_respent;
+    }
+}
+
+impl Struck {
+    /// The end of a fault that has not ended yet.
+    pub const LASTING: f64 = f64::MAX;
+}
+
+impl ServerResults {
+    fn merge(&mut self, other: Self) {
+        self.usage.extend(other.usage);
+        self.usage.sort_by_key(|usage| usage.part);
+        self.rejoins.extend(other.rejoins);
+        self.failures.extend(other.failures);
+        for (number, theirs) in other.faults {
+            // Each machine finds the leader for itself. If they differ, it was another workload.
+            if self.faults.entry(number).or_insert(theirs.clone()).guardians != theirs.guardians {
+                let number = number + 1;
+                self.failures.push(format!("the machines disagree on whom fault {number} hit"));
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Causes the workload's faults, by the clock.
+//!
+//! Every machine follows all of them, since each holds its own end of the links and each generator
+//! must know who is away. It touches only its own processes.
+
+use std::{collections::BTreeSet, fs, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use harbormint_protocol::GuardianId;
+
+use super::{Servers, links::Trouble};
+use crate::{
+    bench::{
+        Workload,
+        folder::copy_data,
+        results::{Rejoin, Struck},
+        workload::{Fault, FaultKind, Victims},
+    },
+    local::Node,
+};
+
+/// Fails, before any work is done, if the workload has a fault that cannot be caused.
+pub fn check_supported(workload: &Workload) -> Result<()> {
+    match workload.faults.iter().find(|fault| fault.kind.is_dishonest()) {
+        Some(Fault { kind, .. }) => {
+            bail!("the fault `{kind}` takes a guardian that cheats, and there is no such attacker")
+        }
+        None => Ok(()),
+    }
+}
+
+impl Servers<'_> {
+    /// Begins and ends the faults whose time has come. Those that are over already are skipped,
+    /// which happens when a machine is itself restarted in the middle of a run.
+    pub(super) fn follow_faults(&mut self, now_s: f64, is_healing: bool) -> Result<()> {
+        let mut has_changed = false;
+        for (number, fault) in self.setup.workload.faults.iter().enumerate() {
+            let is_due = !is_healing && now_s >= fault.start_s();
+            let is_over = is_healing || now_s >= fault.end_s();
+            let is_current = self.joined_s <= fault.end_s();
+            if is_due && is_current && !self.seen.faults.contains_key(&number) {
+                self.begin(number, fault, now_s)?;
+                has_changed = true;
+            }
+            if is_over && self.active.remove(&number) {
+                self.links.end(number);
+                self.seen.faults.entry(number).and_modify(|struck| struck.end_s = now_s);
+                has_changed = true;
+            }
+        }
+        if has_changed {
+            self.watch.set_faults(self.seen.faults.values().cloned().collect());
+            self.reconcile(now_s)?;
+        }
+        Ok(())
+    }
+
+    /// Copies the data of every guardian whose disk will be stale.
+    pub(super) fn keep_stale_disks(&mut self) -> Result<()> {
+        let faults = &self.setup.workload.faults;
+        for guardian in self.processes.local.federation().guardian_ids() {
+            let hits =
+                |fault: &Fault| fault.kind == FaultKind::StaleDisk && fault.may_hit(guardian);
+            let copy = self.folder.stale(guardian);
+            if self.processes.is_here(guardian) && faults.iter().any(hits) && !copy.exists() {
+                self.processes.set_paused(guardian, true)?;
+                copy_data(&self.folder.layout().data(Node::Guardian(guardian)), &copy)?;
+                self.processes.set_paused(guardian, false)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn begin(&mut self, number: usize, fault: &Fault, now_s: f64) -> Result<()> {
+        let mut candidates = self.processes.local.federation().guardian_ids();
+        let guardians = match &fault.guardians {
+            Victims::Listed(listed) => BTreeSet::from_iter(listed.clone()).into_iter().collect(),
+            Victims::Role(_) if fault.kind == FaultKind::Behind => {
+                Vec::from_iter(candidates.find(|guardian| fault.may_hit(*guardian)))
+            }
+            Victims::Role(_) => Vec::from_iter(self.watch.leader_or_any()),
+        };
+        match fault.kind {
+            FaultKind::Kill | FaultKind::Behind => self.processes.kill(&guardians)?,
+            FaultKind::WipeDisk | FaultKind::StaleDisk => {
+                self.processes.kill(&guardians)?;
+                for &guardian in guardians.iter().filter(|g| self.processes.is_here(**g)) {
+                    let replaced = self.replace_disk(number, fault.kind, guardian);
+                    replaced
+                        .with_context(|| format!("cannot replace guardian {guardian}'s data"))?;
+                }
+            }
+            FaultKind::Partition => self.links.begin(number, Trouble::Partition(guardians.clone())),
+            FaultKind::Slow => {
+                let delay = Duration::from_secs_f64(fault.delay_ms.unwrap_or(0.0) / 1000.0);
+                self.links.begin(number, Trouble::Slow(guardians.clone(), delay));
+            }
+            FaultKind::Pause => {}
+            kind => bail!("the fault `{kind}` cannot be caused"),
+        }
+        if fault.kind.kills() {
+            // A way back that is cut short has taken at least this long.
+            let cut = self.seen.rejoins.iter_mut().filter(|r| guardians.contains(&r.guardian));
+            cut.for_each(|rejoin| _ = rejoin.rejoined_s.get_or_insert(now_s));
+        }
+        let struck = Struck { kind: fault.kind, guardians, start_s: now_s, end_s: Struck::LASTING };
+        self.seen.faults.insert(number, struck);
+        self.active.insert(number);
+        Ok(())
+    }
+
+    fn replace_disk(&self, number: usize, kind: FaultKind, guardian: GuardianId) -> Result<()> {
+        let data = self.folder.layout().data(Node::Guardian(guardian));
+        fs::rename(&data, self.folder.discarded(number, guardian))?;
+        match kind {
+            FaultKind::StaleDisk => Ok(copy_data(&self.folder.stale(guardian), &data)?),
+            _ => Ok(fs::create_dir(&data)?),
+        }
+    }
+
+    /// Faults may overlap, so a guardian runs, or is awake, only when none says otherwise.
+    fn reconcile(&mut self, now_s: f64) -> Result<()> {
+        for guardian in self.processes.local.federation().guardian_ids() {
+            let faults = self.active.iter().map(|number| &self.seen.faults[number]);
+            let own = faults.filter(|struck| struck.guardians.contains(&guardian));
+            let kinds: Vec<_> = own.map(|struck| struck.kind).collect();
+            if !kinds.iter().any(|kind| kind.kills())
+                && self.processes.start(Node::Guardian(guardian))?
+            {
+                self.seen.rejoins.push(Rejoin { guardian, restarted_s: now_s, rejoined_s: None });
+            }
+            self.processes.set_paused(guardian, kinds.contains(&FaultKind::Pause))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! What a process has used, by the kernel's account in `/proc` and by its own metrics.
+
+use std::{collections::BTreeMap, fs};
+
+use crate::bench::{Part, results::Usage};
+
+/// Adds up one part's usage over its restarts.
+pub struct Meter {
+    usage: Usage,
+    /// The last reading of the process that runs now.
+    cpu_s: f64,
+    stage_cpu_s: BTreeMap<String, f64>,
+}
+
+impl Meter {
+    pub fn new(part: Part) -> Self {
+        let usage = Usage { part, cpu_s: 0.0, stage_cpu_s: BTreeMap::new(), rss_mb: 0.0 };
+        Self { usage, cpu_s: 0.0, stage_cpu_s: BTreeMap::new() }
+    }
+
+    /// Takes a reading. The CPU time since the last one is kept only if it `counts`.
+    pub fn read(&mut self, pid: u32, metrics: Option<&str>, counts: bool) {
+        let advance = |last: &mut f64, now: f64| {
+            let used = now - std::mem::replace(last, now);
+            if counts { used } else { 0.0 }
+        };
+        if let Some(cpu_s) = cpu_s(pid) {
+            self.usage.cpu_s += advance(&mut self.cpu_s, cpu_s);
+        }
+        for (stage, cpu_s) in metrics.unwrap_or_default().lines().filter_map(stage_cpu_s) {
+            let used = advance(self.stage_cpu_s.entry(stage.into()).or_default(), cpu_s);
+            *self.usage.stage_cpu_s.entry(stage.into()).or_default() += used;
+        }
+        self.usage.rss_mb = self.usage.rss_mb.max(peak_rss_mb(pid).unwrap_or(0.0));
+    }
+
+    /// The next reading is of a new process.
+    pub fn restart(&mut self) {
+        (self.cpu_s, self.stage_cpu_s) = Default::default();
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.usage.clone()
+    }
+}
+
+fn cpu_s(pid: u32) -> Option<f64> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The second field is the program's name, which may hold spaces. Times are the 14th and 15th.
+    let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    let ticks: f64 = user_and_system.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<_>>()?;
+    Some(ticks / rustix::param::clock_ticks_per_second() as f64)
+}
+
+fn peak_rss_mb(pid: u32) -> Option<f64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))?;
+    Some(kib.trim().parse::<f64>().ok()? * 1024.0 / 1e6)
+}
+
+/// Reads a line like `harbormint_stage_cpu_seconds_total{stage="sign"} 1.5`.
+fn stage_cpu_s(line: &str) -> Option<(&str, f64)> {
+    let (name, rest) = line.split_once("{stage=\"")?;
+    let (stage, value) = rest.split_once("\"} ")?;
+    name.contains("cpu_seconds").then_some((stage, value.parse().ok()?))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_is_used_while_it_counts_is_kept() {
+        let (mut meter, pid) = (Meter::new(Part::Reserve), std::process::id());
+        let metrics = |cpu_s| format!("stage_cpu_seconds_total{{stage=\"sign\"}} {cpu_s}\n");
+        let spin = || {
+            let before = cpu_s(pid).unwrap();
+            while cpu_s(pid).unwrap() == before {}
+        };
+        spin();
+        meter.read(pid, Some(&metrics(5)), false);
+        assert_eq!(meter.usage().cpu_s, 0.0);
+        spin();
+        meter.read(pid, Some(&metrics(7)), true);
+        assert!(meter.usage().cpu_s > 0.0 && meter.usage().rss_mb > 1.0);
+        meter.restart();
+        meter.read(pid, Some(&metrics(1)), true);
+        assert_eq!(meter.usage().stage_cpu_s["sign"], 3.0);
+    }
+}

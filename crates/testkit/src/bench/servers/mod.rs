@@ -1,0 +1,211 @@
+//! The servers that one machine plays, the links that lead from them, and their faults.
+
+mod faults;
+mod links;
+mod meter;
+mod processes;
+
+use std::{collections::BTreeSet, thread, time::Instant};
+
+use anyhow::{Context, Result, ensure};
+use harbormint_protocol::{Amount, GuardianId};
+use harbormint_reserve::{Accounts, HttpReserve};
+use tokio::{net::TcpListener, runtime::Runtime};
+
+pub use faults::check_supported;
+
+use self::{
+    links::{End, Links},
+    processes::Processes,
+};
+use super::{
+    Machine, Part, Setup,
+    clock::Clock,
+    folder::Folder,
+    limits::{FAULT_TICK, LEAD_IN, POLL_INTERVAL, STARTUP_S},
+    prepare,
+    progress::say,
+    results::ServerResults,
+    watch::Watch,
+    workload::{FaultKind, Network},
+};
+use crate::local::{Local, Node, Ports};
+
+/// Dropping this kills the processes.
+pub struct Servers<'a> {
+    setup: &'a Setup,
+    folder: &'a Folder,
+    watch: Watch,
+    processes: Processes,
+    links: Links,
+    /// The numbers of the faults that last now.
+    active: BTreeSet<usize>,
+    /// When this machine began to follow the run.
+    joined_s: f64,
+    seen: ServerResults,
+    /// For the proxies alone, so that a busy generator does not delay the guardians' packets.
+    runtime: Runtime,
+    /// Where guardians listen for clients when a proxy has taken their place.
+    spare_ports: Ports,
+}
+
+impl<'a> Servers<'a> {
+    /// Starts this machine's processes, but for guardians that are behind. Waits for none.
+    pub fn start(
+        setup: &'a Setup,
+        Machine { parts, adds_delay, .. }: &Machine,
+        folder: &'a Folder,
+        watch: Watch,
+        local: Local,
+    ) -> Result<Self> {
+        let network = if *adds_delay { setup.workload.network } else { Network::default() };
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let workers = parts.iter().filter_map(Part::guardian).count().div_ceil(2).max(2);
+        let mut servers = Self {
+            setup,
+            folder,
+            watch,
+            processes: Processes::new(local, parts),
+            links: Links::new(network),
+            active: BTreeSet::new(),
+            joined_s: 0.0,
+            seen: ServerResults::default(),
+            runtime: runtime.worker_threads(workers).thread_name("links").enable_all().build()?,
+            spare_ports: Ports::any()?,
+        };
+        let has = |kind| setup.workload.faults.iter().any(|fault| fault.kind == kind);
+        for guardian in parts.iter().filter_map(Part::guardian) {
+            if network != Network::default() || has(FaultKind::Partition) || has(FaultKind::Slow) {
+                servers.proxy_peers(guardian)?;
+            }
+            if has(FaultKind::Slow) {
+                servers.proxy_clients(guardian)?;
+            }
+        }
+        for node in servers.processes.nodes() {
+            if !matches!(node, Node::Guardian(id) if setup.workload.missed_by(id).is_some()) {
+                servers.processes.start(node)?;
+            }
+        }
+        Ok(servers)
+    }
+
+    /// Puts the backing of the prepared notes into the reserve, if that is on this machine.
+    pub fn back(&mut self, outstanding: Amount) -> Result<()> {
+        if !self.processes.nodes().contains(&Node::Reserve) || outstanding == Amount::ZERO {
+            return Ok(());
+        }
+        let local = &mut self.processes.local;
+        local.wait_until_ready(Node::Reserve)?;
+        let reserve = HttpReserve::new(local.federation(), None);
+        let transfers = prepare::backing(self.setup.seed, local.federation(), outstanding);
+        self.runtime.block_on(async {
+            reserve.register().await?;
+            for transfer in transfers {
+                reserve.transfer(transfer).await?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Waits until the whole federation serves. It must all be on this machine.
+    pub fn wait_until_ready(&mut self) -> Result<()> {
+        let began = Instant::now();
+        while !self.watch.is_ready(&self.setup.workload) {
+            self.processes.local.check_running()?;
+            ensure!(began.elapsed().as_secs_f64() < STARTUP_S, "the guardians did not get ready");
+            thread::sleep(POLL_INTERVAL);
+        }
+        let gateways = self.processes.nodes().into_iter().filter(|n| matches!(n, Node::Gateway(_)));
+        gateways.into_iter().try_for_each(|node| self.processes.local.wait_until_ready(node))
+    }
+
+    /// Follows the run until its faults have ended and this machine's guardians are back.
+    ///
+    /// `is_drained` tells when no answer that counts is outstanding, so that healing may begin early.
+    pub fn follow(&mut self, clock: Clock, is_drained: impl Fn() -> bool) {
+        self.joined_s = clock.now_s();
+        self.wait_until(clock, -LEAD_IN.as_secs_f64() / 2.0);
+        let mut caused = self.keep_stale_disks().context("cannot copy a guardian's data");
+        loop {
+            self.wait_until(clock, clock.now_s() + FAULT_TICK.as_secs_f64());
+            let now_s = clock.now_s();
+            let is_healing = now_s >= self.setup.drained_s() || is_drained();
+            caused = caused.and_then(|()| self.follow_faults(now_s, is_healing));
+            self.processes.set_measuring(self.setup.workload.is_measured(now_s));
+            if self.note_rejoins(clock) && is_healing || now_s >= self.setup.healed_s() {
+                break;
+            }
+        }
+        self.fail_on(caused);
+    }
+
+    /// Sleeps, and meanwhile takes note of any process that ends by itself.
+    pub fn wait_until(&mut self, clock: Clock, at_s: f64) {
+        while clock.now_s() < at_s {
+            thread::sleep(clock.until(at_s).min(POLL_INTERVAL));
+            self.note_crashes();
+        }
+    }
+
+    pub fn results(&mut self) -> ServerResults {
+        self.note_crashes();
+        ServerResults { usage: self.processes.usage(), ..self.seen.clone() }
+    }
+
+    /// Returns whether every guardian that was restarted is back.
+    fn note_rejoins(&mut self, clock: Clock) -> bool {
+        for rejoin in self.seen.rejoins.iter_mut().filter(|rejoin| rejoin.rejoined_s.is_none()) {
+            let live_s = self.watch.live(rejoin.guardian).map(|(_, asked)| clock.at(asked));
+            rejoin.rejoined_s = live_s.filter(|live_s| *live_s > rejoin.restarted_s);
+        }
+        self.seen.rejoins.iter().all(|rejoin| rejoin.rejoined_s.is_some())
+    }
+
+    fn note_crashes(&mut self) {
+        let running = self.processes.local.check_running();
+        if running.is_err() {
+            self.processes.local.take_ended();
+        }
+        self.fail_on(running);
+    }
+
+    fn fail_on(&mut self, outcome: Result<()>) {
+        if let Err(error) = outcome {
+            say(format_args!("{error:#}"));
+            self.seen.failures.push(format!("{error:#}"));
+        }
+    }
+
+    /// Has `guardian` dial each of its peers through a proxy on its own machine.
+    fn proxy_peers(&mut self, guardian: GuardianId) -> Result<()> {
+        let roster = self.processes.local.federation().charter().guardians.clone();
+        let mut proxies = Vec::new();
+        for (peer, entry) in (0..).map(GuardianId).zip(roster) {
+            let listener = self.runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
+            proxies.push(listener.local_addr()?.to_string());
+            self.proxy(listener, Some(guardian), peer, entry.peer_address);
+        }
+        let flag = ["--peers".into(), proxies.join(",").into()];
+        self.processes.local.command_line(Node::Guardian(guardian)).extend(flag);
+        Ok(())
+    }
+
+    /// Puts a proxy where clients expect `guardian`.
+    fn proxy_clients(&mut self, guardian: GuardianId) -> Result<()> {
+        let public = self.processes.local.ports().guardian(guardian)[1];
+        let hidden = self.spare_ports.guardian(guardian)[1].to_string();
+        for argument in self.processes.local.command_line(Node::Guardian(guardian)) {
+            if *argument == *public.to_string() {
+                *argument = hidden.clone().into();
+            }
+        }
+        let listener = self.runtime.block_on(TcpListener::bind(public))?;
+        self.proxy(listener, None, guardian, hidden);
+        Ok(())
+    }
+
+    fn proxy(&self, listener: TcpListener, dialer: End, target: GuardianId, address: String) {
+        self.runtime.spawn(self.links.clone().proxy(listener, dialer, Some(target), address));
+    }
+}

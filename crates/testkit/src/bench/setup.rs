@@ -1,0 +1,203 @@
+//! What all machines of a run must agree on, and what is each one's own.
+
+use std::{collections::BTreeSet, fmt, path::PathBuf, str::FromStr};
+
+use anyhow::{Context, Result, bail, ensure};
+use harbormint_protocol::{Dealt, GuardianId};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Seed, Workload,
+    limits::{CLOSING_S, DRAIN_S, HEALING_S},
+};
+use crate::local::{GATEWAYS_MAX, Node, Ports};
+
+/// All that a run's keys, notes and requests follow from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Setup {
+    /// What is run.
+    pub workload: Workload,
+    /// The root of all that is random.
+    pub seed: Seed,
+    /// How many load generators share the rate.
+    pub generators: u8,
+}
+
+/// The host name or IP address of each server. Every server has ports of its own, so hosts may
+/// repeat.
+#[derive(Clone, Debug)]
+pub struct Hosts {
+    /// In roster order.
+    pub guardians: Vec<String>,
+    /// One for each gateway that is to run.
+    pub gateways: Vec<String>,
+    /// Of the reserve.
+    pub reserve: String,
+}
+
+/// One machine's share of a run.
+#[derive(Clone, Debug)]
+pub struct Machine {
+    /// The `harbormint` binary.
+    pub program: PathBuf,
+    /// Where all servers are.
+    pub hosts: Hosts,
+    /// The block of ports, which is the same on every host.
+    pub ports: Ports,
+    /// What this machine plays.
+    pub parts: BTreeSet<Part>,
+    /// In here it makes a folder for its data.
+    pub work_dir: PathBuf,
+    /// Where to keep the record, if it is to be kept.
+    pub record: Option<PathBuf>,
+    /// Whether `[network]` is to be imitated. A real network may bring its own delay.
+    pub adds_delay: bool,
+    /// How many connections each generator opens to the gateways. By default, enough for its rate.
+    pub connections: Option<usize>,
+}
+
+/// A role in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub enum Part {
+    /// The reserve.
+    Reserve,
+    /// A guardian, with its end of the links to the others.
+    Guardian(GuardianId),
+    /// A gateway, numbered from 0.
+    Gateway(u8),
+    /// A load generator, numbered from 0.
+    Generator(u8),
+}
+
+impl Setup {
+    /// Every part of the run.
+    pub fn parts(&self, hosts: &Hosts) -> BTreeSet<Part> {
+        let guardians = (0..self.workload.guardians as u8).map(GuardianId).map(Part::Guardian);
+        let gateways = (0..hosts.gateways.len() as u8).map(Part::Gateway);
+        let generators = (0..self.generators).map(Part::Generator);
+        guardians.chain(gateways).chain(generators).chain([Part::Reserve]).collect()
+    }
+
+    /// The second of the run after which answers no longer count, and all faults end.
+    pub(super) fn drained_s(&self) -> f64 {
+        self.workload.seconds() + DRAIN_S
+    }
+
+    /// By when every request must have ended, and every guardian be back.
+    pub(super) fn healed_s(&self) -> f64 {
+        self.drained_s() + HEALING_S.max(self.workload.expect.rejoin_s.unwrap_or(0.0))
+    }
+
+    /// By when no generator needs the servers any more.
+    pub(super) fn closed_s(&self) -> f64 {
+        self.healed_s() + CLOSING_S
+    }
+
+    pub(super) fn check(&self, Machine { hosts, parts, .. }: &Machine) -> Result<()> {
+        let guardians = self.workload.guardians;
+        ensure!(hosts.guardians.len() == guardians, "the workload has {guardians} guardians");
+        let gateways = 1..=GATEWAYS_MAX;
+        ensure!(gateways.contains(&hosts.gateways.len()), "a run has 1 to {GATEWAYS_MAX} gateways");
+        ensure!(self.generators > 0, "a run needs a generator");
+        match parts.difference(&self.parts(hosts)).next() {
+            Some(part) => bail!("this run has no {part}"),
+            None => Ok(()),
+        }
+    }
+
+    /// The federation's keys, and its file with these addresses.
+    pub(super) fn deal(&self, Machine { hosts, ports, .. }: &Machine) -> Result<Dealt> {
+        let rng = &mut self.seed.rng("keys", ());
+        Ok(Dealt::new(self.workload.guardians, rng, |charter| {
+            charter.reserve.url = format!("http://{}:{}", hosts.reserve, ports.reserve().port());
+            for ((number, guardian), host) in
+                (0..).zip(&mut charter.guardians).zip(&hosts.guardians)
+            {
+                let [peers, clients, http] = ports.guardian(GuardianId(number)).map(|at| at.port());
+                guardian.peer_address = format!("{host}:{peers}");
+                guardian.client_address = format!("{host}:{clients}");
+                guardian.url = format!("http://{host}:{http}");
+            }
+        })?)
+    }
+}
+
+impl Hosts {
+    /// Everything on this machine.
+    pub fn loopback(guardians: usize, gateways: usize) -> Self {
+        let here = String::from("127.0.0.1");
+        Self {
+            guardians: vec![here.clone(); guardians],
+            gateways: vec![here.clone(); gateways],
+            reserve: here,
+        }
+    }
+}
+
+impl Machine {
+    pub(super) fn gateway_urls(&self) -> Vec<String> {
+        let url = |(number, host)| format!("http://{host}:{}", self.ports.gateway(number).port());
+        self.hosts.gateways.iter().enumerate().map(url).collect()
+    }
+}
+
+impl Part {
+    /// Its process. A generator has none of its own.
+    pub(super) fn node(self) -> Option<Node> {
+        match self {
+            Self::Reserve => Some(Node::Reserve),
+            Self::Guardian(id) => Some(Node::Guardian(id)),
+            Self::Gateway(number) => Some(Node::Gateway(number.into())),
+            Self::Generator(_) => None,
+        }
+    }
+
+    pub(super) fn guardian(&self) -> Option<GuardianId> {
+        if let Self::Guardian(id) = *self { Some(id) } else { None }
+    }
+
+    pub(super) fn generator(&self) -> Option<u8> {
+        if let Self::Generator(number) = *self { Some(number) } else { None }
+    }
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Reserve => f.write_str("reserve"),
+            Self::Guardian(id) => write!(f, "guardian-{id}"),
+            Self::Gateway(number) => write!(f, "gateway-{number}"),
+            Self::Generator(number) => write!(f, "generator-{number}"),
+        }
+    }
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let numbered = || match text.split_once('-')? {
+            ("guardian", number) => number.parse().ok().map(GuardianId).map(Self::Guardian),
+            ("gateway", number) => number.parse().ok().map(Self::Gateway),
+            ("generator", number) => number.parse().ok().map(Self::Generator),
+            _ => None,
+        };
+        let part = if text == "reserve" { Some(Self::Reserve) } else { numbered() };
+        part.context("a part is `reserve`, `guardian-N`, `gateway-N` or `generator-N`")
+    }
+}
+
+impl From<Part> for String {
+    fn from(part: Part) -> Self {
+        part.to_string()
+    }
+}
+
+impl TryFrom<String> for Part {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}

@@ -1,0 +1,187 @@
+//! Keeps asking every guardian how it is: who leads, who is away, and who has been convicted.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    thread,
+    time::SystemTime,
+};
+
+use anyhow::Result;
+use commonware_utils::sync::Mutex;
+use futures::future::join_all;
+use harbormint_guardian::{Misconduct, Phase, Status};
+use harbormint_protocol::{Federation, GuardianId, decode};
+use serde::{Deserialize, de::DeserializeOwned};
+
+use super::{
+    Workload,
+    limits::{POLL_INTERVAL, POLL_TIMEOUT},
+    results::Struck,
+    workload::FaultKind,
+};
+
+/// The asking ends when the last clone is dropped.
+#[derive(Clone)]
+pub struct Watch(Arc<Mutex<Seen>>);
+
+/// A proof that a guardian showed, and that holds.
+#[derive(Clone)]
+pub struct Charge {
+    pub misconduct: Misconduct,
+    pub seen_at: SystemTime,
+}
+
+struct Seen {
+    f: usize,
+    /// The last answer of each guardian, and when it was asked for. `None` if none came.
+    statuses: Vec<Option<(Status, SystemTime)>>,
+    faults: Vec<Struck>,
+    last_outage: Option<SystemTime>,
+    charges: BTreeMap<GuardianId, Charge>,
+}
+
+/// An entry of a guardian's `/proofs`.
+#[derive(Deserialize)]
+struct Shown {
+    #[serde(with = "hex")]
+    proof: Vec<u8>,
+}
+
+impl Watch {
+    pub fn start(federation: Arc<Federation>) -> Result<Self> {
+        let seen = Arc::new(Mutex::new(Seen {
+            f: federation.f(),
+            statuses: vec![None; federation.n()],
+            faults: Vec::new(),
+            last_outage: None,
+            charges: BTreeMap::new(),
+        }));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let http = reqwest::Client::builder().no_proxy().timeout(POLL_TIMEOUT).build()?;
+        let weak = Arc::downgrade(&seen);
+        thread::Builder::new().name("watch".into()).spawn(move || {
+            let polls = federation.guardian_ids().map(|id| poll(&weak, &http, &federation, id));
+            runtime.block_on(join_all(polls));
+        })?;
+        Ok(Self(seen))
+    }
+
+    /// Tells it of the faults so far. A partition cannot be seen from outside.
+    pub fn set_faults(&self, faults: Vec<Struck>) {
+        let mut seen = self.0.lock();
+        seen.faults = faults;
+        seen.note_outage();
+    }
+
+    pub fn faults(&self) -> Vec<Struck> {
+        self.0.lock().faults.clone()
+    }
+
+    /// What `guardian` last said, if it was live, and when it was asked.
+    pub fn live(&self, guardian: GuardianId) -> Option<(Status, SystemTime)> {
+        self.0.lock().live(guardian).cloned()
+    }
+
+    /// Whether all guardians are live, but for those that start behind.
+    pub fn is_ready(&self, workload: &Workload) -> bool {
+        let seen = self.0.lock();
+        let is_behind = |guardian| workload.missed_by(guardian).is_some();
+        let expected: Vec<_> = seen.roster().filter(|guardian| !is_behind(*guardian)).collect();
+        // Without a quorum they cannot know that they are up to date, and can only be up.
+        let has_quorum = expected.len() >= seen.statuses.len() - seen.f;
+        expected.into_iter().all(|guardian| match has_quorum {
+            true => seen.live(guardian).is_some(),
+            false => seen.statuses[guardian.index()].is_some(),
+        })
+    }
+
+    /// The leader that most guardians name, if it is there. Or else the first guardian that is.
+    pub fn leader_or_any(&self) -> Option<GuardianId> {
+        let seen = self.0.lock();
+        let present = seen.present();
+        let named = |leader: &GuardianId| {
+            let statuses = present.iter().filter_map(|guardian| seen.live(*guardian));
+            statuses.filter(|(status, _)| status.leader == Some(*leader)).count()
+        };
+        let leader = seen.roster().max_by_key(named).filter(|leader| named(leader) > 0);
+        leader.filter(|leader| present.contains(leader)).or(present.first().copied())
+    }
+
+    /// When more than f guardians were last away.
+    pub fn last_outage(&self) -> Option<SystemTime> {
+        self.0.lock().last_outage
+    }
+
+    /// The first proof that was seen against each guardian.
+    pub fn charges(&self) -> BTreeMap<GuardianId, Charge> {
+        self.0.lock().charges.clone()
+    }
+}
+
+impl Seen {
+    fn roster(&self) -> impl Iterator<Item = GuardianId> + use<> {
+        (0..self.statuses.len() as u8).map(GuardianId)
+    }
+
+    fn live(&self, guardian: GuardianId) -> Option<&(Status, SystemTime)> {
+        self.statuses[guardian.index()].as_ref().filter(|(status, _)| status.phase == Phase::Live)
+    }
+
+    /// The largest group of live guardians that reach each other.
+    fn present(&self) -> Vec<GuardianId> {
+        let lasting = || self.faults.iter().filter(|fault| fault.end_s == Struck::LASTING);
+        let mut groups: BTreeMap<Vec<bool>, Vec<GuardianId>> = BTreeMap::new();
+        for guardian in self.roster().filter(|guardian| self.live(*guardian).is_some()) {
+            let hits = |fault: &Struck| fault.guardians.contains(&guardian);
+            let mut stops = lasting().filter(|f| f.kind.kills() || f.kind == FaultKind::Pause);
+            if !stops.any(hits) {
+                let sides = lasting().filter(|f| f.kind == FaultKind::Partition).map(hits);
+                groups.entry(sides.collect()).or_default().push(guardian);
+            }
+        }
+        groups.into_values().max_by_key(Vec::len).unwrap_or_default()
+    }
+
+    fn note_outage(&mut self) {
+        if self.statuses.len() - self.present().len() > self.f {
+            self.last_outage = Some(SystemTime::now());
+        }
+    }
+}
+
+async fn poll(
+    seen: &Weak<Mutex<Seen>>,
+    http: &reqwest::Client,
+    federation: &Federation,
+    guardian: GuardianId,
+) {
+    let url = &federation.charter().guardians[guardian.index()].url;
+    while let Some(seen) = seen.upgrade() {
+        let asked_at = SystemTime::now();
+        let status: Option<Status> = get(http, url, "status").await;
+        let has_news = {
+            let mut seen = seen.lock();
+            let mut convicted = status.iter().flat_map(|status| &status.convicted);
+            let has_news = convicted.any(|liar| !seen.charges.contains_key(liar));
+            seen.statuses[guardian.index()] = status.map(|status| (status, asked_at));
+            seen.note_outage();
+            has_news
+        };
+        if has_news {
+            let shown: Vec<Shown> = get(http, url, "proofs").await.unwrap_or_default();
+            let seen_at = SystemTime::now();
+            for misconduct in shown.iter().filter_map(|s| decode::<Misconduct>(&s.proof).ok()) {
+                if let Some(liar) = misconduct.culprit(federation, &mut rand::rng()) {
+                    seen.lock().charges.entry(liar).or_insert(Charge { misconduct, seen_at });
+                }
+            }
+        }
+        drop(seen);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn get<T: DeserializeOwned>(http: &reqwest::Client, url: &str, page: &str) -> Option<T> {
+    http.get(format!("{url}/{page}")).send().await.ok()?.json().await.ok()
+}

@@ -1,0 +1,127 @@
+//! What breaks during a run.
+
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use harbormint_protocol::GuardianId;
+use serde::{Deserialize, Serialize};
+
+use super::{Workload, check_numbers};
+use crate::bench::limits::RUN_SECONDS_MAX;
+
+/// One `[[fault]]`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    #[serde(default)]
+    pub at_s: f64,
+    #[serde(default = "whole_run")]
+    pub for_s: f64,
+    pub guardians: Victims,
+    pub kind: FaultKind,
+    #[serde(default = "every_request")]
+    pub share: f64,
+    pub delay_ms: Option<f64>,
+    pub missed: Option<u64>,
+}
+
+/// Whom a fault hits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "a list of guardians' numbers, or \"leader\"")]
+pub enum Victims {
+    Listed(Vec<GuardianId>),
+    Role(Role),
+}
+
+/// A guardian that is known only when the fault begins.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Leader,
+}
+
+/// What a fault does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Partition,
+    Slow,
+    WipeDisk,
+    StaleDisk,
+    Behind,
+    BadShares,
+    WithholdShares,
+    Censor,
+    Equivocate,
+    StaleReads,
+    Steal,
+    ForgedBatches,
+    BadSegments,
+}
+
+impl Fault {
+    /// When it begins. A guardian that is behind is off before the run starts.
+    pub fn start_s(&self) -> f64 {
+        if self.kind == FaultKind::Behind { 0.0 } else { self.at_s }
+    }
+
+    /// When it ends, unless the run ends first.
+    pub fn end_s(&self) -> f64 {
+        self.at_s + self.for_s
+    }
+
+    /// Whether it can hit `guardian`.
+    pub fn may_hit(&self, guardian: GuardianId) -> bool {
+        match &self.guardians {
+            Victims::Listed(listed) => listed.contains(&guardian),
+            // Before the start nobody leads, so any guardian will do.
+            Victims::Role(_) if self.kind == FaultKind::Behind => guardian == GuardianId(0),
+            Victims::Role(_) => true,
+        }
+    }
+
+    pub(super) fn check(&self, workload: &Workload) -> Result<()> {
+        check_numbers("[[fault]]", [self.at_s, self.for_s, self.delay_ms.unwrap_or(0.0)])?;
+        ensure!((0.0..=1.0).contains(&self.share), "`share` must be from 0 to 1");
+        if let Victims::Listed(listed) = &self.guardians {
+            workload.check_guardians(listed)?;
+        }
+        match self.kind {
+            FaultKind::Slow => ensure!(self.delay_ms.is_some(), "`slow` needs `delay_ms`"),
+            FaultKind::Behind => ensure!(
+                self.missed.is_some_and(|missed| missed <= workload.preloaded_spent),
+                "`behind` needs `missed`, which can be at most `preloaded_spent`"
+            ),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl FaultKind {
+    /// Whether the guardian's process is gone while it lasts.
+    pub fn kills(self) -> bool {
+        matches!(self, Self::Kill | Self::WipeDisk | Self::StaleDisk | Self::Behind)
+    }
+
+    /// Whether it takes a guardian that cheats.
+    pub fn is_dishonest(self) -> bool {
+        !self.kills() && !matches!(self, Self::Pause | Self::Partition | Self::Slow)
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+fn whole_run() -> f64 {
+    2.0 * RUN_SECONDS_MAX
+}
+
+fn every_request() -> f64 {
+    1.0
+}

@@ -1,0 +1,329 @@
+//! The workload file: who sends what, how fast, and what breaks meanwhile.
+//!
+//! `workloads/README.md` explains every key.
+
+mod fault;
+mod mix;
+
+use std::{fs, ops::Range, path::Path, str::FromStr};
+
+use anyhow::{Context, Result, ensure};
+use harbormint_protocol::{
+    GuardianId,
+    limits::{GUARDIANS_MAX, GUARDIANS_MIN, INPUTS_MAX, OUTPUTS_MAX},
+};
+use serde::{Deserialize, Serialize};
+
+pub use fault::{Fault, FaultKind, Victims};
+pub use mix::Kind;
+
+use super::limits::{RATE_MAX, RUN_SECONDS_MAX};
+
+/// A workload. One that came from [`Workload::read`] or from `parse` has been checked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs, reason = "the keys are explained where the files are")]
+pub struct Workload {
+    pub name: String,
+    pub guardians: usize,
+    #[serde(default = "default_members")]
+    pub members: u64,
+    #[serde(default)]
+    pub preloaded_spent: u64,
+    #[serde(rename = "phase")]
+    pub phases: Vec<Phase>,
+    pub mix: std::collections::BTreeMap<Kind, f64>,
+    #[serde(rename = "shape")]
+    pub shapes: Vec<Shape>,
+    #[serde(default)]
+    pub race: Race,
+    #[serde(default)]
+    pub skew: Skew,
+    #[serde(default)]
+    pub network: Network,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub expect: Expect,
+}
+
+/// A stretch of time with one rate, or one ramp.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub seconds: f64,
+    pub rate: f64,
+    pub end_rate: Option<f64>,
+    #[serde(default = "default_measured")]
+    pub measured: bool,
+}
+
+/// How many notes a request hands in and asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Shape {
+    pub inputs: usize,
+    pub outputs: usize,
+    #[serde(default = "default_weight")]
+    pub weight: f64,
+}
+
+/// How one note is spent several times at once.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Race {
+    pub contenders: u8,
+    pub within_ms: f64,
+}
+
+/// Zipf exponents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Skew {
+    pub members: f64,
+    pub denominations: f64,
+    pub guardians: f64,
+    pub hot_notes: f64,
+}
+
+/// The links between guardians.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    pub round_trip_ms: f64,
+    pub jitter_ms: f64,
+}
+
+/// What a run must show to pass.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expect {
+    pub p99_ms: Option<f64>,
+    pub completed: Option<f64>,
+    pub longest_stall_ms: Option<f64>,
+    pub liars: Option<Vec<GuardianId>>,
+    pub blame_s: Option<f64>,
+    pub rejoin_s: Option<f64>,
+    pub rejoin_slowdown: Option<f64>,
+}
+
+impl Workload {
+    /// Reads and checks a workload file.
+    pub fn read(path: &Path) -> Result<Self> {
+        let read = || fs::read_to_string(path)?.parse::<Self>();
+        read().with_context(|| format!("cannot use the workload {}", path.display()))
+    }
+
+    /// The same workload, with `rate` throughout every phase.
+    pub fn at_rate(mut self, rate: f64) -> Result<Self> {
+        for phase in &mut self.phases {
+            (phase.rate, phase.end_rate) = (rate, None);
+        }
+        self.check()?;
+        Ok(self)
+    }
+
+    /// How long the phases last together.
+    pub fn seconds(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.seconds).sum()
+    }
+
+    /// How many requests arrive on average.
+    pub fn requests(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.seconds * phase.rate_at(0.5)).sum()
+    }
+
+    /// The highest rate of any phase.
+    pub fn peak_rate(&self) -> f64 {
+        self.phases.iter().map(Phase::peak_rate).fold(0.0, f64::max)
+    }
+
+    /// Each phase, with the seconds that it covers.
+    pub(crate) fn timetable(&self) -> impl Iterator<Item = (Range<f64>, Phase)> + '_ {
+        self.phases.iter().scan(0.0, |end, phase| {
+            let start = std::mem::replace(end, *end + phase.seconds);
+            Some((start..*end, *phase))
+        })
+    }
+
+    /// The stretches that count. Measured phases that follow each other make one stretch.
+    pub(crate) fn measured(&self) -> Vec<Range<f64>> {
+        let mut stretches: Vec<Range<f64>> = Vec::new();
+        for (span, _) in self.timetable().filter(|(_, phase)| phase.measured) {
+            match stretches.last_mut() {
+                Some(last) if last.end == span.start => last.end = span.end,
+                _ => stretches.push(span),
+            }
+        }
+        stretches
+    }
+
+    /// Whether what happens at this second of the run counts.
+    pub(crate) fn is_measured(&self, at_s: f64) -> bool {
+        self.timetable().any(|(span, phase)| phase.measured && span.contains(&at_s))
+    }
+
+    /// How many of the preloaded notes `guardian` lacks, if it is behind.
+    pub(crate) fn missed_by(&self, guardian: GuardianId) -> Option<u64> {
+        let behind = self.faults.iter().filter(|fault| fault.kind == FaultKind::Behind);
+        behind.filter(|fault| fault.may_hit(guardian)).filter_map(|fault| fault.missed).max()
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(
+            (GUARDIANS_MIN..=GUARDIANS_MAX).contains(&self.guardians),
+            "`guardians` must be {GUARDIANS_MIN} to {GUARDIANS_MAX}"
+        );
+        ensure!(self.members > 0, "`members` must be at least 1");
+        ensure!(self.race.contenders >= 2, "a race needs at least 2 `contenders`");
+        for phase in &self.phases {
+            check_numbers("[[phase]]", [phase.seconds, phase.rate, phase.end_rate.unwrap_or(0.0)])?;
+        }
+        ensure!(
+            self.seconds() > 0.0 && self.seconds() <= RUN_SECONDS_MAX,
+            "the phases must last more than 0 seconds, and at most {RUN_SECONDS_MAX}"
+        );
+        ensure!(self.peak_rate() <= RATE_MAX, "a rate may be at most {RATE_MAX}");
+
+        check_weights("[mix]", self.mix.values().copied())?;
+        check_weights("[[shape]]", self.shapes.iter().map(|shape| shape.weight))?;
+        for Shape { inputs, outputs, .. } in &self.shapes {
+            ensure!(
+                (1..=INPUTS_MAX).contains(inputs) && (1..=OUTPUTS_MAX).contains(outputs),
+                "a shape has 1 to {INPUTS_MAX} `inputs` and 1 to {OUTPUTS_MAX} `outputs`"
+            );
+        }
+
+        let Skew { members, denominations, guardians, hot_notes } = self.skew;
+        check_numbers("[skew]", [members, denominations, guardians, hot_notes])?;
+        check_numbers("[race]", [self.race.within_ms])?;
+        check_numbers("[network]", [self.network.round_trip_ms, self.network.jitter_ms])?;
+        for (number, fault) in (1..).zip(&self.faults) {
+            fault.check(self).with_context(|| format!("in fault number {number}"))?;
+        }
+        let Expect {
+            p99_ms, completed, longest_stall_ms, blame_s, rejoin_s, rejoin_slowdown, ..
+        } = self.expect;
+        let limits = [p99_ms, completed, longest_stall_ms, blame_s, rejoin_s, rejoin_slowdown];
+        check_numbers("[expect]", limits.into_iter().flatten())?;
+        self.check_guardians(self.expect.liars.as_deref().unwrap_or_default())
+    }
+
+    fn check_guardians(&self, guardians: &[GuardianId]) -> Result<()> {
+        for guardian in guardians {
+            ensure!(
+                guardian.index() < self.guardians,
+                "there is no guardian {guardian}: they are counted from 0"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Phase {
+    /// The rate when this fraction of the phase has passed.
+    pub fn rate_at(&self, fraction: f64) -> f64 {
+        self.rate + fraction * (self.end_rate.unwrap_or(self.rate) - self.rate)
+    }
+
+    /// The rate at its higher end.
+    pub fn peak_rate(&self) -> f64 {
+        self.rate.max(self.rate_at(1.0))
+    }
+}
+
+impl FromStr for Workload {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text)?;
+        workload.check()?;
+        Ok(workload)
+    }
+}
+
+impl Default for Race {
+    fn default() -> Self {
+        Self { contenders: 3, within_ms: 5.0 }
+    }
+}
+
+/// The upper bound keeps every time within what a `Duration` holds, and every sum finite.
+fn check_numbers(table: &str, numbers: impl IntoIterator<Item = f64>) -> Result<()> {
+    let fit = numbers.into_iter().all(|number| (0.0..=1e12).contains(&number));
+    ensure!(fit, "a number in {table} is negative or far too large");
+    Ok(())
+}
+
+fn check_weights(table: &str, weights: impl Iterator<Item = f64> + Clone) -> Result<()> {
+    ensure!(weights.clone().sum::<f64>() > 0.0, "{table} needs a weight above 0");
+    check_numbers(table, weights)
+}
+
+fn default_members() -> u64 {
+    1_000_000
+}
+
+fn default_measured() -> bool {
+    true
+}
+
+fn default_weight() -> f64 {
+    1.0
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// The least that a file must say, followed by `more`.
+    pub(crate) fn minimal(more: &str) -> Result<Workload> {
+        let least = "name = 'least'\nguardians = 4\n[[phase]]\nseconds = 10\nrate = 100\n\
+                     [[shape]]\ninputs = 2\noutputs = 3\n[mix]\nreissue = 1\n";
+        format!("{least}{more}").parse()
+    }
+
+    #[test]
+    fn every_workload_in_the_repository_is_valid() {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+        let paths = fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path());
+        let files: Vec<_> = paths.filter(|path| path.extension().unwrap() == "toml").collect();
+        assert!(!files.is_empty());
+        for file in files {
+            Workload::read(&file).unwrap();
+        }
+        let readme = fs::read_to_string(folder.join("README.md")).unwrap();
+        let example = readme.split("```").find_map(|block| block.strip_prefix("toml")).unwrap();
+        example.parse::<Workload>().unwrap();
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        minimal("").unwrap();
+        for (more, complaint) in [
+            ("reisue = 1", "reisue"),
+            ("race = -1", "[mix]"),
+            ("[skew]\nmember = 1", "member"),
+            ("[expect]\np99 = 1", "p99"),
+            ("[expect]\nliars = [4]", "no guardian 4"),
+            ("[[shape]]\ninputs = 0\noutputs = 1", "inputs"),
+            ("[[phase]]\nseconds = 1\nrate = nan", "[[phase]]"),
+            ("[[fault]]\nkind = 'kill'\nguardians = [4]", "no guardian 4"),
+            ("[[fault]]\nkind = 'kill'\nguardians = 'boss'", "\"leader\""),
+            ("[[fault]]\nkind = 'melt'\nguardians = [1]", "melt"),
+            ("[[fault]]\nkind = 'slow'\nguardians = [1]", "delay_ms"),
+            ("[[fault]]\nkind = 'behind'\nguardians = [1]\nmissed = 1", "preloaded_spent"),
+        ] {
+            let error = format!("{:#}", minimal(more).unwrap_err());
+            assert!(error.contains(complaint), "{more}: {error}");
+        }
+    }
+
+    #[test]
+    fn an_unmeasured_phase_may_stand_anywhere() {
+        let phase = |measured| format!("[[phase]]\nseconds = 5\nrate = 1\nmeasured = {measured}\n");
+        let workload = minimal(&[phase(true), phase(false), phase(true)].concat()).unwrap();
+        assert_eq!(workload.measured(), [0.0..15.0, 20.0..25.0]);
+        assert!(workload.is_measured(14.9) && !workload.is_measured(15.0));
+    }
+}
