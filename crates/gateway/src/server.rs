@@ -2,9 +2,9 @@
 
 use std::{fs, io, net::SocketAddr, num::NonZeroUsize, sync::Arc, thread};
 
-use commonware_runtime::{Runner, tokio as runtime};
 use harbormint_client::{Quorum, Runtime, Tap};
 use harbormint_protocol::Federation;
+use harbormint_transport::runtime;
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::{Config, connections, limits::LISTEN_BACKLOG, routes};
@@ -27,18 +27,12 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
         client.addresses.insert(known.guardian, known.address);
     }
 
-    // The runtime insists on a folder and flushes the disk that holds it, though we store nothing.
-    let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
-    let settings = runtime::Config::new()
-        .with_worker_threads(network_threads(client.workers))
-        .with_tcp_nodelay(Some(true))
-        .with_storage_directory(folder.path());
-    runtime::Runner::new(settings).start(|context| async move {
+    runtime::without_disk(network_threads(client.workers), |context| async move {
         let listener = listen(config.listen).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
         })?;
         serve_on(context, listener, client).await
-    })
+    })?
 }
 
 /// [`serve`], for a caller that has commonware's Tokio runtime and a socket already.

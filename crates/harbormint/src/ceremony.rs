@@ -10,9 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_protocol::{Charter, EpochRules, Federation, Guardian, GuardianKeys, ReserveInfo};
+use harbormint_transport::runtime;
 use zeroize::Zeroizing;
 
-use crate::{files, process};
+use crate::files;
 
 /// Found a federation, together with the other guardians.
 #[derive(Subcommand)]
@@ -135,7 +136,7 @@ impl Founder {
         let listen = self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into());
 
         let config = harbormint_ceremony::Config { charter, identity, listen };
-        Ok(process::on_network(|context| harbormint_ceremony::hold(context, config))??)
+        Ok(runtime::without_disk(2, |context| harbormint_ceremony::hold(context, config))??)
     }
 }
 

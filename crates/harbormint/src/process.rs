@@ -5,7 +5,6 @@ use std::{
     panic, process, thread,
 };
 
-use commonware_runtime::{Runner, tokio};
 use tracing_subscriber::EnvFilter;
 
 /// What is logged unless `HARBORMINT_LOG` says otherwise.
@@ -35,11 +34,4 @@ pub fn prepare(tethered: bool) {
             process::exit(1);
         });
     }
-}
-
-/// Runs `work`, which needs a network and no disk.
-pub fn on_network<F: Future>(work: impl FnOnce(tokio::Context) -> F) -> io::Result<F::Output> {
-    let unused = tempfile::tempdir()?;
-    let config = tokio::Config::new().with_storage_directory(unused.path());
-    Ok(tokio::Runner::new(config).start(work))
 }

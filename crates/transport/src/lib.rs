@@ -10,6 +10,7 @@ mod handshake;
 pub mod keys;
 mod limits;
 pub mod peers;
+pub mod runtime;
 pub mod session;
 mod watchdog;
 

@@ -7,13 +7,13 @@ use std::{
     time::Duration,
 };
 
-use commonware_runtime::{Runner, tokio as runtime};
 use harbormint_client::{Answer, Config, Error, Issued, Mint, Quorum, Readings};
 use harbormint_gateway::Gateway;
 use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
 };
 use harbormint_reserve::HttpReserve;
+use harbormint_transport::runtime;
 use tokio::sync::oneshot;
 
 use crate::{
@@ -62,29 +62,26 @@ struct Sessions {
 
 impl Sessions {
     fn start(config: Config) -> io::Result<Self> {
-        // The runtime insists on a folder and flushes the disk that holds it, though we store nothing.
-        let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
         let ((stop, stopped), (ready, started)) = (oneshot::channel(), mpsc::sync_channel(1));
         let thread = thread::Builder::new().name("quorum".into()).spawn(move || {
-            let settings = runtime::Config::new()
-                .with_worker_threads(1)
-                .with_tcp_nodelay(Some(true))
-                .with_storage_directory(folder.path());
-            runtime::Runner::new(settings).start(|context| async move {
-                if ready.send(Quorum::start(context, config)).is_ok() {
+            let failed = ready.clone();
+            let ran = runtime::without_disk(1, |context| async move {
+                if ready.send(Ok(Quorum::start(context, config))).is_ok() {
                     let _ = stopped.await;
                 }
             });
+            // Only a caller that has gone would miss this.
+            let _ = ran.map_err(|error| failed.send(Err(error)));
         })?;
         Ok(Self {
-            quorum: started.recv().map_err(io::Error::other)?,
+            quorum: started.recv().map_err(io::Error::other)??,
             running: Some((stop, thread)),
         })
     }
 }
 
 impl Drop for Sessions {
-    /// Waits for the thread, so that its folder is removed before the process ends.
+    /// Waits for the thread, so that its sessions are closed before the process ends.
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.running.take() {
             drop(stop);
