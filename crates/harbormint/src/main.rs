@@ -3,6 +3,7 @@
 mod bench;
 mod ceremony;
 mod cheat;
+mod demo;
 mod dev;
 mod files;
 mod guardian;
@@ -31,6 +32,7 @@ struct Options {
 
 #[derive(Subcommand)]
 enum Command {
+    Demo(demo::Command),
     Dev(dev::Command),
     Wallet(wallet::Command),
     #[command(subcommand)]
@@ -59,6 +61,7 @@ fn run() -> Result<ExitCode> {
     let Options { command, tethered } = Options::from_arg_matches(&program.get_matches())?;
     process::prepare(tethered);
     match command {
+        Command::Demo(command) => command.run()?,
         Command::Dev(command) => command.run()?,
         Command::Wallet(command) => return Ok(command.run()),
         Command::Ceremony(command) => command.run()?,

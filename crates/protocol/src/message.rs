@@ -19,7 +19,7 @@ use crate::{
 pub enum Query {
     /// State this request's outcome. If it has none yet, check it and have it ordered.
     Submit(Arc<Request>),
-    /// State this request's outcome, now or when it has one. Do not have it ordered.
+    /// State this request's outcome, now or when it is next ordered. Do not have it ordered.
     Inquire(Arc<Request>),
     /// State this request's outcome when it is next ordered.
     ///

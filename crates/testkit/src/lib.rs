@@ -2,6 +2,7 @@
 
 pub mod attackers;
 pub mod bench;
+pub mod draft;
 pub mod history;
 pub mod local;
 pub mod simulator;

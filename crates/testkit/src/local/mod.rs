@@ -184,6 +184,24 @@ impl Local {
         Ok(serde_json::from_str(&self.get(guardian, "/status").context(guardian)?)?)
     }
 
+    /// Waits until the running guardians agree on the ledger and owe no payout, and returns that.
+    ///
+    /// Guardians with different histories of the same length are an error at once.
+    pub fn settled_status(&mut self) -> Result<Status> {
+        let mut all = Vec::new();
+        let waited = poll(|| {
+            self.check_running()?;
+            let running = self.guardians().filter(|node| self.running.contains_key(node));
+            all = running.map(|node| self.status(node)).collect::<Result<_>>()?;
+            let first = all.first().context("no guardian is running")?.mark;
+            let abreast = || all.iter().filter(|status| status.mark.position == first.position);
+            ensure!(abreast().all(|status| status.mark == first), "the ledger has forked");
+            Ok(abreast().filter(|status| status.unpaid == 0).count() == all.len())
+        });
+        waited.with_context(|| format!("the guardians did not settle: {all:#?}"))?;
+        Ok(all.swap_remove(0))
+    }
+
     /// Where `node` serves HTTP, with no slash at the end.
     pub fn url(&self, node: Node) -> String {
         let address = match node {

@@ -1,0 +1,246 @@
+//! `harbormint demo`: the mint's whole job, on real processes, with every step checked.
+
+use std::{
+    env,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use futures::future::try_join_all;
+use harbormint_client::{self as client, Answer, Config, Quorum};
+use harbormint_protocol::{Address, Amount, GuardianId, Invite, Token, TrySum};
+use harbormint_reserve::HttpReserve;
+use harbormint_testkit::{
+    draft::Draft,
+    local::{Layout, Local, Node, Ports},
+};
+use harbormint_transport::runtime;
+use harbormint_wallet::{Error, Network, Route, Seed, Wallet, fetch_federation};
+
+/// Start seven guardians on this machine, and show what the mint does.
+#[derive(Args)]
+pub struct Command {}
+
+const GUARDIANS: usize = 7;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let began = Instant::now();
+        let folder = tempfile::Builder::new().prefix("harbormint-demo-").tempdir()?;
+        if let Err(error) = tell(folder.path()) {
+            let logs = folder.keep().join("logs");
+            return Err(error.context(format!("the demo failed (logs are in {})", logs.display())));
+        }
+        println!("\nEvery check passed, in {:.1} s.", began.elapsed().as_secs_f64());
+        println!("To try it yourself, run `harbormint dev`.");
+        Ok(())
+    }
+}
+
+fn tell(folder: &Path) -> Result<()> {
+    let local = found(folder)?;
+    let direct = Config::new(Arc::new(local.federation().clone()));
+    runtime::without_disk(2, |context| async move {
+        let mut story = Story::join(local, folder).await?;
+        story.deposit().await?;
+        let token = story.pay_offline().await?;
+        story.reissue(&token).await?;
+        story.race(Quorum::start(context, direct)).await?;
+        let dead = story.lose_two_guardians().await?;
+        story.redeem().await?;
+        story.audit(dead).await
+    })?
+}
+
+fn found(folder: &Path) -> Result<Local> {
+    chapter("Seven guardians found a mint");
+    let (program, layout) = (env::current_exe()?, Layout::new(folder));
+    let mut local = Local::found(&program, layout, Ports::any()?, GUARDIANS, |_| ())?;
+    done("Seven processes made the keys together. None holds a whole key; any five can sign.");
+    local.start_all()?;
+    done("The guardians, a gateway and the reserve are running, each as a process of its own.");
+    Ok(local)
+}
+
+struct Story {
+    local: Local,
+    network: Network<Route, HttpReserve>,
+    alice: Wallet,
+    bob: Wallet,
+}
+
+impl Story {
+    async fn join(local: Local, folder: &Path) -> Result<Self> {
+        let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
+        let federation = Arc::new(fetch_federation(&invite, PATIENCE).await?);
+        let join = |name| {
+            let seed = Seed::random(&mut rand::rng());
+            Wallet::join(&folder.join(name), &federation, &invite.gateways, &seed)
+        };
+        let (alice, bob) = (join("alice")?, join("bob")?);
+        done(format!("Alice and Bob joined with the invite code {}", abridged(&invite)));
+        let network = Network::over(&federation, &invite.gateways, PATIENCE);
+        Ok(Self { local, network, alice, bob })
+    }
+
+    async fn deposit(&mut self) -> Result<()> {
+        chapter("Alice deposits 1000");
+        self.alice.faucet(&self.network, Amount(1000)).await?;
+        self.alice.deposit(&self.network, Amount(1000)).await?;
+        check(
+            self.backing().await? == Amount(1000),
+            "The mint's account at the reserve holds 1000.",
+        )?;
+        let says = "Alice has 1000 in notes, which the guardians signed without seeing them.";
+        check(spendable(&self.alice)? == 1000, says)
+    }
+
+    async fn pay_offline(&mut self) -> Result<Token> {
+        chapter("She pays Bob 300, with no network");
+        self.alice.make_change(&self.network, Amount(300)).await?;
+        let text = self.alice.send(Amount(300))?.1.to_string();
+        done(format!("She hands him the token {}", abridged(&text)));
+        let token: Token = text.parse()?;
+
+        let mut forged = token.clone();
+        forged.notes[0].note.signature = token.notes[1].note.signature;
+        let Err(error) = self.bob.verify(&forged) else { bail!("a forged token passed") };
+        done(format!("A doctored copy gets error {}: {error}.", error.code()));
+
+        self.bob.receive_offline(&token)?;
+        let says = "Bob verifies the real one from public keys alone. Alice could still spend it.";
+        check(self.bob.balance()?.unconfirmed == Amount(300), says)?;
+        Ok(token)
+    }
+
+    async fn reissue(&mut self, token: &Token) -> Result<()> {
+        chapter("Back online, Bob reissues the notes");
+        let ended = self.bob.resume(&self.network).await?;
+        let receipt = ended.iter().flat_map(|operation| &operation.receipts).next();
+        let saved = receipt.is_some_and(|receipt| receipt.verify(self.local.federation()));
+        let says = "He has 300 in new notes, and a receipt that five guardians signed.";
+        check(saved && spendable(&self.bob)? == 300, says)?;
+
+        let Err(error @ Error::Spent { .. }) = self.alice.receive(&self.network, token).await
+        else {
+            bail!("Alice was not refused the notes that she had paid away");
+        };
+        let says = format!("Alice tries her copy, and gets error {}: {error}.", error.code());
+        check(spendable(&self.alice)? == 700, says)
+    }
+
+    async fn race(&mut self, guardians: Quorum) -> Result<()> {
+        chapter("Alice sends one note to three guardians at once");
+        let federation = guardians.federation();
+        self.alice.make_change(&self.network, Amount(1)).await?;
+        let (_, Token { notes, .. }) = self.alice.send(Amount(1))?;
+        let drafts =
+            [0, 3, 6].map(|number| (GuardianId(number), Draft::replacing(federation, &notes)));
+        guardians.wait_connected(GUARDIANS).await?;
+        let answers = try_join_all(drafts.iter().map(|(guardian, draft)| {
+            guardians.submit_via(draft.spend(&notes), client::Route::Exactly(*guardian))
+        }));
+
+        let mut won = Vec::new();
+        for ((guardian, draft), answer) in drafts.iter().zip(answers.await?) {
+            let verdict = match answer {
+                Answer::Issued(issued) => {
+                    won.extend(draft.notes(&issued.signatures)?);
+                    format!("accepted, at position {}", issued.receipt.fact.position)
+                }
+                Answer::Refused(refusal) => {
+                    format!("refused for good, with error {}", refusal.fact.conflict.code())
+                }
+            };
+            println!("    The request to guardian {guardian} is {verdict}.");
+        }
+        check(won.len() == 1, "Exactly one wins, and she has gained nothing.")?;
+        self.alice
+            .receive(&self.network, &Token { federation: federation.id(), notes: won })
+            .await?;
+        Ok(())
+    }
+
+    async fn lose_two_guardians(&mut self) -> Result<[Node; 2]> {
+        chapter("Two guardians are killed, and payments go on");
+        let leader = self.local.settled_status()?.leader.context("no guardian leads")?;
+        let dead = [leader, GuardianId((leader.0 + 1) % GUARDIANS as u8)].map(Node::Guardian);
+        let mut times = Vec::new();
+        for payment in 0..20 {
+            if payment == 5 {
+                dead.into_iter().try_for_each(|node| self.local.kill(node))?;
+                done(format!(
+                    "Five payments in: kill -9 for {}, the leader, and {}.",
+                    dead[0], dead[1]
+                ));
+            }
+            let began = Instant::now();
+            self.alice.make_change(&self.network, Amount(10)).await?;
+            self.bob.receive(&self.network, &self.alice.send(Amount(10))?.1).await?;
+            times.push(began.elapsed().as_millis());
+        }
+        times.sort_unstable();
+        let (median, slowest) = (times[times.len() / 2], times[times.len() - 1]);
+        let says =
+            format!("Bob got all 20 payments of 10: median {median} ms, slowest {slowest} ms.");
+        check((spendable(&self.alice)?, spendable(&self.bob)?) == (500, 500), says)?;
+        Ok(dead)
+    }
+
+    async fn redeem(&mut self) -> Result<()> {
+        chapter("Bob redeems 450");
+        let account = self.bob.address();
+        self.bob.redeem(&self.network, Amount(450), account).await?;
+        let says = "On five guardians' signatures, the reserve paid 450 into his account.";
+        check(self.network.reserve_balance(account).await? == Amount(450), says)
+    }
+
+    async fn audit(&mut self, dead: [Node; 2]) -> Result<()> {
+        chapter("The books match the reserve");
+        self.local.start_all()?;
+        let books = self.local.settled_status()?;
+        done(format!("{} and {} restarted from their own disks.", dead[0], dead[1]));
+        let (position, head) = (books.mark.position, abridged(&books.mark.head));
+        done(format!("All seven have the same history: {position} changes, ending in {head}"));
+
+        let outstanding = books.outstanding.values().copied().try_sum()?.0;
+        let figures = [
+            ("deposited, less redeemed", (books.deposited - books.redeemed).try_into()?),
+            ("notes outstanding, by the ledger", outstanding),
+            ("notes in Alice's and Bob's wallets", spendable(&self.alice)? + spendable(&self.bob)?),
+            ("in the mint's account at the reserve", self.backing().await?.0),
+        ];
+        figures.iter().for_each(|(name, figure)| println!("    {figure:>5}  {name}"));
+        check(figures.iter().all(|(_, figure)| *figure == 550), "Every note is backed.")
+    }
+
+    async fn backing(&self) -> Result<Amount> {
+        Ok(self.network.reserve_balance(Address(self.local.federation().account())).await?)
+    }
+}
+
+fn spendable(wallet: &Wallet) -> Result<u64> {
+    Ok(wallet.balance()?.spendable.0)
+}
+
+fn chapter(title: &str) {
+    println!("\n{title}");
+}
+
+fn check(holds: bool, claim: impl AsRef<str>) -> Result<()> {
+    ensure!(holds, "this is not so: {}", claim.as_ref());
+    done(claim);
+    Ok(())
+}
+
+fn done(what: impl AsRef<str>) {
+    println!("  ✓ {}", what.as_ref());
+}
+
+fn abridged(text: &impl ToString) -> String {
+    text.to_string().chars().take(20).chain(['…']).collect()
+}

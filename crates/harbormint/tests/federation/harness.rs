@@ -1,0 +1,216 @@
+//! A running federation, and a member who can do anything to it.
+
+use std::{
+    path::Path,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use commonware_runtime::{Supervisor, tokio::Context};
+use harbormint_client::{Answer, Config, Error, Issued, Mint, Quorum, Route};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_gateway::Gateway;
+use harbormint_protocol::*;
+use harbormint_reserve::{Accounts, HttpReserve, Transfer};
+use harbormint_testkit::{
+    draft::Draft,
+    local::{Layout, Local, Node, Ports},
+};
+use harbormint_transport::runtime;
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+use crate::line::Line;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_harbormint");
+
+/// How long anything may take. It ends a hang, and is no measure of speed.
+pub const PATIENCE: Duration = Duration::from_secs(180);
+
+/// Runs `test` against `n` guardians, a gateway and the reserve.
+pub fn with_federation(n: usize, test: impl AsyncFnOnce(&mut Local, Member)) {
+    with_rules(n, EpochRules::default(), test);
+}
+
+/// Afterwards, no process may have crashed, and no guardian may stand convicted: all are honest.
+pub fn with_rules(n: usize, rules: EpochRules, test: impl AsyncFnOnce(&mut Local, Member)) {
+    let folder = Folder::new();
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let mut local =
+        Local::found(Path::new(PROGRAM), layout, ports, n, |charter| charter.epochs = rules)
+            .unwrap();
+    local.start_all().unwrap();
+    runtime::without_disk(2, async |context| {
+        let member = Member::new(context, &local).await;
+        test(&mut local, member.clone()).await;
+        assert_eq!(member.quorum.convictions(), []);
+    })
+    .unwrap();
+
+    local.check_running().unwrap();
+    for guardian in local.guardians().filter(|guardian| local.pid(*guardian).is_some()) {
+        local.status(guardian).inspect(|status| assert_eq!(status.convicted, [])).ok();
+    }
+}
+
+/// A folder that is deleted unless its test fails.
+pub struct Folder(TempDir);
+
+impl Folder {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap())
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            eprintln!("the logs are in {}", self.path().display());
+            self.0.disable_cleanup(true);
+        }
+    }
+}
+
+/// Every way to the mint.
+#[derive(Clone)]
+pub struct Member {
+    pub federation: Arc<Federation>,
+    pub gateway: Gateway,
+    pub quorum: Quorum,
+    pub reserve: HttpReserve,
+    context: Arc<Context>,
+}
+
+impl Member {
+    async fn new(context: Context, local: &Local) -> Self {
+        let federation = Arc::new(local.federation().clone());
+        let quorum = Quorum::start(context.child("quorum"), Config::new(federation.clone()));
+        quorum.wait_connected(federation.n()).await.unwrap();
+        let gateway = Gateway::new(&local.url(Node::Gateway(0))).unwrap();
+        let reserve = HttpReserve::new(&federation, None);
+        Self { federation, gateway, quorum, reserve, context: Arc::new(context) }
+    }
+
+    /// A session of its own with one guardian.
+    pub async fn line(&self, guardian: GuardianId) -> Line {
+        Line::dial(self.context.child("line"), self.federation.clone(), guardian).await
+    }
+
+    /// Moves `amount` from the faucet to the mint, and returns the transfer and its claim key.
+    pub async fn transfer(&self, amount: Amount) -> (TransferId, SigningKey) {
+        let (owner, claim, mint) = (random_key(), random_key(), self.federation.account());
+        let reserve = &self.federation.charter().reserve.identity;
+        let faucet = Transfer::faucet(owner.public(), amount, Nonce(rand::random()));
+        let deposit = Transfer::deposit(owner.public(), mint, amount, claim.public());
+        self.reserve.transfer(faucet.sign(reserve, &owner)).await.unwrap();
+        (self.reserve.transfer(deposit.sign(reserve, &owner)).await.unwrap(), claim)
+    }
+
+    pub async fn attest(&self, transfer: TransferId) -> Certificate<Deposit> {
+        persist(|| self.gateway.attest_deposit(transfer)).await.unwrap()
+    }
+
+    /// Deposits for notes of 2 to each of these powers.
+    pub async fn deposit(&self, exponents: &[u8]) -> Vec<OwnedNote> {
+        let draft = self.draft(exponents);
+        let (transfer, claim) = self.transfer(draft.terms.amount().unwrap()).await;
+        let request = draft.claim(self.attest(transfer).await, &claim);
+        draft.notes(&self.accepted(&request).await.signatures).unwrap()
+    }
+
+    pub fn draft(&self, exponents: &[u8]) -> Draft<'_> {
+        Draft::new(&self.federation, exponents.iter().map(|e| Denomination::new(*e).unwrap()))
+    }
+
+    pub fn replacing(&self, notes: &[OwnedNote]) -> Draft<'_> {
+        Draft::replacing(&self.federation, notes)
+    }
+
+    /// Spends `notes`, which must be unspent, for new ones.
+    pub async fn reissue(&self, notes: &[OwnedNote]) -> Vec<OwnedNote> {
+        let draft = self.replacing(notes);
+        draft.notes(&self.accepted(&draft.spend(notes)).await.signatures).unwrap()
+    }
+
+    /// The verified answer to `request`, through the gateway.
+    pub async fn submit(&self, request: &Arc<Request>) -> Answer {
+        self.verified(request, persist(|| self.gateway.submit(request.clone())).await)
+    }
+
+    /// The verified answer to `request`, which goes straight to `guardian` if that is up.
+    pub async fn submit_to(&self, guardian: GuardianId, request: &Arc<Request>) -> Answer {
+        let submit = || self.quorum.submit_via(request.clone(), Route::Exactly(guardian));
+        self.verified(request, persist(submit).await)
+    }
+
+    pub async fn accepted(&self, request: &Arc<Request>) -> Issued {
+        issued(self.submit(request).await).expect("the request was refused")
+    }
+
+    pub async fn are_spent(&self, notes: &[OwnedNote]) -> Vec<bool> {
+        let mut spent = Vec::new();
+        for part in notes.chunks(limits::READ_ITEMS_MAX) {
+            let serials: Vec<_> = part.iter().map(|owned| owned.note.serial).collect();
+            let nonce = Nonce(rand::random());
+            let readings = persist(|| self.quorum.check(nonce, serials.clone())).await.unwrap();
+            spent.extend(readings.spent(&self.federation, nonce, &serials).unwrap());
+        }
+        spent
+    }
+
+    pub async fn balance(&self, account: Account) -> u64 {
+        self.reserve.balance(account).await.unwrap().0
+    }
+
+    pub fn id(&self, request: &Request) -> RequestId {
+        request.id(self.federation.id())
+    }
+
+    fn verified(&self, request: &Request, answer: Result<Answer, Error>) -> Answer {
+        let answer = answer.unwrap();
+        assert!(answer.verify(&self.federation, &request.summary(), &mut rand::rng()));
+        answer
+    }
+}
+
+/// Asks again, as a wallet does, for as long as the outcome is unknown.
+pub async fn persist<T, F>(call: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let began = Instant::now();
+    loop {
+        match timeout(PATIENCE, call()).await.expect("no answer") {
+            Err(error @ (Error::Busy { .. } | Error::Unknown(_))) => {
+                assert!(began.elapsed() < PATIENCE, "no answer: {error}");
+                sleep(Duration::from_millis(50)).await;
+            }
+            answer => return answer,
+        }
+    }
+}
+
+pub fn issued(answer: Answer) -> Option<Issued> {
+    match answer {
+        Answer::Issued(issued) => Some(issued),
+        Answer::Refused(_) => None,
+    }
+}
+
+pub fn random_key() -> SigningKey {
+    SigningKey::random(&mut rand::rng())
+}
+
+/// A payout to an account that nobody else uses.
+pub fn payout(amount: u64) -> Payout {
+    Payout { account: Account(random_key().public().0), amount: Amount(amount) }
+}
+
+pub fn guardian(number: u8) -> Node {
+    Node::Guardian(GuardianId(number))
+}

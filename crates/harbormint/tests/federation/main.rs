@@ -1,0 +1,16 @@
+//! The mint's promises, tried on real processes whose keys come from the real ceremony.
+//!
+//! No test depends on speed: each waits for what must happen, and fails only if it never does.
+//! One that fails leaves its folder, with every process's log, under `target/tmp`.
+
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+mod bad_input;
+mod crashes;
+mod harness;
+mod line;
+mod notes;
+mod operators;
+mod outages;
+mod races;
+mod theft;

@@ -1,0 +1,73 @@
+//! Requests made by hand, for doing what a wallet would not.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use harbormint_crypto::{bls::EncodedPoint, ed25519::SigningKey};
+use harbormint_protocol::{
+    Certificate, Denomination, Deposit, Federation, OutputSecret, OwnedNote, Payout, Request, Tag,
+    Terms,
+};
+
+/// Terms with fresh, random secrets behind them. Any field may be changed before it is signed.
+pub struct Draft<'a> {
+    /// What the request will ask for.
+    pub terms: Terms,
+    federation: &'a Federation,
+    tag: SigningKey,
+    secrets: Vec<OutputSecret>,
+}
+
+impl<'a> Draft<'a> {
+    /// Asks for notes of these denominations.
+    pub fn new(federation: &'a Federation, wanted: impl IntoIterator<Item = Denomination>) -> Self {
+        let secret = |denomination| OutputSecret::from_seed(denomination, &rand::random());
+        let secrets: Vec<_> = wanted.into_iter().map(secret).collect();
+        let tag = SigningKey::random(&mut rand::rng());
+        let terms = Terms {
+            tag: Tag::of(&tag),
+            keyset: federation.active_keyset().id(),
+            outputs: secrets.iter().map(OutputSecret::output).collect(),
+            payout: None,
+        };
+        Self { terms, federation, tag, secrets }
+    }
+
+    /// Asks for new notes like `notes`.
+    pub fn replacing(federation: &'a Federation, notes: &[OwnedNote]) -> Self {
+        Self::new(federation, notes.iter().map(|owned| owned.note.denomination))
+    }
+
+    /// Asks for a payout as well.
+    pub fn paying(mut self, payout: Payout) -> Self {
+        self.terms.payout = Some(payout);
+        self
+    }
+
+    /// The request that offers `notes` on these terms.
+    pub fn spend(&self, notes: &[OwnedNote]) -> Arc<Request> {
+        Arc::new(Request::spend(self.federation.id(), notes, self.terms.clone(), &self.tag))
+    }
+
+    /// The request that offers a deposit on these terms.
+    pub fn claim(&self, deposit: Certificate<Deposit>, key: &SigningKey) -> Arc<Request> {
+        Arc::new(Request::deposit(
+            self.federation.id(),
+            deposit,
+            key,
+            self.terms.clone(),
+            &self.tag,
+        ))
+    }
+
+    /// Unblinds the mint's signatures, and verifies each note.
+    pub fn notes(&self, signatures: &[EncodedPoint]) -> Result<Vec<OwnedNote>> {
+        ensure!(signatures.len() == self.secrets.len(), "each output needs one signature");
+        let note = |(secret, signature): (&OutputSecret, _)| {
+            let owned = secret.unblind(self.terms.keyset, signature).context("invalid point")?;
+            owned.note.verify(self.federation)?;
+            Ok(owned)
+        };
+        self.secrets.iter().zip(signatures).map(note).collect()
+    }
+}
