@@ -11,6 +11,9 @@ use crate::{Digest, Tip, limits::PEER_REQUESTS_MAX, metrics::Metrics};
 /// For how many timeouts a peer that failed to answer is the last choice.
 const SHUN_TIMEOUTS: u32 = 16;
 
+/// For how many more timeouts a request may wait at a peer that is answering others.
+const QUEUE_TIMEOUTS: u32 = 8;
+
 /// Named by hash, so any peer's answer will do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Item {
@@ -43,6 +46,7 @@ pub(super) struct Fetcher {
     requests: BTreeMap<Item, Request>,
     /// A peer that left a request unanswered is the last choice until then.
     shunned_until: Vec<SystemTime>,
+    last_answer: Vec<SystemTime>,
     turn: usize,
 }
 
@@ -54,8 +58,18 @@ struct Request {
 
 impl Fetcher {
     pub fn new(guardians: usize) -> Self {
-        let shunned_until = vec![SystemTime::UNIX_EPOCH; guardians];
-        Self { requests: BTreeMap::new(), shunned_until, turn: 0 }
+        let never = vec![SystemTime::UNIX_EPOCH; guardians];
+        Self {
+            requests: BTreeMap::new(),
+            shunned_until: never.clone(),
+            last_answer: never,
+            turn: 0,
+        }
+    }
+
+    /// Notes that a peer sent something that we asked for.
+    pub fn answered(&mut self, peer: u8, now: SystemTime) {
+        self.last_answer[usize::from(peer)] = now;
     }
 
     pub fn need(&self, item: &Item) -> Option<Need> {
@@ -89,7 +103,7 @@ impl Fetcher {
             }
             let fresh = Request { need, due: now + need.grace, asked: None };
             let request = earlier.remove(&need.item).map_or(fresh, |old| Request { need, ..old });
-            if request.due <= now {
+            if request.due <= now && !self.is_queued(&request, timeout, now) {
                 due.push(need.item);
             } else if let Some(peer) = request.asked {
                 load[usize::from(peer)] += 1;
@@ -115,6 +129,14 @@ impl Fetcher {
             asks.push((peer, need));
         }
         asks
+    }
+
+    /// Whether an overdue request may just be behind our others, which the peer is answering.
+    fn is_queued(&self, request: &Request, timeout: Duration, now: SystemTime) -> bool {
+        let is_busy = |peer: u8| now < self.last_answer[usize::from(peer)] + timeout;
+        matches!(request.need.source, Source::Height(_))
+            && request.asked.is_some_and(is_busy)
+            && now < request.due + QUEUE_TIMEOUTS * timeout
     }
 
     /// A first request goes to the most promising peer. Later ones go round all that are up, so

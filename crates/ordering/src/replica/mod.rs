@@ -120,10 +120,10 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         self.hold(batch, Origin::Vouched(checked));
     }
 
-    pub fn receive_bulk(&mut self, peer: u8, message: Bulk) {
+    pub fn receive_bulk(&mut self, peer: u8, message: Bulk, now: SystemTime) {
         match message {
             Bulk::Push(batch) => self.hold(batch, Origin::Pushed),
-            Bulk::Batches(batches) => self.take_batches(batches),
+            Bulk::Batches(batches) => self.take_batches(peer, batches, now),
             Bulk::Blocks(cuts) => self.take_blocks(peer, cuts),
         }
     }

@@ -56,10 +56,11 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     }
 
     /// Takes the batch that we asked for, and its ancestors as far as we asked for them.
-    pub(super) fn take_batches(&mut self, batches: Vec<SignedBatch>) {
+    pub(super) fn take_batches(&mut self, peer: u8, batches: Vec<SignedBatch>, now: SystemTime) {
         let Some(first) = batches.first().map(|batch| batch.signed.header) else { return };
         let mut expected = first.tip();
         let Some(need) = self.fetcher.need(&Item::Batch(first.author, expected)) else { return };
+        self.fetcher.answered(peer, now);
         for batch in batches {
             let header = batch.signed.header;
             if (header.author, header.tip()) != (first.author, expected)

@@ -113,7 +113,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             message = inputs.inbox.bulk.recv() => {
                 let (peer, message) = message.ok_or(Error::Stopped)?;
                 fetched = !matches!(message, Bulk::Push(_));
-                self.replica.receive_bulk(peer, message);
+                self.replica.receive_bulk(peer, message, context.current());
             },
             evidence = next(&mut inputs.evidence) => self.weigh(evidence),
             () = context.sleep_until(wake) => {},
