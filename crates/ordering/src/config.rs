@@ -64,7 +64,8 @@ pub struct Timing {
     pub leader_timeout: Duration,
     /// How often a leader with nothing to order shows that it is alive.
     pub heartbeat: Duration,
-    /// The least time between a leader's blocks. Each block costs every guardian a few fsyncs.
+    /// The least time between a leader's blocks. Each costs every guardian a few fsyncs, so a
+    /// leader with a slow disk waits longer.
     pub block_gap: Duration,
 }
 

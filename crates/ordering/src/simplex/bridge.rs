@@ -51,6 +51,8 @@ pub(super) struct Certify {
 #[derive(Clone)]
 pub(super) struct Progress {
     pub term: u64,
+    /// The last view whose certification the engine has fsynced.
+    pub certified_view: u64,
     pub finalization: Option<Finalization>,
 }
 
@@ -147,6 +149,10 @@ impl Reporter for Bridge {
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         match activity {
             Activity::Finalization(finalization) => self.finalized(finalization),
+            Activity::Certification(notarization) => {
+                let view = notarization.view().get();
+                self.progress.send_modify(|progress| progress.certified_view = view);
+            }
             Activity::Nullification(nullification) => {
                 let term = term_of(nullification.view().get()) + 1;
                 self.progress.send_modify(|progress| progress.term = progress.term.max(term));

@@ -21,7 +21,16 @@ use crate::{
 /// How many leader timeouts of lateness a lane may build up.
 const LATENESS_TIMEOUTS_MAX: u32 = 2;
 
-/// Our view of one term's leader. `timeout` is always the leader timeout now in force.
+/// What a leader is measured against.
+#[derive(Clone, Copy)]
+pub(super) struct Patience {
+    /// The leader timeout now in force.
+    pub timeout: Duration,
+    /// What a view costs at our disk's speed. We don't ask the leader to be faster than we are.
+    pub slow_view: Duration,
+}
+
+/// Our view of one term's leader.
 pub(super) struct Complaints {
     lanes: Vec<Waits>,
     aggrieved: bool,
@@ -59,17 +68,17 @@ impl Complaints {
     }
 
     /// Notes that a block orders up to `tips`.
-    pub fn proposed(&mut self, tips: &[Tip], timeout: Duration, now: SystemTime) {
+    pub fn proposed(&mut self, tips: &[Tip], patience: Patience, now: SystemTime) {
         for (lane, tip) in self.lanes.iter_mut().zip(tips) {
             lane.proposed = lane.proposed.max(tip.place());
             if let Some((_, since)) = lane.waiting.take_if(|(place, _)| *place <= tip.place()) {
-                (lane.if_fetched, lane.if_pushed) = lane.after(elapsed(since, now), timeout);
+                (lane.if_fetched, lane.if_pushed) = lane.after(elapsed(since, now), patience);
             }
         }
     }
 
     /// Notes how far a quorum could order each lane.
-    pub fn held(&mut self, held: &[Place], timeout: Duration, now: SystemTime) {
+    pub fn held(&mut self, held: &[Place], patience: Patience, now: SystemTime) {
         let (mut censored, mut late) = (false, 0);
         for (lane, &held) in self.lanes.iter_mut().zip(held) {
             // The batch was on a branch that has lost.
@@ -77,12 +86,12 @@ impl Complaints {
             if lane.waiting.is_none() && held > lane.proposed {
                 lane.waiting = Some((held, now));
             } else if lane.waiting.is_none() && held > lane.held {
-                (lane.if_fetched, lane.if_pushed) = lane.after(Duration::ZERO, timeout);
+                (lane.if_fetched, lane.if_pushed) = lane.after(Duration::ZERO, patience);
             }
             lane.held = held;
             let wait = lane.waiting.map_or(Duration::ZERO, |(_, since)| elapsed(since, now));
-            censored |= lane.after(wait, timeout).0.is_too_much(timeout);
-            late += usize::from(lane.if_pushed.is_too_much(timeout));
+            censored |= lane.after(wait, patience).0.is_too_much(patience.timeout);
+            late += usize::from(lane.if_pushed.is_too_much(patience.timeout));
         }
         self.aggrieved = censored || late > faults(self.lanes.len());
     }
@@ -97,10 +106,11 @@ impl Complaints {
 
 impl Waits {
     /// `if_fetched` and `if_pushed`, with one more wait counted.
-    fn after(&self, wait: Duration, timeout: Duration) -> (Lateness, Lateness) {
+    fn after(&self, wait: Duration, patience: Patience) -> (Lateness, Lateness) {
+        let Patience { timeout, slow_view } = patience;
         let add = |Lateness(earlier), allowance| {
             let ceiling = timeout * (LATENESS_TIMEOUTS_MAX + 1);
-            Lateness(Duration::saturating_sub(earlier + wait, allowance).min(ceiling))
+            Lateness(Duration::saturating_sub(earlier + wait, allowance + slow_view).min(ceiling))
         };
         (add(self.if_fetched, timeout * 2), add(self.if_pushed, timeout / 4))
     }

@@ -18,7 +18,7 @@ use super::{
     GENESIS,
     bridge::{Absentees, Progress, Question},
     clock::Dial,
-    complaints::Complaints,
+    complaints::{Complaints, Patience},
     questions::Questions,
     standing::{Fresh, Permit, Standing},
     timeouts::Timeouts,
@@ -140,6 +140,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     fn follow(&mut self, progress: Progress, now: SystemTime) {
+        self.questions.lag.recorded(progress.certified_view.max(progress.finalized_view()), now);
         let before = std::mem::replace(&mut self.progress, progress);
         if let Some(finalization) = &self.progress.finalization
             && finalization.view().get() > before.finalized_view()
@@ -217,7 +218,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         if let Some((_, tips)) = self.replica.position(digest)
             && term_of(view) == self.progress.term
         {
-            self.complaints.proposed(tips, self.timeouts.leader(), now);
+            self.complaints.proposed(tips, self.patience(), now);
         }
     }
 
@@ -257,7 +258,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let is_voting = self.standing.role() == Role::Voting;
         let peers = self.replica.peers();
         let quorum_is_up = is_voting && peers.quorum_is_up(self.timing.leader_timeout, now);
-        self.timeouts.tick(quorum_is_up, now);
+        self.timeouts.tick(quorum_is_up, self.questions.lag.slow_view(), now);
+        self.questions.set_pace(timeout);
         self.dial.set_slowdown(self.timeouts.slowdown());
         let keys = self.federation.guardians().zip(&self.federation.roster);
         let absent = keys.filter(|(peer, _)| !peers.is_up(*peer, timeout, now));
@@ -265,8 +267,12 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
 
         let before = (self.complaints.is_complaining(), self.complaints.is_deposed());
         if is_voting && self.replica.is_caught_up() {
-            self.complaints.proposed(&self.replica.head().tips, timeout, now);
-            self.complaints.held(&peers.held_by_quorum(&self.replica.reach()), timeout, now);
+            self.complaints.proposed(&self.replica.head().tips, self.patience(), now);
+            self.complaints.held(
+                &peers.held_by_quorum(&self.replica.reach()),
+                self.patience(),
+                now,
+            );
         }
         self.complaints.tally(peers.reports().filter(|it| it.complaint == Some(term)).count());
         if self.complaints.is_deposed() && !before.1 {
@@ -299,6 +305,10 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.replica.update_metrics(now);
         self.metrics.leader.set(self.leader().into());
         let _ = self.metrics.leader_timeout_ms.try_set(self.timeouts.leader().as_millis());
+    }
+
+    fn patience(&self) -> Patience {
+        Patience { timeout: self.timeouts.leader(), slow_view: self.questions.lag.slow_view() }
     }
 
     fn leader(&self) -> u8 {

@@ -9,6 +9,7 @@ mod clock;
 mod complaints;
 mod driver;
 mod engine;
+mod lag;
 mod questions;
 mod standing;
 mod timeouts;
@@ -80,7 +81,7 @@ where
         Replica::open(&mut context, &config, validator, outbox, metrics.clone(), events).await?;
     let inbox = Inbox::start(&context, &federation, &metrics, bulk.1, control.1);
 
-    let origin = Progress { term: 1, finalization: None };
+    let origin = Progress { term: 1, certified_view: 0, finalization: None };
     let (questions, asked) = mpsc::channel(MAILBOX_MESSAGES_MAX);
     let (progress, progressed) = watch::channel(origin.clone());
     let (evidence, accused) = mpsc::channel(MAILBOX_MESSAGES_MAX);

@@ -4,7 +4,7 @@
 //! no block. It is safe although votes run ahead of certificates: the quorums of two views in a
 //! row share an honest guardian, who checked the second proposal against the real first.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use commonware_cryptography::{blake3, ed25519::PublicKey};
 use commonware_p2p::Sender;
@@ -12,6 +12,7 @@ use commonware_p2p::Sender;
 use super::{
     GENESIS,
     bridge::{Certify, Propose, Question, Verify},
+    lag::Lag,
     votes::{leader_of, term_of},
 };
 use crate::{
@@ -28,6 +29,9 @@ pub(super) struct Questions {
     certify: Vec<Certify>,
     last_proposal: SystemTime,
     last_block: SystemTime,
+    /// The least time between our proposals.
+    gap: Duration,
+    pub lag: Lag,
 }
 
 impl Questions {
@@ -41,6 +45,8 @@ impl Questions {
             certify,
             last_proposal: never,
             last_block: never,
+            gap: timing.block_gap,
+            lag: Lag::default(),
         }
     }
 
@@ -55,6 +61,11 @@ impl Questions {
     /// The proposal that we are asked to vote for.
     pub fn verifying(&self) -> Option<(u64, Digest)> {
         self.verify.as_ref().map(|verify| (verify.view, verify.digest))
+    }
+
+    /// Slows our proposals to what our engine can take, but never near the leader timeout.
+    pub fn set_pace(&mut self, timeout: Duration) {
+        self.gap = self.lag.usual_view().min(timeout / 2).max(self.timing.block_gap);
     }
 
     /// Declines to propose or vote in `term`, upon which the engine votes to end it.
@@ -82,6 +93,7 @@ impl Questions {
         self.certify.retain(|certify| !certify.reply.is_closed());
         let is_stored = |it: &mut Certify| it.digest == GENESIS || replica.store(&it.digest);
         for certify in self.certify.extract_if(.., is_stored) {
+            self.lag.answered(certify.view, now);
             let _ = certify.reply.send(true);
         }
 
@@ -100,8 +112,12 @@ impl Questions {
     /// When a proposal may fall due without any other event.
     pub fn deadline(&self, now: SystemTime) -> Option<SystemTime> {
         self.propose.as_ref()?;
-        let block = self.last_block + self.timing.block_gap;
-        Some(if block > now { block } else { self.last_proposal + self.timing.heartbeat })
+        let block = self.last_block + self.gap;
+        Some(if block > now {
+            block
+        } else {
+            self.last_proposal + self.timing.heartbeat.max(self.gap)
+        })
     }
 
     /// The blocks that the open questions hang on.
@@ -126,14 +142,14 @@ impl Questions {
         // In case the clock was set back.
         self.last_block = self.last_block.min(now);
         self.last_proposal = self.last_proposal.min(now);
-        if elapsed(self.last_block, now) < self.timing.block_gap {
+        if elapsed(self.last_block, now) < self.gap {
             return None;
         }
         if let Some(block) = replica.propose(&block_of(parent, replica), now) {
             self.last_block = now;
             return Some(block);
         }
-        (elapsed(self.last_proposal, now) >= self.timing.heartbeat).then_some(parent)
+        (elapsed(self.last_proposal, now) >= self.timing.heartbeat.max(self.gap)).then_some(parent)
     }
 }
 

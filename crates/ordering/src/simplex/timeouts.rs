@@ -15,6 +15,9 @@ const STALL_TIMEOUTS: u32 = 4;
 /// Timeouts halve after this many finalizations in a row that would have met the shorter ones.
 const CALM_FINALIZATIONS: u32 = 8;
 
+/// How far our own slowness alone may raise the timeouts.
+const LAG_DOUBLINGS_MAX: u32 = 2;
+
 pub(super) struct Timeouts {
     base: Duration,
     doublings: u32,
@@ -42,7 +45,7 @@ impl Timeouts {
 
     /// Time without a quorum does not count. No timeout would help, and a long one would slow the
     /// return to service.
-    pub fn tick(&mut self, quorum_is_up: bool, now: SystemTime) {
+    pub fn tick(&mut self, quorum_is_up: bool, slow_view: Duration, now: SystemTime) {
         let passed = elapsed(std::mem::replace(&mut self.last_tick, now), now);
         if quorum_is_up {
             self.stalled += passed.min(self.base);
@@ -51,6 +54,10 @@ impl Timeouts {
             self.doublings += 1;
             self.calm = 0;
         }
+        // A slow disk ends terms early without ever stalling us for long.
+        let fits = |doublings: &u32| self.base * (1 << doublings) >= slow_view;
+        let least = (0..LAG_DOUBLINGS_MAX).find(fits).unwrap_or(LAG_DOUBLINGS_MAX);
+        self.doublings = self.doublings.max(least);
     }
 
     pub fn proposed(&mut self, view: u64, now: SystemTime) {

@@ -28,6 +28,8 @@ struct Files {
     by_name: BTreeMap<(String, Vec<u8>), Arc<Mutex<Contents>>>,
     /// Writes to this partition fail.
     full: Option<&'static str>,
+    /// What an fsync takes beyond the usual.
+    slowness: Duration,
 }
 
 #[derive(Default)]
@@ -59,6 +61,10 @@ impl Disk {
 
     pub fn bytes(&self) -> usize {
         self.0.lock().by_name.values().map(|contents| contents.lock().written.len()).sum()
+    }
+
+    pub fn slow_down(&self, by: Duration) {
+        self.0.lock().slowness = by;
     }
 
     pub fn fill(&self, partition: &'static str) {
@@ -117,7 +123,8 @@ impl Blob for File {
 
     async fn sync(&self) -> Result<(), Error> {
         let written = self.contents.lock().written.clone();
-        self.clock.sleep(FSYNC).await;
+        let slowness = self.disk.0.lock().slowness;
+        self.clock.sleep(FSYNC + slowness).await;
         self.contents.lock().synced = written;
         Ok(())
     }

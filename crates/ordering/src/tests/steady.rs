@@ -72,6 +72,18 @@ fn ordering_goes_on_while_a_reader_stalls() {
 }
 
 #[test]
+fn slow_disks_everywhere_do_not_cost_the_leader_its_term() {
+    simulate(0, 7, async |world| {
+        world.network.links().delay = ms(1);
+        world.warm_up().await;
+        world.nodes.iter().for_each(|node| node.disk.slow_down(ms(40)));
+        world.wait(15_000).await;
+        assert_eq!(world.metric("leader_changes_total"), [0; 7]);
+        world.settle(5, &[]).await;
+    });
+}
+
+#[test]
 fn timeouts_grow_to_fit_a_slow_network_and_shrink_again() {
     simulate(0, 4, async |world| {
         world.history().load = Some(ms(1000));
