@@ -1,5 +1,7 @@
 //! Why ordering stopped, or would not start.
 
+use commonware_runtime::Error as RuntimeError;
+
 /// Ordering cannot go on. The guardian should stop and show this to its operator.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -10,7 +12,9 @@ pub enum Error {
     #[error("ordering could not use its disk (is it full?): {0}")]
     Disk(String),
     /// Something that was fsynced no longer reads back.
-    #[error("{0}, is damaged: start with an empty data folder to fetch everything again")]
+    ///
+    /// A start that finds this recovers as from a lost disk, so it stops only a running guardian.
+    #[error("{0} is damaged: start the guardian again, and it will recover from the others")]
     Damaged(String),
     /// The consensus engine ended by itself. It does so when it cannot write its votes.
     #[error("the consensus engine stopped (is the disk full?)")]
@@ -26,6 +30,21 @@ pub enum Error {
 impl Error {
     pub(crate) fn disk(cause: impl std::fmt::Display) -> Self {
         Self::Disk(cause.to_string())
+    }
+
+    /// Tells bad contents, which cost this guardian its vote for a while, from a failing system.
+    pub(crate) fn reading(what: &str, cause: RuntimeError) -> Self {
+        match cause {
+            RuntimeError::BlobCorrupt(..)
+            | RuntimeError::BlobLayoutMismatch { .. }
+            | RuntimeError::BlobVersionMismatch { .. }
+            | RuntimeError::InvalidChecksum => Self::damaged(what, cause),
+            _ => Self::disk(cause),
+        }
+    }
+
+    pub(crate) fn damaged(what: &str, cause: impl std::fmt::Display) -> Self {
+        Self::Damaged(format!("{what} ({cause})"))
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod record;
 mod sections;
+mod watermark;
 
 use bytes::Bytes;
 use commonware_runtime::{Handle, IoBuf, Spawner, Storage};
@@ -34,7 +35,8 @@ pub(crate) struct Opened<B> {
 }
 
 impl Log {
-    /// Shows `visit` every record in order, and cuts off a torn tail.
+    /// Shows `visit` every record in order, and cuts off a torn tail. Anything else that is wrong
+    /// is [`Error::Damaged`].
     pub async fn open<E: Storage + Spawner>(
         context: E,
         visit: impl FnMut(Record, Location),
@@ -45,6 +47,17 @@ impl Log {
         let (publish, synced) = watch::channel(end);
         let task = context.spawn(move |context| writer.run(context, queued, publish));
         Ok(Opened { log: Self { end, next: Write::default(), writes, synced }, reader, task })
+    }
+
+    /// Deletes a damaged log, so that the next [`open`](Self::open) begins a new one.
+    pub async fn discard(storage: &impl Storage) -> Result<(), Error> {
+        for partition in [sections::PARTITION, watermark::PARTITION] {
+            match storage.remove(partition, None).await {
+                Ok(()) | Err(commonware_runtime::Error::PartitionMissing(_)) => {}
+                Err(cause) => return Err(Error::disk(cause)),
+            }
+        }
+        Ok(())
     }
 
     pub fn append(&mut self, record: &Record, payload: Bytes) -> Location {

@@ -8,10 +8,14 @@ use commonware_utils::sync::Mutex;
 use tokio::sync::{mpsc, watch};
 use tracing::warn;
 
-use super::record::{Frame, Location, Record};
+use super::{
+    record::{Frame, Location, Record},
+    watermark::Watermark,
+};
 use crate::{Error, SignedBatch, limits::SECTION_BYTES};
 
-const PARTITION: &str = "ordering-log";
+pub(super) const PARTITION: &str = "ordering-log";
+const NAME: &str = "the ordering log";
 
 /// Reads batches that have been fsynced, beside the writer.
 pub(crate) struct Reader<B>(Arc<Mutex<BTreeMap<u64, Arc<B>>>>);
@@ -49,7 +53,9 @@ pub(super) struct Write {
 
 pub(super) struct Writer<B> {
     sections: Reader<B>,
+    watermark: Watermark<B>,
     end: u64,
+    pruned_below: u64,
 }
 
 impl<B: Blob> Writer<B> {
@@ -58,24 +64,26 @@ impl<B: Blob> Writer<B> {
         mut visit: impl FnMut(Record, Location),
     ) -> Result<Self, Error> {
         let starts = section_starts(storage).await?;
-        let mut writer = Self { sections: Reader(Arc::default()), end: starts[0] };
+        let (watermark, synced) = Watermark::open(storage).await?;
+        let sections = Reader(Arc::default());
+        let mut writer = Self { sections, watermark, end: starts[0], pruned_below: 0 };
         for &start in &starts {
             if start != writer.end {
                 return Err(damaged(writer.end));
             }
             let (blob, size) = writer.open_section(storage).await?;
             let mut bytes = read(&blob, 0, size).await?;
-
-            // Payloads in earlier sections cannot be torn, and are checked when they are read.
-            let is_last = Some(&start) == starts.last();
             while let Some(frame) = Frame::parse(writer.end, &bytes)
-                && (!is_last || frame.payload_is_intact())
+                && frame.payload_is_intact()
             {
                 bytes = bytes.slice(frame.location.length as usize..);
                 writer.end = frame.location.end();
                 visit(frame.record, frame.location);
             }
-            if is_last {
+            if Some(&start) == starts.last() {
+                if writer.end < synced {
+                    return Err(damaged(writer.end));
+                }
                 if !bytes.is_empty() {
                     warn!(bytes = bytes.len(), "cutting a torn tail off the ordering log");
                     blob.resize(writer.end - start).await.map_err(Error::disk)?;
@@ -109,7 +117,9 @@ impl<B: Blob> Writer<B> {
             if !write.chunks.is_empty() {
                 self.write(&storage, write.chunks).await?;
                 synced.send_replace(self.end);
+                self.watermark.set(self.end).await?;
             }
+            self.pruned_below = self.pruned_below.max(write.prune_below);
             self.prune(&storage, write.prune_below).await?;
         }
         Ok(())
@@ -121,7 +131,8 @@ impl<B: Blob> Writer<B> {
         chunks: Vec<IoBuf>,
     ) -> Result<(), Error> {
         let (mut start, mut blob) = self.sections.section(self.end).expect("the last one stays");
-        if self.end - start >= SECTION_BYTES {
+        // A quiet mint would take long to fill a section, so one that is partly pruned ends too.
+        if self.end - start >= SECTION_BYTES || self.pruned_below > start {
             (start, blob) = (self.end, self.open_section(storage).await?.0);
         }
         let size: usize = chunks.iter().map(IoBuf::len).sum();
@@ -145,7 +156,8 @@ impl<B: Blob> Writer<B> {
 
     async fn open_section(&self, storage: &impl Storage<Blob = B>) -> Result<(Arc<B>, u64), Error> {
         let name = self.end.to_be_bytes();
-        let (blob, size) = storage.open(PARTITION, &name).await.map_err(Error::disk)?;
+        let (blob, size) =
+            storage.open(PARTITION, &name).await.map_err(|cause| Error::reading(NAME, cause))?;
         let blob = Arc::new(blob);
         self.sections.0.lock().insert(self.end, blob.clone());
         Ok((blob, size))
@@ -171,5 +183,5 @@ async fn read(blob: &impl Blob, offset: u64, length: u64) -> Result<Bytes, Error
 }
 
 fn damaged(offset: u64) -> Error {
-    Error::Damaged(format!("the ordering log, at byte {offset}"))
+    Error::damaged(NAME, format_args!("at byte {offset}"))
 }

@@ -38,7 +38,11 @@ use crate::{
     wire::{Bulk, Control, Report},
 };
 use lane::{Held, Lane, Validity};
-pub(crate) use {needs::Awaited, open::Task, peers::Peers};
+pub(crate) use {
+    needs::Awaited,
+    open::{Task, recall},
+    peers::Peers,
+};
 
 pub(crate) struct Replica<V: Validator, S> {
     federation: Arc<Federation>,

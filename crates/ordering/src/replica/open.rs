@@ -25,9 +25,19 @@ use crate::{
 /// A task that ends only when ordering must stop.
 pub(crate) type Task = Handle<Result<(), Error>>;
 
+/// A log that has been read through, and what was in it.
+pub(crate) struct Recalled<B>(Opened<B>, Found);
+
+pub(crate) async fn recall<E: Runtime>(context: E) -> Result<Recalled<E::Blob>, Error> {
+    let mut found = Found::default();
+    let opened = Log::open(context, |record, location| found.add(record, location)).await?;
+    Ok(Recalled(opened, found))
+}
+
 impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
-    pub async fn open(
-        context: &mut impl Runtime,
+    pub async fn open<E: Runtime>(
+        context: &mut E,
+        Recalled(Opened { log, reader, task }, mut found): Recalled<E::Blob>,
         config: &Config,
         validator: V,
         outbox: Outbox<S>,
@@ -36,9 +46,6 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     ) -> Result<(Self, Vec<Task>), Error> {
         let federation = outbox.federation.clone();
         let guardians = federation.size();
-        let mut found = Found::default();
-        let Opened { log, reader, task } =
-            Log::open(context.child("log"), |record, location| found.add(record, location)).await?;
         let head = found.head(&config.anchor, reader.start())?;
 
         let (delivery, deliver) =

@@ -18,7 +18,7 @@ use commonware_macros::select;
 use commonware_p2p::{Message, Receiver, Sender};
 use commonware_parallel::Sequential;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
-use commonware_storage::journal::segmented::variable as journal;
+use commonware_storage::journal::{Error as JournalError, segmented::variable as journal};
 use commonware_utils::{NZU16, NZU32, NZUsize, NonZeroDuration};
 use tokio::sync::oneshot;
 
@@ -34,7 +34,7 @@ use crate::{
     limits::{OPTIMISTIC_VIEWS, TERM_VIEWS},
 };
 
-const PARTITION: &str = "ordering-votes";
+pub(super) const PARTITION: &str = "ordering-votes";
 const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
 
 pub(super) struct Engine<S, R> {
@@ -123,12 +123,12 @@ pub(super) async fn read_journal(
         page_cache: page_cache(),
         write_buffer: BUFFER_BYTES,
     };
-    let journal = journal::Journal::init(context, config).await.map_err(Error::disk)?;
+    let journal = journal::Journal::init(context, config).await.map_err(unreadable)?;
     let replay = journal.replay(0, 0, BUFFER_BYTES, ReadOptions::default()).await;
-    let mut replay = replay.map_err(Error::disk)?;
+    let mut replay = replay.map_err(unreadable)?;
     let (mut votes, mut last) = (Vec::new(), None);
     while let Some(entry) = replay.next().await {
-        match entry.map_err(|cause| Error::Damaged(format!("the vote journal, {cause}")))?.3 {
+        match entry.map_err(unreadable)?.3 {
             Artifact::Notarize(vote) => votes.push(Vote::Notarize(vote)),
             Artifact::Nullify(vote) => votes.push(Vote::Nullify(vote)),
             Artifact::Finalize(vote) => votes.push(Vote::Finalize(vote)),
@@ -139,6 +139,14 @@ pub(super) async fn read_journal(
     // After a mere kill we may have read what was never fsynced, and we are about to rely on it.
     replay.finish().map_err(Error::disk)?.sync_all().await.map_err(Error::disk)?;
     Ok((votes, last))
+}
+
+fn unreadable(cause: JournalError) -> Error {
+    let what = "the vote journal";
+    match cause {
+        JournalError::Runtime(cause) => Error::reading(what, cause),
+        _ => Error::damaged(what, cause),
+    }
 }
 
 fn page_cache() -> CacheRef {

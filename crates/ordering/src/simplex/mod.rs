@@ -29,9 +29,10 @@ use crate::{
     Channels, Config, Digest, Error, Events, Handle, Role, Runtime, Status, Validator,
     handle::Wishes,
     limits::{EVENTS_MAX, MAILBOX_MESSAGES_MAX},
+    log::Log,
     metrics::Metrics,
     network::{Federation, Inbox, Outbox},
-    replica::Replica,
+    replica::{Replica, recall},
 };
 use bridge::{Absentees, Bridge, Progress};
 use clock::{Dial, Slowed};
@@ -73,12 +74,21 @@ where
     let metrics = Arc::new(Metrics::new(&context, guardians));
     let [votes, certificates, resolver, bulk, control] = channels;
 
-    let (standing, finalization) =
+    let (mut standing, finalization) =
         Standing::open(context.child("standing"), scheme.clone()).await?;
+    let recalled = match recall(context.child("log")).await {
+        Err(Error::Damaged(what)) => {
+            standing.distrust(&what).await?;
+            Log::discard(&context).await?;
+            recall(context.child("new_log")).await?
+        }
+        recalled => recalled?,
+    };
     let outbox = Outbox { federation: federation.clone(), bulk: bulk.0, control: control.0 };
     let (events, queue) = mpsc::channel(EVENTS_MAX);
     let (replica, mut tasks) =
-        Replica::open(&mut context, &config, validator, outbox, metrics.clone(), events).await?;
+        Replica::open(&mut context, recalled, &config, validator, outbox, metrics.clone(), events)
+            .await?;
     let inbox = Inbox::start(&context, &federation, &metrics, bulk.1, control.1);
 
     let origin = Progress { term: 1, certified_view: 0, finalization: None };

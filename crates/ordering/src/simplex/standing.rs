@@ -27,7 +27,7 @@ use commonware_utils::sequence::U64;
 use tracing::{info, warn};
 
 use super::{
-    engine::read_journal,
+    engine::{self, read_journal},
     votes::{Finalization, Vote, voter},
 };
 use crate::{
@@ -37,6 +37,7 @@ use crate::{
     wire::encode,
 };
 
+const PARTITION: &str = "ordering-standing";
 const KEY: U64 = U64::new(0);
 
 /// Marks a data folder as new, so that an unmarked one always means loss.
@@ -102,29 +103,52 @@ impl<E: Runtime> Standing<E> {
         mut context: E,
         scheme: Scheme,
     ) -> Result<(Self, Option<Finalization>), Error> {
-        let store = open_store(context.child("mark")).await?;
-        let (votes, last) = read_journal(context.child("journal"), &scheme).await?;
-        let damaged = || Error::Damaged("the record of whether this disk may vote".into());
-        let mark = store.get(&KEY).map(|bytes| borsh::from_slice(bytes).map_err(|_| damaged()));
-        let mut standing = Self { scheme, store: Some(store), stage: Stage::Recovering(None) };
-        match mark.transpose()? {
-            Some(Mark::Intact { floor }) => {
-                let floor = floor.map(|bytes| standing.decode(bytes).ok_or_else(damaged));
-                let floor = floor.transpose()?;
-                let views = last.iter().chain(&floor).map(|known| known.view().get());
-                standing.stage = Stage::Probing(Box::new(Probe {
-                    nonce: context.next_u64(),
-                    finalized_view: views.max().unwrap_or(0),
-                    floor,
-                    votes,
-                    answered: Vec::new(),
-                    forgot: false,
-                    deadline: None,
-                }));
+        let store = match open_store(context.child("mark")).await {
+            // A folder without a mark is taken for lost.
+            Err(Error::Damaged(what)) => {
+                warn!("{what} is damaged");
+                context.remove(PARTITION, None).await.map_err(Error::disk)?;
+                open_store(context.child("new_mark")).await?
             }
-            Some(Mark::Recovering) | None => standing.begin_recovery().await?,
-        }
+            store => store?,
+        };
+        let mark = store.get(&KEY).and_then(|bytes| borsh::from_slice(bytes).ok());
+        let journal = read_journal(context.child("journal"), &scheme).await;
+        let mut standing = Self { scheme, store: Some(store), stage: Stage::Recovering(None) };
+        let (votes, last) = match journal {
+            Err(Error::Damaged(what)) => {
+                standing.distrust(&what).await?;
+                context.remove(engine::PARTITION, None).await.map_err(Error::disk)?;
+                return Ok((standing, None));
+            }
+            journal => journal?,
+        };
+        let floor = match mark {
+            Some(Mark::Intact { floor: None }) => Some(None),
+            Some(Mark::Intact { floor: Some(bytes) }) => standing.decode(bytes).map(Some),
+            Some(Mark::Recovering) | None => None,
+        };
+        let Some(floor) = floor else {
+            standing.begin_recovery().await?;
+            return Ok((standing, last));
+        };
+        let views = last.iter().chain(&floor).map(|known| known.view().get());
+        standing.stage = Stage::Probing(Box::new(Probe {
+            nonce: context.next_u64(),
+            finalized_view: views.max().unwrap_or(0),
+            floor,
+            votes,
+            answered: Vec::new(),
+            forgot: false,
+            deadline: None,
+        }));
         Ok((standing, last))
+    }
+
+    /// Takes the disk for lost because `what` is damaged. Only after this may that be deleted.
+    pub async fn distrust(&mut self, what: &str) -> Result<(), Error> {
+        warn!("{what} is damaged");
+        self.begin_recovery().await
     }
 
     pub fn role(&self) -> Role {
@@ -233,7 +257,11 @@ impl<E: Runtime> Standing<E> {
 }
 
 async fn open_store<E: Runtime>(context: E) -> Result<Store<E>, Error> {
-    let partition = "ordering-standing".into();
+    let partition = PARTITION.into();
     let config = metadata::Config { partition, codec_config: ((0..=1 << 16).into(), ()) };
-    Metadata::init(context, config).await.map_err(Error::disk)
+    let what = "the record of whether this disk may vote";
+    Metadata::init(context, config).await.map_err(|cause| match cause {
+        metadata::Error::Runtime(cause) => Error::reading(what, cause),
+        metadata::Error::Corruption(cause) => Error::damaged(what, cause),
+    })
 }
