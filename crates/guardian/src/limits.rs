@@ -81,7 +81,7 @@ pub const UNPAID_MAX: usize = 10_000;
 pub const NEWS_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a guardian asks itself whether it is behind.
 pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
-/// Recent checkpoints of which votes, seals and bytes are remembered.
+/// Recent checkpoints of which votes and endorsements are remembered.
 pub const CHECKPOINTS_REMEMBERED_MAX: usize = 4;
 /// Certified checkpoints kept on disk, with their files and the blocks after them.
 pub const CHECKPOINTS_KEPT: usize = 2;

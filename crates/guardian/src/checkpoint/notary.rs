@@ -47,8 +47,8 @@ pub(crate) struct Notary<E: Runtime, S> {
     own: VecDeque<(Heading, Checkpoint)>,
     /// Each guardian's latest good signatures, ours too.
     votes: Vec<Vec<(Heading, Signature)>>,
-    /// The bytes of recent checkpoints, for peers that are catching up.
-    recent: VecDeque<(Digest, Vec<u8>)>,
+    /// The bytes of the checkpoints on the shelf, ours or fetched, for peers that are catching up.
+    offered: Vec<(Digest, Vec<u8>)>,
     download: Option<Download>,
 }
 
@@ -105,10 +105,7 @@ pub(crate) async fn open<E: Runtime, S: Sender<PublicKey = PeerKey>>(
         ordering,
         hearsay: hearsay.clone(),
         own: VecDeque::new(),
-        recent: kept
-            .iter()
-            .map(|k| (k.endorsement.heading.digest, encode(&k.checkpoint)))
-            .collect(),
+        offered: offer(&kept),
         download: None,
     };
     (
@@ -147,12 +144,12 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
                 },
             }
             self.shelve().await?;
+            self.renew_offer();
         }
     }
 
     fn add_own(&mut self, checkpoint: Checkpoint) {
         let heading = checkpoint.heading();
-        remember(&mut self.recent, (heading.digest, encode(&checkpoint)));
         remember(&mut self.own, (heading, checkpoint));
         self.tell();
     }
@@ -198,7 +195,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
     }
 
     fn part(&self, digest: Digest, offset: u64) -> Option<Vec<u8>> {
-        let (_, bytes) = self.recent.iter().find(|(known, _)| *known == digest)?;
+        let (_, bytes) = self.offered.iter().find(|(known, _)| *known == digest)?;
         let rest = bytes.get(usize::try_from(offset).ok()?..)?;
         Some(rest.chunks(CHECKPOINT_PART_BYTES).next()?.to_vec())
     }
@@ -263,9 +260,22 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
         shelf.keep(&self.guardian, Certified { endorsement, checkpoint }).await
     }
 
+    fn renew_offer(&mut self) {
+        if let Ok(shelf) = self.shelf.try_lock()
+            && shelf.kept.back().map(|newest| newest.endorsement.heading.digest)
+                != self.offered.last().map(|(digest, _)| *digest)
+        {
+            self.offered = offer(&shelf.kept);
+        }
+    }
+
     fn newest_epoch(&self) -> u64 {
         self.hearsay.lock().endorsements.back().map_or(0, |newest| newest.heading.epoch)
     }
+}
+
+fn offer(kept: &VecDeque<Certified>) -> Vec<(Digest, Vec<u8>)> {
+    kept.iter().map(|kept| (kept.endorsement.heading.digest, encode(&kept.checkpoint))).collect()
 }
 
 fn remember<T>(recent: &mut VecDeque<T>, item: T) {
