@@ -86,7 +86,7 @@ impl<E: Runtime> Files<E> {
     }
 
     /// The files that a look-up, the scrub or a donation found damaged. Each leaves the list when
-    /// it has been fetched again, or removed.
+    /// it has been fetched again, or when [`Files::retain`] is not asked to keep it.
     pub fn damaged(&self) -> watch::Receiver<Vec<SegmentRef>> {
         self.0.damaged.subscribe()
     }
@@ -107,6 +107,8 @@ impl<E: Runtime> Files<E> {
             }
             kept.extend(unclaimed.iter());
             for file in files.values().filter(|file| !kept.contains(&file.hash)) {
+                // Peers drop old tails too. A repair would ask for ever, and hold on to the file.
+                self.clear_damage(file);
                 if Arc::strong_count(file) == 1
                     && let Ok(disk) = file.disk.clone().try_lock_owned()
                 {

@@ -147,3 +147,26 @@ fn the_scrub_finds_what_nobody_reads() {
         assert_eq!(*files.damaged().borrow(), [file]);
     });
 }
+
+#[test]
+fn a_damaged_file_that_is_no_longer_needed_is_not_repaired_for_ever() {
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path();
+    runner(disk).start(|context| async move {
+        let pair = Pair::start(&context).await;
+        let (old, new) = (build(&pair.files, 0..10).await, build(&pair.files, 0..20).await);
+        let manifest = |file| Manifest { segments: vec![file], tail: None };
+        let store = open(&context, &pair.files, &manifest(old)).await.unwrap();
+        flip_bit(&path(disk, PARTITION, &old), HEADER_BYTES + 9);
+        assert!(store.lookup(&[key(1)]).await.is_err());
+        drop(store);
+
+        // No peer has the file, so this never ends by itself.
+        let repair = pair.fetcher.fetch(&pair.files.damaged().borrow().clone());
+        pair.files.retain(&[manifest(new)]).await.unwrap();
+        assert_eq!(*pair.files.damaged().borrow(), []);
+        drop(repair);
+        pair.files.retain(&[manifest(new)]).await.unwrap();
+        assert!(!path(disk, PARTITION, &old).exists());
+    });
+}
