@@ -18,7 +18,7 @@ pub enum Error {
     Listen(std::net::SocketAddr, String),
     #[error("cannot use the data folder (is the disk full?): {0}")]
     Disk(#[source] commonware_runtime::Error),
-    #[error("{0} (is the disk full?)")]
+    #[error(transparent)]
     Store(#[from] harbormint_store::Error),
     #[error(transparent)]
     Ordering(#[from] harbormint_ordering::Error),
@@ -28,7 +28,10 @@ pub enum Error {
     Imbalance(#[from] harbormint_ledger::Imbalance),
     #[error("block {0} holds a batch that no honest guardian would vote for")]
     InvalidBlock(u64),
-    #[error("this guardian's state at the end of epoch {0} differs from the certified one")]
+    #[error(
+        "this guardian's state at the end of epoch {0} differs from the certified one: keep the \
+         data folder as evidence, and start with an empty one"
+    )]
     Diverged(u64),
     #[error("a part of the guardian has stopped")]
     Stopped,

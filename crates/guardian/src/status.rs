@@ -144,6 +144,12 @@ impl fmt::Display for Phase {
             Self::Starting => write!(f, "starting: reading the data folder"),
             Self::Probing => write!(f, "starting: waiting to hear from enough other guardians"),
             Self::Recovering => write!(f, "recovering: the data folder was empty or old"),
+            Self::CatchingUp { total_bytes: 0, .. } => {
+                write!(f, "catching up: moving to the newest checkpoint")
+            }
+            Self::CatchingUp { done_bytes, total_bytes, .. } if done_bytes == total_bytes => {
+                write!(f, "catching up: indexing what was fetched")
+            }
             Self::CatchingUp { done_bytes, total_bytes, seconds_left } => {
                 let [done, total] =
                     [done_bytes, total_bytes].map(|bytes| bytes.div_ceil(1_000_000));

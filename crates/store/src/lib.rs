@@ -48,6 +48,6 @@ pub enum Error {
     #[error("the manifest does not extend the store's segments")]
     Diverged,
     /// The disk is full or failing, or the runtime is shutting down.
-    #[error("cannot use the segment folder: {0}")]
+    #[error("cannot use the segment folder (is the disk full?): {0}")]
     Runtime(#[from] commonware_runtime::Error),
 }

@@ -107,10 +107,15 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
                 logged = now;
             }
             select! {
-                done = &mut fetch => return Ok(done?),
+                done = &mut fetch => break done?,
                 () = context.sleep(NEWS_INTERVAL) => {},
             }
         }
+        let (progress, elapsed) = (*progress.borrow(), context.current().duration_since(since));
+        let elapsed = elapsed.unwrap_or_default();
+        tracing::info!(epoch = checkpoint.epoch, bytes = progress.total_bytes, ?elapsed, "fetched");
+        self.guardian.monitor.update(|status| status.phase = phase(progress, elapsed));
+        Ok(())
     }
 
     /// Returns when the peers may have dropped the tail of `epoch`. What has been fetched by then

@@ -9,7 +9,8 @@ use commonware_macros::select;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use harbormint_protocol::Federation;
 use harbormint_reserve::HttpReserve;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
 
 pub use config::Config;
 
@@ -43,6 +44,8 @@ impl Config {
         let (setup, listen_http) = self.load()?;
         allow_many_connections();
         runner(&self.data, setup.cores.get().div_ceil(2).clamp(2, 8)).start(|context| async move {
+            // While this is handled, a limit on file sizes fails a write instead of killing us.
+            let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
             let pages = http::serve(
                 context.child("http"),
                 listen_http,

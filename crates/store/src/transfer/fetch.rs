@@ -128,7 +128,10 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
             files.salvage(&file, wanted.len, &expected).await
         };
         let Some((blob, lacking)) = self.files.offload(salvage).await? else { return Ok(()) };
-        count(wanted.len.saturating_sub((lacking.len() * CHUNK_BYTES) as u64));
+        let chunk_len = |number: &usize| {
+            wanted.len.saturating_sub((number * CHUNK_BYTES) as u64).min(CHUNK_BYTES as u64)
+        };
+        count(wanted.len - lacking.iter().map(chunk_len).sum::<u64>());
 
         let blob = &blob;
         let fetch_chunk = |number: usize| async move {
