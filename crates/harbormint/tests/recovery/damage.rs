@@ -1,0 +1,121 @@
+//! Rot in each kind of file. The guardian finds it and mends it, with no operator.
+
+use std::{fs, path::Path};
+
+use harbormint_store::PARTITION;
+
+use crate::{
+    folder::{self, HEADER_BYTES},
+    stage::{SHORT_EPOCHS, Stage, play},
+};
+
+const FOUND: &str = "a segment file is damaged";
+const DISTRUSTED: &str = "this disk is empty or old";
+
+#[test]
+fn rotten_and_missing_segments_are_found_at_the_start() {
+    play(4, SHORT_EPOCHS, |stage| {
+        let past = stage.segment(3, stage.past);
+        let sound = fs::read(&past).unwrap();
+        harm_while_down(stage, |data| {
+            let files = folder::files(&data.join(PARTITION));
+            files.iter().filter(|it| **it != past).for_each(|it| fs::remove_file(it).unwrap());
+            folder::rot(&past, 3_000_000, 1);
+        });
+        assert!(stage.log(3).contains("files are missing or damaged"));
+        assert!(fs::read(past).unwrap() == sound);
+    });
+}
+
+#[test]
+fn a_segment_that_rots_in_use_is_never_answered_from() {
+    play(4, SHORT_EPOCHS, |stage| {
+        stage.wait_for("a segment to be sealed", |stage| {
+            stage.members.spend();
+            (stage.members.receipts() as u64 > SHORT_EPOCHS.segment_entries_min / 2).then_some(())
+        });
+        stage.pass_epochs(3, 1);
+        stage.settle(3);
+        // Without guardian 0, no read is settled until guardian 3 answers.
+        stage.kill(&[0]);
+        let past = stage.segment(3, stage.past);
+        for file in folder::files(&stage.data(3).join(PARTITION)).iter().filter(|it| **it != past) {
+            // The page's counts stay, so it would read as other keys.
+            folder::rot(file, HEADER_BYTES + 4, 1024);
+        }
+        stage.members.check_all();
+        stage.members.collect_all();
+        assert!(stage.log(3).contains(FOUND));
+        stage.start(&[0]);
+    });
+}
+
+#[test]
+fn the_scrub_finds_rot_that_nobody_reads() {
+    play(4, SHORT_EPOCHS, |stage| {
+        let past = stage.segment(3, stage.past);
+        let sound = fs::read(&past).unwrap();
+        folder::rot(&past, 1_000_000, 1);
+        stage.wait_for("the repair", |_| fs::read(&past).ok().filter(|now| *now == sound));
+        assert!(stage.log(3).contains(FOUND));
+    });
+}
+
+#[test]
+fn rotten_checkpoints_are_fetched_again() {
+    play(4, SHORT_EPOCHS, |stage| {
+        for rotten in [1, 2] {
+            harm_while_down(stage, |data| {
+                let newest = folder::files(&data.join("checkpoints")).into_iter().rev();
+                newest.take(rotten).for_each(|file| folder::rot(&file, HEADER_BYTES + 100, 1));
+            });
+        }
+    });
+}
+
+#[test]
+fn a_damaged_ordering_log_counts_as_a_lost_disk() {
+    let sections = |data: &Path| {
+        let mut files = folder::files(&data.join("ordering-log"));
+        files.retain(|file| fs::metadata(file).unwrap().len() > HEADER_BYTES);
+        files
+    };
+    play(4, SHORT_EPOCHS, |stage| {
+        // In the last section, rot must not pass for the torn end that a crash leaves.
+        assert_distrusted(stage, |data| {
+            folder::rot(&sections(data).pop().unwrap(), HEADER_BYTES, 1)
+        });
+        assert_distrusted(stage, |data| folder::rot(&sections(data)[0], 0, 1));
+        assert_distrusted(stage, |data| fs::remove_dir_all(data.join("ordering-log")).unwrap());
+    });
+}
+
+#[test]
+fn a_damaged_record_of_votes_counts_as_a_lost_disk() {
+    let rot_all = |data: &Path, name: &str, offset: u64| {
+        let mut files = folder::files(&data.join(name));
+        files.retain(|file| fs::metadata(file).unwrap().len() > offset);
+        files.iter().for_each(|file| folder::rot(file, offset, 1));
+    };
+    play(4, SHORT_EPOCHS, |stage| {
+        assert_distrusted(stage, |data| rot_all(data, "ordering-votes", HEADER_BYTES));
+        assert_distrusted(stage, |data| rot_all(data, "ordering-votes", 0));
+        assert_distrusted(stage, |data| rot_all(data, "ordering-standing", 0));
+    });
+}
+
+fn assert_distrusted(stage: &mut Stage, harm: impl FnOnce(&Path)) {
+    let before = stage.log(3).matches(DISTRUSTED).count();
+    harm_while_down(stage, harm);
+    assert_eq!(stage.log(3).matches(DISTRUSTED).count(), before + 1);
+}
+
+/// Guardian 3 does some work, is harmed, comes back by itself, and is a full guardian again.
+fn harm_while_down(stage: &mut Stage, harm: impl FnOnce(&Path)) {
+    stage.pass_epochs(3, 2);
+    stage.settle(3);
+    stage.kill(&[3]);
+    harm(&stage.data(3));
+    stage.start(&[3]);
+    stage.rely_on(3);
+}

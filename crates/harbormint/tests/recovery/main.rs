@@ -1,0 +1,13 @@
+//! A guardian comes back from anything. Each test is a small federation of real processes.
+//!
+//! Whatever its story, every test ends with the checks in [`stage::Stage::close`].
+
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+mod absence;
+mod damage;
+mod folder;
+mod members;
+mod room;
+mod stage;
+mod witness;

@@ -1,0 +1,73 @@
+//! What a guardian needs of its disk, and what it does without it.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use harbormint_protocol::EpochRules;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use crate::{
+    folder,
+    stage::{PATIENCE, SHORT_EPOCHS, Stage, node, play},
+};
+
+/// A limit on the length of files stands in for a full disk, because it needs no privilege.
+#[test]
+fn a_full_disk_stops_a_guardian_with_a_message_until_there_is_room() {
+    play(4, EpochRules::default(), |stage| {
+        let pid = Pid::from_raw(stage.local.pid(node(3)).unwrap() as i32);
+        let bytes = Some(64 << 10);
+        prlimit(pid, Resource::Fsize, Rlimit { current: bytes, maximum: bytes }).unwrap();
+        stage.under_load(|stage| {
+            let since = Instant::now();
+            while stage.local.take_ended() != [node(3)] {
+                assert!(since.elapsed() < PATIENCE, "it did not stop");
+                thread::sleep(Duration::from_millis(20));
+            }
+            let log = stage.log(3);
+            let last = log.lines().last().unwrap();
+            assert!(last.starts_with("error: ") && last.contains("full?"), "{log}");
+            stage.members.spend();
+            stage.start(&[3]);
+        });
+        assert!(!stage.log(3).contains("empty or old"));
+        stage.rely_on(3);
+    });
+}
+
+#[test]
+fn only_the_segments_grow_under_load_and_nothing_when_idle() {
+    play(4, SHORT_EPOCHS, |stage| {
+        let names = |stage: &Stage, name: &str| folder::files(&stage.data(3).join(name));
+        let journals = ["checkpoints", "ordering-log", "ordering-votes"];
+        stage.pass_epochs(3, 2);
+        let early: Vec<_> = journals.iter().flat_map(|name| names(stage, name)).collect();
+        stage.pass_epochs(3, 6);
+        stage.wait_for("the journals to be pruned", |_| {
+            early.iter().all(|file| !file.exists()).then_some(())
+        });
+
+        // Old tails go too: what stays is the past, the sealed segments, and a tail for each of
+        // the checkpoints kept and the one under way.
+        let sealed_max = 3 * stage.members.receipts() / SHORT_EPOCHS.segment_entries_min as usize;
+        stage.wait_for("old tails to be removed", |stage| {
+            (names(stage, "segments").len() <= 1 + sealed_max + 3).then_some(())
+        });
+
+        // Votes on heartbeats come and go, so the least size over a while is what counts.
+        let least = |stage: &Stage| {
+            let size = |_| {
+                thread::sleep(Duration::from_millis(50));
+                folder::bytes(&stage.data(3))
+            };
+            (0..60).map(size).min().unwrap()
+        };
+        let (before, height) = (least(stage), stage.status(3).unwrap().height);
+        least(stage);
+        let after = least(stage);
+        assert_eq!(stage.status(3).unwrap().height, height);
+        assert!(after <= before + (32 << 10), "it grew from {before} to {after} bytes");
+    });
+}
