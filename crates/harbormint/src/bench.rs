@@ -178,8 +178,8 @@ impl Command {
             run.play(Some(UNIX_EPOCH + Duration::from_secs(start_at.into())), |results| {
                 results.write(file)?;
                 println!("wrote {}", file.display());
-                results.failures().for_each(|failure| println!("{failure}"));
-                Ok(results.failures().next().is_none())
+                results.failures().iter().for_each(|failure| println!("{failure}"));
+                Ok(results.failures().is_empty())
             })?;
         ensure!(passed, "the run failed on this machine");
         Ok(())

@@ -26,11 +26,11 @@ pub const JOBS_PREPARED_AT_ONCE: usize = 8192;
 /// Jobs in memory before they are due.
 pub const JOBS_READ_AHEAD: usize = 32_768;
 
-/// Jobs that have been sent and have no final answer. One more is not sent, and counts as lost.
-pub const JOBS_OPEN_MAX: usize = 500_000;
+/// Jobs without a final answer, at up to 30 KB each. One more is not sent, and counts as lost.
+pub const JOBS_OPEN_MAX: usize = 250_000;
 
 /// Calls that are repeated at once after healing.
-pub const CALLS_REPEATED_MAX: usize = 2048;
+pub const CALLS_REPEATED_MAX: usize = 1024;
 
 /// Threads that send requests and take in answers. Verifying has threads of its own.
 pub const MEMBER_THREADS_MAX: usize = 8;
@@ -51,7 +51,7 @@ pub const OUTPUTS_PER_RECORD: usize = 8;
 /// Notes in a preloaded segment: what an epoch spends at 15,000 requests a second.
 pub const SEGMENT_NOTES: usize = 1_500_000;
 
-/// Each takes about 300 MB while it is built.
+/// Each takes about 400 MB while it is built.
 pub const SEGMENTS_BUILT_AT_ONCE: usize = 16;
 
 /// Answers are checked in batches of at most this many, since each waits for its whole batch,
@@ -75,15 +75,12 @@ pub const GENERATOR_LAG_P99_MS_MAX: f64 = 100.0;
 /// Answers count for this long after the last phase. Then all faults end.
 pub const DRAIN_S: f64 = 15.0;
 
-/// After that, every request has this long to end and every guardian to come back, or as long as
-/// `rejoin_s` allows if that is more.
+/// After that, the mint has this long to answer again and every guardian to come back, or as long
+/// as `rejoin_s` allows if that is more. Members give up once it has been silent for this long.
 pub const HEALING_S: f64 = 60.0;
 
-/// And then the sample has this long to be spent, and the books to be closed.
+/// How long the guardians get to make their payouts, and to agree with the reserve.
 pub const CLOSING_S: f64 = 30.0;
-
-/// Servers stay this much longer for generators on other machines, whose clocks may differ.
-pub const LINGER_S: f64 = 5.0;
 
 /// How long a federation may take to start. It is there to end a hang, not to judge speed.
 pub const STARTUP_S: f64 = 300.0;

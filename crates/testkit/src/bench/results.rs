@@ -28,6 +28,8 @@ pub struct Results {
 pub struct ClientResults {
     pub tally: Tally,
     pub wrong_answers: u64,
+    /// Requests that had no final answer even after healing.
+    pub never_answered: u64,
     /// The first few wrong answers, and whatever else fails the run.
     pub failures: Vec<String>,
     pub blames: Vec<Blame>,
@@ -111,9 +113,16 @@ impl Results {
         Ok(self)
     }
 
-    /// Whether these parts saw anything that fails the run, whatever the others saw.
-    pub fn failures(&self) -> impl Iterator<Item = &String> {
-        self.clients.failures.iter().chain(&self.servers.failures)
+    /// What these parts saw that fails the run, whatever the others saw.
+    pub fn failures(&self) -> Vec<String> {
+        let ClientResults { wrong_answers, never_answered, failures, .. } = &self.clients;
+        let counts = [
+            (*never_answered, "requests without an answer even after healing"),
+            (*wrong_answers, "wrong answers"),
+        ];
+        let counts = counts.iter().filter(|(count, _)| *count > 0);
+        let counts = counts.map(|(count, what)| format!("{what}: {count}"));
+        counts.chain(failures.iter().chain(&self.servers.failures).cloned()).collect()
     }
 }
 
@@ -121,6 +130,7 @@ impl ClientResults {
     pub fn merge(&mut self, other: Self) {
         self.tally.merge(&other.tally);
         self.wrong_answers += other.wrong_answers;
+        self.never_answered += other.never_answered;
         self.failures.extend(other.failures);
         self.blames.extend(other.blames);
         self.history.extend(other.history);

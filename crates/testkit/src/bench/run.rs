@@ -18,7 +18,7 @@ use super::{
     Machine, Part, Results, Setup,
     clock::Clock,
     folder::Folder,
-    limits::{LEAD_IN, LINGER_S},
+    limits::LEAD_IN,
     load::{Generator, Surroundings},
     prepare::{self, Outputs, Plan, Workshop, tape},
     progress::say,
@@ -134,9 +134,7 @@ impl Run {
             conclude(Results { setup: setup.clone(), present, absent, clients, servers: seen })?;
 
         if is_needed {
-            let end_s = setup.closed_s() + LINGER_S;
-            say(format_args!("serving other machines for {:.0} s more", end_s - clock.now_s()));
-            servers.wait_until(clock, end_s);
+            servers.linger(clock);
         }
         Ok(passed)
     }

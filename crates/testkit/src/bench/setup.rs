@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Seed, Workload,
-    limits::{CLOSING_S, DRAIN_S, HEALING_S},
+    limits::{DRAIN_S, HEALING_S},
 };
 use crate::local::{GATEWAYS_MAX, Node, Ports};
 
@@ -84,14 +84,9 @@ impl Setup {
         self.workload.seconds() + DRAIN_S
     }
 
-    /// By when every request must have ended, and every guardian be back.
+    /// By when the mint must answer again, and every guardian be back.
     pub(super) fn healed_s(&self) -> f64 {
         self.drained_s() + HEALING_S.max(self.workload.expect.rejoin_s.unwrap_or(0.0))
-    }
-
-    /// By when no generator needs the servers any more.
-    pub(super) fn closed_s(&self) -> f64 {
-        self.healed_s() + CLOSING_S
     }
 
     pub(super) fn check(&self, Machine { hosts, parts, .. }: &Machine) -> Result<()> {

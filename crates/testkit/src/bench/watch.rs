@@ -11,7 +11,7 @@ use anyhow::Result;
 use commonware_utils::sync::Mutex;
 use futures::future::join_all;
 use harbormint_guardian::{Misconduct, Phase, Status};
-use harbormint_protocol::{Federation, GuardianId, decode};
+use harbormint_protocol::{Federation, GuardianId, Position, decode};
 use serde::{Deserialize, de::DeserializeOwned};
 
 use super::{
@@ -38,6 +38,8 @@ struct Seen {
     statuses: Vec<Option<(Status, SystemTime)>>,
     faults: Vec<Struck>,
     last_outage: Option<SystemTime>,
+    /// The highest position that any guardian has reported, and when.
+    furthest: (Position, SystemTime),
     charges: BTreeMap<GuardianId, Charge>,
 }
 
@@ -55,6 +57,7 @@ impl Watch {
             statuses: vec![None; federation.n()],
             faults: Vec::new(),
             last_outage: None,
+            furthest: (Position(0), SystemTime::now()),
             charges: BTreeMap::new(),
         }));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -113,6 +116,11 @@ impl Watch {
         self.0.lock().last_outage
     }
 
+    /// When the ledger last moved.
+    pub fn last_change(&self) -> SystemTime {
+        self.0.lock().furthest.1
+    }
+
     /// The first proof that was seen against each guardian.
     pub fn charges(&self) -> BTreeMap<GuardianId, Charge> {
         self.0.lock().charges.clone()
@@ -164,6 +172,9 @@ async fn poll(
             let mut seen = seen.lock();
             let mut convicted = status.iter().flat_map(|status| &status.convicted);
             let has_news = convicted.any(|liar| !seen.charges.contains_key(liar));
+            if let Some(status) = status.as_ref().filter(|s| s.mark.position > seen.furthest.0) {
+                seen.furthest = (status.mark.position, asked_at);
+            }
             seen.statuses[guardian.index()] = status.map(|status| (status, asked_at));
             seen.note_outage();
             has_news

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     bench::{
         clock::Clock,
-        limits::{POLL_INTERVAL, POLL_TIMEOUT},
+        limits::{CLOSING_S, POLL_INTERVAL, POLL_TIMEOUT},
         prepare::{self, Outputs, OutputsName, Prepared},
         results::Blame,
         watch::Watch,
@@ -46,17 +46,11 @@ impl Members {
             self.spend(Visit { ticket, member, entry }, &request).await?;
             Ok(request.request.inputs.notes().len() as u64)
         };
-        let mut unanswered = 0;
         for spent in join_all(requests.into_iter().zip(0..).zip(entries).map(spend)).await {
             match spent {
                 Ok(notes) => self.scores.update(|results| results.notes_respent += notes),
-                Err(Miss::Unanswered) => unanswered += 1,
-                Err(miss) => self.scores.wrong_answer(format!("a new note: {miss}")),
+                Err(miss) => self.scores.miss("spending new notes", &miss),
             }
-        }
-        if unanswered > 0 {
-            let failure = format!("{unanswered} requests that spend new notes got no answer");
-            self.scores.update(|results| results.failures.push(failure));
         }
     }
 
@@ -64,6 +58,7 @@ impl Members {
     /// has as much outstanding as the reserve holds. Then records what each one says.
     pub async fn close_books(&self, watch: &Watch, clock: Clock) -> Result<()> {
         let began = SystemTime::now();
+        let deadline_s = self.setup.healed_s().max(clock.at(began) + CLOSING_S);
         let words = loop {
             let serials = vec![Serial(rand::random())];
             _ = timeout(POLL_TIMEOUT, self.direct.quorum.check(Nonce(rand::random()), serials))
@@ -75,7 +70,7 @@ impl Members {
                 word.with_context(|| format!("guardian {guardian}, after healing"))
             };
             let words: Vec<_> = self.federation.guardian_ids().map(word).collect();
-            if words.iter().all(Result::is_ok) || clock.now_s() > self.setup.closed_s() {
+            if words.iter().all(Result::is_ok) || clock.now_s() > deadline_s {
                 break words;
             }
         };

@@ -82,8 +82,8 @@ impl Members {
             Errand::Race(contenders) => self.race(visit, &contenders).await.map(answered),
             Errand::Invalid(bytes) => self.offer_invalid(visit, bytes).await.map(answered),
         };
-        if let Err(miss @ (Miss::Wrong(_) | Miss::Rejected(_))) = &ending {
-            self.scores.wrong_answer(format!("{} number {}: {miss}", job.kind, job.number));
+        if let Err(miss) = &ending {
+            self.scores.miss(format_args!("{} number {}", job.kind, job.number), miss);
         }
         self.scores.close(&ticket, ending.ok());
     }
@@ -167,7 +167,7 @@ impl Members {
     ) -> Result<(), Miss> {
         // Any earlier, it would be a race against an honest request.
         while after.is_some_and(|number| !self.memory.is_accepted(number)) {
-            self.patience.wait(visit.ticket, POLL_INTERVAL).await?;
+            self.patience.wait(POLL_INTERVAL).await?;
         }
         let answer = self.submit(visit, &again.request).await?;
         expect(self.judge(again, answer).await?, Fate::Refused)

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use commonware_utils::sync::Mutex;
 use harbormint_client::Error;
 use harbormint_protocol::Rejection;
 use harbormint_wallet::{Party, Routes};
@@ -16,7 +17,7 @@ use super::{
 };
 use crate::bench::{
     clock::Clock,
-    limits::{CALLS_REPEATED_MAX, MEMBER_TIMEOUT},
+    limits::{CALLS_REPEATED_MAX, HEALING_S, MEMBER_TIMEOUT},
     watch::Watch,
 };
 
@@ -28,6 +29,8 @@ pub struct Patience {
     outages: Option<Watch>,
     is_healed: watch::Sender<bool>,
     repeats: Semaphore,
+    healed_s: f64,
+    last_answer_s: Mutex<f64>,
 }
 
 /// Why a request did not end as it should.
@@ -52,6 +55,8 @@ impl Patience {
             outages: (!is_calm).then(|| watch.clone()),
             is_healed: watch::Sender::new(false),
             repeats: Semaphore::new(CALLS_REPEATED_MAX),
+            healed_s: setup.healed_s(),
+            last_answer_s: Mutex::default(),
         }
     }
 
@@ -77,25 +82,38 @@ impl Patience {
                 }
             }
         };
-        let left = || self.clock.until(ticket.deadline_s);
-        if let Ok(answer) = routes.ask(MEMBER_TIMEOUT.min(left()), &ask).await {
+        let try_once = async || {
+            let answer = routes.ask(MEMBER_TIMEOUT, &ask).await.ok();
+            answer.inspect(|_| *self.last_answer_s.lock() = self.clock.now_s())
+        };
+        if let Some(answer) = try_once().await {
             return answer;
         }
         self.scores.close(ticket, None);
         _ = self.is_healed.subscribe().wait_for(|is_healed| *is_healed).await;
         let _turn = self.repeats.acquire().await;
-        routes.ask(left(), &ask).await.unwrap_or(Err(Miss::Unanswered))
+        while self.has_hope() {
+            if let Some(answer) = try_once().await {
+                return answer;
+            }
+        }
+        Err(Miss::Unanswered)
     }
 
     /// Sleeps, unless it is time to give up.
-    pub async fn wait(&self, ticket: &Ticket, time: Duration) -> Result<(), Miss> {
+    pub async fn wait(&self, time: Duration) -> Result<(), Miss> {
         sleep(time).await;
-        if self.clock.now_s() < ticket.deadline_s { Ok(()) } else { Err(Miss::Unanswered) }
+        self.has_hope().then_some(()).ok_or(Miss::Unanswered)
     }
 
     /// Lets those who gave up ask again.
     pub fn heal(&self) {
         self.is_healed.send_replace(true);
+    }
+
+    /// A mint that works off a backlog is slow, which the figures show. It is not broken.
+    fn has_hope(&self) -> bool {
+        self.clock.now_s() < self.healed_s.max(*self.last_answer_s.lock() + HEALING_S)
     }
 
     /// While more than f guardians are away, a clear "try later" is all that the mint owes.

@@ -1,10 +1,13 @@
 //! Where all of one generator's members report how they fared.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::{
+    fmt::Display,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+};
 
 use commonware_utils::sync::Mutex;
 
-use super::{Arrival, Ending};
+use super::{Arrival, Ending, patience::Miss};
 use crate::bench::{
     Setup, clock::Clock, limits::EXAMPLES_MAX, results::ClientResults, workload::Kind,
 };
@@ -20,8 +23,6 @@ pub struct Scores {
 /// A request's claim on the tally. Only the first way in which it ends counts.
 pub struct Ticket {
     pub arrival: Arrival,
-    /// When its member gives up for good.
-    pub deadline_s: f64,
     is_open: AtomicBool,
 }
 
@@ -34,7 +35,7 @@ impl Scores {
     pub fn open(&self, arrival: Arrival) -> Ticket {
         self.open.fetch_add(1, Relaxed);
         self.results.lock().tally.begin(&self.setup.workload, arrival);
-        Ticket { arrival, deadline_s: self.setup.healed_s(), is_open: AtomicBool::new(true) }
+        Ticket { arrival, is_open: AtomicBool::new(true) }
     }
 
     /// Notes that a member is about to send the request.
@@ -60,11 +61,16 @@ impl Scores {
         self.open.load(Relaxed)
     }
 
-    pub fn wrong_answer(&self, what: String) {
+    /// Counts a request that did not end as it should.
+    pub fn miss(&self, request: impl Display, miss: &Miss) {
         let mut results = self.results.lock();
+        if let Miss::Unanswered = miss {
+            results.never_answered += 1;
+            return;
+        }
         results.wrong_answers += 1;
         if results.wrong_answers <= EXAMPLES_MAX {
-            results.failures.push(what);
+            results.failures.push(format!("{request}: {miss}"));
         }
     }
 
@@ -77,6 +83,6 @@ impl Ticket {
     /// For a request that comes after the workload.
     pub fn uncounted(setup: &Setup) -> Self {
         let arrival = Arrival { kind: Kind::Reissue, at_s: setup.drained_s() };
-        Self { arrival, deadline_s: setup.closed_s(), is_open: AtomicBool::new(false) }
+        Self { arrival, is_open: AtomicBool::new(false) }
     }
 }

@@ -13,11 +13,8 @@ impl Report {
 /// A figure that does not apply misses no expectation.
 pub fn failures(results: &Results, report: &Report) -> Vec<String> {
     let expect = &results.setup.workload.expect;
-    let mut failures: Vec<_> = results.failures().cloned().collect();
+    let mut failures = results.failures();
     failures.extend(results.absent.iter().map(|part| format!("there are no results of {part}")));
-    if report.wrong_answers > 0 {
-        failures.push(format!("wrong answers: {}", report.wrong_answers));
-    }
     if report.generator_fell_behind() {
         let lag = figure(report.generator_lag_p99_ms, 0);
         failures.push(format!("the generator fell behind: it sent 1% over {lag} ms late"));
@@ -37,7 +34,7 @@ pub fn failures(results: &Results, report: &Report) -> Vec<String> {
     if let (Some(found), Some(least)) = (report.completed, expect.completed)
         && found < least
     {
-        failures.push(format!("completed is {found}, and must be {least}"));
+        failures.push(format!("completed is {found:.6}, and must be {least}"));
     }
     if let Some(mut expected) = expect.liars.clone() {
         expected.sort();

@@ -37,7 +37,8 @@ impl Servers<'_> {
         for (number, fault) in self.setup.workload.faults.iter().enumerate() {
             let is_due = !is_healing && now_s >= fault.start_s();
             let is_over = is_healing || now_s >= fault.end_s();
-            let is_current = self.joined_s <= fault.end_s();
+            // A guardian that is behind is first started by the end of its fault, however late.
+            let is_current = self.joined_s <= fault.end_s() || fault.kind == FaultKind::Behind;
             if is_due && is_current && !self.seen.faults.contains_key(&number) {
                 self.begin(number, fault, now_s)?;
                 has_changed = true;

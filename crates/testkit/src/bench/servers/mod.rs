@@ -22,7 +22,7 @@ use super::{
     Machine, Part, Setup,
     clock::Clock,
     folder::Folder,
-    limits::{FAULT_TICK, LEAD_IN, POLL_INTERVAL, STARTUP_S},
+    limits::{CLOSING_S, FAULT_TICK, HEALING_S, LEAD_IN, POLL_INTERVAL, STARTUP_S},
     prepare,
     progress::say,
     results::ServerResults,
@@ -138,6 +138,20 @@ impl<'a> Servers<'a> {
             }
         }
         self.fail_on(caused);
+    }
+
+    /// Serves the generators on other machines until they must be done, which is later if the
+    /// ledger is still working off a backlog.
+    pub fn linger(&mut self, clock: Clock) {
+        say("serving the other machines until the mint has been quiet for a while");
+        loop {
+            let quiet_s = clock.at(self.watch.last_change()) + HEALING_S;
+            let end_s = self.setup.healed_s().max(quiet_s) + CLOSING_S;
+            if clock.now_s() >= end_s {
+                return;
+            }
+            self.wait_until(clock, end_s);
+        }
     }
 
     /// Sleeps, and meanwhile takes note of any process that ends by itself.
