@@ -16,8 +16,8 @@ pub enum Error {
     /// A start that finds this recovers as from a lost disk, so it stops only a running guardian.
     #[error("{0} is damaged: start the guardian again, and it will recover from the others")]
     Damaged(String),
-    /// The consensus engine ended by itself. It does so when it cannot write its votes.
-    #[error("the consensus engine stopped (is the disk full?)")]
+    /// The consensus engine ended by itself.
+    #[error("the consensus engine stopped")]
     Engine,
     /// A quorum finalized something that no honest quorum could have.
     #[error("block {0} conflicts with what was finalized before: too many guardians are faulty")]

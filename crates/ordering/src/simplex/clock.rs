@@ -19,6 +19,8 @@ use commonware_utils::sync::Mutex;
 use rand_core::{TryCryptoRng, TryRng};
 use tokio::sync::Notify;
 
+use super::fuse::{Fuse, Fused};
+
 /// The engine sleeps until the end of time when it has nothing to do, and that cannot be multiplied.
 const NAP_MAX: Duration = Duration::from_secs(3600);
 
@@ -84,10 +86,11 @@ impl<E: Clock> Dial<E> {
     }
 }
 
-/// The runtime `E`, but for its clock.
+/// The runtime `E`, but for its clock, and with a fuse on its disk.
 pub(super) struct Slowed<E> {
     pub inner: E,
     pub dial: Arc<Dial<E>>,
+    pub fuse: Fuse,
 }
 
 impl<E: Clock> Clock for Slowed<E> {
@@ -120,7 +123,7 @@ impl<E: Supervisor> Supervisor for Slowed<E> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), dial: self.dial.clone() }
+        Self { inner: self.inner.child(label), dial: self.dial.clone(), fuse: self.fuse.clone() }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -143,8 +146,8 @@ impl<E: Spawner> Spawner for Slowed<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, dial } = self;
-        inner.spawn(move |inner| task(Self { inner, dial }))
+        let Self { inner, dial, fuse } = self;
+        inner.spawn(move |inner| task(Self { inner, dial, fuse }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -172,19 +175,24 @@ impl<E: Metrics> Metrics for Slowed<E> {
 }
 
 impl<E: Storage> Storage for Slowed<E> {
-    type Blob = E::Blob;
+    type Blob = Fused<E::Blob>;
 
     async fn open_versioned(
         &self,
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(E::Blob, u64, BlobVersion), Error> {
-        self.inner.open_versioned(partition, name, versions).await
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        let opened = self.inner.open_versioned(partition, name, versions).await;
+        let (blob, length, version) = self.fuse.pass(opened).await?;
+        Ok((Fused(blob, self.fuse.clone()), length, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.inner.remove(partition, name).await
+        match self.inner.remove(partition, name).await {
+            missing @ Err(Error::BlobMissing(..) | Error::PartitionMissing(_)) => missing,
+            removed => self.fuse.pass(removed).await,
+        }
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {

@@ -9,6 +9,7 @@ mod clock;
 mod complaints;
 mod driver;
 mod engine;
+mod fuse;
 mod lag;
 mod questions;
 mod standing;
@@ -39,6 +40,7 @@ use clock::{Dial, Slowed};
 use complaints::Complaints;
 use driver::{Driver, Inputs};
 use engine::Engine;
+use fuse::Fuse;
 use questions::Questions;
 use standing::Standing;
 pub use standing::initialize;
@@ -114,7 +116,9 @@ where
     };
     let (permit, permitted) = oneshot::channel();
     let dial = Dial::new(context.child("clock"));
-    let slowed = Slowed { inner: context.child("simplex"), dial: dial.clone() };
+    let (fuse, blown) = Fuse::new();
+    tasks.push(context.child("fuse").spawn(|_| blown));
+    let slowed = Slowed { inner: context.child("simplex"), dial: dial.clone(), fuse };
     tasks.push(slowed.spawn(|context| engine.run(context, permitted)));
 
     let height = config.anchor.height;
