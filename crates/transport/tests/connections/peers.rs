@@ -154,7 +154,8 @@ fn a_paused_peer_does_not_hold_up_thirty_megabytes_a_second_to_another() {
         for size in sizes() {
             assert_eq!(guardians[1].receiver.recv().await.unwrap().1.len(), size);
         }
-        assert!(context.current() < started + Duration::from_secs(5));
+        let seconds = context.current().duration_since(started).unwrap().as_secs_f64();
+        assert!(sizes().sum::<usize>() as f64 / seconds >= 30e6, "it took {seconds} s");
     });
 }
 
