@@ -5,7 +5,7 @@
 use rand::RngExt as _;
 
 use super::world::{World, ms, simulate};
-use crate::limits::faults;
+use crate::{Role, limits::faults};
 
 #[test]
 fn the_chain_never_forks_and_heals_unaided() {
@@ -34,7 +34,7 @@ fn run(seed: u64) -> String {
         world.history().load = Some(ms(world.context.random_range(30..300)));
         world.history().retention = world.context.random_bool(0.5).then_some(30);
 
-        // Each of f guardians either has a twin, or may lose its disk.
+        // Each of f guardians either has a twin, or may lose its disk or get an old one.
         let first = world.context.random_range(0..guardians);
         let (mut twinned, mut forgetful) = (Vec::new(), Vec::new());
         for guardian in (first..first + faults(guardians)).map(|it| it % guardians) {
@@ -47,17 +47,32 @@ fn run(seed: u64) -> String {
         }
 
         world.start_all();
+        let (mut backup, mut excused) = (None, twinned);
         for _ in 0..25 {
             let pause = world.context.random_range(1..700);
             world.wait(pause).await;
             disturb(world, &forgetful);
+            if let Some(&node) = forgetful.first()
+                && world.context.random_bool(0.1)
+                && let Some(old) = backup.replace(world.backup(node))
+            {
+                // It may vote twice if the peers that saw its votes have restarted since.
+                excused.push(node);
+                world.cut_power(node);
+                world.restore(node, old);
+                world.start(node);
+            }
         }
 
         heal(world);
         world.start_all();
         let height = world.height();
         world.wait_until(60, "progress after healing", |world| world.height() > height + 5).await;
-        world.settle(60, &twinned).await;
+        world.settle(60, &excused).await;
+        let is_back = |world: &World, node: usize| {
+            world.role(node) == Some(Role::Voting) && world.memory(node).height == world.height()
+        };
+        world.wait_until(60, "all recover", |it| forgetful.iter().all(|n| is_back(it, *n))).await;
         world.context.auditor().state()
     })
 }
