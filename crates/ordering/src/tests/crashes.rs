@@ -1,7 +1,10 @@
 //! Guardians lose power, disks or time, but none lies.
 
+use bytes::Bytes;
+use commonware_codec::DecodeExt as _;
+
 use super::world::{World, ms, simulate};
-use crate::{Anchor, Error, Role};
+use crate::{Anchor, Error, Role, Vote, limits::OPTIMISTIC_VIEWS};
 
 #[test]
 fn two_dead_leaders_in_a_row_cost_under_a_second() {
@@ -150,6 +153,46 @@ fn an_empty_disk_recovers_in_an_idle_federation_by_jumping_over_its_own_nonce() 
         world.wait(1000).await;
         world.nodes[0].memory.lock().stalled = false;
         world.settle(3, &[]).await;
+    });
+}
+
+#[test]
+fn a_recovered_guardian_votes_only_well_above_the_view_that_finalized_its_nonce() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.settle(1, &[]).await;
+        world.cut_power(0);
+        world.wipe(0);
+        world.network.links().votes.clear();
+        world.start(0);
+        world.settle(5, &[]).await;
+        world.wait(500).await;
+
+        // The federation is idle, so the last block is the one with the nonce.
+        let block = world.history().blocks.values().next_back().unwrap().0.digest();
+        let names_block = |vote: &Bytes| vote.windows(32).any(|bytes| bytes == block);
+        let links = world.network.links();
+        let mut leaders = links.votes.range((1, 0)..(2, 0));
+        let ((_, nonce_view), _) = leaders.find(|(_, all)| all.iter().any(names_block)).unwrap();
+        let (&(node, first_view), _) = links.votes.first_key_value().unwrap();
+        assert!(node == 0 && first_view > nonce_view + OPTIMISTIC_VIEWS);
+    });
+}
+
+#[test]
+fn no_block_is_finalized_or_delivered_on_the_word_of_a_disk_that_has_not_synced_it() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.nodes[0].disk.hang("ordering-log");
+        world.wait(300).await;
+        world.network.links().votes.clear();
+        let (ours, theirs) = (world.memory(0).height, world.height());
+        world.wait(500).await;
+        assert!(world.memory(0).height == ours && world.height() > theirs);
+        let links = world.network.links();
+        let votes = links.votes.range(..(1, 0)).flat_map(|(_, votes)| votes);
+        let finalizes = |vote: &Bytes| matches!(Vote::decode(vote.clone()), Ok(Vote::Finalize(_)));
+        assert!(votes.clone().count() > 0 && !votes.clone().any(finalizes));
     });
 }
 

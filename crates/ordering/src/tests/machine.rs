@@ -28,6 +28,8 @@ struct Files {
     by_name: BTreeMap<(String, Vec<u8>), Arc<Mutex<Contents>>>,
     /// Writes to this partition fail.
     full: Option<&'static str>,
+    /// An fsync in this partition never returns.
+    hung: Option<&'static str>,
     /// What an fsync takes beyond the usual.
     slowness: Duration,
 }
@@ -65,6 +67,10 @@ impl Disk {
 
     pub fn slow_down(&self, by: Duration) {
         self.0.lock().slowness = by;
+    }
+
+    pub fn hang(&self, partition: &'static str) {
+        self.0.lock().hung = Some(partition);
     }
 
     pub fn fill(&self, partition: &'static str) {
@@ -123,6 +129,9 @@ impl Blob for File {
 
     async fn sync(&self) -> Result<(), Error> {
         let written = self.contents.lock().written.clone();
+        if self.disk.0.lock().hung == Some(&self.partition) {
+            std::future::pending().await
+        }
         let slowness = self.disk.0.lock().slowness;
         self.clock.sleep(FSYNC + slowness).await;
         self.contents.lock().synced = written;
