@@ -45,7 +45,8 @@ struct Handle {
     federation: Arc<Federation>,
     events: mpsc::UnboundedSender<Event>,
     submits: Arc<Semaphore>,
-    /// Apart from `submits`, because asking for what does not exist costs an attacker nothing.
+    /// Apart from the others, because asking for what does not exist is free and takes longest.
+    collects: Arc<Semaphore>,
     other_calls: Arc<Semaphore>,
     connected: watch::Receiver<usize>,
     convictions: watch::Receiver<Vec<Conviction>>,
@@ -64,6 +65,7 @@ impl Quorum {
             federation,
             events,
             submits: Arc::new(Semaphore::new(calls_max)),
+            collects: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
             other_calls: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
             connected,
             convictions,
@@ -153,7 +155,7 @@ impl Mint for Quorum {
         self.federation().keyset(summary.terms.keyset).ok_or(Rejection::UnknownKeyset)?;
         let id = summary.id(self.federation().id());
         let call = |caller| Call::Collect { id, summary, caller };
-        match self.call(&self.0.other_calls, call).await? {
+        match self.call(&self.0.collects, call).await? {
             Answer::Issued(issued) => Ok(issued),
             Answer::Refused(_) => Err(Error::Unknown("there is nothing to collect".into())),
         }

@@ -8,9 +8,9 @@
 mod api;
 mod client;
 mod config;
-mod connections;
 mod limits;
 mod routes;
+mod screen;
 mod server;
 
 pub use api::{Endpoint, GUARDIAN_HEADER, Problem, PublishedProof};

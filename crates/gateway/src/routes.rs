@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Instant};
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::Body,
     extract::{Request, State},
     http::{
@@ -25,12 +25,13 @@ use harbormint_protocol::{
     GuardianId, Rejection, decode, encode,
     limits::{FRAME_BYTES_MAX, REQUEST_BYTES_MAX},
 };
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 
 use crate::{
     Endpoint, GUARDIAN_HEADER, Problem, PublishedProof,
-    limits::{self, ARRIVING_BYTES_MAX, BODY_TIMEOUT},
+    limits::{self, BODY_TIMEOUT},
+    screen::{Screen, Visitor},
 };
 
 const LATENCY_BUCKETS_S: [f64; 12] =
@@ -38,16 +39,16 @@ const LATENCY_BUCKETS_S: [f64; 12] =
 
 struct Desk {
     quorum: Quorum,
-    arriving_bytes: Semaphore,
+    screen: Screen,
     calls: CounterFamily<[(&'static str, String); 2]>,
     submit_seconds: Histogram,
 }
 
-pub fn router(registry: impl Metrics, quorum: Quorum) -> io::Result<Router> {
+pub fn router(registry: impl Metrics, quorum: Quorum, screen: Screen) -> io::Result<Router> {
     let federation = Bytes::from(serde_json::to_vec_pretty(quorum.federation().as_ref())?);
     let desk = Desk {
         quorum,
-        arriving_bytes: Semaphore::new(ARRIVING_BYTES_MAX),
+        screen,
         calls: registry.family("calls", "Members' calls, by path and by error code or 0"),
         submit_seconds: registry.histogram(
             "submit_seconds",
@@ -63,9 +64,10 @@ pub fn router(registry: impl Metrics, quorum: Quorum) -> io::Result<Router> {
         .route("/ready", get(ready));
     use Endpoint::{Accuse, AttestDeposit, Check, Collect, Find, Submit};
     for endpoint in [Submit, Collect, Check, Find, AttestDeposit, Accuse] {
-        let handler = async move |State(desk): State<Arc<Desk>>, request: Request| {
-            desk.respond(endpoint, request).await
-        };
+        let handler =
+            async move |State(desk): State<Arc<Desk>>, Extension(visitor), request: Request| {
+                desk.respond(endpoint, &visitor, request).await
+            };
         router = router.route(endpoint.path(), post(handler));
     }
     // Nothing here depends on who asks, so any web page may.
@@ -84,9 +86,9 @@ async fn ready(State(desk): State<Arc<Desk>>) -> Response {
 }
 
 impl Desk {
-    async fn respond(&self, endpoint: Endpoint, request: Request) -> Response {
+    async fn respond(&self, endpoint: Endpoint, visitor: &Visitor, request: Request) -> Response {
         let began = Instant::now();
-        let result = self.call(endpoint, request).await;
+        let result = self.call(endpoint, visitor, request).await;
         let code = result.as_ref().map_or_else(Error::code, |_| 0);
         let labels = [("path", endpoint.path().into()), ("code", code.to_string())];
         self.calls.get_or_create(&labels).inc();
@@ -96,11 +98,17 @@ impl Desk {
         result.map_or_else(|error| problem(&error), IntoResponse::into_response)
     }
 
-    async fn call(&self, endpoint: Endpoint, request: Request) -> Result<Vec<u8>, Error> {
+    async fn call(
+        &self,
+        endpoint: Endpoint,
+        visitor: &Visitor,
+        request: Request,
+    ) -> Result<Vec<u8>, Error> {
         let (quorum, route, body) = (&self.quorum, route(request.headers()), request.into_body());
         match endpoint {
             Endpoint::Submit => {
-                encoded(quorum.submit_via(self.read(body, REQUEST_BYTES_MAX).await?, route).await)
+                let request = self.read(body, REQUEST_BYTES_MAX).await?;
+                encoded(self.screen.submit(quorum, visitor, request, route).await)
             }
             Endpoint::Collect => {
                 encoded(quorum.collect(self.read(body, REQUEST_BYTES_MAX).await?).await)
@@ -125,21 +133,16 @@ impl Desk {
     async fn read<T: BorshDeserialize>(&self, body: Body, bytes_max: usize) -> Result<T, Error> {
         // A slow or broken connection says nothing about the bytes that it was to carry.
         let incomplete = || Error::Unknown("the body did not arrive in time".into());
-        let busy = || Error::Busy { retry_after: limits::RETRY_AFTER };
         let read = async {
             let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
-            // Paid for as the bytes come, so that announcing large bodies takes nothing from others.
-            let mut room = self.arriving_bytes.try_acquire_many(0).map_err(|_| busy())?;
             while let Some(chunk) = chunks.next().await {
                 let chunk = chunk.map_err(|_| incomplete())?;
                 if bytes.len() + chunk.len() > bytes_max {
                     // Hanging up on a member who is still sending would lose the answer.
-                    drop((bytes, room));
+                    drop(bytes);
                     while let Some(Ok(_)) = chunks.next().await {}
                     return Err(Rejection::TooLarge.into());
                 }
-                let more = self.arriving_bytes.try_acquire_many(chunk.len() as u32);
-                room.merge(more.map_err(|_| busy())?);
                 bytes.extend_from_slice(&chunk);
             }
             Ok(decode(&bytes)?)

@@ -1,13 +1,19 @@
 //! Starting a gateway.
 
-use std::{fs, io, net::SocketAddr, num::NonZeroUsize, sync::Arc, thread};
+use std::{fs, io, num::NonZeroUsize, sync::Arc, thread};
 
 use harbormint_client::{Quorum, Runtime, Tap};
 use harbormint_protocol::Federation;
 use harbormint_transport::runtime;
-use tokio::net::{TcpListener, TcpSocket};
+use harbormint_transport::{descriptors_max, http};
+use tokio::net::TcpListener;
 
-use crate::{Config, connections, limits::LISTEN_BACKLOG, routes};
+use crate::{
+    Config,
+    limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, SPARE_DESCRIPTORS},
+    routes,
+    screen::{Screen, Visitor},
+};
 
 /// Runs a gateway for ever, unless it cannot start. It is safe to kill at any moment.
 pub fn serve(config: Config) -> io::Result<()> {
@@ -28,7 +34,7 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
     }
 
     runtime::without_disk(network_threads(client.workers), |context| async move {
-        let listener = listen(config.listen).map_err(|error| {
+        let listener = http::listen(config.listen).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
         })?;
         serve_on(context, listener, client).await
@@ -42,8 +48,11 @@ pub async fn serve_on(
     client: harbormint_client::Config,
 ) -> io::Result<()> {
     tracing::info!(address = %listener.local_addr()?, "gateway listening");
+    let screen = Screen::new(client.federation.clone(), client.workers);
     let quorum = Quorum::start(context.child("quorum"), client);
-    connections::accept(listener, routes::router(context, quorum)?).await
+    let capacity = http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX };
+    let router = routes::router(context, quorum, screen)?;
+    match http::serve(listener, router, capacity, Visitor::new).await {}
 }
 
 fn read_federation(config: &Config) -> io::Result<Federation> {
@@ -59,9 +68,13 @@ fn network_threads(workers: NonZeroUsize) -> usize {
     workers.get().div_ceil(4).max(2)
 }
 
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+fn connections_max() -> usize {
+    let allowed = descriptors_max().saturating_sub(SPARE_DESCRIPTORS).max(1);
+    if allowed < CONNECTIONS_MAX {
+        tracing::warn!(
+            allowed,
+            "the limit on open files leaves room for fewer connections than usual"
+        );
+    }
+    allowed.min(CONNECTIONS_MAX)
 }

@@ -1,23 +1,28 @@
 //! Verifies the requests that clients hand to this guardian. Garbage stops here.
 //!
-//! Each session is verified in batches of its own, so a forger pays for its own bisection.
+//! Each session is verified in batches of its own, so a forger pays for its own bisection. Until
+//! a session has shown sound requests, it takes turns with others like it on a few of the cores.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{net::IpAddr, sync::Arc, time::SystemTime};
 
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
 use harbormint_protocol::{Notice, Request, RequestId, verify_all};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use harbormint_transport::{Place, Suspects};
+use tokio::sync::{Mutex as AsyncMutex, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::{
     Runtime,
     batches::batches,
     guardian::Guardian,
     limits::{
-        ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX, PROBATION_NOTES_MAX,
-        UNPAID_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET,
+        ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX, CREDIT_MAX,
+        CREDIT_PER_REJECTION, PROBATION_NOTES_MAX, RESERVE_CALLS_MAX, UNPAID_MAX, VERIFY_GAP,
+        VERIFY_NOTES_TARGET,
     },
+    memory::Memory,
     metrics::Stage,
+    pool::holding,
     reply::Outbox,
     spread::Admitted,
     validate::notes_in_and_out,
@@ -27,6 +32,7 @@ use crate::{
 pub(crate) struct Queue {
     candidates: mpsc::Sender<Candidate>,
     bytes: Arc<Semaphore>,
+    memory: Memory,
 }
 
 pub(crate) struct Candidate {
@@ -34,17 +40,29 @@ pub(crate) struct Candidate {
     request: Arc<Request>,
     since: SystemTime,
     _bytes: OwnedSemaphorePermit,
+    _place: Place,
 }
 
 /// How many cores the sessions of each reputation may use between them, and how many their chores.
 pub(crate) struct Gates {
-    proven: Semaphore,
-    new: Semaphore,
-    forgers: Semaphore,
-    pub chores: Semaphore,
+    proven: Arc<Semaphore>,
+    new: Arc<Semaphore>,
+    forgers: Arc<Semaphore>,
+    pub chores: Arc<Semaphore>,
+    pub reserve: Semaphore,
+    /// Where new sessions have been turning out to be forgers.
+    suspects: Arc<Mutex<Suspects>>,
 }
 
-/// What a session's last batch was like. A gateway with a few forgers behind it is still proven.
+/// What is known of one session.
+struct Client {
+    address: IpAddr,
+    /// A gateway with a few forgers behind it keeps its credit.
+    credit: Mutex<isize>,
+    /// A session that is not proven has one batch at a time in line.
+    probation: AsyncMutex<()>,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Reputation {
     Proven,
@@ -53,9 +71,10 @@ enum Reputation {
 }
 
 impl Queue {
-    pub fn new() -> (Self, mpsc::Receiver<Candidate>) {
+    pub fn new(memory: Memory) -> (Self, mpsc::Receiver<Candidate>) {
         let (candidates, receiver) = mpsc::channel(ADMIT_QUEUE_REQUESTS_MAX);
-        (Self { candidates, bytes: Arc::new(Semaphore::new(ADMIT_QUEUE_BYTES_MAX)) }, receiver)
+        let bytes = Arc::new(Semaphore::new(ADMIT_QUEUE_BYTES_MAX));
+        (Self { candidates, bytes, memory }, receiver)
     }
 
     /// Queues a request, or turns it away at once.
@@ -71,9 +90,10 @@ impl Queue {
             return;
         }
         let enqueue = || {
-            let len = borsh::object_length(&request).ok()?.try_into().ok()?;
-            let _bytes = self.bytes.clone().try_acquire_many_owned(len).ok()?;
-            self.candidates.try_send(Candidate { id, request: request.clone(), since, _bytes }).ok()
+            let len = borsh::object_length(&request).ok()?;
+            let _bytes = self.bytes.clone().try_acquire_many_owned(len.try_into().ok()?).ok()?;
+            let (request, _place) = (request.clone(), self.memory.hold(len));
+            self.candidates.try_send(Candidate { id, request, since, _bytes, _place }).ok()
         };
         if !has_room(guardian, &request) || enqueue().is_none() {
             turn_away(guardian, outbox, id);
@@ -83,15 +103,18 @@ impl Queue {
 
 impl Gates {
     pub fn new(cores: usize) -> Self {
+        let gate = |turns| Arc::new(Semaphore::new(turns));
         Self {
-            proven: Semaphore::new(cores.div_ceil(2)),
-            new: Semaphore::new(cores.div_ceil(4)),
-            forgers: Semaphore::new(1),
-            chores: Semaphore::new(cores.div_ceil(3)),
+            proven: gate(cores.div_ceil(2)),
+            new: gate(cores.div_ceil(4)),
+            forgers: gate(1),
+            chores: gate(cores.div_ceil(3)),
+            reserve: Semaphore::new(RESERVE_CALLS_MAX),
+            suspects: Arc::default(),
         }
     }
 
-    fn of(&self, reputation: Reputation) -> &Semaphore {
+    fn of(&self, reputation: Reputation) -> &Arc<Semaphore> {
         match reputation {
             Reputation::Proven => &self.proven,
             Reputation::New => &self.new,
@@ -100,50 +123,83 @@ impl Gates {
     }
 }
 
+impl Client {
+    fn reputation<E: Runtime>(&self, guardian: &Guardian<E>) -> Reputation {
+        let is_suspect =
+            || guardian.gates.suspects.lock().contains(self.address, guardian.context.current());
+        match *self.credit.lock() {
+            1.. => Reputation::Proven,
+            0 if !is_suspect() => Reputation::New,
+            _ => Reputation::Forger,
+        }
+    }
+
+    fn settle(&self, sound: usize, bad: usize) {
+        let change = sound.cast_signed() - bad.cast_signed() * CREDIT_PER_REJECTION;
+        let mut credit = self.credit.lock();
+        *credit = (*credit + change).clamp(-1, CREDIT_MAX);
+    }
+}
+
 pub(crate) async fn run<E: Runtime>(
     guardian: &Guardian<E>,
     outbox: &Outbox,
+    address: IpAddr,
     candidates: mpsc::Receiver<Candidate>,
 ) {
-    let reputation = &Mutex::new(Reputation::New);
-    let target = || match *reputation.lock() {
-        Reputation::Proven => VERIFY_NOTES_TARGET,
-        Reputation::New | Reputation::Forger => PROBATION_NOTES_MAX,
-    };
+    let client = &Client { address, credit: Mutex::new(0), probation: AsyncMutex::new(()) };
+    let target =
+        || if *client.credit.lock() > 0 { VERIFY_NOTES_TARGET } else { PROBATION_NOTES_MAX };
     let weigh = |candidate: &Candidate| notes_in_and_out(&candidate.request);
     let batches = batches(&guardian.context, candidates, VERIFY_GAP, target, weigh);
-    let each = |batch| admit(guardian, outbox, reputation, batch);
+    let each = |batch| admit(guardian, outbox, client, batch);
     batches.for_each_concurrent(guardian.pool.size().div_ceil(2), each).await;
 }
 
 async fn admit<E: Runtime>(
     guardian: &Guardian<E>,
     outbox: &Outbox,
-    reputation: &Mutex<Reputation>,
+    client: &Client,
     mut batch: Vec<Candidate>,
 ) {
-    let gate = guardian.gates.of(*reputation.lock());
-    let _turn = gate.acquire().await;
-    let now = guardian.context.current();
-    for late in batch.extract_if(.., |candidate| now > candidate.since + ADMIT_WAIT_MAX) {
-        turn_away(guardian, outbox, late.id);
-    }
+    let probation = client.probation.lock().await;
+    let reputation = client.reputation(guardian);
+    let turn = guardian.gates.of(reputation).clone().acquire_owned();
+    let (turn, _probation) = if reputation == Reputation::Proven {
+        drop(probation);
+        let turn = turn.await;
+        turn_away_late(guardian, outbox, &mut batch);
+        (turn, None)
+    } else {
+        // A batch that is in line keeps its turn, or a crowd of forgers could keep a newcomer from
+        // ever proving itself.
+        turn_away_late(guardian, outbox, &mut batch);
+        if batch.is_empty() {
+            return;
+        }
+        (turn.await, Some(probation))
+    };
     if batch.is_empty() {
         return;
     }
 
-    let federation = guardian.federation.clone();
+    let (federation, now) = (guardian.federation.clone(), guardian.context.current());
+    let (suspects, address) = (guardian.gates.suspects.clone(), client.address);
     let requests: Vec<_> = batch.iter().map(|candidate| candidate.request.clone()).collect();
-    let verify = move |rng: &mut _| verify_all(&federation, requests, rng);
-    let verdicts = guardian.pool.run(Stage::Admit, verify).await;
+    let verify = move |rng: &mut _| {
+        let verdicts = verify_all(&federation, requests, rng);
+        // Here, so that hanging up does not save a forger's name.
+        if verdicts.iter().any(Result::is_ok) {
+            suspects.lock().credit(address, now);
+        } else if reputation != Reputation::Proven {
+            suspects.lock().blame(address, now);
+        }
+        verdicts
+    };
+    let verdicts = guardian.pool.run(Stage::Admit, holding(turn, verify)).await;
 
     let bad = verdicts.iter().filter(|verdict| verdict.is_err()).count();
-    *reputation.lock() = match bad {
-        0 => Reputation::Proven,
-        _ if bad > 2 && bad * 4 > verdicts.len() => Reputation::Forger,
-        _ if bad == verdicts.len() => Reputation::New,
-        _ => Reputation::Proven,
-    };
+    client.settle(verdicts.len() - bad, bad);
     guardian.metrics.count("rejected", bad);
     for (Candidate { id, .. }, verdict) in batch.into_iter().zip(verdicts) {
         match verdict.map(|verified| guardian.lane.try_send(Admitted::request(verified)).is_ok()) {
@@ -160,6 +216,13 @@ fn has_room<E: Runtime>(guardian: &Guardian<E>, request: &Request) -> bool {
     !guardian.pool.is_overloaded()
         && guardian.lane.capacity() > 0
         && (request.terms.payout.is_none() || reserve_keeps_up())
+}
+
+fn turn_away_late<E: Runtime>(guardian: &Guardian<E>, outbox: &Outbox, batch: &mut Vec<Candidate>) {
+    let now = guardian.context.current();
+    for late in batch.extract_if(.., |candidate| now > candidate.since + ADMIT_WAIT_MAX) {
+        turn_away(guardian, outbox, late.id);
+    }
 }
 
 fn turn_away<E: Runtime>(guardian: &Guardian<E>, outbox: &Outbox, id: RequestId) {

@@ -2,15 +2,18 @@
 
 use futures::{StreamExt, stream};
 use harbormint_ledger::Accepted;
-use harbormint_protocol::{Notice, Statement, TransferId};
+use harbormint_protocol::{Notice, Output, Statement, TransferId};
 use harbormint_reserve::Reserve;
+use harbormint_transport::Place;
 use tokio::sync::mpsc;
 
 use crate::{
     Runtime,
     guardian::Guardian,
-    limits::{CHORES_RUNNING_MAX, RESERVE_TIMEOUT},
+    limits::{CHORES_QUEUED_MAX, CHORES_RUNNING_MAX, RESERVE_TIMEOUT},
+    memory::Memory,
     metrics::Stage,
+    pool::holding,
     reply::Outbox,
     sign,
 };
@@ -21,13 +24,39 @@ pub(crate) enum Chore {
     Deposit(TransferId),
 }
 
+/// One session's chores, waiting to be done.
+pub(crate) struct Queue {
+    chores: mpsc::Sender<(Chore, Place)>,
+    memory: Memory,
+}
+
+impl Queue {
+    pub fn new(memory: Memory) -> (Self, mpsc::Receiver<(Chore, Place)>) {
+        let (chores, receiver) = mpsc::channel(CHORES_QUEUED_MAX);
+        (Self { chores, memory }, receiver)
+    }
+
+    /// Returns whether there was room.
+    pub fn offer(&self, chore: Chore) -> bool {
+        let weigh = |accepted: &Accepted| {
+            size_of::<Accepted>() + accepted.terms().outputs.len() * size_of::<Output>()
+        };
+        let bytes = match &chore {
+            Chore::Shares(accepted) => accepted.iter().map(weigh).sum(),
+            Chore::Deposit(_) => size_of::<Chore>(),
+        };
+        self.chores.try_send((chore, self.memory.hold(bytes))).is_ok()
+    }
+}
+
 pub(crate) async fn run<E: Runtime>(
     guardian: &Guardian<E>,
     reserve: &impl Reserve,
     outbox: &Outbox,
-    mut chores: mpsc::Receiver<Chore>,
+    mut chores: mpsc::Receiver<(Chore, Place)>,
 ) {
-    let each = |chore| async move {
+    let each = |(chore, place)| async move {
+        let _place = place;
         outbox.room().await;
         match chore {
             Chore::Shares(accepted) => {
@@ -49,8 +78,8 @@ impl<E: Runtime> Guardian<E> {
         &self,
         job: impl FnOnce(&mut rand_chacha::ChaCha20Rng) -> T + Send + 'static,
     ) -> T {
-        let _turn = self.gates.chores.acquire().await;
-        self.pool.run(Stage::Chore, job).await
+        let turn = self.gates.chores.clone().acquire_owned().await;
+        self.pool.run(Stage::Chore, holding(turn, job)).await
     }
 }
 
@@ -60,6 +89,7 @@ async fn attest_deposit<E: Runtime>(
     outbox: &Outbox,
     transfer: TransferId,
 ) {
+    let _turn = guardian.gates.reserve.acquire().await;
     let ask = async move { reserve.deposit(transfer).await };
     match guardian.context.timeout(RESERVE_TIMEOUT, ask).await {
         Ok(Ok(Some(deposit))) => outbox.state(vec![Statement::Deposited(deposit)]),

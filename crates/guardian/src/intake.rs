@@ -49,7 +49,7 @@ pub(crate) async fn answer<E: Runtime>(
         let accepted = questions.into_iter().filter_map(|q| decide(guardian, session, &view, q));
         for job in sign::jobs(accepted, |accepted| accepted) {
             let ids: Vec<_> = job.iter().map(|accepted| accepted.acceptance().id).collect();
-            if session.chores.try_send(Chore::Shares(job)).is_err() {
+            if !session.chores.offer(Chore::Shares(job)) {
                 ids.into_iter().for_each(|id| session.outbox.busy(id));
             }
         }

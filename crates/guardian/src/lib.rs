@@ -30,6 +30,7 @@ mod follow;
 mod guardian;
 mod intake;
 mod limits;
+mod memory;
 mod metrics;
 mod misconduct;
 mod payouts;

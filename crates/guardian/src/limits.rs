@@ -4,8 +4,16 @@ use std::time::Duration;
 
 // Sessions.
 
-/// Clients connected at once.
+/// Clients connected at once, if the system allows as many. The longest silent makes way.
 pub const SESSIONS_MAX: usize = 16_384;
+/// Sessions that have been thrown out and are not yet closed.
+pub const SESSIONS_CLOSING_MAX: usize = 64;
+/// Frames, queued work and unread replies, of all sessions together. The oldest makes way.
+pub const SESSION_BYTES_MAX: usize = 512 << 20;
+/// A frame is counted this many times over, for the queries that it is decoded into.
+pub const FRAME_WEIGHT: usize = 8;
+/// A read this short is a frame's header, for which an idle session waits. It is not counted.
+pub const FRAME_HEADER_BYTES_MAX: usize = 64;
 /// A session is not read while more replies than this wait for it.
 pub const OUTBOX_BYTES_PAUSE: usize = 512 << 10;
 /// A session is closed when more replies than this wait for it.
@@ -20,8 +28,14 @@ pub const INTAKE_QUERIES_MAX: usize = 512;
 pub const CHORES_QUEUED_MAX: usize = 256;
 /// Slow jobs that run for one session.
 pub const CHORES_RUNNING_MAX: usize = 16;
+/// Deposits that are looked up at once, each over a connection to the reserve.
+pub const RESERVE_CALLS_MAX: usize = 32;
 /// How long the reserve has to answer.
 pub const RESERVE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Connections to the status pages,
+pub const HTTP_CONNECTIONS_MAX: usize = 1024;
+/// and what their calls and answers may hold.
+pub const HTTP_BYTES_MAX: usize = 64 << 20;
 
 // Watches.
 
@@ -44,6 +58,10 @@ pub const POOL_WAIT_MAX: Duration = Duration::from_millis(120);
 pub const RETRY_AFTER_MS: u32 = 250;
 /// Notes in the first batch of a session, and in each batch of a forger.
 pub const PROBATION_NOTES_MAX: usize = 64;
+/// A sound request earns a session one credit, up to this,
+pub const CREDIT_MAX: isize = 1024;
+/// and a bad one costs it this many.
+pub const CREDIT_PER_REJECTION: isize = 3;
 
 // Batches.
 

@@ -58,3 +58,14 @@ impl<E: Runtime> Pool<E> {
         result
     }
 }
+
+/// `job`, keeping `turn` until it ends. A job runs on even if the client who caused it hangs up.
+pub(crate) fn holding<T>(
+    turn: impl Send + 'static,
+    job: impl FnOnce(&mut ChaCha20Rng) -> T + Send + 'static,
+) -> impl FnOnce(&mut ChaCha20Rng) -> T + Send + 'static {
+    move |rng| {
+        let _turn = turn;
+        job(rng)
+    }
+}

@@ -7,7 +7,7 @@ use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
     Notice, Reply, RequestId, Statement, encode, limits::BULLETIN_STATEMENTS_MAX,
 };
-use harbormint_transport::session::Sender;
+use harbormint_transport::{Place, session::Sender};
 use tokio::sync::Notify;
 
 use crate::{
@@ -17,6 +17,7 @@ use crate::{
         BULLETIN_BYTES_TARGET, FRAME_NOTICES_MAX, OUTBOX_BYTES_MAX, OUTBOX_BYTES_PAUSE,
         RETRY_AFTER_MS,
     },
+    memory::Memory,
     metrics::Stage,
 };
 
@@ -27,8 +28,8 @@ pub(crate) struct Outbox(Arc<Shared>);
 /// The other end. Dropping it closes the outbox.
 pub(crate) struct Replies(Arc<Shared>);
 
-#[derive(Default)]
 struct Shared {
+    memory: Memory,
     /// `None` once closed.
     queue: Mutex<Option<Queue>>,
     filled: Notify,
@@ -41,14 +42,17 @@ struct Queue {
     statements: VecDeque<(Vec<Statement>, usize)>,
     notices: VecDeque<Notice>,
     bytes: usize,
+    /// Counts these bytes until they are written.
+    place: Option<Place>,
 }
 
 const NOTICE_BYTES: usize = size_of::<Notice>();
 
 impl Outbox {
-    pub fn new() -> (Self, Replies) {
-        let shared =
-            Arc::new(Shared { queue: Mutex::new(Some(Queue::default())), ..Shared::default() });
+    pub fn new(memory: Memory) -> (Self, Replies) {
+        let (filled, drained) = Default::default();
+        let queue = Mutex::new(Some(Queue::default()));
+        let shared = Arc::new(Shared { memory, queue, filled, drained });
         (Self(shared.clone()), Replies(shared))
     }
 
@@ -86,6 +90,7 @@ impl Outbox {
         match slot.as_mut() {
             Some(queue) if queue.bytes + bytes <= OUTBOX_BYTES_MAX => {
                 queue.bytes += bytes;
+                queue.place.get_or_insert_with(|| self.0.memory.hold(0)).grow(bytes);
                 add(queue);
             }
             _ => *slot = None,
@@ -101,7 +106,8 @@ pub(crate) async fn write<E: Runtime>(
     mut sender: Sender<SinkOf<E>>,
 ) {
     loop {
-        let Some((statements, notices)) = replies.0.queue.lock().as_mut().map(Queue::take) else {
+        let take = |queue: &mut Queue| queue.take(&replies.0.memory);
+        let Some((statements, notices, _place)) = replies.0.queue.lock().as_mut().map(take) else {
             return;
         };
         if statements.is_empty() && notices.is_empty() {
@@ -126,7 +132,7 @@ pub(crate) async fn write<E: Runtime>(
 
 impl Queue {
     /// As much as fits in one bulletin and one frame of notices.
-    fn take(&mut self) -> (Vec<Statement>, Vec<Notice>) {
+    fn take(&mut self, memory: &Memory) -> (Vec<Statement>, Vec<Notice>, Option<Place>) {
         let (mut statements, mut bytes) = (Vec::new(), 0);
         while let Some((group, len)) = self.statements.pop_front_if(|(group, _)| {
             bytes < BULLETIN_BYTES_TARGET
@@ -137,8 +143,12 @@ impl Queue {
         }
         let notices: Vec<_> =
             self.notices.drain(..self.notices.len().min(FRAME_NOTICES_MAX)).collect();
-        self.bytes -= bytes + notices.len() * NOTICE_BYTES;
-        (statements, notices)
+        let taken = bytes + notices.len() * NOTICE_BYTES;
+        self.bytes -= taken;
+        // What is left gets a new place, so a client that keeps reading is never the oldest.
+        self.place = None;
+        self.place = (self.bytes > 0).then(|| memory.hold(self.bytes));
+        (statements, notices, (taken > 0).then(|| memory.hold(taken)))
     }
 }
 
@@ -172,7 +182,7 @@ mod tests {
 
     #[test]
     fn a_client_that_does_not_read_is_paused_and_then_dropped() {
-        let (outbox, _replies) = Outbox::new();
+        let (outbox, _replies) = Outbox::new(Memory::plenty());
         let len = encode(&largest_shares()).len();
         assert!(outbox.room().now_or_never().is_some());
         (0..OUTBOX_BYTES_MAX / len).for_each(|_| outbox.state(largest_shares()));
@@ -183,12 +193,12 @@ mod tests {
 
     #[test]
     fn a_backlog_comes_out_whole_in_frames_that_fit() {
-        let (outbox, replies) = Outbox::new();
+        let (outbox, replies) = Outbox::new(Memory::plenty());
         (0..1000).for_each(|_| outbox.state(largest_shares()));
         let mut queue = replies.0.queue.lock().take().unwrap();
         let mut taken = 0;
         while queue.bytes > 0 {
-            let (statements, _) = queue.take();
+            let (statements, ..) = queue.take(&Memory::plenty());
             assert!(encode(&statements).len() < FRAME_BYTES_MAX / 2);
             taken += statements.len();
         }

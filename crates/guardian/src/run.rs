@@ -73,6 +73,8 @@ pub struct Setup<R> {
     pub peers: Vec<String>,
     /// How many cores may do curve arithmetic at once.
     pub cores: NonZeroUsize,
+    /// How many clients may be connected at once.
+    pub sessions_max: usize,
     /// Ordering's timeouts.
     pub timing: Timing,
     /// The most that it sends to guardians that are catching up.
@@ -193,7 +195,7 @@ pub async fn run_on<E: Runtime>(
         spawn(
             &context,
             "sessions",
-            session::listen(guardian.clone(), reserve.clone(), listener, live),
+            session::listen(guardian.clone(), reserve.clone(), listener, setup.sessions_max, live),
         ),
         spawn(&context, "spread", spread::run(guardian.clone(), admitted, ordering)),
         spawn(&context, "validate", validate::run(guardian.clone(), unvalidated)),

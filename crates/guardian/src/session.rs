@@ -1,21 +1,25 @@
 //! Clients' connections. Each is one task, and takes its queued work with it when it ends.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 
 use commonware_macros::select;
 use commonware_runtime::{Handle, Listener, SinkOf, StreamOf};
 use futures::{StreamExt, stream::FuturesUnordered};
 use harbormint_protocol::{Notice, Query, decode, limits::FRAME_BYTES_MAX};
 use harbormint_reserve::Reserve;
-use harbormint_transport::session::{self, Receiver};
-use tokio::sync::{mpsc, watch};
+use harbormint_transport::{
+    Guest, Place, Room,
+    session::{self, Receiver},
+};
+use tokio::sync::watch;
 
 use crate::{
     Error, Runtime, admit,
     chores::{self, Chore},
     guardian::Guardian,
     intake,
-    limits::{CHORES_QUEUED_MAX, INTAKE_QUERIES_MAX, SESSIONS_MAX},
+    limits::{INTAKE_QUERIES_MAX, SESSION_BYTES_MAX, SESSIONS_CLOSING_MAX},
+    memory::{Counted, Memory},
     metrics::show,
     read,
     reply::{self, Outbox},
@@ -25,7 +29,15 @@ use crate::{
 pub(crate) struct Session {
     pub outbox: Outbox,
     pub admit: admit::Queue,
-    pub chores: mpsc::Sender<Chore>,
+    pub chores: chores::Queue,
+}
+
+/// A client that has just connected.
+struct Arrival {
+    address: IpAddr,
+    /// Renewed by each frame.
+    seat: Place,
+    memory: Memory,
 }
 
 /// Serves clients while `live` is true. Promise 8: at other times nobody is answered.
@@ -33,9 +45,12 @@ pub(crate) async fn listen<E: Runtime>(
     guardian: Arc<Guardian<E>>,
     reserve: impl Reserve,
     mut listener: E::Listener,
+    sessions_max: usize,
     mut live: watch::Receiver<bool>,
 ) -> Result<Infallible, Error> {
     let mut sessions = FuturesUnordered::<Handle<()>>::new();
+    let (seats, room) = (Room::new(sessions_max), Room::new(SESSION_BYTES_MAX));
+    let sockets_max = sessions_max + SESSIONS_CLOSING_MAX;
     loop {
         select! {
             changed = live.changed() => {
@@ -44,10 +59,17 @@ pub(crate) async fn listen<E: Runtime>(
             },
             _ = next_to_end(&mut sessions) => {},
             accepted = listener.accept() => match accepted {
-                Ok((_, sink, stream)) if *live.borrow() && sessions.len() < SESSIONS_MAX => {
+                Ok((address, sink, stream)) if *live.borrow() && sessions.len() < sockets_max => {
                     let (guardian, reserve) = (guardian.clone(), reserve.clone());
-                    let context = guardian.context.child("session");
-                    sessions.push(context.spawn(|context| serve(context, guardian, reserve, sink, stream)));
+                    let memory = Memory { room: room.clone(), guest: Guest::default() };
+                    let (guest, seat) = (memory.guest.clone(), seats.take(&memory.guest, 1));
+                    let arrival = Arrival { address: address.ip(), seat, memory };
+                    sessions.push(guardian.context.child("session").spawn(|context| async move {
+                        select! {
+                            () = guest.evicted() => {},
+                            () = serve(context, guardian, reserve, arrival, sink, stream) => {},
+                        }
+                    }));
                 }
                 Ok(_) => {}
                 // Most likely the process is out of file descriptors.
@@ -68,32 +90,36 @@ async fn serve<E: Runtime>(
     context: E,
     guardian: Arc<Guardian<E>>,
     reserve: impl Reserve,
+    Arrival { address, seat, memory }: Arrival,
     sink: SinkOf<E>,
     stream: StreamOf<E>,
 ) {
     let (namespace, identity) = (guardian.federation.id().0, &guardian.keys.identity);
+    let stream = memory.count(stream);
     let handshake =
         session::accept(context, &namespace, identity, sink, stream, FRAME_BYTES_MAX as u32);
     let Ok((sender, receiver)) = handshake.await else { return };
 
-    let (outbox, replies) = Outbox::new();
-    let (admit, candidates) = admit::Queue::new();
-    let (chores, queued_chores) = mpsc::channel(CHORES_QUEUED_MAX);
+    let (outbox, replies) = Outbox::new(memory.clone());
+    let (admit, candidates) = admit::Queue::new(memory.clone());
+    let (chores, queued_chores) = chores::Queue::new(memory);
     let session = Session { outbox, admit, chores };
     select! {
         () = reply::write(&guardian, replies, sender) => {},
-        () = admit::run(&guardian, &session.outbox, candidates) => {},
+        () = admit::run(&guardian, &session.outbox, address, candidates) => {},
         () = chores::run(&guardian, &reserve, &session.outbox, queued_chores) => {},
-        () = read_frames(&guardian, &session, receiver) => {},
+        () = read_frames(&guardian, &session, seat, receiver) => {},
     }
 }
 
 async fn read_frames<E: Runtime>(
     guardian: &Arc<Guardian<E>>,
     session: &Session,
-    mut receiver: Receiver<StreamOf<E>>,
+    mut seat: Place,
+    mut receiver: Receiver<Counted<StreamOf<E>>>,
 ) {
     while let Ok(frame) = receiver.recv().await {
+        seat.renew();
         match decode::<Vec<Query>>(&frame) {
             Ok(queries) => dispatch(guardian, session, queries).await,
             Err(rejection) => session.outbox.notify(Notice::Unreadable(rejection)),
@@ -117,9 +143,7 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
             }
             Query::Find { nonce, tags } => read::find(guardian, &session.outbox, nonce, tags).await,
             // If it is dropped, the client asks again.
-            Query::AttestDeposit(transfer) => {
-                drop(session.chores.try_send(Chore::Deposit(transfer)))
-            }
+            Query::AttestDeposit(transfer) => _ = session.chores.offer(Chore::Deposit(transfer)),
             Query::Accuse(proof) => guardian.hear(*proof).await,
         }
         if questions.len() == INTAKE_QUERIES_MAX {

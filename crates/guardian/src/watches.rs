@@ -81,12 +81,14 @@ impl Watches {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::memory::Memory;
 
     const START: SystemTime = SystemTime::UNIX_EPOCH;
 
     #[test]
     fn a_watch_lasts_at_least_its_life_and_not_for_ever() {
-        let (mut watches, (outbox, _replies)) = (Watches::new(START), Outbox::new());
+        let (mut watches, (outbox, _replies)) =
+            (Watches::new(START), Outbox::new(Memory::plenty()));
         let [kept, forgotten, other] = [1, 2, 3].map(|byte| RequestId([byte; 32]));
         let just_before = START + LIFE - Duration::from_millis(1);
         watches.add(kept, &outbox, just_before);
@@ -102,10 +104,10 @@ mod tests {
     fn a_session_is_told_once_and_closed_sessions_make_room() {
         let (mut watches, id) = (Watches::new(START), RequestId([1; 32]));
         for _ in 0..2 * WATCHERS_MAX {
-            let (gone, _replies) = Outbox::new();
+            let (gone, _replies) = Outbox::new(Memory::plenty());
             watches.add(id, &gone, START);
         }
-        let (outbox, _replies) = Outbox::new();
+        let (outbox, _replies) = Outbox::new(Memory::plenty());
         watches.add(id, &outbox, START);
         watches.add(id, &outbox, START);
         assert!(watches.take(id) == [outbox]);

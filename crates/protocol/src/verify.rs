@@ -157,8 +157,8 @@ fn check_notes(federation: &Federation, verdicts: &mut [Verdict], rng: &mut impl
             (keyset.mint_key(note.denomination), &note.serial.0, &note.signature)
         })
     });
-    for bad in bls::find_invalid(&notes, rng) {
-        verdicts[owners[bad]] = Err(Rejection::ForgedNote);
+    for bad in bls::find_invalid_groups(&notes, &owners, rng) {
+        verdicts[bad] = Err(Rejection::ForgedNote);
     }
 }
 

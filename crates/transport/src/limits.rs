@@ -39,3 +39,49 @@ pub const HANDSHAKES_PER_SECOND_MAX: NonZeroU32 = NZU32!(32);
 
 /// More than one subnet can hold open, at its rate, until they time out.
 pub const HANDSHAKES_OPEN_MAX: NonZeroU32 = NZU32!(768);
+
+// Suspects.
+
+/// A bad piece of work takes this many sound ones to make up for.
+pub const DEBT_PER_OFFENCE: usize = 8;
+
+/// An address that owes more than this is a suspect.
+pub const DEBT_TOLERATED: usize = 64;
+
+/// No address owes more than this.
+pub const DEBT_MAX: usize = 1_024;
+
+/// A debt is remembered for at least this long after it last grew.
+pub const SUSPICION: Duration = Duration::from_secs(60);
+
+/// Addresses in each of two generations. More of them age the older one out early.
+pub const DEBTORS_MAX: usize = 65_536;
+
+// HTTP.
+
+/// Connections that may wait to be accepted.
+pub const LISTEN_BACKLOG: u32 = 4_096;
+
+/// Connections that have been thrown out and are not yet closed.
+pub const CLOSING_MAX: usize = 32;
+
+/// The pause after the system has failed to accept a connection.
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// A connection with no call under way is closed after one to two times this long.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A request line with its headers, and what HTTP/1.1 reads at a time.
+pub const HEAD_BYTES_MAX: usize = 16 << 10;
+
+/// Calls under way on one HTTP/2 connection.
+pub const STREAMS_MAX: u32 = 1_024;
+
+/// What one HTTP/2 connection may send ahead of our reading.
+pub const WINDOW_BYTES: u32 = 256 << 10;
+
+/// What a call or an answer is taken to cost in memory, apart from its headers and body.
+pub const CALL_BYTES: usize = 4 << 10;
+
+/// What a header is taken to cost, apart from its value.
+pub const HEADER_BYTES: usize = 128;

@@ -8,7 +8,7 @@
 //! pairing, since the right half's defect is what remains of the whole's. So one bad item in n
 //! takes about log₂ n checks, and n bad items take n, as they would one by one.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, Rng, SeedableRng};
@@ -37,7 +37,18 @@ pub fn find_invalid(
     items: &[(&PublicKey, &[u8; 32], &EncodedPoint)],
     rng: &mut impl CryptoRng,
 ) -> Vec<usize> {
-    Batch::new(items, G1::hash, rng).find_invalid()
+    Batch::new(items, G1::hash, rng).find_spoiled(&|index| index)
+}
+
+/// The groups, ascending, that hold an item which [`PublicKey::verify`] refuses.
+///
+/// `groups` has each item's group. One that is all bad costs little more than one bad item.
+pub fn find_invalid_groups(
+    items: &[(&PublicKey, &[u8; 32], &EncodedPoint)],
+    groups: &[usize],
+    rng: &mut impl CryptoRng,
+) -> Vec<usize> {
+    Batch::new(items, G1::hash, rng).find_spoiled(&|index| groups[index])
 }
 
 /// The indices, ascending, of the items that [`PublicKey::verify_blind`] refuses.
@@ -45,7 +56,7 @@ pub fn find_invalid_blind(
     items: &[(&PublicKey, &BlindedMessage, &EncodedPoint)],
     rng: &mut impl CryptoRng,
 ) -> Vec<usize> {
-    Batch::new(items, |message| message.0, rng).find_invalid()
+    Batch::new(items, |message| message.0, rng).find_spoiled(&|index| index)
 }
 
 /// Decoded items in rows, sorted by key.
@@ -67,6 +78,22 @@ struct Run<'a> {
     key: &'a G2,
     rows: Range<usize>,
     message_sum: G1,
+}
+
+/// The groups that are known to hold a bad item.
+struct Spoiled<'a> {
+    group_of: &'a dyn Fn(usize) -> usize,
+    groups: BTreeSet<usize>,
+}
+
+impl Spoiled<'_> {
+    fn insert(&mut self, index: usize) {
+        self.groups.insert((self.group_of)(index));
+    }
+
+    fn covers(&self, indices: &[usize]) -> bool {
+        indices.iter().all(|index| self.groups.contains(&(self.group_of)(*index)))
+    }
 }
 
 impl<'a> Batch<'a> {
@@ -107,37 +134,37 @@ impl<'a> Batch<'a> {
         self.malformed.is_empty() && self.defect(&self.runs).is_none()
     }
 
-    fn find_invalid(&self) -> Vec<usize> {
-        let mut invalid = self.malformed.clone();
-        self.search_keys(&self.runs, self.defect(&self.runs), &mut invalid);
-        invalid.sort_unstable();
-        invalid
+    fn find_spoiled(&self, group_of: &dyn Fn(usize) -> usize) -> Vec<usize> {
+        let mut spoiled = Spoiled { group_of, groups: BTreeSet::new() };
+        self.malformed.iter().for_each(|index| spoiled.insert(*index));
+        self.search_keys(&self.runs, self.defect(&self.runs), &mut spoiled);
+        spoiled.groups.into_iter().collect()
     }
 
-    fn search_keys(&self, runs: &[Run], defect: Defect, invalid: &mut Vec<usize>) {
-        if defect.is_none() {
+    fn search_keys(&self, runs: &[Run], defect: Defect, spoiled: &mut Spoiled) {
+        if defect.is_none() || spoiled.covers(&self.indices[rows_of(runs)]) {
             return;
         }
         if let [run] = runs {
-            return self.search_rows(run.key, run.rows.clone(), defect, invalid);
+            return self.search_rows(run.key, run.rows.clone(), defect, spoiled);
         }
         let (left, right) = runs.split_at(runs.len() / 2);
         let left_defect = self.defect(left);
-        self.search_keys(left, left_defect, invalid);
-        self.search_keys(right, defect.without(&left_defect), invalid);
+        self.search_keys(left, left_defect, spoiled);
+        self.search_keys(right, defect.without(&left_defect), spoiled);
     }
 
-    fn search_rows(&self, key: &G2, rows: Range<usize>, defect: Defect, invalid: &mut Vec<usize>) {
-        if defect.is_none() {
+    fn search_rows(&self, key: &G2, rows: Range<usize>, defect: Defect, spoiled: &mut Spoiled) {
+        if defect.is_none() || spoiled.covers(&self.indices[rows.clone()]) {
             return;
         }
         if rows.len() == 1 {
-            return invalid.push(self.indices[rows.start]);
+            return spoiled.insert(self.indices[rows.start]);
         }
         let middle = rows.start.midpoint(rows.end);
         let left_defect = self.defect(&[self.run(key, rows.start..middle)]);
-        self.search_rows(key, rows.start..middle, left_defect, invalid);
-        self.search_rows(key, middle..rows.end, defect.without(&left_defect), invalid);
+        self.search_rows(key, rows.start..middle, left_defect, spoiled);
+        self.search_rows(key, middle..rows.end, defect.without(&left_defect), spoiled);
     }
 
     fn run<'k>(&self, key: &'k G2, rows: Range<usize>) -> Run<'k> {
@@ -148,11 +175,15 @@ impl<'a> Batch<'a> {
 
     /// The defect of the weighted sum of adjacent runs.
     fn defect(&self, runs: &[Run]) -> Defect {
-        let rows = match (runs.first(), runs.last()) {
-            (Some(first), Some(last)) => first.rows.start..last.rows.end,
-            _ => 0..0,
-        };
+        let rows = rows_of(runs);
         let signature_sum = G1::vartime_sum(&self.signatures[rows.clone()], &self.weights[rows]);
         Defect::of(&signature_sum, runs.iter().map(|run| (&run.message_sum, run.key)))
+    }
+}
+
+fn rows_of(runs: &[Run]) -> Range<usize> {
+    match (runs.first(), runs.last()) {
+        (Some(first), Some(last)) => first.rows.start..last.rows.end,
+        _ => 0..0,
     }
 }

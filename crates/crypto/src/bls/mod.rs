@@ -17,7 +17,9 @@ mod curve;
 mod keys;
 mod sharing;
 
-pub use batch::{all_valid, all_valid_blind, find_invalid, find_invalid_blind};
+pub use batch::{
+    all_valid, all_valid_blind, find_invalid, find_invalid_blind, find_invalid_groups,
+};
 pub use blind::{BlindedMessage, Blinding, sign_all};
 pub use combine::{Combiner, Parity, Share};
 pub use keys::{PublicKey, SecretKey};

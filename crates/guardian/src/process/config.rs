@@ -13,10 +13,11 @@ use harbormint_ordering::Timing;
 use harbormint_protocol::{Federation, GuardianKeys};
 use harbormint_reserve::HttpReserve;
 use harbormint_store::transfer::DONATE_BYTES_PER_S;
+use harbormint_transport::descriptors_max;
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
-use crate::{Error, Monitor, Setup};
+use crate::{Error, Monitor, Setup, limits::SESSIONS_MAX};
 
 /// A guardian's folders and addresses.
 #[derive(Clone, Debug, Default, Deserialize, clap::Args)]
@@ -88,6 +89,8 @@ impl Config {
             peers,
             reserve: HttpReserve::new(&federation, self.reserve_url.as_deref()),
             cores: self.threads.unwrap_or_else(all_cores),
+            // The rest is for the status pages, the peers and the disk.
+            sessions_max: SESSIONS_MAX.min(descriptors_max() / 4 * 3),
             timing: Timing::default(),
             donate_bytes_per_s: self.donate_bytes_per_s.unwrap_or(DONATE_BYTES_PER_S),
             monitor: Monitor::new(&federation),

@@ -5,10 +5,13 @@ use std::{convert::Infallible, net::SocketAddr, sync::Arc};
 use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
 use commonware_runtime::Metrics;
 use harbormint_protocol::{Federation, encode};
+use harbormint_transport::{descriptors_max, http};
 use serde_json::json;
-use tokio::net::TcpListener;
 
-use crate::{Conviction, Error, Monitor, Phase};
+use crate::{
+    Conviction, Error, Monitor, Phase,
+    limits::{HTTP_BYTES_MAX, HTTP_CONNECTIONS_MAX},
+};
 
 pub(super) async fn serve(
     context: impl Metrics,
@@ -26,10 +29,11 @@ pub(super) async fn serve(
         .route("/federation", get(async move || ([("content-type", "application/json")], file)))
         .with_state(monitor);
 
-    let failed = |error: std::io::Error| Error::Listen(address, error.to_string());
-    let listener = TcpListener::bind(address).await.map_err(failed)?;
-    axum::serve(listener, pages).await.map_err(failed)?;
-    Err(Error::Stopped)
+    let listener =
+        http::listen(address).map_err(|error| Error::Listen(address, error.to_string()))?;
+    let connections = HTTP_CONNECTIONS_MAX.min(descriptors_max() / 16);
+    let capacity = http::Capacity { connections, bytes: HTTP_BYTES_MAX };
+    Ok(http::serve(listener, pages, capacity, drop).await)
 }
 
 fn ready(monitor: &Monitor) -> (StatusCode, String) {

@@ -9,7 +9,7 @@ use commonware_macros::select;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use harbormint_protocol::Federation;
 use harbormint_reserve::HttpReserve;
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use config::Config;
@@ -42,7 +42,6 @@ impl Config {
         run: impl FnOnce(runtime::Context, Setup<HttpReserve>) -> F,
     ) -> Result<Infallible, Error> {
         let (setup, listen_http) = self.load()?;
-        allow_many_connections();
         runner(&self.data, setup.cores.get().div_ceil(2).clamp(2, 8)).start(|context| async move {
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
@@ -63,11 +62,4 @@ impl Config {
 fn runner(data: &Path, threads: usize) -> runtime::Runner {
     let config = runtime::Config::new().with_storage_directory(data).with_worker_threads(threads);
     runtime::Runner::new(config.with_tcp_nodelay(Some(true)))
-}
-
-fn allow_many_connections() {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
 }

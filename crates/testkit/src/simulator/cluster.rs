@@ -99,6 +99,7 @@ impl Cluster {
             peers: roster.iter().map(|peer| peer.peer_address.clone()).collect(),
             cores: NonZeroUsize::new(2).expect("it is not zero"),
             timing: scenario.timing,
+            sessions_max: 1024,
             donate_bytes_per_s: NonZeroU64::new(1 << 20).expect("it is not zero"),
             monitor: Monitor::new(&federation),
         };

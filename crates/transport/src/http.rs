@@ -1,0 +1,220 @@
+//! An HTTP/1.1 and HTTP/2 server that strangers cannot fill or hold up. It needs a Tokio runtime.
+
+use std::{
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use axum::{
+    Router,
+    body::{Body, to_bytes},
+    extract::Request,
+    response::Response,
+};
+use bytes::Bytes;
+use commonware_utils::sync::Mutex;
+use futures::TryStreamExt;
+use hyper::{
+    body::Incoming,
+    service::{Service, service_fn},
+};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::conn::auto::Builder,
+    service::TowerToHyperService,
+};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::Semaphore,
+    time::sleep,
+};
+use tracing::{debug, warn};
+
+use crate::{
+    Guest, Place, Room,
+    limits::{
+        ACCEPT_RETRY_DELAY, CALL_BYTES, CLOSING_MAX, HEAD_BYTES_MAX, HEADER_BYTES, IDLE_TIMEOUT,
+        LISTEN_BACKLOG, STREAMS_MAX, WINDOW_BYTES,
+    },
+};
+
+/// What all of a server's clients may hold between them. See [`Room`].
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    /// Open connections.
+    pub connections: usize,
+    /// Calls that are still arriving, and answers that have not been read.
+    pub bytes: usize,
+}
+
+/// Listens at `address`, with room for a crowd that comes all at once.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Serves `router`. Each call has as an extension what `greet` made for its connection.
+pub async fn serve<T: Clone + Send + Sync + 'static>(
+    listener: TcpListener,
+    router: Router,
+    capacity: Capacity,
+    greet: impl Fn(SocketAddr) -> T,
+) -> Infallible {
+    let (seats, memory) = (Room::new(capacity.connections), Room::new(capacity.bytes));
+    let sockets = Arc::new(Semaphore::new(capacity.connections + CLOSING_MAX));
+    loop {
+        let socket = sockets.clone().acquire_owned().await.expect("it is never closed");
+        match listener.accept().await {
+            Ok((stream, address)) => {
+                let guest = Guest::default();
+                let (seat, memory) = (Mutex::new(seats.take(&guest, 1)), memory.clone());
+                let connection = Connection { guest, seat, memory, calls: Arc::default() };
+                let conversation = connection.converse(stream, router.clone(), greet(address));
+                tokio::spawn(async move {
+                    conversation.await;
+                    drop(socket);
+                });
+            }
+            Err(error) => {
+                warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+struct Connection {
+    guest: Guest,
+    /// Renewed by each call.
+    seat: Mutex<Place>,
+    memory: Room,
+    calls: Arc<Calls>,
+}
+
+impl Connection {
+    async fn converse<T: Clone + Send + Sync + 'static>(
+        self,
+        stream: TcpStream,
+        router: Router,
+        greeting: T,
+    ) {
+        // Failing to set this option only makes a connection slower.
+        let _ = stream.set_nodelay(true);
+        let router = TowerToHyperService::new(router);
+        let service = service_fn(|mut request: Request<Incoming>| {
+            self.seat.lock().renew();
+            request.extensions_mut().insert(greeting.clone());
+            let (under_way, response) = (self.calls.begin(), router.call(self.arriving(request)));
+            let (memory, guest) = (self.memory.clone(), self.guest.clone());
+            async move {
+                let (_under_way, Ok(response)) = (under_way, response.await);
+                leaving(response, &memory, &guest).await
+            }
+        });
+        let mut http = Builder::new(TokioExecutor::new());
+        http.http1().max_buf_size(HEAD_BYTES_MAX);
+        http.http2()
+            .max_header_list_size(HEAD_BYTES_MAX as u32)
+            .max_concurrent_streams(STREAMS_MAX)
+            .initial_connection_window_size(WINDOW_BYTES);
+        tokio::select! {
+            served = http.serve_connection(TokioIo::new(stream), service) => {
+                served.unwrap_or_else(|error| debug!(%error, "a connection failed"));
+            }
+            () = self.calls.idle() => {}
+            () = self.guest.evicted() => {}
+        }
+    }
+
+    /// Counts a call until its body is read. It pays as the bytes come, so announcing takes nothing.
+    fn arriving(&self, request: Request<Incoming>) -> Request {
+        let headers = request.headers().values().map(|value| HEADER_BYTES + value.len());
+        let place = self.memory.take(&self.guest, CALL_BYTES + headers.sum::<usize>());
+        request.map(|body| {
+            let chunks = Body::new(body).into_data_stream();
+            Body::from_stream(chunks.inspect_ok(move |chunk| place.grow(chunk.len())))
+        })
+    }
+}
+
+/// Counts an answer until it has been written.
+async fn leaving(
+    response: Response,
+    memory: &Room,
+    guest: &Guest,
+) -> Result<Response, axum::Error> {
+    let (head, body) = response.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await?;
+    let _place = memory.take(guest, CALL_BYTES + bytes.len());
+    Ok(Response::from_parts(head, Bytes::from_owner(Unread { bytes, _place }).into()))
+}
+
+struct Unread {
+    bytes: Bytes,
+    _place: Place,
+}
+
+impl AsRef<[u8]> for Unread {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Counts one connection's calls.
+#[derive(Default)]
+struct Calls {
+    begun: AtomicU64,
+    ended: AtomicU64,
+}
+
+/// Ends a call when dropped, which is also how a client cancels one.
+struct UnderWay(Arc<Calls>);
+
+impl Calls {
+    fn begin(self: &Arc<Self>) -> UnderWay {
+        self.begun.fetch_add(1, Relaxed);
+        UnderWay(self.clone())
+    }
+
+    /// Returns once no call has been under way for [`IDLE_TIMEOUT`].
+    ///
+    /// This one rule ends a connection that sends nothing, drips its headers or does not read.
+    async fn idle(&self) {
+        loop {
+            let ended = self.ended.load(Relaxed);
+            sleep(IDLE_TIMEOUT).await;
+            if self.begun.load(Relaxed) == ended {
+                return;
+            }
+        }
+    }
+}
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        self.0.ended.fetch_add(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_is_idle_only_while_no_call_is_under_way() {
+        let calls = Arc::new(Calls::default());
+        let call = calls.begin();
+        assert!(timeout(10 * IDLE_TIMEOUT, calls.idle()).await.is_err());
+        drop(call);
+        assert!(timeout(2 * IDLE_TIMEOUT, calls.idle()).await.is_ok());
+    }
+}
