@@ -8,7 +8,7 @@ use std::{
 
 use borsh::BorshDeserialize;
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Amount, Federation, OwnedNote, Serial, decode, encode};
+use harbormint_protocol::{Amount, Federation, Note, OwnedNote, Serial, decode, encode};
 use rusqlite::{
     Connection, OptionalExtension, Params, Result, Row,
     types::FromSqlError::{self as Damaged, InvalidType},
@@ -193,11 +193,11 @@ impl Store {
         Ok(self.connection.query_row(query, [serial.0], owned_note)?.key)
     }
 
-    /// Whether the note is known, and in any state but this one.
-    pub fn is_known_unless(&self, serial: Serial, state: State) -> Result<bool> {
-        let query = "SELECT 1 FROM notes WHERE serial = ? AND state != ?";
-        let found = self.connection.query_row(query, (serial.0, state as u8), |_| Ok(()));
-        Ok(found.optional()?.is_some())
+    /// Whether the serial is known, other than as this very note in this state.
+    pub fn is_known_unless(&self, note: &Note, state: State) -> Result<bool> {
+        let query = "SELECT 1 FROM notes WHERE serial = ? AND (state != ? OR note != ?)";
+        let values = (note.serial.0, state as u8, encode(note));
+        Ok(self.connection.query_row(query, values, |_| Ok(())).optional()?.is_some())
     }
 
     /// Leaves a note that is known as it is.

@@ -169,7 +169,8 @@ impl Wallet {
         self.store.transact(|| {
             let operation = self.store.add_operation(Kind::Receive, amount)?;
             for owned in &token.notes {
-                if self.store.is_known_unless(owned.note.serial, State::Sent)? {
+                // A payee has the key of a note that we sent, and can have its serial signed again.
+                if self.store.is_known_unless(&owned.note, State::Sent)? {
                     return Err(Error::SeenBefore);
                 }
                 self.store.add_note(owned, State::Received, operation.number)?;

@@ -157,3 +157,15 @@ async fn the_largest_amount_works_and_bad_orders_move_nothing() {
     assert_eq!(alice.redeem(&network, Amount(1), mint).await.unwrap_err().code(), 114);
     alice.prove(&world, AMOUNT_MAX.0).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_note_that_was_sent_cannot_come_back_worth_more() {
+    let world = World::new(1);
+    let mut alice = Member::funded(&world, 1000).await;
+    let (_, mut token) = alice.send(Amount(1)).unwrap();
+    // The payee buys a large note with the same serial, which the mint signs unseen.
+    token.notes[0] = world.dealt.mint(Denomination::new(10).unwrap(), token.notes[0].key.clone());
+    let received = alice.receive(&world.honest(), &token).await;
+    assert!(matches!(received, Err(Error::SeenBefore)), "{received:?}");
+    assert_eq!(alice.holds(), Balance { unclaimed: Amount(1), ..spendable(999) });
+}
