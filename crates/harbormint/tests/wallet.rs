@@ -113,3 +113,20 @@ fn commands_that_run_at_once_and_are_killed_lose_no_money() {
     alice.succeeds(&format!("redeem {}", alice.succeeds("balance")["balance"]["spendable"]));
     assert_eq!(alice.succeeds("account")["amount"], 100_000);
 }
+
+#[test]
+fn any_next_command_finishes_what_is_pending() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let [alice, bob] = ["alice", "bob"].map(|name| Member::join(&local, folder.path().join(name)));
+    alice.succeeds("faucet 1000");
+    alice.succeeds("deposit 1000");
+    let check = format!("check {}", alice.token("send 1"));
+    for command in ["history", "account", "balance", &check, "send 1"] {
+        bob.succeeds(&format!("receive --offline {}", alice.token("send 10")));
+        assert_eq!(bob.succeeds("balance --offline")["balance"]["unconfirmed"], 10);
+        // Each try has only a few seconds, which a busy machine may not fit into.
+        let finishes = |_| bob.succeeds(command)["finished"][0]["status"] == "done";
+        assert!((0..8).any(finishes), "{command}");
+    }
+}

@@ -60,7 +60,7 @@ enum Action {
     /// Print a token to hand to the payee. Needs no network when the change is at hand.
     Send {
         amount: u64,
-        /// Fail rather than ask the mint for change.
+        /// Leave what is pending, and fail rather than ask the mint for change.
         #[arg(long)]
         offline: bool,
     },
@@ -93,11 +93,17 @@ enum Action {
         /// How many operations to show.
         #[arg(long, default_value_t = 20)]
         last: u32,
+        /// Do not first try to finish what is pending.
+        #[arg(long)]
+        offline: bool,
     },
     /// Print the token of an unclaimed payment again.
     Token {
         /// Its number in the history.
         number: u64,
+        /// Do not first try to finish what is pending.
+        #[arg(long)]
+        offline: bool,
     },
     /// Show your address at the reserve, and what the account holds.
     Account,
@@ -164,6 +170,22 @@ impl Command {
     }
 }
 
+impl Action {
+    /// Whether what is pending gets [`RESUME_TIMEOUT`] before the command itself begins.
+    fn resumes_first(&self) -> bool {
+        match *self {
+            Self::Balance { offline }
+            | Self::Send { offline, .. }
+            | Self::Receive { offline, .. }
+            | Self::History { offline, .. }
+            | Self::Token { offline, .. } => !offline,
+            // The one gives it all the time that it has. Nothing may stand in the way of the other.
+            Self::Check { token: None, .. } | Self::Words => false,
+            _ => true,
+        }
+    }
+}
+
 /// One command's use of an open wallet.
 struct Visit<'a> {
     wallet: &'a mut Wallet,
@@ -174,11 +196,16 @@ struct Visit<'a> {
 
 impl Visit<'_> {
     async fn act(&mut self, action: &Action) -> Result<Report, Error> {
+        if action.resumes_first() {
+            self.resume().await?;
+        }
         let operation = match *action {
             Action::Join { .. } => return Ok(report::joined(self.wallet)),
             Action::Words => return Ok(report::words(self.wallet)),
-            Action::History { last } => return Ok(report::history(&self.wallet.history(last)?)),
-            Action::Token { number } => return report::token(&self.wallet.token(number)?),
+            Action::History { last, .. } => {
+                return Ok(report::history(&self.wallet.history(last)?));
+            }
+            Action::Token { number, .. } => return report::token(&self.wallet.token(number)?),
             Action::Send { amount, offline } => return self.send(Amount(amount), offline).await,
             Action::Check { token: None, all } => return self.check(all).await,
             Action::Check { token: Some(ref token), .. } => {
@@ -186,36 +213,24 @@ impl Visit<'_> {
                 let spent = self.wallet.check_token(&self.network, &token).await?;
                 return Ok(report::checked_token(token.amount()?, spent));
             }
-            Action::Balance { offline } => {
-                if !offline {
-                    self.resume().await?;
-                }
-                return report::balance(self.wallet);
-            }
+            Action::Balance { .. } => return report::balance(self.wallet),
             Action::Account => {
                 let address = self.wallet.address();
                 self.network.timeout = self.network.timeout.min(RESUME_TIMEOUT);
                 return Ok(report::account(address, self.network.reserve_balance(address).await));
             }
-            Action::Faucet { amount } => {
-                self.resume().await?;
-                self.wallet.faucet(&self.network, Amount(amount)).await?
-            }
+            Action::Faucet { amount } => self.wallet.faucet(&self.network, Amount(amount)).await?,
             Action::Deposit { amount } => {
-                self.resume().await?;
                 self.wallet.deposit(&self.network, Amount(amount)).await?
             }
             Action::Receive { ref token, offline: true } => {
                 self.wallet.receive_offline(&read_token(token)?)?
             }
             Action::Receive { ref token, offline: false } => {
-                let token = read_token(token)?;
-                self.resume().await?;
-                self.wallet.receive(&self.network, &token).await?
+                self.wallet.receive(&self.network, &read_token(token)?).await?
             }
             Action::Redeem { amount, ref to } => {
                 let to = to.as_deref().map_or(Ok(self.wallet.address()), str::parse)?;
-                self.resume().await?;
                 self.wallet.redeem(&self.network, Amount(amount), to).await?
             }
         };
@@ -225,8 +240,7 @@ impl Visit<'_> {
     /// Touches the network only if the notes at hand will not do.
     async fn send(&mut self, amount: Amount, offline: bool) -> Result<Report, Error> {
         let (payment, token) = match self.wallet.send(amount) {
-            Err(Error::NoChange | Error::InsufficientFunds(_)) if !offline => {
-                self.resume().await?;
+            Err(Error::NoChange) if !offline => {
                 self.wallet.make_change(&self.network, amount).await?;
                 self.wallet.send(amount)?
             }
