@@ -6,6 +6,8 @@ use anyhow::{Context, Result};
 use clap::Args;
 use harbormint_reserve::{Config, identity, serve};
 
+use crate::files;
+
 /// Run the simulated reserve that holds the backing asset.
 #[derive(Args)]
 pub struct Command {
@@ -16,6 +18,10 @@ pub struct Command {
     /// Where to serve HTTP.
     #[arg(long, env = "HARBORMINT_LISTEN", default_value = "0.0.0.0:7410")]
     listen: SocketAddr,
+
+    /// The federation file of a mint to hold an account for. May be repeated.
+    #[arg(long = "mint", value_name = "FILE", required_unless_present = "print_identity")]
+    mints: Vec<PathBuf>,
 
     /// Only print its public key, which a charter needs.
     #[arg(long)]
@@ -28,6 +34,8 @@ impl Command {
             println!("{}", identity(&self.data)?.public());
             return Ok(());
         }
-        serve(Config { folder: self.data, listen: self.listen }).context("the reserve has stopped")
+        let mints = self.mints.iter().map(|file| files::read_json(file)).collect::<Result<_>>()?;
+        serve(Config { folder: self.data, listen: self.listen, mints })
+            .context("the reserve has stopped")
     }
 }

@@ -11,7 +11,7 @@ use rusqlite::{Connection, Result};
 use crate::{
     Movement, Page, Refusal, Rejection, SignedTransfer, Transfer,
     endorsements::Endorsements,
-    limits::{FAUCET_AMOUNT_MAX, MINTS_MAX, SUPPLY_MAX},
+    limits::{FAUCET_AMOUNT_MAX, SUPPLY_MAX},
     tables::{MovementId, Tables},
     wire::{Balance, Verdict},
 };
@@ -52,19 +52,16 @@ impl Book {
         Ok(answers)
     }
 
-    /// Anyone may do this: the account's name is the hash of the keys that control it.
-    pub fn register(&mut self, federation: Federation) -> Answer<()> {
+    /// Opens a mint's account, for good. Only the operator may: each mint takes memory.
+    pub fn register(&mut self, federation: Federation) -> io::Result<()> {
         if federation.charter().reserve.identity != self.identity.public() {
-            return Ok(Err(Rejection::OtherReserve));
+            return Err(io::Error::other("the federation file names another reserve"));
         }
         if !self.mints.contains_key(&federation.account()) {
-            if self.mints.len() >= MINTS_MAX {
-                return Ok(Err(Rejection::TooManyMints));
-            }
-            self.tables.add_mint(&federation)?;
+            self.tables.add_mint(&federation).map_err(io::Error::other)?;
             self.mints.insert(federation.account(), Mint::new(federation));
         }
-        Ok(Ok(()))
+        Ok(())
     }
 
     /// Gives a transfer its one verdict, or repeats the verdict that it has.

@@ -3,14 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::{
-    Account, Amount, Deposit, Federation, FederationId, Paid, Receipt, TransferId,
-};
+use harbormint_protocol::{Account, Amount, Deposit, Federation, Paid, Receipt, TransferId};
 use reqwest::{Client, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Accounts, Error, Page, Rejection, Reserve, SignedTransfer,
+    Accounts, Error, Page, Reserve, SignedTransfer,
     limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS, RECEIPTS_MAX},
     wire::{Balance, Deposited, Endorsement, Problem, Signed, Statement, Verdict},
 };
@@ -33,12 +31,6 @@ impl HttpReserve {
         Self { federation: Arc::new(federation.clone()), url, http }
     }
 
-    /// Opens the mint's account. Other calls do this by themselves when they need to.
-    pub async fn register(&self) -> Result<(), Error> {
-        let call = self.http.post(format!("{}/mints", self.url)).json(&*self.federation);
-        send::<FederationId>(call).await.map(drop)
-    }
-
     fn identity(&self) -> &PublicKey {
         &self.federation.charter().reserve.identity
     }
@@ -52,13 +44,7 @@ impl HttpReserve {
         path: &str,
         body: &(impl Serialize + ?Sized),
     ) -> Result<T, Error> {
-        let call = || send(self.http.post(format!("{}{path}", self.url)).json(body));
-        match call().await {
-            Err(Error::Rejected(Rejection::UnknownMint)) => {}
-            answer => return answer,
-        }
-        self.register().await?;
-        call().await
+        send(self.http.post(format!("{}{path}", self.url)).json(body)).await
     }
 
     fn open<S: Statement>(&self, signed: Signed<S>, fits: impl Fn(&S) -> bool) -> Result<S, Error> {

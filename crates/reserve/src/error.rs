@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{FAUCET_AMOUNT_MAX, MINTS_MAX};
+use crate::limits::FAUCET_AMOUNT_MAX;
 
 /// Why a call to the reserve did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,12 +56,8 @@ pub enum Rejection {
     Malformed,
     #[error("the transfer is not signed by the owner of the account")]
     BadSignature,
-    #[error("no such mint is registered at this reserve")]
+    #[error("the operator of this reserve has not opened an account for this mint")]
     UnknownMint,
-    #[error("the federation file names another reserve")]
-    OtherReserve,
-    #[error("this reserve already serves {MINTS_MAX} mints")]
-    TooManyMints,
     #[error("the reserve is busy: try again shortly")]
     Busy,
 }

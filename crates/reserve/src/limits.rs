@@ -8,9 +8,6 @@ pub const SUPPLY_MAX: Amount = Amount(i64::MAX as u64);
 /// What the faucet gives at a time.
 pub const FAUCET_AMOUNT_MAX: Amount = Amount(1 << 52);
 
-/// Mints that may register. Each can make the reserve hold endorsements in memory.
-pub const MINTS_MAX: usize = 16;
-
 /// Unpaid redemptions for which one guardian's attestation is held.
 pub const ENDORSEMENTS_PER_GUARDIAN_MAX: usize = 4096;
 
@@ -22,6 +19,12 @@ pub const PAGE_MOVEMENTS_MAX: usize = 256;
 
 /// An HTTP body, either way. A page of the largest receipts has just under 8 MiB.
 pub const BODY_BYTES_MAX: usize = 8 << 20;
+
+/// Open connections, if the system allows as many. The longest unused makes way.
+pub const CONNECTIONS_MAX: usize = 16_384;
+
+/// All bodies that are still arriving and all answers that have not been read, together.
+pub const HELD_BYTES_MAX: usize = 256 << 20;
 
 /// Calls that may wait for the book. One more is told that the reserve is busy.
 pub const CALLS_WAITING_MAX: usize = 4096;

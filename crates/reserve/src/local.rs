@@ -23,10 +23,9 @@ impl LocalReserve {
     /// An empty reserve at which `federation` is registered. Panics unless it names `identity`.
     pub fn new(identity: SigningKey, federation: &Federation) -> Self {
         let connection = Connection::open_in_memory().expect(IN_MEMORY);
-        let book = Book::open(connection, identity).expect(IN_MEMORY);
-        let reserve = Self { book: Arc::new(Mutex::new(book)), mint: federation.id() };
-        reserve.call(|book| book.register(federation.clone())).expect("it names this reserve");
-        reserve
+        let mut book = Book::open(connection, identity).expect(IN_MEMORY);
+        book.register(federation.clone()).expect("it names this reserve");
+        Self { book: Arc::new(Mutex::new(book)), mint: federation.id() }
     }
 
     fn call<T>(&self, call: impl FnOnce(&mut Book) -> rusqlite::Result<T>) -> T {

@@ -11,10 +11,10 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
     routing::{get, post},
-    serve::ListenerExt,
 };
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Account, Federation, FederationId, Paid, TransferId};
+use harbormint_transport::{descriptors_max, http};
 use serde::Deserialize;
 use tokio::{
     net::TcpListener,
@@ -25,7 +25,10 @@ use crate::{
     Error, Page, Rejection, SignedTransfer,
     book::Book,
     folder,
-    limits::{BODY_BYTES_MAX, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX, RECEIPTS_MAX},
+    limits::{
+        BODY_BYTES_MAX, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX, CONNECTIONS_MAX, HELD_BYTES_MAX,
+        RECEIPTS_MAX,
+    },
     wire::{Balance, Deposited, Endorsement, Problem, Signed, Statement, Verdict},
 };
 
@@ -36,20 +39,28 @@ pub struct Config {
     pub folder: PathBuf,
     /// Where it listens.
     pub listen: SocketAddr,
+    /// The mints to open accounts for. Those of earlier runs keep theirs.
+    pub mints: Vec<Federation>,
 }
 
 /// Runs the reserve until its disk fails. It is safe to kill at any moment.
 pub fn serve(config: Config) -> io::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
-    runtime?
-        .block_on(async { serve_on(TcpListener::bind(config.listen).await?, config.folder).await })
+    runtime?.block_on(async {
+        serve_on(http::listen(config.listen)?, config.folder, config.mints).await
+    })
 }
 
 /// [`serve`], for a caller that has a Tokio runtime and a socket already.
-pub async fn serve_on(listener: TcpListener, folder: PathBuf) -> io::Result<()> {
+pub async fn serve_on(
+    listener: TcpListener,
+    folder: PathBuf,
+    mints: Vec<Federation>,
+) -> io::Result<()> {
     let identity = folder::identity(&folder)?;
-    let (book, lock) = folder::open(&folder, identity.clone())?;
+    let (mut book, lock) = folder::open(&folder, identity.clone())?;
+    mints.into_iter().try_for_each(|mint| book.register(mint))?;
     tracing::info!(address = %listener.local_addr()?, identity = %identity.public(), "reserve ready");
 
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
@@ -59,7 +70,6 @@ pub async fn serve_on(listener: TcpListener, folder: PathBuf) -> io::Result<()> 
     });
     let routes = Router::new()
         .route("/ready", get(async || "ready\n"))
-        .route("/mints", post(register))
         .route("/mints/{mint}/deposits/{transfer}", get(deposit))
         .route("/mints/{mint}/payouts", post(endorse))
         .route("/transfers", post(transfer))
@@ -67,10 +77,10 @@ pub async fn serve_on(listener: TcpListener, folder: PathBuf) -> io::Result<()> 
         .route("/journal", get(journal))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .with_state(Arc::new(Desk { identity, calls }));
-    // Failing to set this option only makes a connection slower.
-    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
+    let connections = CONNECTIONS_MAX.min(descriptors_max() / 4 * 3);
+    let capacity = http::Capacity { connections, bytes: HELD_BYTES_MAX };
     tokio::select! {
-        served = axum::serve(listener, routes).into_future() => served,
+        never = http::serve(listener, routes, capacity, drop) => match never {},
         kept = keeper => kept?.map_err(io::Error::other),
     }
 }
@@ -115,16 +125,6 @@ impl Desk {
     fn sign<S: Statement>(&self, statement: S) -> Signed<S> {
         Signed::new(&self.identity, statement)
     }
-}
-
-async fn register(
-    State(desk): State<Arc<Desk>>,
-    body: Result<Json<Federation>, JsonRejection>,
-) -> Reply<FederationId> {
-    let Json(federation) = body.map_err(malformed)?;
-    let id = federation.id();
-    desk.call(|book| book.register(federation)).await??;
-    Ok(Json(id))
 }
 
 async fn deposit(

@@ -23,7 +23,7 @@ async fn listen() -> (TcpListener, String) {
 async fn start(cast: &Cast, folder: &Path) -> (HttpReserve, String) {
     save_identity(folder, &cast.dealt.reserve).expect("the folder is ours");
     let (listener, url) = listen().await;
-    tokio::spawn(serve_on(listener, folder.into()));
+    tokio::spawn(serve_on(listener, folder.into(), vec![cast.dealt.federation.clone()]));
     (HttpReserve::new(&cast.dealt.federation, Some(&url)), url)
 }
 
@@ -118,12 +118,10 @@ async fn a_man_in_the_middle_cannot_invent_a_deposit_or_a_verdict() {
 async fn bad_calls_get_a_number() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
     let (_, url) = start(&cast, folder.path()).await;
-    let stranger = HttpReserve::new(&Cast::new(2).dealt.federation, Some(&url));
-    assert_eq!(stranger.register().await, Err(Rejection::OtherReserve.into()));
     let http = reqwest::Client::new();
     for call in [
         http.post(format!("{url}/transfers")).json("nonsense"),
-        http.post(format!("{url}/mints")).body("{"),
+        http.post(format!("{url}/transfers")).body("{"),
         http.get(format!("{url}/accounts/beef")),
         http.get(format!("{url}/journal?after=-1")),
     ] {
@@ -136,8 +134,23 @@ async fn bad_calls_get_a_number() {
 async fn a_folder_has_one_key_and_one_server() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
     let (reserve, _) = start(&cast, folder.path()).await;
-    reserve.register().await.unwrap();
+    reserve.balance(PAYEE).await.unwrap();
     assert_eq!(identity(folder.path()).unwrap().public(), cast.dealt.reserve.public());
     save_identity(folder.path(), &cast.member).unwrap_err();
-    serve_on(listen().await.0, folder.path().into()).await.unwrap_err();
+    serve_on(listen().await.0, folder.path().into(), Vec::new()).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn only_the_operator_opens_a_mints_account() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    save_identity(folder.path(), &cast.dealt.reserve).unwrap();
+    let foreign = vec![Cast::new(2).dealt.federation];
+    serve_on(listen().await.0, folder.path().into(), foreign).await.unwrap_err();
+
+    let (listener, url) = listen().await;
+    tokio::spawn(serve_on(listener, folder.path().into(), Vec::new()));
+    let call = reqwest::Client::new().post(format!("{url}/mints")).json(&cast.dealt.federation);
+    assert!(!call.send().await.is_ok_and(|answer| answer.status().is_success()));
+    let reserve = HttpReserve::new(&cast.dealt.federation, Some(&url));
+    assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(Rejection::UnknownMint.into()));
 }

@@ -107,7 +107,13 @@ fn a_federation_is_founded_and_run_by_hand() {
         ("HARBORMINT_DATA", "1/data"),
     ];
     let _running = [
-        shell.start(&format!("reserve --data reserve --listen {}", ports.reserve()), &[]),
+        shell.start(
+            &format!(
+                "reserve --data reserve --mint 3/federation.json --listen {}",
+                ports.reserve()
+            ),
+            &[],
+        ),
         shell.start(&format!("guardian {} {}", files(0), listening(0)), &[]),
         shell.start(&format!("guardian {}", listening(1)), &environment),
         shell.start(&format!("guardian --config 2.toml {}", listening(2)), &[]),

@@ -239,6 +239,7 @@ impl Local {
         match node {
             Node::Reserve => arguments! {
                 "reserve",
+                "--mint" = layout.federation(),
                 "--data" = layout.data(node),
                 "--listen" = ports.reserve().to_string(),
             },

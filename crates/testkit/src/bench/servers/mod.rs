@@ -100,7 +100,6 @@ impl<'a> Servers<'a> {
         let reserve = HttpReserve::new(local.federation(), None);
         let transfers = prepare::backing(self.setup.seed, local.federation(), outstanding);
         self.runtime.block_on(async {
-            reserve.register().await?;
             for transfer in transfers {
                 reserve.transfer(transfer).await?;
             }
