@@ -1,6 +1,7 @@
 //! A running federation, and a member who can do anything to it.
 
 use std::{
+    net::SocketAddr,
     path::Path,
     sync::Arc,
     thread,
@@ -33,13 +34,21 @@ pub fn with_federation(n: usize, test: impl AsyncFnOnce(&mut Local, Member)) {
     with_rules(n, EpochRules::default(), test);
 }
 
-/// Afterwards, no process may have crashed, and no guardian may stand convicted: all are honest.
 pub fn with_rules(n: usize, rules: EpochRules, test: impl AsyncFnOnce(&mut Local, Member)) {
+    with_program(Path::new(PROGRAM), n, rules, test);
+}
+
+/// Afterwards, no process may have crashed, and no guardian may stand convicted: all are honest.
+pub fn with_program(
+    program: &Path,
+    n: usize,
+    rules: EpochRules,
+    test: impl AsyncFnOnce(&mut Local, Member),
+) {
     let folder = Folder::new();
     let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
     let mut local =
-        Local::found(Path::new(PROGRAM), layout, ports, n, |charter| charter.epochs = rules)
-            .unwrap();
+        Local::found(program, layout, ports, n, |charter| charter.epochs = rules).unwrap();
     local.start_all().unwrap();
     runtime::without_disk(2, async |context| {
         let member = Member::new(context, &local).await;
@@ -99,6 +108,12 @@ impl Member {
     /// A session of its own with one guardian.
     pub async fn line(&self, guardian: GuardianId) -> Line {
         Line::dial(self.context.child("line"), self.federation.clone(), guardian).await
+    }
+
+    /// [`Self::line`], with a guardian that is reached at `address`.
+    pub async fn line_at(&self, guardian: GuardianId, address: SocketAddr) -> Line {
+        let (context, federation) = (self.context.child("line"), self.federation.clone());
+        Line::dial_at(context, federation, guardian, &address.to_string()).await
     }
 
     /// Moves `amount` from the faucet to the mint, and returns the transfer and its claim key.

@@ -28,13 +28,22 @@ pub enum Heard {
 impl Line {
     /// Waits until the guardian answers. The line will send larger frames than it should.
     pub async fn dial(context: Context, federation: Arc<Federation>, guardian: GuardianId) -> Self {
-        let Guardian { client_address, identity, .. } = federation.guardian(guardian).unwrap();
+        let address = federation.guardian(guardian).unwrap().client_address.clone();
+        Self::dial_at(context, federation, guardian, &address).await
+    }
+
+    pub async fn dial_at(
+        context: Context,
+        federation: Arc<Federation>,
+        guardian: GuardianId,
+        address: &str,
+    ) -> Self {
+        let identity = federation.guardian(guardian).unwrap().identity;
         let (namespace, bytes_max) = (federation.id().0, 2 * FRAME_BYTES_MAX as u32);
         let dial = async {
             loop {
                 let dialer = context.child("dial");
-                match session::dial(dialer, &namespace, client_address, *identity, bytes_max).await
-                {
+                match session::dial(dialer, &namespace, address, identity, bytes_max).await {
                     Ok(session) => break session,
                     Err(_) => sleep(Duration::from_millis(20)).await,
                 }

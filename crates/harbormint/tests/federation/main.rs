@@ -7,10 +7,13 @@
 
 mod bad_input;
 mod crashes;
+mod crowds;
+mod forgers;
 mod harness;
 mod line;
 mod notes;
 mod operators;
 mod outages;
 mod races;
+mod relay;
 mod theft;
