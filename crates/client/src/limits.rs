@@ -107,7 +107,7 @@ pub const BAN_DURATION: Duration = ms(30_000);
 pub const HEADS_MAX: usize = 128;
 
 /// A head is kept with one statement, unless that is larger than this.
-pub const HEAD_BYTES_MAX: usize = 16 << 10;
+pub const HEAD_BYTES_MAX: usize = 28 << 10;
 
 /// Serials and tags of recently accepted requests, against which reads are held.
 pub const RECEIPT_KEYS_MAX: usize = 65_536;

@@ -30,7 +30,7 @@ pub struct Gathered {
 /// One guardian's `Shares`, as many as the request has outputs.
 pub struct Offer {
     pub said: Said,
-    /// Decompressing is a third of all the work, so it is done once, by whoever needs it first.
+    /// Decoding is done once, by whoever needs it first.
     decoded: OnceLock<Result<Vec<Share>, usize>>,
 }
 

@@ -4,7 +4,8 @@
 
 use bls12_381::{G1Affine, G1Projective, G2Affine, Scalar};
 use harbormint_crypto::bls::{
-    self, BlindedMessage, Blinding, Combiner, EncodedKey, EncodedPoint, PublicKey, SecretKey,
+    self, BlindedMessage, Blinding, Combiner, CompressedPoint, EncodedKey, EncodedPoint, PublicKey,
+    SecretKey,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
@@ -20,11 +21,15 @@ fn rng() -> ChaCha20Rng {
 }
 
 fn encode(point: G1Projective) -> EncodedPoint {
-    EncodedPoint(G1Affine::from(point).to_compressed())
+    EncodedPoint(G1Affine::from(point).to_uncompressed())
 }
 
 fn decode(encoded: &EncodedPoint) -> Option<G1Projective> {
-    G1Affine::from_compressed_unchecked(&encoded.0).into_option().map(Into::into)
+    G1Affine::from_uncompressed_unchecked(&encoded.0).into_option().map(Into::into)
+}
+
+fn point_at(x: u8) -> Option<G1Projective> {
+    G1Affine::from_compressed_unchecked(&with_x(COMPRESSED, x)).into_option().map(Into::into)
 }
 
 fn plus(encoded: &EncodedPoint, error: G1Projective) -> EncodedPoint {
@@ -39,24 +44,31 @@ fn with_x<const N: usize>(flags: u8, x: u8) -> [u8; N] {
 
 /// The point (0, 2). It pairs to one, so only a subgroup check can notice it.
 fn order_three() -> G1Projective {
-    let point = decode(&EncodedPoint(with_x(COMPRESSED, 0))).unwrap();
+    let point = point_at(0).unwrap();
     assert!(point != G1Projective::identity() && point + point == -point);
     point
 }
 
 /// A point whose order divides the cofactor: the group order times any point on the curve.
 fn torsion() -> G1Projective {
-    let point = (1..).find_map(|x| decode(&EncodedPoint(with_x(COMPRESSED, x)))).unwrap();
+    let point = (1..).find_map(point_at).unwrap();
     point * -Scalar::one() + point
 }
 
-/// The same point with the field's modulus added to x, if that still fits below the flags.
-fn with_unreduced_x(point: &EncodedPoint) -> Option<EncodedPoint> {
+/// The same point with the field's modulus added to the coordinate that starts at this byte.
+fn unreduced(point: &EncodedPoint, start: usize) -> EncodedPoint {
     let (mut bytes, mut carry) = (point.0, 0);
-    for (byte, add) in bytes.iter_mut().zip(hex::decode(FIELD_MODULUS).unwrap()).rev() {
+    for (byte, add) in
+        bytes[start..start + 48].iter_mut().zip(hex::decode(FIELD_MODULUS).unwrap()).rev()
+    {
         [carry, *byte] = (u16::from(*byte) + u16::from(add) + u16::from(carry)).to_be_bytes();
     }
-    (bytes[0] >> 5 == point.0[0] >> 5).then_some(EncodedPoint(bytes))
+    EncodedPoint(bytes)
+}
+
+/// The same point with an unreduced x, if that still fits below the flags.
+fn with_unreduced_x(point: &EncodedPoint) -> Option<EncodedPoint> {
+    Some(unreduced(point, 0)).filter(|point| point.0[0] >> 5 == 0)
 }
 
 /// Encodings close to `valid` that are no member of the group.
@@ -66,14 +78,18 @@ fn invalid_points(valid: &EncodedPoint) -> Vec<EncodedPoint> {
         bytes[0] ^= flag;
         EncodedPoint(bytes)
     };
-    let off_curve =
-        (1..).map(|x| EncodedPoint(with_x(COMPRESSED, x))).find(|x| decode(x).is_none());
+    let (mut off_curve, mut compressed) = (*valid, *valid);
+    off_curve.0[95] ^= 1;
+    compressed.0[..48].copy_from_slice(&valid.compress().0);
     let mut points = vec![
         encode(G1Projective::identity()),
         EncodedPoint(with_x(COMPRESSED | INFINITY | NEGATED, 0)),
-        EncodedPoint([0; 48]),
-        EncodedPoint([0xff; 48]),
-        off_curve.unwrap(),
+        EncodedPoint([0; 96]),
+        EncodedPoint([0xff; 96]),
+        off_curve,
+        compressed,
+        unreduced(valid, 48),
+        flip(NEGATED),
         flip(COMPRESSED),
         flip(INFINITY),
         encode(order_three()),
@@ -142,6 +158,22 @@ fn an_invalid_point_is_never_signed_unblinded_or_accepted() {
 }
 
 #[test]
+fn compressing_agrees_with_another_library_and_repairs_nothing() {
+    for signature in Notes::new(8, 1).signatures {
+        let compressed = G1Affine::from(decode(&signature).unwrap()).to_compressed();
+        assert_eq!(signature.compress().0, compressed);
+        assert_eq!(CompressedPoint(compressed).decompress(), Some(signature));
+        for point in invalid_points(&signature) {
+            assert!(point.compress().decompress().is_none_or(|back| back == point), "{point}");
+        }
+    }
+    let off_curve = (1..).find(|&x| point_at(x).is_none()).unwrap();
+    for (flags, x) in [(COMPRESSED | INFINITY, 0), (COMPRESSED, off_curve), (0, 4)] {
+        assert_eq!(CompressedPoint(with_x(flags, x)).decompress(), None);
+    }
+}
+
+#[test]
 fn a_part_of_order_three_is_refused_whatever_the_weights() {
     let (mut notes, mut rng) = (Notes::new(2, 1), rng());
     notes.signatures[1] = plus(&notes.signatures[1], order_three());
@@ -174,7 +206,7 @@ fn the_search_finds_exactly_the_forged_items() {
         let mut notes = Notes::new(count, key_count);
         let forged: Vec<usize> = (0..count).filter(|_| rng.next_u32() % 100 < percent).collect();
         for &index in &forged {
-            notes.signatures[index].0[0] ^= NEGATED;
+            notes.signatures[index] = encode(-decode(&notes.signatures[index]).unwrap());
         }
         notes.assert_invalid(&forged, &mut rng);
     }
@@ -184,7 +216,7 @@ fn the_search_finds_exactly_the_forged_items() {
 fn a_few_bad_items_are_found_among_a_thousand() {
     let mut notes = Notes::new(1000, 20);
     notes.signatures[0] = notes.signatures[20];
-    notes.signatures[500] = EncodedPoint([0; 48]);
+    notes.signatures[500] = EncodedPoint([0; 96]);
     notes.messages[999][0] ^= 1;
     notes.assert_invalid(&[0, 500, 999], &mut rng());
 }

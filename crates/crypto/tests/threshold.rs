@@ -123,7 +123,8 @@ fn a_note_verifies_under_another_bls_library() {
     use bls12_381::{G1Affine, G1Projective, G2Affine, pairing};
 
     let (whole, keys) = bls::deal(7, 5, &mut ChaCha20Rng::seed_from_u64(5));
-    let signature = G1Affine::from_compressed(&issue(&keys, &[6, 0, 2, 3, 5]).unwrap().0).unwrap();
+    let signature =
+        G1Affine::from_uncompressed(&issue(&keys, &[6, 0, 2, 3, 5]).unwrap().0).unwrap();
     let key = G2Affine::from_compressed(&whole.public().encode().0).unwrap();
     let verify = |message: [u8; 32]| {
         let suite = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";

@@ -49,7 +49,7 @@ pub const WATCHERS_MAX: usize = 32;
 /// Requests of one session that wait to be verified.
 pub const ADMIT_QUEUE_REQUESTS_MAX: usize = 1024;
 /// Bytes of such requests.
-pub const ADMIT_QUEUE_BYTES_MAX: usize = 2 << 20;
+pub const ADMIT_QUEUE_BYTES_MAX: usize = 3 << 20;
 /// A request that has waited this long to be verified is turned away.
 pub const ADMIT_WAIT_MAX: Duration = Duration::from_millis(400);
 /// No request is admitted while work waits this long for a core.
@@ -76,7 +76,7 @@ pub const LANE_QUEUE_ENTRIES_MAX: usize = 2048;
 /// The least time between two batches in this guardian's lane.
 pub const LANE_GAP: Duration = Duration::from_millis(5);
 /// Entries go into a lane batch until it is this long.
-pub const LANE_BATCH_BYTES_TARGET: usize = 128 << 10;
+pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
 /// Outputs go into a signing job until it has this many.
 pub const SIGN_OUTPUTS_TARGET: usize = 96;
 /// Signing jobs that may wait or run before the next block has to wait.

@@ -176,7 +176,7 @@ mod tests {
     use super::*;
 
     fn largest_shares() -> Vec<Statement> {
-        let shares = vec![EncodedPoint([0; 48]); OUTPUTS_MAX];
+        let shares = vec![EncodedPoint([0; 96]); OUTPUTS_MAX];
         vec![Statement::Shares(Shares { id: RequestId([0; 32]), shares })]
     }
 

@@ -55,7 +55,7 @@ impl Ledger {
 /// Spends notes of one unit. The ledger checks no signatures, so there are none.
 fn request(tag: u8, serials: &[u8]) -> Request {
     let keyset = DEALT.federation.active_keyset().id();
-    let (denomination, point) = (Denomination::new(0).unwrap(), EncodedPoint([0; 48]));
+    let (denomination, point) = (Denomination::new(0).unwrap(), EncodedPoint([0; 96]));
     let note = |&n: &u8| Note { keyset, denomination, serial: Serial([n; 32]), signature: point };
     let outputs = vec![Output { denomination, blinded: point }; serials.len()];
     let terms = Terms { tag: Tag([tag; 32]), keyset, outputs, payout: None };
@@ -86,7 +86,7 @@ fn only_the_accepted_outputs_can_be_signed() {
     assert!(collect(&ledger, &sent));
 
     let mut swapped = sent;
-    swapped.terms.outputs[0].blinded = EncodedPoint([1; 48]);
+    swapped.terms.outputs[0].blinded = EncodedPoint([1; 96]);
     assert!(!collect(&ledger, &swapped));
 }
 

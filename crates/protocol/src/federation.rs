@@ -224,9 +224,9 @@ impl GuardianId {
 }
 
 impl Default for EpochRules {
-    /// About 20 seconds an epoch at 15,000 requests a second.
+    /// About 20 seconds an epoch at 15,000 requests a second, of 1,900 bytes each.
     fn default() -> Self {
-        Self { blocks_max: 4096, batch_bytes_max: 384 << 20, segment_entries_min: 1 << 20 }
+        Self { blocks_max: 4096, batch_bytes_max: 544 << 20, segment_entries_min: 1 << 20 }
     }
 }
 

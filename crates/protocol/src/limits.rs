@@ -18,8 +18,8 @@ pub const OUTPUTS_MAX: usize = 256;
 /// Serials or tags that one read may ask about.
 pub const READ_ITEMS_MAX: usize = 256;
 
-/// An encoded request. The largest valid one is about 52 KiB.
-pub const REQUEST_BYTES_MAX: usize = 64 << 10;
+/// An encoded request. The largest valid one is about 75 KiB.
+pub const REQUEST_BYTES_MAX: usize = 96 << 10;
 
 /// One frame between a client and a guardian, either way.
 pub const FRAME_BYTES_MAX: usize = 1 << 20;

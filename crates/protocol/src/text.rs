@@ -8,7 +8,7 @@ use std::{fmt, str::FromStr};
 
 use bech32::{Bech32m, Checksum, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_crypto::{bls::EncodedPoint, ed25519::SigningKey};
+use harbormint_crypto::{bls::CompressedPoint, ed25519::SigningKey};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -116,7 +116,7 @@ impl FromStr for Invite {
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let pack = |OwnedNote { note, key }: &OwnedNote| -> PackedNote {
-            (note.keyset, note.denomination, *key.seed(), note.signature)
+            (note.keyset, note.denomination, *key.seed(), note.signature.compress())
         };
         let notes: Vec<_> = self.notes.iter().map(pack).collect();
         TextKind::Token.write(f, &(self.federation, notes))
@@ -131,12 +131,13 @@ impl FromStr for Token {
         if !(1..=TOKEN_NOTES_MAX).contains(&notes.len()) {
             return Err(TextError::Malformed(TextKind::Token));
         }
-        let unpack = |(keyset, denomination, seed, signature)| {
-            let key = SigningKey::from_seed(seed);
+        let unpack = |(keyset, denomination, seed, signature): PackedNote| {
+            let (key, signature) = (SigningKey::from_seed(seed), signature.decompress()?);
             let note = Note { keyset, denomination, serial: Serial::of(&key), signature };
-            OwnedNote { note, key }
+            Some(OwnedNote { note, key })
         };
-        Ok(Self { federation, notes: notes.into_iter().map(unpack).collect() })
+        let notes = notes.into_iter().map(unpack).collect::<Option<_>>();
+        Ok(Self { federation, notes: notes.ok_or(TextError::Malformed(TextKind::Token))? })
     }
 }
 
@@ -156,8 +157,8 @@ impl FromStr for Address {
 
 const VERSION: u8 = 1;
 
-/// A token leaves out the serial, which follows from the key.
-type PackedNote = (KeysetId, Denomination, [u8; 32], EncodedPoint);
+/// A token leaves out the serial, which follows from the key, and compresses the signature.
+type PackedNote = (KeysetId, Denomination, [u8; 32], CompressedPoint);
 
 /// Bech32m, for text of any length that we accept.
 enum LongBech32m {}
@@ -225,14 +226,17 @@ impl TextKind {
 
 #[cfg(test)]
 mod tests {
+    use harbormint_crypto::bls::Blinding;
+
     use super::*;
 
     const ALPHABET: &str = "qpzry9x8gf2tvdw0s3jn54khce6mua7l1bio";
 
     fn token(notes: usize) -> Token {
+        let (keyset, signature) =
+            (KeysetId([2; 8]), Blinding::from_seed(&[3; 64]).blind(&[4; 32]).encode());
         let note = |index: usize| {
             let key = SigningKey::from_seed([index as u8; 32]);
-            let (keyset, signature) = (KeysetId([2; 8]), EncodedPoint([3; 48]));
             let denomination = Denomination::new(4).unwrap();
             OwnedNote {
                 note: Note { keyset, denomination, serial: Serial::of(&key), signature },
@@ -294,6 +298,9 @@ mod tests {
         assert_eq!(code(raw(&[1, 0]).unwrap()), 154);
         assert_eq!(code(raw(&[]).unwrap()), 154);
         assert_eq!(code(token(0).to_string()), 154);
+        let mut no_point = token(1);
+        no_point.notes[0].note.signature.0[95] ^= 1;
+        assert_eq!(code(no_point.to_string()), 154);
         assert_eq!(code(token(TOKEN_NOTES_MAX + 1).to_string()), 154);
     }
 }

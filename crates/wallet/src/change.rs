@@ -52,7 +52,7 @@ mod tests {
 
     fn notes(denominations: impl IntoIterator<Item = Denomination>) -> Vec<OwnedNote> {
         let (keyset, serial) = (KeysetId([0; 8]), Serial([0; 32]));
-        let (signature, key) = (EncodedPoint([0; 48]), SigningKey::from_seed([0; 32]));
+        let (signature, key) = (EncodedPoint([0; 96]), SigningKey::from_seed([0; 32]));
         let note = |denomination| Note { keyset, denomination, serial, signature };
         denominations.into_iter().map(|d| OwnedNote { note: note(d), key: key.clone() }).collect()
     }

@@ -249,7 +249,7 @@ impl State {
                 keys::shares((me + 1) % 7, terms)
             }
             Conduct::OffByOne => keys::shares_off_by(1, me, terms),
-            Conduct::NoPoints => vec![EncodedPoint([0; 48]); terms.outputs.len()],
+            Conduct::NoPoints => vec![EncodedPoint([0; 96]); terms.outputs.len()],
             Conduct::TooFewShares => keys::shares(me, terms).split_off(1),
             _ => keys::shares(me, terms),
         };

@@ -181,7 +181,7 @@ fn a_wallet_sees_through_a_doctored_answer() {
         let changes: [fn(&mut harbormint_client::Issued); 5] = [
             |issued| issued.signatures.swap(0, 1),
             |issued| issued.signatures.truncate(1),
-            |issued| issued.signatures.push(EncodedPoint([0; 48])),
+            |issued| issued.signatures.push(EncodedPoint([0; 96])),
             |issued| issued.receipt.attestations.truncate(4),
             |issued| issued.receipt.fact.position.0 += 1,
         ];

@@ -76,7 +76,7 @@ impl Combiner {
 }
 
 impl Share {
-    /// Decompresses each share that is a canonical encoding of a point other than infinity.
+    /// Reads each share that is a canonical encoding of a point other than infinity.
     pub fn decode_all(encoded: &[EncodedPoint]) -> Vec<Option<Self>> {
         encoded.iter().map(|share| CurvePoint::decode(share).map(Self)).collect()
     }

@@ -14,7 +14,7 @@ use std::ptr;
 use blst::*;
 use zeroize::{Zeroize, Zeroizing};
 
-use super::{DST, EncodedKey, EncodedPoint};
+use super::{CompressedPoint, DST, EncodedKey, EncodedPoint};
 
 /// An integer modulo the group order. Its arithmetic takes constant time.
 #[derive(Clone)]
@@ -103,8 +103,30 @@ impl Drop for Scalar {
 pub struct CurvePoint(blst_p1_affine);
 
 impl CurvePoint {
-    /// Decompresses a canonical encoding of any point but infinity.
+    /// Reads the one uncompressed encoding of any point but infinity.
     pub fn decode(encoded: &EncodedPoint) -> Option<Self> {
+        // With a flag set, blst would read a compressed point and ignore the other 48 bytes.
+        if encoded.0[0] & FLAGS != 0 {
+            return None;
+        }
+        let mut point = blst_p1_affine::default();
+        // SAFETY: blst reads 96 bytes.
+        let finite = unsafe {
+            blst_p1_deserialize(&mut point, encoded.0.as_ptr()) == BLST_ERROR::BLST_SUCCESS
+                && !blst_p1_affine_is_inf(&point)
+        };
+        finite.then_some(Self(point))
+    }
+
+    pub fn encode(&self) -> EncodedPoint {
+        let mut bytes = [0; 96];
+        // SAFETY: blst writes 96 bytes.
+        unsafe { blst_p1_affine_serialize(bytes.as_mut_ptr(), &self.0) };
+        EncodedPoint(bytes)
+    }
+
+    /// Reads the one compressed encoding of any point but infinity.
+    pub fn decompress(encoded: &CompressedPoint) -> Option<Self> {
         let mut point = blst_p1_affine::default();
         // SAFETY: blst reads 48 bytes.
         let finite = unsafe {
@@ -112,6 +134,13 @@ impl CurvePoint {
                 && !blst_p1_affine_is_inf(&point)
         };
         finite.then_some(Self(point))
+    }
+
+    pub fn compress(&self) -> CompressedPoint {
+        let mut bytes = [0; 48];
+        // SAFETY: blst writes 48 bytes.
+        unsafe { blst_p1_affine_compress(bytes.as_mut_ptr(), &self.0) };
+        CompressedPoint(bytes)
     }
 
     /// `Σ coefficient · point`, by doubling and adding with formulas that have no exceptions.
@@ -161,10 +190,7 @@ impl G1 {
     }
 
     pub fn encode(&self) -> EncodedPoint {
-        let mut bytes = [0; 48];
-        // SAFETY: blst writes 48 bytes.
-        unsafe { blst_p1_affine_compress(bytes.as_mut_ptr(), &self.0) };
-        EncodedPoint(bytes)
+        CurvePoint(self.0).encode()
     }
 
     pub fn hash(message: &[u8; 32]) -> Self {
@@ -333,6 +359,9 @@ impl Defect {
         Self(rest)
     }
 }
+
+/// The bits of an encoding's first byte that mean "compressed", "infinity" and "the larger y".
+const FLAGS: u8 = 0xe0;
 
 fn to_affine(point: &blst_p1) -> blst_p1_affine {
     let mut affine = blst_p1_affine::default();

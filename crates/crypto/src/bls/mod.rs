@@ -7,13 +7,14 @@
 //!
 //! What remains, `k·H(m)`, is a standard BLS signature in the suite [`DST`].
 //!
-//! There is one rule for every point that comes from outside: it is canonically compressed, on
+//! There is one rule for every point that comes from outside: it is canonically encoded, on
 //! the curve, in the prime-order subgroup, and not infinity.
 
 mod batch;
 mod blind;
 mod combine;
 mod curve;
+mod encoding;
 mod keys;
 mod sharing;
 
@@ -22,16 +23,12 @@ pub use batch::{
 };
 pub use blind::{BlindedMessage, Blinding, sign_all};
 pub use combine::{Combiner, Parity, Share};
+pub use encoding::{CompressedPoint, EncodedPoint};
 pub use keys::{PublicKey, SecretKey};
 pub use sharing::{deal, is_sharing};
 
 /// The domain separation tag under which messages are hashed to G1 (RFC 9380).
 pub const DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
-
-crate::byte_array! {
-    /// A blinded message, share or signature as it travels: a compressed G1 point, unchecked.
-    pub struct EncodedPoint([u8; 48]);
-}
 
 crate::byte_array! {
     /// A public key as it travels: a compressed G2 point, unchecked.

@@ -56,10 +56,10 @@ fn bad_notes_sums_and_points() {
             (asking(member.draft(&[1, 2]).paying(payout(u64::MAX))), Rejection::Overflow),
             (asking(member.draft(&[]).paying(to_the_mint)), BadPayout),
         ];
-        // Infinity, a point of order 3, and an x that is not on the curve.
-        for (first, last) in [(0xc0, 0), (0x80, 0), (0x80, 1)] {
-            let mut point = EncodedPoint([0; 48]);
-            (point.0[0], point.0[47]) = (first, last);
+        // Infinity, a point of order 3, and one that is not on the curve.
+        for (first, last) in [(0x40, 0), (0, 2), (0, 1)] {
+            let mut point = EncodedPoint([0; 96]);
+            (point.0[0], point.0[95]) = (first, last);
             cases.push((with_terms(&|terms| terms.outputs[1].blinded = point), InvalidPoint));
             cases.push((with_notes(&|n| n[1].note.signature = point), ForgedNote));
         }

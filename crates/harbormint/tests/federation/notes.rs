@@ -51,14 +51,14 @@ fn a_note_verifies_under_another_bls_library() {
         let file = std::fs::read(local.layout().federation()).unwrap();
         let keyset = &serde_json::from_slice::<Value>(&file).unwrap()["keysets"][0];
         let suite = keyset["suite"].as_str().unwrap().as_bytes();
-        let verifies = |exponent: u8, serial: &[u8], signature: &[u8; 48]| {
+        let verifies = |exponent: u8, serial: &[u8], signature: &[u8; 96]| {
             let key = keyset["denominations"][usize::from(exponent)]["mint"].as_str().unwrap();
             let key = G2Affine::from_compressed(&hex::decode(key).unwrap().try_into().unwrap());
             let hash = <G1Projective as HashToCurve<ExpandMsgXmd<sha2::Sha256>>>::hash_to_curve(
                 [serial],
                 suite,
             );
-            let signature = G1Affine::from_compressed(signature).unwrap();
+            let signature = G1Affine::from_uncompressed(signature).unwrap();
             pairing(&signature, &G2Affine::generator()) == pairing(&hash.into(), &key.unwrap())
         };
         for owned in member.deposit(&[0, 1, 13, 30]).await {

@@ -116,11 +116,11 @@ pub fn refusal(id: RequestId) -> Refusal {
     Refusal { id, conflict: Conflict::InputSpent }
 }
 
-/// Encodings that are no member of G1: infinity, (0, 2) of order 3, x = 1 off the curve, and zeros.
+/// Encodings that are no member of G1: infinity, (0, 2) of order 3, (0, 1) off the curve, and zeros.
 pub fn invalid_points() -> [EncodedPoint; 4] {
-    [(0xc0, 0), (0x80, 0), (0x80, 1), (0, 0)].map(|(first, last)| {
-        let mut bytes = [0; 48];
-        (bytes[0], bytes[47]) = (first, last);
+    [(0x40, 0), (0, 2), (0, 1), (0, 0)].map(|(first, last)| {
+        let mut bytes = [0; 96];
+        (bytes[0], bytes[95]) = (first, last);
         EncodedPoint(bytes)
     })
 }

@@ -20,9 +20,6 @@ pub enum Style {
     Colluding,
 }
 
-/// The flag in a compressed point that tells it from its negative.
-const SIGN_BIT: u8 = 0x20;
-
 impl Attacker for BadShares {
     fn answering(&mut self, cheat: &mut Cheat, _: &mut Header, said: &mut Vec<Statement>) {
         for statement in said {
@@ -40,12 +37,20 @@ impl Attacker for BadShares {
                     cheat.did("colluding_share");
                 }
                 _ => {
-                    shares[last].0[0] ^= SIGN_BIT;
+                    negate(&mut shares[last]);
                     cheat.did("wrong_share");
                 }
             }
         }
     }
+}
+
+/// Turns a point into another that is just as well formed.
+pub(super) fn negate(point: &mut EncodedPoint) {
+    const SIGN_BIT: u8 = 0x20;
+    let mut compressed = point.compress();
+    compressed.0[0] ^= SIGN_BIT;
+    *point = compressed.decompress().unwrap_or(*point);
 }
 
 /// Adds `x·(x−1)·…·(x−(t−2))·H(id)` to the share at `x`, unless that is nothing.

@@ -14,6 +14,7 @@ use harbormint_protocol::{
 };
 use rand::RngExt;
 
+use super::bad_shares::negate;
 use super::rig::{Attacker, Channel, Cheat, Letter};
 
 /// How many ticks it spends on one request.
@@ -169,7 +170,7 @@ fn receipt(id: RequestId, dossier: &[Attested]) -> Option<Receipt> {
 fn twist(statement: &Statement) -> Statement {
     let mut twisted = statement.clone();
     match &mut twisted {
-        Statement::Shares(it) => it.shares.iter_mut().for_each(|share| share.0[0] ^= 0x20),
+        Statement::Shares(it) => it.shares.iter_mut().for_each(negate),
         Statement::Accepted(it) => it.position.0 += 1,
         _ => {}
     }

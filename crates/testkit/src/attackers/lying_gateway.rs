@@ -101,7 +101,9 @@ impl<M> LyingGateway<M> {
                 let fact = Refusal { id: issued.receipt.fact.id, conflict: Conflict::InputSpent };
                 return Ok(Answer::Refused(Certificate::new(fact, issued.receipt.attestations)));
             }
-            _ if let Some(signature) = issued.signatures.last_mut() => signature.0[0] ^= 0x20,
+            _ if let Some(signature) = issued.signatures.last_mut() => {
+                super::bad_shares::negate(signature)
+            }
             _ => issued.receipt.fact.position.0 += 1,
         }
         Ok(Answer::Issued(issued))

@@ -57,7 +57,7 @@ async fn a_bad_token_gets_its_number_and_changes_nothing() {
     };
     for (bad, code) in [
         (damaged(|t| t.notes[1].note.denomination = Denomination::LARGEST), 111),
-        (damaged(|t| t.notes[1].note.signature.0 = [0; 48]), 111),
+        (damaged(|t| t.notes[1].note.signature.0 = [0; 96]), 111),
         (damaged(|t| t.notes[1].note.keyset = KeysetId([0; 8])), 106),
         (damaged(|t| t.notes[1] = t.notes[0].clone()), 107),
         (damaged(|t| t.notes[1].key = t.notes[0].key.clone()), 112),
