@@ -32,8 +32,9 @@ fn lint() -> Outcome {
     require_component("fmt", "rustfmt")?;
     require_component("clippy", "clippy")?;
     step("format", &mut cargo("fmt --all --check"))?;
-    step("lints", &mut cargo("clippy --workspace --all-targets --locked -- --deny warnings"))?;
-    let mut documentation = cargo("doc --workspace --no-deps --locked");
+    let mut lints = cargo("clippy --workspace --all-targets --locked --profile lint");
+    step("lints", lints.args(["--", "--deny", "warnings"]))?;
+    let mut documentation = cargo("doc --workspace --no-deps --locked --profile lint");
     step("documentation", documentation.env("RUSTDOCFLAGS", "--deny warnings"))?;
     step("dependencies", command(cargo_deny()?).args(["check", "licenses", "bans", "sources"]))
 }
