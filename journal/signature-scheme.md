@@ -70,4 +70,5 @@ Taking out the subgroup check fails three tests, and taking out the random weigh
 
 Spends are signed under ZIP-215 with `ed25519-zebra`, since its single and batch checks agree on
 every input. `commonware-cryptography-curve25519` took 5.2 µs in the trials, but it is alpha, and
-its public calls put a namespace in front of the message.
+its public calls put a namespace in front of the message. We later took it for batches all the same:
+see [wire-and-batches.md](wire-and-batches.md).

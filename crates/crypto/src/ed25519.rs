@@ -1,17 +1,27 @@
 //! Ed25519 over 32-byte digests.
 //!
-//! Signing is plain RFC 8032. Verifying follows ZIP-215, under which single and batch checks
-//! agree on every input. ZIP-215 accepts keys of small order, for which anyone can sign. Such a
-//! key harms only the one who chose it.
+//! Signing is RFC 8032, on the digest behind [`PREFIX`]. Verifying follows ZIP-215, under which
+//! single and batch checks agree on every input. ZIP-215 accepts keys of small order, for which
+//! anyone can sign. Such a key harms only the one who chose it.
+//!
+//! `ed25519-zebra` signs and checks. Where the processor has AVX-512 IFMA, batches go to
+//! commonware's faster and younger library instead, but [`find_invalid`] refuses nothing on its word.
 
 use std::fmt;
 
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing as wide;
+use commonware_parallel::Sequential;
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::byte_array;
+
+/// What is signed in front of every digest: a name, behind its length.
+pub const PREFIX: &[u8; 11] = b"\x0aharbormint";
 
 /// A secret key.
 #[derive(Clone, ZeroizeOnDrop)]
@@ -40,7 +50,7 @@ impl SigningKey {
 
     /// Signs a digest. The same digest always gets the same signature.
     pub fn sign(&self, message: &[u8; 32]) -> Signature {
-        Signature(self.0.sign(message).to_bytes())
+        Signature(self.0.sign(&prefixed(message)).to_bytes())
     }
 }
 
@@ -59,7 +69,7 @@ impl PublicKey {
     /// Whether `signature` is this key's on `message`.
     pub fn verify(&self, message: &[u8; 32], signature: &Signature) -> bool {
         VerificationKey::try_from(self.0)
-            .and_then(|key| key.verify(&signature.0.into(), message))
+            .and_then(|key| key.verify(&signature.0.into(), &prefixed(message)))
             .is_ok()
     }
 }
@@ -82,13 +92,10 @@ pub struct Signed {
 
 /// Whether [`PublicKey::verify`] accepts every item.
 pub fn all_valid(items: &[Signed], rng: &mut impl CryptoRng) -> bool {
-    let mut verifier = batch::Verifier::new();
-    for Signed { key, message, signature } in items {
-        verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), message));
-    }
-    // How much the verifier draws from a bad batch depends on a hash map's order. With a
-    // generator of its own, it cannot make a seeded simulation take another course.
-    verifier.verify(ChaCha20Rng::from_rng(rng)).is_ok()
+    // How much is drawn depends on the library, and on a hash map's order. With a generator of
+    // its own, neither can make a seeded simulation take another course.
+    let rng = ChaCha20Rng::from_rng(rng);
+    items.is_empty() || if has_ifma() { wide_batch(items, rng) } else { plain_batch(items, rng) }
 }
 
 /// The indices, ascending, of the items that [`PublicKey::verify`] refuses.
@@ -114,3 +121,64 @@ pub fn find_invalid(items: &[Signed], rng: &mut impl CryptoRng) -> Vec<usize> {
 
 /// A batch this small already costs about half as much as single checks.
 const SEARCH_CHUNK_ITEMS: usize = 16;
+
+fn prefixed(digest: &[u8; 32]) -> [u8; PREFIX.len() + 32] {
+    let mut message = [0; _];
+    message[..PREFIX.len()].copy_from_slice(PREFIX);
+    message[PREFIX.len()..].copy_from_slice(digest);
+    message
+}
+
+fn plain_batch(items: &[Signed], rng: ChaCha20Rng) -> bool {
+    let mut verifier = batch::Verifier::new();
+    for Signed { key, message, signature } in items {
+        verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &prefixed(message)));
+    }
+    verifier.verify(rng).is_ok()
+}
+
+fn wide_batch(items: &[Signed], mut rng: ChaCha20Rng) -> bool {
+    let convert = |Signed { key, message, signature }: &Signed| {
+        let key = wide::VerifyingKey::decode(Copying(&key.0)).expect("any 32 bytes");
+        (key, *message, wide::Signature::decode(Copying(&signature.0)).expect("any 64 bytes"))
+    };
+    wide::VerifyingKey::verify_batch(
+        &mut rng,
+        &items.iter().map(convert).collect::<Vec<_>>(),
+        // The library puts the length in front of the name.
+        |_, (public_key, message, signature)| BatchEntry {
+            namespace: &PREFIX[1..],
+            message,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
+}
+
+/// The younger library runs anywhere, but is worth trusting only where it is much faster.
+fn has_ifma() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => is_x86_feature_detected!("avx512ifma"),
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The other tests reach only the one that suits their machine.
+    #[test]
+    fn both_batch_checks_accept_what_is_signed_and_nothing_else() {
+        let key = SigningKey::from_seed([1; 32]);
+        let sound = Signed { key: key.public(), message: [2; 32], signature: key.sign(&[2; 32]) };
+        for check in [plain_batch, wide_batch] {
+            assert!(check(&[sound; 2], ChaCha20Rng::seed_from_u64(0)));
+            assert!(!check(
+                &[sound, Signed { message: [3; 32], ..sound }],
+                ChaCha20Rng::seed_from_u64(0)
+            ));
+        }
+    }
+}

@@ -2,9 +2,11 @@
 
 #![allow(clippy::unwrap_used)]
 
-use harbormint_crypto::ed25519::{self, PublicKey, Signature, Signed, SigningKey};
+use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
+use harbormint_crypto::ed25519::{self, PREFIX, PublicKey, Signature, Signed, SigningKey};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
+use sha2::{Digest, Sha512};
 
 /// The eight points of small order, then their six non-canonical encodings.
 const SMALL_ORDER: [&str; 14] = [
@@ -46,7 +48,7 @@ fn assert_invalid(items: &[Signed], expected: &[usize]) {
 
 #[test]
 fn keys_and_signatures_are_plain_rfc_8032() {
-    // The key is the RFC's first vector. OpenSSL made the signature.
+    // The key is the RFC's first vector. OpenSSL made the signature, on the prefix and the digest.
     let seed = "9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60";
     let key = SigningKey::from_seed(hex::decode(seed).unwrap().try_into().unwrap());
     assert_eq!(hex::encode(key.seed()), seed);
@@ -56,7 +58,7 @@ fn keys_and_signatures_are_plain_rfc_8032() {
     );
     assert_eq!(
         key.sign(&[b'a'; 32]).to_string(),
-        "b867467436e1d1cd59301390f7da280f6304d55c65543581df6334d7a8a62701bf483e73c2ba1ab056d95d6a222dbeeb00dd5b0bd09dda5ebd34619f8dfb270c"
+        "51bac144b333ded861351aee203d16e392e567a9ed1a05c967dc4e57ba4797e2ab582a455e6a5b16b4d1a0443672252c028a28031ce589a93c521a6297b30805"
     );
     assert!(!format!("{key:?}").contains(&seed[..8]));
 }
@@ -71,6 +73,63 @@ fn all_196_zip_215_vectors_are_valid_alone_and_in_a_batch() {
         }
     }
     assert_invalid(&items, &[]);
+}
+
+#[test]
+fn parts_of_small_order_in_key_and_commitment_do_not_matter() {
+    let mut items = Vec::new();
+    for (key_part, commitment_part) in
+        EIGHT_TORSION.iter().flat_map(|a| EIGHT_TORSION.map(|b| (a, b)))
+    {
+        let byte = items.len() as u8;
+        let [secret, nonce] = [byte + 1, !byte].map(|b| Scalar::from_bytes_mod_order([b; 32]));
+        let key = (EdwardsPoint::mul_base(&secret) + key_part).compress().0;
+        let commitment = (EdwardsPoint::mul_base(&nonce) + commitment_part).compress().0;
+        let challenge = Sha512::digest([&commitment[..], &key, PREFIX, &[byte; 32]].concat());
+        let response = nonce + Scalar::from_bytes_mod_order_wide(&challenge.into()) * secret;
+        let signature = Signature([commitment, response.to_bytes()].concat().try_into().unwrap());
+        items.push(Signed { key: PublicKey(key), message: [byte; 32], signature });
+    }
+    assert_invalid(&items, &[]);
+    items[9].message[0] ^= 1;
+    assert_invalid(&items, &[9]);
+}
+
+/// Batches may go to another library than single checks, and it must never accept more.
+#[test]
+fn a_batch_agrees_with_a_single_check_on_every_edge_in_every_lane() {
+    let (sound, mut rng) = (honest(20), ChaCha20Rng::seed_from_u64(2));
+    let bytes = |text: &str| <[u8; 32]>::try_from(hex::decode(text).unwrap()).unwrap();
+    let (commitment, response) = sound[0].signature.0.split_at(32);
+    let mut points = Vec::from(SMALL_ORDER.map(bytes));
+    points.extend([bytes(OFF_CURVE), sound[0].key.0, commitment.try_into().unwrap(), [0xff; 32]]);
+    let mut unreduced = bytes(GROUP_ORDER);
+    let mut carry = 0;
+    for (byte, add) in unreduced.iter_mut().zip(response) {
+        [carry, *byte] = (u16::from(*byte) + u16::from(*add) + u16::from(carry)).to_be_bytes();
+    }
+    let scalars = [[0; 32], response.try_into().unwrap(), bytes(GROUP_ORDER), unreduced];
+
+    let mut edges = Vec::new();
+    for (key, commitment) in points.iter().flat_map(|a| points.iter().map(move |b| (*a, *b))) {
+        for scalar in scalars {
+            let signature = Signature([commitment, scalar].concat().try_into().unwrap());
+            edges.push(Signed { key: PublicKey(key), signature, ..sound[0] });
+        }
+    }
+    for bit in 0..8 * 96 {
+        let mut item = sound[0];
+        let mut all = item.key.0.iter_mut().chain(&mut item.signature.0);
+        *all.nth(bit / 8).unwrap() ^= 1 << (bit % 8);
+        edges.push(item);
+    }
+    for edge in edges {
+        let mut items = sound[..1 + rng.next_u32() as usize % sound.len()].to_vec();
+        let place = rng.next_u32() as usize % items.len();
+        items[place] = edge;
+        let alone = edge.key.verify(&edge.message, &edge.signature);
+        assert_eq!(ed25519::all_valid(&items, &mut rng), alone, "{edge:?}");
+    }
 }
 
 #[test]
