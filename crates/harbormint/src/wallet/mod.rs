@@ -35,7 +35,7 @@ pub struct Command {
     direct: bool,
 
     /// Use this gateway in place of those in the invite. May be repeated.
-    #[arg(long, global = true, value_name = "URL")]
+    #[arg(long, global = true, value_name = "URL", value_parser = gateway_url)]
     gateway: Vec<String>,
 
     /// How long to wait for each answer.
@@ -266,6 +266,11 @@ impl Visit<'_> {
         self.network.timeout = timeout;
         Ok(())
     }
+}
+
+/// A mistyped URL must not send the member to the guardians, who would see its address.
+fn gateway_url(text: &str) -> Result<String, &'static str> {
+    text.starts_with("http://").then(|| text.into()).ok_or("expected a URL like http://host:port")
 }
 
 fn read_token(argument: &str) -> Result<Token, Error> {
