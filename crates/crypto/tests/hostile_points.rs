@@ -130,6 +130,10 @@ impl Notes {
             open.iter().zip(&points).map(|(item, point)| (item.0, point, item.2)).collect();
 
         assert_eq!(bls::find_invalid(&open, rng), expected);
+        let groups: Vec<_> = (0..open.len()).map(|index| index / 3).collect();
+        let mut spoiled: Vec<_> = expected.iter().map(|index| groups[*index]).collect();
+        spoiled.dedup();
+        assert_eq!(bls::find_invalid_groups(&open, &groups, rng), spoiled);
         assert_eq!(bls::find_invalid_blind(&blind, rng), expected);
         assert_eq!(bls::all_valid(&open, rng), expected.is_empty());
         assert_eq!(bls::all_valid_blind(&blind, rng), expected.is_empty());
