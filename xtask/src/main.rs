@@ -1,5 +1,6 @@
 //! `cargo xtask test`: every check that a change must pass. It installs the tools that it lacks.
 //! `cargo xtask simulate`: the deterministic simulator. See its `--help`.
+//! `cargo xtask fuzz`: 10 million hostile inputs for each decoder. The tests try 20,000.
 //!
 //! It has no dependencies, so that it starts at once on a clean clone.
 
@@ -7,17 +8,21 @@ use std::{
     env,
     path::{Path, PathBuf},
     process::{Command, ExitCode, Stdio},
+    thread,
     time::Instant,
 };
 
 const CARGO_DENY_VERSION: &str = "0.22.3";
+const USAGE: &str = "usage: cargo xtask test | lint | simulate [--seeds A..B] \
+                     | fuzz [--inputs N] [--threads N] [--seed N]";
 
 fn main() -> ExitCode {
     let outcome = match env::args().nth(1).as_deref() {
         Some("test") => lint().and_then(|()| test()),
         Some("lint") => lint(),
         Some("simulate") => simulate(env::args().skip(2)),
-        _ => Err("usage: cargo xtask test | lint | simulate [--seeds A..B]".into()),
+        Some("fuzz") => fuzz(&env::args().skip(2).collect::<Vec<_>>()),
+        _ => Err(USAGE.into()),
     };
     if let Err(message) = outcome {
         eprintln!("xtask: {message}");
@@ -48,6 +53,25 @@ fn test() -> Outcome {
 fn simulate(arguments: impl IntoIterator<Item = String>) -> Outcome {
     let mut simulator = cargo("run --locked --package harbormint-testkit --bin simulate --");
     step("simulation", simulator.args(arguments))
+}
+
+/// Runs every test in a module named `fuzz`, one at a time and each on all the threads.
+fn fuzz(arguments: &[String]) -> Outcome {
+    let mut tests = cargo(
+        "test --workspace --locked --no-fail-fast --lib --test fuzz -- \
+         fuzz:: --test-threads 1 --nocapture --quiet",
+    );
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    tests.env("FUZZ_INPUTS", "10000000").env("FUZZ_THREADS", cores.to_string());
+    for pair in arguments.chunks(2) {
+        match pair {
+            [flag, value] if ["--inputs", "--threads", "--seed"].contains(&flag.as_str()) => {
+                tests.env(format!("FUZZ_{}", flag[2..].to_uppercase()), value)
+            }
+            _ => return Err(USAGE.into()),
+        };
+    }
+    step("fuzzing", &mut tests)
 }
 
 fn require_component(subcommand: &str, component: &str) -> Outcome {

@@ -42,7 +42,7 @@ pub struct Party {
     dealers: Vec<Dealer<MinSig, PrivateKey>>,
 }
 
-type Dealing = (DealerPubMsg<MinSig>, DealerPrivMsg);
+pub type Dealing = (DealerPubMsg<MinSig>, DealerPrivMsg);
 
 impl Party {
     /// Every signature is bound to `attempt`. The charter must be valid and list this guardian.
@@ -192,7 +192,7 @@ impl Party {
     }
 
     /// The items in the message from guardian `from`: exactly one for each key.
-    fn read<T: Read>(
+    pub fn read<T: Read>(
         &self,
         messages: &[Message],
         from: usize,

@@ -17,7 +17,8 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 
 /// The value that `bytes` encode, with nothing left over.
 ///
-/// Memory use is proportional to `bytes`, whatever lengths they claim.
+/// Memory use is proportional to `bytes`, whatever lengths they claim. Only for a byte string,
+/// which no request, query or reply has, does Borsh first set aside up to 1 MiB.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Rejection> {
     borsh::from_slice(bytes).map_err(|_| Rejection::Malformed)
 }

@@ -98,3 +98,77 @@ pub(crate) mod hex_borsh {
         decode(&bytes).map_err(D::Error::custom)
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use harbormint_fuzz::Target;
+    use harbormint_protocol::{
+        Acceptance, Bulletin, Digest, Fact, GuardianId, Header, Mark, Nonce, Paid, Payout,
+        Position, RequestId, encode,
+    };
+    use serde::de::DeserializeOwned;
+
+    use super::*;
+    use crate::{Movement, SignedTransfer, Transfer};
+
+    const MINT: FederationId = FederationId([1; 32]);
+
+    #[test]
+    fn calls() {
+        let (transfer, reserve) = (transfer(), key().public());
+        fuzz("reserve, transfer", &transfer, |it: SignedTransfer| {
+            assert!(it.verify(&reserve).is_none() || it.transfer == transfer.transfer);
+        });
+        fuzz("reserve, payouts", &vec![Endorsement(receipt())], drop);
+    }
+
+    #[test]
+    fn answers() {
+        let (transfer, amount) = (TransferId([2; 32]), Amount(5));
+        let deposit = Deposit { transfer, amount, claim: key().public() };
+        let movements = vec![
+            Movement::Transfer(self::transfer()),
+            Movement::Payout { mint: MINT, receipt: receipt() },
+        ];
+        signed("reserve, verdict", Verdict { transfer, refusal: Some(Refusal::NoAmount) });
+        signed("reserve, deposited", Deposited { mint: MINT, deposit });
+        signed("reserve, balance", Balance { account: Account([3; 32]), amount, length: 1 });
+        signed("reserve, page", Page { after: 0, movements, length: 2 });
+        fuzz("reserve, paid", &vec![Paid::sign(&key(), MINT, RequestId([4; 32]))], drop);
+        let busy = Problem { code: 624, rejection: Some(Rejection::Busy), message: "busy".into() };
+        fuzz("reserve, error", &busy, drop);
+    }
+
+    fn signed<S: Statement + Serialize + DeserializeOwned>(name: &'static str, statement: S) {
+        let (true_one, reserve) = (encode(&statement), key().public());
+        fuzz(name, &Signed::new(&key(), statement), |it| {
+            assert!(it.open(&reserve).is_none_or(|said| encode(&said) == true_one));
+        });
+    }
+
+    fn fuzz<T: Serialize + DeserializeOwned>(
+        name: &'static str,
+        seed: &T,
+        check: impl Fn(T) + Sync,
+    ) {
+        let target = Target::new(name, serde_json::to_vec(seed)).text().check_every(10);
+        target.run(|bytes| serde_json::from_slice(bytes).ok(), check);
+    }
+
+    fn key() -> SigningKey {
+        SigningKey::from_seed([1; 32])
+    }
+
+    fn transfer() -> SignedTransfer {
+        Transfer::faucet(key().public(), Amount(5), Nonce([2; 32])).sign(&key().public(), &key())
+    }
+
+    fn receipt() -> Receipt {
+        let payout = Some(Payout { account: Account([3; 32]), amount: Amount(5) });
+        let fact = Acceptance { id: RequestId([4; 32]), position: Position(1), payout };
+        let mark = Mark { position: Position(1), head: Digest([5; 32]) };
+        let header = Header { guardian: GuardianId(0), mark };
+        let bulletin = Bulletin::sign(&key(), MINT, header, vec![fact.statement()]);
+        Receipt::new(fact, vec![bulletin.attestation(0)])
+    }
+}

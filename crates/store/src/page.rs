@@ -89,3 +89,24 @@ fn take_number(bytes: &[u8]) -> Option<(usize, &[u8])> {
     let (number, rest) = bytes.split_first_chunk()?;
     Some((u16::from_le_bytes(*number).into(), rest))
 }
+
+#[cfg(test)]
+mod fuzz {
+    use harbormint_fuzz::Target;
+
+    use super::*;
+    use crate::segment::Outline;
+
+    #[test]
+    fn pages() {
+        let page =
+            encode((0..6).map(|byte| ([byte; 16], &b"value"[..usize::from(byte % 3)])).collect());
+        let read = |page: &[u8]| {
+            Outline::default().extend(page);
+            let bytes: usize = entries(page).map(|(key, value)| key.len() + value.len()).sum();
+            assert!(bytes <= page.len());
+            (bytes > 0).then_some(())
+        };
+        Target::new("segment page", [page]).run(read, drop);
+    }
+}

@@ -1,4 +1,5 @@
 mod cheats;
+mod fuzz;
 mod network;
 
 use std::net::{Ipv4Addr, SocketAddr};

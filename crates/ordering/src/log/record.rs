@@ -103,3 +103,42 @@ fn checksum(offset: u64, covered: &[u8]) -> [u8; CHECKSUM_BYTES] {
     hasher.update(&offset.to_le_bytes()).update(covered).finalize_xof().fill(&mut checksum);
     checksum
 }
+
+#[cfg(test)]
+mod fuzz {
+    use harbormint_fuzz::Target;
+
+    use super::*;
+    use crate::{Header, LaneName, Tip};
+
+    /// Each mutant gets a good checksum, or none would get past it.
+    #[test]
+    fn frames() {
+        let (lane, payload) = (LaneName::default(), blake3::hash(b"batch").into());
+        let header = Header { author: 1, lane, sequence: 1, parent: [1; 32], payload };
+        let cut = Cut { height: 1, parent: [1; 32], tips: vec![Tip::default(); 2] };
+        let location = Location { offset: 9, length: 9 };
+        let batches = vec![Ordered { author: 1, place: (lane, 1), location }];
+        let seeds = [
+            (Record::Batch(SignedHeader { header, signature: [1; 64] }), &b"batch"[..]),
+            (Record::Proposal(cut.clone()), b""),
+            (Record::Commit(Commit { cut, batches }), b""),
+        ];
+        let seeds = seeds
+            .map(|(record, payload)| [&Frame::head(0, &record, payload.len()), payload].concat());
+        let parse = |bytes: &[u8]| {
+            let mut bytes = bytes.to_vec();
+            if let Some(Ok(len)) =
+                bytes.get(CHECKSUM_BYTES..PREFIX_BYTES - 4).map(borsh::from_slice::<u32>)
+                && let Some(covered) = bytes.get(CHECKSUM_BYTES..PREFIX_BYTES + len as usize)
+            {
+                let good = checksum(0, covered);
+                bytes[..CHECKSUM_BYTES].copy_from_slice(&good);
+            }
+            Frame::parse(0, &bytes.into())
+        };
+        Target::new("log frame", seeds).run(parse, |frame| {
+            assert!(frame.into_batch().is_none_or(|batch| batch.payload == b"batch"[..]));
+        });
+    }
+}
