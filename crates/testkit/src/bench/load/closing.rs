@@ -8,9 +8,9 @@ use futures::future::join_all;
 use harbormint_client::{Issued, Mint};
 use harbormint_guardian::{Misconduct, Status};
 use harbormint_protocol::{
-    Amount, Attested, Deposit, GuardianId, Nonce, OwnedNote, Request, Serial, Tag, Terms, TrySum,
+    Amount, Attested, GuardianId, Nonce, OwnedNote, Request, Serial, Tag, Terms, TrySum,
 };
-use harbormint_reserve::{Accounts, Movement};
+use harbormint_reserve::Accounts;
 use rayon::prelude::*;
 use tokio::time::{sleep, timeout};
 
@@ -158,23 +158,8 @@ impl Members {
         loop {
             let page = self.reserve.journal(after).await?;
             after += page.movements.len() as u64;
-            for movement in page.movements {
-                match movement {
-                    Movement::Transfer(signed) => {
-                        let made = signed.transfer;
-                        if let Some(claim) = made.claim.filter(|_| made.to == federation.account())
-                        {
-                            let transfer = made.id(&federation.charter().reserve.identity);
-                            let deposit = Deposit { transfer, amount: made.amount, claim };
-                            self.diary.note(Event::ReserveIn(deposit));
-                        }
-                    }
-                    Movement::Payout { receipt, .. } => {
-                        let payout = receipt.fact.payout.context("a payout has no amount")?;
-                        self.diary.note(Event::ReserveOut(receipt.fact.id, payout));
-                    }
-                }
-            }
+            let lines = page.movements.iter().filter_map(|it| Event::of_movement(federation, it));
+            lines.for_each(|line| self.diary.note(line));
             if after >= page.length {
                 return Ok(());
             }
