@@ -90,6 +90,27 @@ fn a_cheat_may_say_anything_and_is_named() {
 }
 
 #[test]
+fn guardians_that_took_turns_to_cheat_are_held_to_their_certificates() {
+    let day = |is_spent_twice| {
+        let mut mint = Mint::new();
+        let note = mint.note();
+        let (first, second) = (mint.spending(&note), mint.spending(&note));
+        mint.accept(&first);
+        if is_spent_twice {
+            mint.accept(&second);
+        } else {
+            mint.refuse(&second);
+        }
+        mint.events.extend((0..4).map(GuardianId).map(Event::Cheats));
+        mint.close();
+        mint.check(Effort::Full)
+    };
+    let (sound, doctored) = (day(false), day(true));
+    assert!(sound.passed(), "{sound}");
+    assert!(doctored.breaches.contains_key(&Promise::SpentOnce), "{doctored}");
+}
+
+#[test]
 fn an_unanswered_request_may_be_settled_by_looking_up_its_tag() {
     let mut mint = sound_day();
     let (lost, kept) = (mint.reissue(), mint.reissue());

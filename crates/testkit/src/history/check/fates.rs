@@ -56,7 +56,7 @@ pub fn decide(run: &Run, facts: &mut Facts) -> Vec<Fate> {
     sightings.par_chunk_by(|a, b| a.id == b.id).for_each(|same| {
         let id = same[0].id;
         let is_gain =
-            |s: &Sighting| !matches!(s.said, Said::Refused(_)) && s.signers & !run.cheats != 0;
+            |s: &Sighting| !matches!(s.said, Said::Refused(_)) && run.is_binding(s.signers);
         if same.iter().any(is_gain) && fates.binary_search_by_key(&id, |f| f.sent.id).is_err() {
             run.broken(Promise::NoTheft, format!("{id} was accepted, but never sent"));
         }
@@ -97,7 +97,7 @@ impl Fate {
 
     fn weigh_outcomes(&mut self, run: &Run, sightings: &[Sighting]) {
         let id = self.sent.id;
-        for sighting in sightings.iter().filter(|sighting| sighting.signers & !run.cheats != 0) {
+        for sighting in sightings.iter().filter(|sighting| run.is_binding(sighting.signers)) {
             match &sighting.said {
                 Said::Accepted { position, payout, .. } => {
                     let first = *self.position.get_or_insert(*position);

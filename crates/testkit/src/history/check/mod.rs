@@ -100,6 +100,14 @@ impl Run<'_> {
         self.cheats & bit(guardian) == 0
     }
 
+    /// Whether the mint is held to what these guardians signed together.
+    ///
+    /// Guardians may take turns to cheat, so `cheats` can hold more than f. Clients believe any
+    /// f + 1 all the same.
+    fn is_binding(&self, signers: Guardians) -> bool {
+        signers & !self.cheats != 0 || signers.count_ones() as usize > self.federation.f()
+    }
+
     fn note(&self, change: impl FnOnce(&mut Verdict)) {
         change(&mut self.verdict.lock().unwrap_or_else(PoisonError::into_inner));
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use rayon::prelude::*;
 
 use super::{
-    Facts, Fate, Moment, Promise, Run, Spends,
+    Facts, Fate, Moment, Promise, Run, Spends, bit,
     facts::{Belief, Reading},
     order::Timeline,
 };
@@ -103,7 +103,8 @@ fn check_endings(run: &Run, fates: &[Fate], readings: &[&Reading], facts: &Facts
             header.guardian == guardian && header.mark.position.0 >= last
         })
     };
-    if !honest().any(is_current) {
+    let current = run.federation.guardian_ids().filter(|&guardian| is_current(guardian));
+    if !run.is_binding(current.fold(0, |all, guardian| all | bit(guardian))) {
         run.broken(Promise::Service, "no honest guardian closed the record up to date".into());
     }
     run.note(|verdict| {
