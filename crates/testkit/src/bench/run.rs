@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use harbormint_protocol::{Amount, Federation};
+use harbormint_transport::descriptors_max;
 
 use super::{
     Machine, Part, Results, Setup,
@@ -44,6 +45,8 @@ impl Run {
     pub fn prepare(setup: Setup, machine: Machine) -> Result<Self> {
         setup.check(&machine)?;
         servers::check_supported(&setup.workload)?;
+        // The proxies between 31 guardians alone take more than the usual 1,024.
+        descriptors_max();
         let dealt = setup.deal(&machine)?;
         let folder = Folder::of(&setup, &machine, &dealt)?;
         let _interrupts = folder.remove_on_interrupt()?;

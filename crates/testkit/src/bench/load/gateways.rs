@@ -10,7 +10,6 @@ use futures::future::join_all;
 use harbormint_client::Conviction;
 use harbormint_gateway::{Gateway, PublishedProof};
 use harbormint_protocol::decode;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::bench::{Machine, Setup, limits::RATE_PER_CONNECTION};
 
@@ -26,10 +25,6 @@ impl Gateways {
         let rate = setup.workload.peak_rate() / f64::from(setup.generators);
         let all = machine.connections.unwrap_or((rate / RATE_PER_CONNECTION) as usize);
         let each = all.div_ceil(machine.hosts.gateways.len()).max(1);
-        let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-        // If this fails and the limit is too low, the calls will say so.
-        _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-
         let connect = |url: String| (0..each).map(|_| Gateway::multiplexed(&url)).collect();
         let connections =
             machine.gateway_urls().into_iter().map(connect).collect::<Result<_, _>>()?;
