@@ -113,6 +113,10 @@ struct Machines {
     /// Do not add the workload's delay between guardians, because the network has its own.
     #[arg(long, requires = "parts")]
     real_network: bool,
+
+    /// Count a silent guardian as away, because faults are also caused from outside.
+    #[arg(long, requires = "parts")]
+    outside_faults: bool,
 }
 
 impl Command {
@@ -202,6 +206,7 @@ impl Command {
             work_dir: self.work_dir.clone().unwrap_or_else(env::temp_dir),
             record: self.record.clone(),
             adds_delay: !self.machines.real_network,
+            outside_faults: self.machines.outside_faults,
             connections: self.connections,
         };
         Run::prepare(setup, machine)

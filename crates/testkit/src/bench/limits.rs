@@ -91,7 +91,7 @@ pub const LEAD_IN: Duration = Duration::from_secs(1);
 /// How often guardians are asked how they are.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A guardian that does not say within this long counts as away.
+/// A guardian that does not say within this long counts as silent.
 pub const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How precisely faults are timed.

@@ -102,7 +102,7 @@ impl Run {
         ensure!(start.is_some() || absent.is_empty(), "several machines need a common start time");
 
         say("starting");
-        let watch = Watch::start(federation.clone())?;
+        let watch = Watch::start(federation.clone(), machine.outside_faults)?;
         let ports = machine.ports.clone();
         let local = Local::new(&machine.program, (**federation).clone(), folder.layout(), ports);
         let mut servers = Servers::start(setup, machine, folder, watch.clone(), local)?;

@@ -52,6 +52,8 @@ pub struct Machine {
     pub record: Option<PathBuf>,
     /// Whether `[network]` is to be imitated. A real network may bring its own delay.
     pub adds_delay: bool,
+    /// Whether something other than the workload may cause faults.
+    pub outside_faults: bool,
     /// How many connections each generator opens to the gateways. By default, enough for its rate.
     pub connections: Option<usize>,
 }

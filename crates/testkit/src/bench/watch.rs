@@ -36,11 +36,24 @@ struct Seen {
     f: usize,
     /// The last answer of each guardian, and when it was asked for. `None` if none came.
     statuses: Vec<Option<(Status, SystemTime)>>,
+    /// Whether each guardian was live when there was last any telling.
+    is_up: Vec<bool>,
+    /// Whether silence can be a fault. If not it is overload, which excuses nothing.
+    outside_faults: bool,
     faults: Vec<Struck>,
     last_outage: Option<SystemTime>,
     /// The highest position that any guardian has reported, and when.
     furthest: (Position, SystemTime),
     charges: BTreeMap<GuardianId, Charge>,
+}
+
+/// Why a guardian gave no status.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Absence {
+    /// Nothing listens at its address.
+    Gone,
+    /// It may only be slow.
+    Silent,
 }
 
 /// An entry of a guardian's `/proofs`.
@@ -51,15 +64,8 @@ struct Shown {
 }
 
 impl Watch {
-    pub fn start(federation: Arc<Federation>) -> Result<Self> {
-        let seen = Arc::new(Mutex::new(Seen {
-            f: federation.f(),
-            statuses: vec![None; federation.n()],
-            faults: Vec::new(),
-            last_outage: None,
-            furthest: (Position(0), SystemTime::now()),
-            charges: BTreeMap::new(),
-        }));
+    pub fn start(federation: Arc<Federation>, outside_faults: bool) -> Result<Self> {
+        let seen = Arc::new(Mutex::new(Seen::new(federation.n(), federation.f(), outside_faults)));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let http = reqwest::Client::builder().no_proxy().timeout(POLL_TIMEOUT).build()?;
         let weak = Arc::downgrade(&seen);
@@ -111,9 +117,11 @@ impl Watch {
         leader.filter(|leader| present.contains(leader)).or(present.first().copied())
     }
 
-    /// When more than f guardians were last away.
-    pub fn last_outage(&self) -> Option<SystemTime> {
-        self.0.lock().last_outage
+    /// Whether more than f guardians have been away at any moment from `time` until now.
+    pub fn has_seen_outage_since(&self, time: SystemTime) -> bool {
+        let mut seen = self.0.lock();
+        seen.note_outage();
+        seen.last_outage >= Some(time)
     }
 
     /// When the ledger last moved.
@@ -128,6 +136,36 @@ impl Watch {
 }
 
 impl Seen {
+    fn new(n: usize, f: usize, outside_faults: bool) -> Self {
+        Self {
+            f,
+            statuses: vec![None; n],
+            is_up: vec![false; n],
+            outside_faults,
+            faults: Vec::new(),
+            last_outage: None,
+            furthest: (Position(0), SystemTime::now()),
+            charges: BTreeMap::new(),
+        }
+    }
+
+    fn hear(
+        &mut self,
+        guardian: GuardianId,
+        answer: Result<Status, Absence>,
+        asked_at: SystemTime,
+    ) {
+        if answer != Err(Absence::Silent) || self.outside_faults {
+            self.is_up[guardian.index()] = answer.as_ref().is_ok_and(|it| it.phase == Phase::Live);
+        }
+        let status = answer.ok();
+        if let Some(status) = status.as_ref().filter(|s| s.mark.position > self.furthest.0) {
+            self.furthest = (status.mark.position, asked_at);
+        }
+        self.statuses[guardian.index()] = status.map(|status| (status, asked_at));
+        self.note_outage();
+    }
+
     fn roster(&self) -> impl Iterator<Item = GuardianId> + use<> {
         (0..self.statuses.len() as u8).map(GuardianId)
     }
@@ -140,7 +178,7 @@ impl Seen {
     fn present(&self) -> Vec<GuardianId> {
         let lasting = || self.faults.iter().filter(|fault| fault.end_s == Struck::LASTING);
         let mut groups: BTreeMap<Vec<bool>, Vec<GuardianId>> = BTreeMap::new();
-        for guardian in self.roster().filter(|guardian| self.live(*guardian).is_some()) {
+        for guardian in self.roster().filter(|guardian| self.is_up[guardian.index()]) {
             let hits = |fault: &Struck| fault.guardians.contains(&guardian);
             let mut stops = lasting().filter(|f| f.kind.kills() || f.kind == FaultKind::Pause);
             if !stops.any(hits) {
@@ -167,16 +205,14 @@ async fn poll(
     let url = &federation.charter().guardians[guardian.index()].url;
     while let Some(seen) = seen.upgrade() {
         let asked_at = SystemTime::now();
-        let status: Option<Status> = get(http, url, "status").await;
+        let status = get::<Status>(http, url, "status").await.map_err(|error| {
+            if error.is_connect() && !error.is_timeout() { Absence::Gone } else { Absence::Silent }
+        });
         let has_news = {
             let mut seen = seen.lock();
             let mut convicted = status.iter().flat_map(|status| &status.convicted);
             let has_news = convicted.any(|liar| !seen.charges.contains_key(liar));
-            if let Some(status) = status.as_ref().filter(|s| s.mark.position > seen.furthest.0) {
-                seen.furthest = (status.mark.position, asked_at);
-            }
-            seen.statuses[guardian.index()] = status.map(|status| (status, asked_at));
-            seen.note_outage();
+            seen.hear(guardian, status, asked_at);
             has_news
         };
         if has_news {
@@ -193,6 +229,30 @@ async fn poll(
     }
 }
 
-async fn get<T: DeserializeOwned>(http: &reqwest::Client, url: &str, page: &str) -> Option<T> {
-    http.get(format!("{url}/{page}")).send().await.ok()?.json().await.ok()
+async fn get<T: DeserializeOwned>(
+    http: &reqwest::Client,
+    url: &str,
+    page: &str,
+) -> reqwest::Result<T> {
+    http.get(format!("{url}/{page}")).send().await?.json().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether it is an outage if one guardian of four is gone, and a second is `absent`.
+    fn is_outage(absent: Absence, outside_faults: bool) -> bool {
+        let mut seen = Seen { is_up: vec![true; 4], ..Seen::new(4, 1, outside_faults) };
+        seen.hear(GuardianId(0), Err(Absence::Gone), SystemTime::now());
+        seen.hear(GuardianId(1), Err(absent), SystemTime::now());
+        seen.last_outage.is_some()
+    }
+
+    #[test]
+    fn overload_is_not_taken_for_an_outage() {
+        assert!(!is_outage(Absence::Silent, false));
+        assert!(is_outage(Absence::Silent, true));
+        assert!(is_outage(Absence::Gone, false));
+    }
 }

@@ -1,6 +1,9 @@
 //! How long a member keeps asking: with the wallet's own retries, and once more after healing.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use commonware_utils::sync::Mutex;
 use harbormint_client::Error;
@@ -25,8 +28,7 @@ use crate::bench::{
 pub struct Patience {
     clock: Clock,
     scores: Arc<Scores>,
-    /// `None` if nothing can take a guardian away, so that overload is never taken for an outage.
-    outages: Option<Watch>,
+    watch: Watch,
     is_healed: watch::Sender<bool>,
     repeats: Semaphore,
     healed_s: f64,
@@ -46,13 +48,11 @@ pub enum Miss {
 
 impl Patience {
     pub fn new(around: &Surroundings, clock: Clock, scores: Arc<Scores>) -> Self {
-        let Surroundings { setup, machine, watch, .. } = around;
-        let is_alone = machine.parts == setup.parts(&machine.hosts);
-        let is_calm = is_alone && setup.workload.faults.is_empty();
+        let Surroundings { setup, watch, .. } = around;
         Self {
             clock,
             scores,
-            outages: (!is_calm).then(|| watch.clone()),
+            watch: watch.clone(),
             is_healed: watch::Sender::new(false),
             repeats: Semaphore::new(CALLS_REPEATED_MAX),
             healed_s: setup.healed_s(),
@@ -70,13 +70,13 @@ impl Patience {
     ) -> Result<A, Miss> {
         let routes = Routes::new(Party::Mint, routes.to_vec());
         let ask = |route: &&'a R| {
-            let answer = question(route);
+            let (asked_at, answer) = (SystemTime::now(), question(route));
             async move {
                 match answer.await {
                     Ok(answer) => Ok(Ok(answer)),
                     Err(Error::Rejected(rejection)) => Ok(Err(Miss::Rejected(rejection))),
                     Err(error) => {
-                        self.excuse(ticket, &error);
+                        self.excuse(ticket, &error, asked_at);
                         Err(error.into())
                     }
                 }
@@ -117,10 +117,8 @@ impl Patience {
     }
 
     /// While more than f guardians are away, a clear "try later" is all that the mint owes.
-    fn excuse(&self, ticket: &Ticket, error: &Error) {
-        let outage_s =
-            self.outages.as_ref().and_then(Watch::last_outage).map(|at| self.clock.at(at));
-        if matches!(error, Error::Busy { .. }) && outage_s >= Some(ticket.arrival.at_s) {
+    fn excuse(&self, ticket: &Ticket, error: &Error, asked_at: SystemTime) {
+        if matches!(error, Error::Busy { .. }) && self.watch.has_seen_outage_since(asked_at) {
             self.scores.close(ticket, Some(Ending::Excused));
         }
     }
