@@ -7,7 +7,7 @@ use std::{
 
 use commonware_utils::sync::Mutex;
 
-use super::{Arrival, Ending, patience::Miss};
+use super::{Arrival, Ending, Tally, patience::Miss};
 use crate::bench::{
     Setup, clock::Clock, limits::EXAMPLES_MAX, results::ClientResults, workload::Kind,
 };
@@ -28,7 +28,8 @@ pub struct Ticket {
 
 impl Scores {
     pub fn new(setup: Setup, clock: Clock) -> Self {
-        Self { setup, clock, results: Mutex::default(), open: AtomicUsize::new(0) }
+        let results = ClientResults { tally: Tally::new(&setup.workload), ..Default::default() };
+        Self { setup, clock, results: Mutex::new(results), open: AtomicUsize::new(0) }
     }
 
     /// Counts a request that is due.

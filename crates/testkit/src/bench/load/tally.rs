@@ -71,6 +71,13 @@ pub enum Ending {
 }
 
 impl Tally {
+    /// Has every second of the phases, even if nothing happens in the last ones.
+    pub fn new(workload: &Workload) -> Self {
+        let mut tally = Self::default();
+        tally.second(workload.seconds().ceil() - 1.0);
+        tally
+    }
+
     /// Counts a request that is due. Its [`Self::lag`] is open until the caller ends it.
     pub fn begin(&mut self, workload: &Workload, arrival: Arrival) {
         self.lag.begin();
