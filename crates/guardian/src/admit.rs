@@ -1,47 +1,60 @@
 //! Verifies the requests that clients hand to this guardian. Garbage stops here.
 //!
-//! Each session is verified in batches of its own, so a forger pays for its own bisection. Until
-//! a session has shown sound requests, it takes turns with others like it on a few of the cores.
+//! A session is verified in batches of its own, so a forger pays for its own bisection. Until a
+//! session has shown sound requests, it takes turns with others like it on a few of the cores.
+//!
+//! But each batch pays for its pairings. So sessions that have shown many sound requests share
+//! their batches, as far as their [`Trust`] reaches.
 
-use std::{net::IpAddr, sync::Arc, time::SystemTime};
+use std::{
+    collections::BTreeSet, convert::Infallible, net::IpAddr, slice, sync::Arc, time::SystemTime,
+};
 
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
-use harbormint_protocol::{Notice, Request, RequestId, verify_all};
+use harbormint_protocol::{Notice, Rejection, Request, RequestId, Verified, verify_all};
 use harbormint_transport::{Place, Suspects};
 use tokio::sync::{Mutex as AsyncMutex, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::{
-    Runtime,
+    Error, Runtime,
     batches::batches,
     guardian::Guardian,
     limits::{
         ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX, CREDIT_MAX,
-        CREDIT_PER_REJECTION, PROBATION_NOTES_MAX, RESERVE_CALLS_MAX, UNPAID_MAX, VERIFY_GAP,
-        VERIFY_NOTES_TARGET,
+        CREDIT_PER_REJECTION, OWN_BATCH_NOTES_TARGET, PROBATION_NOTES_MAX, RESERVE_CALLS_MAX,
+        UNPAID_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET,
     },
     memory::Memory,
     metrics::Stage,
     pool::holding,
     reply::Outbox,
     spread::Admitted,
+    trust::{Stake, Trust},
     validate::notes_in_and_out,
 };
 
 /// One session's requests, waiting to be verified.
 pub(crate) struct Queue {
+    client: Arc<Client>,
     candidates: mpsc::Sender<Candidate>,
     bytes: Arc<Semaphore>,
     memory: Memory,
 }
 
 pub(crate) struct Candidate {
+    client: Arc<Client>,
     id: RequestId,
     request: Arc<Request>,
     since: SystemTime,
     _bytes: OwnedSemaphorePermit,
     _place: Place,
 }
+
+/// A candidate for a shared batch.
+pub(crate) struct Staked(Candidate, Stake);
+
+type Verdict = Result<Verified, Rejection>;
 
 /// How many cores the sessions of each reputation may use between them, and how many their chores.
 pub(crate) struct Gates {
@@ -57,6 +70,8 @@ pub(crate) struct Gates {
 /// What is known of one session.
 struct Client {
     address: IpAddr,
+    outbox: Outbox,
+    trust: Trust,
     /// A gateway with a few forgers behind it keeps its credit.
     credit: Mutex<isize>,
     /// A session that is not proven has one batch at a time in line.
@@ -71,20 +86,20 @@ enum Reputation {
 }
 
 impl Queue {
-    pub fn new(memory: Memory) -> (Self, mpsc::Receiver<Candidate>) {
+    pub fn new(
+        address: IpAddr,
+        outbox: Outbox,
+        memory: Memory,
+    ) -> (Self, mpsc::Receiver<Candidate>) {
+        let (trust, credit, probation) = Default::default();
+        let client = Arc::new(Client { address, outbox, trust, credit, probation });
         let (candidates, receiver) = mpsc::channel(ADMIT_QUEUE_REQUESTS_MAX);
         let bytes = Arc::new(Semaphore::new(ADMIT_QUEUE_BYTES_MAX));
-        (Self { candidates, bytes, memory }, receiver)
+        (Self { client, candidates, bytes, memory }, receiver)
     }
 
     /// Queues a request, or turns it away at once.
-    pub fn offer<E: Runtime>(
-        &self,
-        guardian: &Guardian<E>,
-        outbox: &Outbox,
-        id: RequestId,
-        request: Arc<Request>,
-    ) {
+    pub fn offer<E: Runtime>(&self, guardian: &Guardian<E>, id: RequestId, request: Arc<Request>) {
         let since = guardian.context.current();
         if guardian.watches.lock().is_admitted(id, since) {
             return;
@@ -93,11 +108,22 @@ impl Queue {
             let len = borsh::object_length(&request).ok()?;
             let _bytes = self.bytes.clone().try_acquire_many_owned(len.try_into().ok()?).ok()?;
             let (request, _place) = (request.clone(), self.memory.hold(len));
-            self.candidates.try_send(Candidate { id, request, since, _bytes, _place }).ok()
+            let candidate =
+                Candidate { client: self.client.clone(), id, request, since, _bytes, _place };
+            match self.client.trust.stake() {
+                Some(stake) => guardian.shared_batches.try_send(Staked(candidate, stake)).ok(),
+                None => self.candidates.try_send(candidate).ok(),
+            }
         };
         if !has_room(guardian, &request) || enqueue().is_none() {
-            turn_away(guardian, outbox, id);
+            turn_away(guardian, &self.client, id);
         }
+    }
+}
+
+impl Candidate {
+    fn notes(&self) -> usize {
+        notes_in_and_out(&self.request)
     }
 }
 
@@ -134,46 +160,54 @@ impl Client {
         }
     }
 
-    fn settle(&self, sound: usize, bad: usize) {
-        let change = sound.cast_signed() - bad.cast_signed() * CREDIT_PER_REJECTION;
+    fn settle(&self, batch: &[Candidate], verdicts: &[Verdict]) {
+        let sound = batch.iter().zip(verdicts).filter(|(_, verdict)| verdict.is_ok());
+        let bad = batch.len() - sound.clone().count();
+        self.trust.settle(sound.map(|(candidate, _)| candidate.notes()).sum(), bad);
+        let change = (batch.len() - bad).cast_signed() - bad.cast_signed() * CREDIT_PER_REJECTION;
         let mut credit = self.credit.lock();
         *credit = (*credit + change).clamp(-1, CREDIT_MAX);
     }
 }
 
+/// Verifies one session's own batches.
 pub(crate) async fn run<E: Runtime>(
     guardian: &Guardian<E>,
-    outbox: &Outbox,
-    address: IpAddr,
+    Queue { client, .. }: &Queue,
     candidates: mpsc::Receiver<Candidate>,
 ) {
-    let client = &Client { address, credit: Mutex::new(0), probation: AsyncMutex::new(()) };
     let target =
-        || if *client.credit.lock() > 0 { VERIFY_NOTES_TARGET } else { PROBATION_NOTES_MAX };
-    let weigh = |candidate: &Candidate| notes_in_and_out(&candidate.request);
-    let batches = batches(&guardian.context, candidates, VERIFY_GAP, target, weigh);
-    let each = |batch| admit(guardian, outbox, client, batch);
+        || if *client.credit.lock() > 0 { OWN_BATCH_NOTES_TARGET } else { PROBATION_NOTES_MAX };
+    let batches = batches(&guardian.context, candidates, VERIFY_GAP, target, Candidate::notes);
+    let each = |batch| admit_own(guardian, client, batch);
     batches.for_each_concurrent(guardian.pool.size().div_ceil(2), each).await;
 }
 
-async fn admit<E: Runtime>(
-    guardian: &Guardian<E>,
-    outbox: &Outbox,
-    client: &Client,
-    mut batch: Vec<Candidate>,
-) {
+/// Verifies the batches that sessions share.
+pub(crate) async fn run_shared<E: Runtime>(
+    guardian: Arc<Guardian<E>>,
+    staked: mpsc::Receiver<Staked>,
+) -> Result<Infallible, Error> {
+    let weigh = |Staked(candidate, _): &Staked| candidate.notes();
+    let batches = batches(&guardian.context, staked, VERIFY_GAP, || VERIFY_NOTES_TARGET, weigh);
+    let each = |batch| admit_shared(&guardian, batch);
+    batches.for_each_concurrent(guardian.pool.size().div_ceil(2), each).await;
+    Err(Error::Stopped)
+}
+
+async fn admit_own<E: Runtime>(guardian: &Guardian<E>, client: &Client, mut batch: Vec<Candidate>) {
     let probation = client.probation.lock().await;
     let reputation = client.reputation(guardian);
     let turn = guardian.gates.of(reputation).clone().acquire_owned();
     let (turn, _probation) = if reputation == Reputation::Proven {
         drop(probation);
         let turn = turn.await;
-        turn_away_late(guardian, outbox, &mut batch);
+        turn_away_late(guardian, &mut batch);
         (turn, None)
     } else {
         // A batch that is in line keeps its turn, or a crowd of forgers could keep a newcomer from
         // ever proving itself.
-        turn_away_late(guardian, outbox, &mut batch);
+        turn_away_late(guardian, &mut batch);
         if batch.is_empty() {
             return;
         }
@@ -198,15 +232,43 @@ async fn admit<E: Runtime>(
     };
     let verdicts = guardian.pool.run(Stage::Admit, holding(turn, verify)).await;
 
-    let bad = verdicts.iter().filter(|verdict| verdict.is_err()).count();
-    client.settle(verdicts.len() - bad, bad);
-    guardian.metrics.count("rejected", bad);
-    for (Candidate { id, .. }, verdict) in batch.into_iter().zip(verdicts) {
+    client.settle(&batch, &verdicts);
+    pass_on(guardian, batch, verdicts, now);
+}
+
+async fn admit_shared<E: Runtime>(guardian: &Guardian<E>, batch: Vec<Staked>) {
+    // The stakes are held until the verdicts are settled.
+    let (mut batch, _stakes): (Vec<_>, Vec<_>) = batch.into_iter().map(|s| (s.0, s.1)).unzip();
+    turn_away_late(guardian, &mut batch);
+    let (federation, now) = (guardian.federation.clone(), guardian.context.current());
+    let requests: Vec<_> = batch.iter().map(|candidate| candidate.request.clone()).collect();
+    let verify = move |rng: &mut _| verify_all(&federation, requests, rng);
+    let verdicts = guardian.pool.run(Stage::Admit, verify).await;
+
+    let mut sound_addresses = BTreeSet::new();
+    for (candidate, verdict) in batch.iter().zip(&verdicts) {
+        candidate.client.settle(slice::from_ref(candidate), slice::from_ref(verdict));
+        if verdict.is_ok() && sound_addresses.insert(candidate.client.address) {
+            guardian.gates.suspects.lock().credit(candidate.client.address, now);
+        }
+    }
+    guardian.metrics.count("shared", batch.len());
+    pass_on(guardian, batch, verdicts, now);
+}
+
+fn pass_on<E: Runtime>(
+    guardian: &Guardian<E>,
+    batch: Vec<Candidate>,
+    verdicts: Vec<Verdict>,
+    now: SystemTime,
+) {
+    guardian.metrics.count("rejected", verdicts.iter().filter(|verdict| verdict.is_err()).count());
+    for (Candidate { id, client, .. }, verdict) in batch.into_iter().zip(verdicts) {
         match verdict.map(|verified| guardian.lane.try_send(Admitted::request(verified)).is_ok()) {
             Ok(true) => guardian.watches.lock().mark_admitted(id, now),
-            Ok(false) => turn_away(guardian, outbox, id),
+            Ok(false) => turn_away(guardian, &client, id),
             // Nothing is recorded against the id: this may be a damaged copy of a sound request.
-            Err(rejection) => outbox.notify(Notice::Rejected { id, rejection }),
+            Err(rejection) => client.outbox.notify(Notice::Rejected { id, rejection }),
         }
     }
 }
@@ -218,14 +280,14 @@ fn has_room<E: Runtime>(guardian: &Guardian<E>, request: &Request) -> bool {
         && (request.terms.payout.is_none() || reserve_keeps_up())
 }
 
-fn turn_away_late<E: Runtime>(guardian: &Guardian<E>, outbox: &Outbox, batch: &mut Vec<Candidate>) {
+fn turn_away_late<E: Runtime>(guardian: &Guardian<E>, batch: &mut Vec<Candidate>) {
     let now = guardian.context.current();
     for late in batch.extract_if(.., |candidate| now > candidate.since + ADMIT_WAIT_MAX) {
-        turn_away(guardian, outbox, late.id);
+        turn_away(guardian, &late.client, late.id);
     }
 }
 
-fn turn_away<E: Runtime>(guardian: &Guardian<E>, outbox: &Outbox, id: RequestId) {
+fn turn_away<E: Runtime>(guardian: &Guardian<E>, client: &Client, id: RequestId) {
     guardian.metrics.count("turned_away", 1);
-    outbox.busy(id);
+    client.outbox.busy(id);
 }

@@ -9,8 +9,13 @@ use harbormint_protocol::{
 use tokio::sync::{RwLock, Semaphore, mpsc};
 
 use crate::{
-    Conviction, Monitor, Runtime, admit::Gates, metrics::Metrics, pool::Pool, spread::Admitted,
-    state::State, watches::Watches,
+    Conviction, Monitor, Runtime,
+    admit::{Gates, Staked},
+    metrics::Metrics,
+    pool::Pool,
+    spread::Admitted,
+    state::State,
+    watches::Watches,
 };
 
 pub(crate) struct Guardian<E: Runtime> {
@@ -23,6 +28,7 @@ pub(crate) struct Guardian<E: Runtime> {
     pub watches: Mutex<Watches>,
     pub pool: Pool<E>,
     pub gates: Gates,
+    pub shared_batches: mpsc::Sender<Staked>,
     pub sign_jobs: Arc<Semaphore>,
     pub lane: mpsc::Sender<Admitted>,
     /// Bounded by there being one conviction for each guardian and offence.

@@ -85,7 +85,7 @@ fn decide<E: Runtime>(
     let federation = guardian.federation.id();
     let accepted = match (view.judge(id, &tag, &inputs), question) {
         (Standing::Open, Question::Submit(request)) => {
-            admit.offer(guardian, outbox, id, request);
+            admit.offer(guardian, id, request);
             return None;
         }
         (Standing::Open, _) => return None,

@@ -44,6 +44,7 @@ mod sign;
 mod spread;
 mod state;
 mod status;
+mod trust;
 mod validate;
 mod watches;
 

@@ -62,13 +62,23 @@ pub const PROBATION_NOTES_MAX: usize = 64;
 pub const CREDIT_MAX: isize = 1024;
 /// and a bad one costs it this many.
 pub const CREDIT_PER_REJECTION: isize = 3;
+/// Notes in a batch that holds only one session's requests. All of them may be forged.
+pub const OWN_BATCH_NOTES_TARGET: usize = 1024;
+/// A request joins the shared batches if this many of its session's sound notes back it.
+pub const TRUST_NOTES_PER_STAKE: usize = 1024;
+/// A bad request cancels this many,
+pub const TRUST_NOTES_PER_REJECTION: usize = 4 * TRUST_NOTES_PER_STAKE;
+/// and a session saves up no more than this.
+pub const TRUST_NOTES_MAX: usize = 128 * TRUST_NOTES_PER_STAKE;
+/// Requests of all sessions that wait for a shared batch.
+pub const SHARED_QUEUE_REQUESTS_MAX: usize = 2048;
 
 // Batches.
 
 /// The least time between two verification batches of one source. Each pays for its pairings.
-pub const VERIFY_GAP: Duration = Duration::from_millis(20);
+pub const VERIFY_GAP: Duration = Duration::from_millis(25);
 /// A verification batch starts at once when it has this many notes, in and out.
-pub const VERIFY_NOTES_TARGET: usize = 1024;
+pub const VERIFY_NOTES_TARGET: usize = 4096;
 /// Batches from peers that wait to be verified. Ordering has a tighter bound of its own.
 pub const VALIDATE_QUEUE_BATCHES_MAX: usize = 1024;
 /// Admitted entries that wait for a place in the lane.
@@ -78,9 +88,9 @@ pub const LANE_GAP: Duration = Duration::from_millis(5);
 /// Entries go into a lane batch until it is this long.
 pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
 /// Outputs go into a signing job until it has this many.
-pub const SIGN_OUTPUTS_TARGET: usize = 96;
+pub const SIGN_OUTPUTS_TARGET: usize = 256;
 /// Signing jobs that may wait or run before the next block has to wait.
-pub const SIGN_JOBS_MAX: usize = 4096;
+pub const SIGN_JOBS_MAX: usize = 1536;
 
 // Payouts.
 

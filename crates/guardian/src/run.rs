@@ -25,7 +25,7 @@ use tokio::sync::{Mutex as AsyncMutex, RwLock, Semaphore, mpsc, watch};
 
 use crate::{
     Checkpoint, Error, Monitor,
-    admit::Gates,
+    admit::{self, Gates},
     checkpoint::{
         catch_up::{self, CatchUp},
         notary,
@@ -34,7 +34,7 @@ use crate::{
     },
     docket, folder, follow,
     guardian::Guardian,
-    limits::{LANE_QUEUE_ENTRIES_MAX, SCRUB_BYTES_PER_S, SIGN_JOBS_MAX},
+    limits::{LANE_QUEUE_ENTRIES_MAX, SCRUB_BYTES_PER_S, SHARED_QUEUE_REQUESTS_MAX, SIGN_JOBS_MAX},
     metrics::Metrics,
     misconduct::roster,
     payouts,
@@ -144,6 +144,7 @@ pub async fn run_on<E: Runtime>(
     let files = Files::open(context.child("store")).await?;
     let store = Store::open(context.child("salt"), files.clone(), &Manifest::default()).await?;
     let metrics = Arc::new(Metrics::new(&context));
+    let (shared_batches, staked) = mpsc::channel(SHARED_QUEUE_REQUESTS_MAX);
     let (lane, admitted) = mpsc::channel(LANE_QUEUE_ENTRIES_MAX);
     let (docket, convictions) = mpsc::unbounded_channel();
     let guardian = Arc::new(Guardian {
@@ -155,6 +156,7 @@ pub async fn run_on<E: Runtime>(
         watches: Mutex::new(Watches::new(context.current())),
         pool: Pool::new(context.child("pool"), metrics.clone(), setup.cores),
         gates: Gates::new(setup.cores.get()),
+        shared_batches,
         sign_jobs: Arc::new(Semaphore::new(SIGN_JOBS_MAX)),
         lane,
         docket,
@@ -197,6 +199,7 @@ pub async fn run_on<E: Runtime>(
             "sessions",
             session::listen(guardian.clone(), reserve.clone(), listener, setup.sessions_max, live),
         ),
+        spawn(&context, "admit", admit::run_shared(guardian.clone(), staked)),
         spawn(&context, "spread", spread::run(guardian.clone(), admitted, ordering)),
         spawn(&context, "validate", validate::run(guardian.clone(), unvalidated)),
         spawn(&context, "payouts", payouts::run(guardian.clone(), reserve)),

@@ -101,12 +101,12 @@ async fn serve<E: Runtime>(
     let Ok((sender, receiver)) = handshake.await else { return };
 
     let (outbox, replies) = Outbox::new(memory.clone());
-    let (admit, candidates) = admit::Queue::new(memory.clone());
+    let (admit, candidates) = admit::Queue::new(address, outbox.clone(), memory.clone());
     let (chores, queued_chores) = chores::Queue::new(memory);
     let session = Session { outbox, admit, chores };
     select! {
         () = reply::write(&guardian, replies, sender) => {},
-        () = admit::run(&guardian, &session.outbox, address, candidates) => {},
+        () = admit::run(&guardian, &session.admit, candidates) => {},
         () = chores::run(&guardian, &reserve, &session.outbox, queued_chores) => {},
         () = read_frames(&guardian, &session, seat, receiver) => {},
     }
