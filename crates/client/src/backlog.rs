@@ -1,7 +1,7 @@
 //! Work that waits for a thread, and leaves in batches.
 //!
 //! A batch of pairings pays for its keys once, so few large batches beat many small ones. Work that
-//! finds the workers idle starts at once all the same.
+//! comes after a pause starts at once all the same.
 
 use std::{
     collections::VecDeque,
@@ -9,7 +9,7 @@ use std::{
 };
 
 use crate::{
-    limits::{BATCH_DELAY_MAX, BATCH_OUTPUTS_MAX, BATCH_OUTPUTS_MIN},
+    limits::{BATCH_GAP, BATCH_OUTPUTS_MAX, BATCH_OUTPUTS_MIN},
     pace::since,
 };
 
@@ -19,6 +19,7 @@ pub struct Backlog<T> {
     outputs: usize,
     running: usize,
     workers: usize,
+    last_start: SystemTime,
 }
 
 struct Waiting<T> {
@@ -29,7 +30,14 @@ struct Waiting<T> {
 
 impl<T> Backlog<T> {
     pub fn new(items_max: usize, workers: usize) -> Self {
-        Self { waiting: VecDeque::new(), items_max, outputs: 0, running: 0, workers }
+        Self {
+            waiting: VecDeque::new(),
+            items_max,
+            outputs: 0,
+            running: 0,
+            workers,
+            last_start: SystemTime::UNIX_EPOCH,
+        }
     }
 
     /// Whoever adds work must ask this first.
@@ -56,13 +64,14 @@ impl<T> Backlog<T> {
     /// When the next batch is due, unless more work or a free worker comes first.
     pub fn due(&self) -> Option<SystemTime> {
         let oldest = self.waiting.front().filter(|_| self.running < self.workers)?;
-        Some(oldest.since + BATCH_DELAY_MAX)
+        // The earlier of the two, in case the clock was set back.
+        Some(self.last_start.min(oldest.since) + BATCH_GAP)
     }
 
     /// The next batch, if it is time for one. It occupies a worker until [`Self::done`].
     pub fn take(&mut self, now: SystemTime) -> Option<Vec<T>> {
         let due = self.due()?;
-        if self.running > 0 && self.outputs < BATCH_OUTPUTS_MIN && now < due {
+        if self.outputs < BATCH_OUTPUTS_MIN && now < due {
             return None;
         }
         let fair_part = self.outputs / (self.workers - self.running);
@@ -75,10 +84,31 @@ impl<T> Backlog<T> {
             batch.push(item);
         }
         self.running += 1;
+        self.last_start = now;
         Some(batch)
     }
 
     pub fn done(&mut self) {
         self.running -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_item_and_a_full_batch_do_not_wait_and_the_rest_do() {
+        let (mut backlog, now) = (Backlog::new(9, 9), SystemTime::UNIX_EPOCH + BATCH_GAP);
+        backlog.push(0, 1, now);
+        assert_eq!(backlog.take(now), Some(vec![0]));
+        backlog.done();
+        backlog.push(1, 1, now);
+        assert_eq!(backlog.take(now), None);
+        backlog.push(2, BATCH_OUTPUTS_MIN, now);
+        backlog.push(3, 1, now);
+        assert_eq!(backlog.take(now), Some(vec![1, 2]));
+        assert_eq!(backlog.take(now), None);
+        assert_eq!(backlog.take(now + BATCH_GAP), Some(vec![3]));
     }
 }

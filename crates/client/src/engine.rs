@@ -24,8 +24,8 @@ use crate::{
     exchange::Exchange,
     heads::Heads,
     limits::{
-        AUDIT_DELAY, BACKLOG_DELAY_MAX, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER, RETRY_AFTER,
-        SWEEP_INTERVAL, WRITE_QUERIES_MAX,
+        AUDIT_DELAY, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER, RETRY_AFTER, SWEEP_INTERVAL,
+        WRITE_QUERIES_MAX,
     },
     link::{Link, News},
     metrics::Metrics,
@@ -34,6 +34,7 @@ use crate::{
     receipts::Receipts,
     sessions::{Sessions, State},
     shares::{self, Combination, Lies},
+    throttle::Throttle,
     world::{Doubt, World},
 };
 
@@ -84,6 +85,7 @@ struct Engine<E> {
     exchanges: BTreeMap<RequestId, Exchange>,
     polls: BTreeMap<Digest, Poll>,
     heads: Heads,
+    throttle: Throttle,
     finishers: Vec<Caller<()>>,
     lingering_max: usize,
     sweep_at: SystemTime,
@@ -134,6 +136,7 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
             exchanges: BTreeMap::new(),
             polls: BTreeMap::new(),
             heads: Heads::new(n),
+            throttle: Throttle::new(),
             finishers: Vec::new(),
             lingering_max: calls_max,
             sweep_at: now,
@@ -198,8 +201,9 @@ impl<E: Runtime> Engine<E> {
     fn call(&mut self, call: Call) {
         let world = &mut self.world;
         let busy = Error::Busy { retry_after: RETRY_AFTER };
-        let is_behind = || {
-            world.combinations.is_full() || world.combinations.delay(world.now) > BACKLOG_DELAY_MAX
+        let mut is_behind = || {
+            world.combinations.is_full()
+                || !self.throttle.admit(world.combinations.delay(world.now))
         };
         match call {
             Call::Submit { caller, .. } | Call::Collect { caller, .. }
@@ -303,6 +307,7 @@ impl<E: Runtime> Engine<E> {
 
     fn combined(&mut self, combinations: Vec<(RequestId, Combination)>, lies: Lies) {
         self.world.combinations.done();
+        self.throttle.finished(combinations.len());
         self.world.metrics.spoiled_batches.inc_by(u64::from(!lies.proofs.is_empty()));
         self.convict(lies.proofs);
         for (id, combination) in combinations {

@@ -32,6 +32,7 @@ mod receipts;
 mod sessions;
 mod shares;
 mod tally;
+mod throttle;
 mod world;
 
 pub use answer::{Answer, Issued};

@@ -77,16 +77,25 @@ pub const REREAD_DELAY_MAX: Duration = ms(2_000);
 
 // Curve arithmetic.
 
-/// While one batch is being worked on, the next starts once it has this many outputs,
-pub const BATCH_OUTPUTS_MIN: usize = 128;
+/// A batch starts once it has this many outputs,
+pub const BATCH_OUTPUTS_MIN: usize = 1_024;
 
-/// or has waited this long.
-pub const BATCH_DELAY_MAX: Duration = ms(10);
+/// or this long after the one before.
+pub const BATCH_GAP: Duration = ms(20);
 
 /// A larger batch saves little more, and all its members wait for the last.
-pub const BATCH_OUTPUTS_MAX: usize = 512;
+pub const BATCH_OUTPUTS_MAX: usize = 2_048;
 
-/// New calls are refused while shares wait this long to be combined.
+/// While shares wait this long to be combined, new calls are let in only as old ones finish,
+pub const BACKLOG_DELAY_TOLERATED: Duration = ms(60);
+
+/// this many for each hundred,
+pub const ADMITTED_PERCENT: usize = 90;
+
+/// and this many at once.
+pub const ADMITTED_BURST_MAX: usize = 256;
+
+/// While shares wait this long, none is.
 pub const BACKLOG_DELAY_MAX: Duration = ms(1_000);
 
 /// Rejected requests and others' proofs that may wait to be checked.
