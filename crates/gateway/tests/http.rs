@@ -107,7 +107,7 @@ fn bad_input_gets_its_number() {
         let sound = encode(&request(0));
         for (body, status, rejection) in [
             (sound[..sound.len() - 1].to_vec(), 400, Rejection::Malformed),
-            (vec![0; (64 << 10) + 1], 413, Rejection::TooLarge),
+            (vec![0; harbormint_protocol::limits::REQUEST_BYTES_MAX + 1], 413, Rejection::TooLarge),
             (vec![0; 16 << 20], 413, Rejection::TooLarge),
             (encode(&keys::spend(0, 0, &[1], &[2])), 400, Rejection::Unbalanced),
             (encode(&damaged(&request(0))), 400, Rejection::BadWitness),
