@@ -91,7 +91,7 @@ pub fn audit(federation: &Federation, batch: &[Gathered], banned: Set) -> Lies {
             let signers: Vec<_> = offers.iter().map(|offer| offer.guardian().0).collect();
             let Some(parity) = Parity::new(&signers, federation.n(), federation.t()) else { break };
             let bad_output = match by_output(&offers) {
-                Ok(shares) => shares.chunks(offers.len()).position(|row| !parity.holds(row)),
+                Ok(shares) => parity.first_failure(&shares),
                 Err(output) => Some(output),
             };
             if !bad_output.is_some_and(|output| lies.blame(federation, gathered, output)) {

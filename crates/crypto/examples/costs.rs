@@ -17,7 +17,7 @@ fn main() {
     let mut rng = ChaCha20Rng::seed_from_u64(0);
     let messages: Vec<[u8; 32]> =
         (0..ITEMS).map(|_| std::array::from_fn(|_| rng.next_u32() as u8)).collect();
-    println!("µs an item, in batches of {ITEMS}: the best of five runs");
+    println!("µs an item on {}, in batches of {ITEMS}: the best of five runs", bls::backend_name());
     issuing(&messages, &mut rng);
     checking_notes(&messages, &mut rng);
     checking_witnesses(&messages, &mut rng);
@@ -27,7 +27,8 @@ fn issuing(messages: &[[u8; 32]], rng: &mut ChaCha20Rng) {
     let blinding = Blinding::from_seed(&[1; 64]);
     let blinded: Vec<_> = time("blind", || messages.iter().map(|m| blinding.blind(m)).collect());
     let encoded: Vec<_> = blinded.iter().map(BlindedMessage::encode).collect();
-    time("decode", || BlindedMessage::decode_all(&encoded));
+    let decoded = time("decode", || BlindedMessage::decode_all(&encoded));
+    let blinded: Vec<_> = decoded.into_iter().flatten().collect();
 
     let (_, keys) = bls::deal(7, 5, rng);
     let work: Vec<_> = blinded.iter().map(|message| (&keys[0], message)).collect();

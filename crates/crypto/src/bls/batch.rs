@@ -8,12 +8,13 @@
 //! pairing, since the right half's defect is what remains of the whole's. So one bad item in n
 //! takes about log₂ n checks, and n bad items take n, as they would one by one.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, slice};
 
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, Rng, SeedableRng};
 
-use super::curve::{Defect, G1, G2};
+use super::backend::{Backend, Column};
+use super::curve::{CurvePoint, Defect, G1, G2};
 use super::{BlindedMessage, EncodedPoint, PublicKey};
 
 /// Whether [`PublicKey::verify`] accepts every item.
@@ -21,7 +22,7 @@ pub fn all_valid(
     items: &[(&PublicKey, &[u8; 32], &EncodedPoint)],
     rng: &mut impl CryptoRng,
 ) -> bool {
-    Batch::new(items, G1::hash, rng).all_valid()
+    Batch::new(items, rng).all_valid()
 }
 
 /// Whether [`PublicKey::verify_blind`] accepts every item.
@@ -29,7 +30,7 @@ pub fn all_valid_blind(
     items: &[(&PublicKey, &BlindedMessage, &EncodedPoint)],
     rng: &mut impl CryptoRng,
 ) -> bool {
-    Batch::new(items, |message| message.0, rng).all_valid()
+    Batch::new(items, rng).all_valid()
 }
 
 /// The indices, ascending, of the items that [`PublicKey::verify`] refuses.
@@ -37,7 +38,7 @@ pub fn find_invalid(
     items: &[(&PublicKey, &[u8; 32], &EncodedPoint)],
     rng: &mut impl CryptoRng,
 ) -> Vec<usize> {
-    Batch::new(items, G1::hash, rng).find_spoiled(&|index| index)
+    Batch::new(items, rng).find_spoiled(&|index| index)
 }
 
 /// The groups, ascending, that hold an item which [`PublicKey::verify`] refuses.
@@ -48,7 +49,7 @@ pub fn find_invalid_groups(
     groups: &[usize],
     rng: &mut impl CryptoRng,
 ) -> Vec<usize> {
-    Batch::new(items, G1::hash, rng).find_spoiled(&|index| groups[index])
+    Batch::new(items, rng).find_spoiled(&|index| groups[index])
 }
 
 /// The indices, ascending, of the items that [`PublicKey::verify_blind`] refuses.
@@ -56,17 +57,56 @@ pub fn find_invalid_blind(
     items: &[(&PublicKey, &BlindedMessage, &EncodedPoint)],
     rng: &mut impl CryptoRng,
 ) -> Vec<usize> {
-    Batch::new(items, |message| message.0, rng).find_spoiled(&|index| index)
+    Batch::new(items, rng).find_spoiled(&|index| index)
+}
+
+/// A kind of thing that is signed.
+trait Message {
+    type Signature: Copy;
+
+    /// Drops the signatures that are wrong whatever the pairing would say.
+    fn screen(backend: Backend, points: Vec<Option<CurvePoint>>) -> Vec<Option<Self::Signature>>;
+
+    /// The messages' column and the signatures'.
+    fn columns(
+        backend: Backend,
+        messages: &[&Self],
+        signatures: Vec<Self::Signature>,
+    ) -> [Column; 2];
+}
+
+impl Message for [u8; 32] {
+    type Signature = G1;
+
+    fn screen(backend: Backend, points: Vec<Option<CurvePoint>>) -> Vec<Option<G1>> {
+        BlindedMessage::screen(backend, points)
+    }
+
+    fn columns(backend: Backend, messages: &[&Self], signatures: Vec<G1>) -> [Column; 2] {
+        [backend.hashes(messages), Column::Members(backend, signatures)]
+    }
+}
+
+impl Message for BlindedMessage {
+    type Signature = G1;
+
+    fn screen(backend: Backend, points: Vec<Option<CurvePoint>>) -> Vec<Option<G1>> {
+        backend.check(&points).into_iter().map(|checked| Some(checked?.point)).collect()
+    }
+
+    fn columns(backend: Backend, messages: &[&Self], signatures: Vec<G1>) -> [Column; 2] {
+        let messages = messages.iter().map(|message| message.0.point).collect();
+        [messages, signatures].map(|points| Column::Members(backend, points))
+    }
 }
 
 /// Decoded items in rows, sorted by key.
-#[derive(Default)]
 struct Batch<'a> {
     /// Where each row stood in the caller's list.
     indices: Vec<usize>,
-    messages: Vec<G1>,
-    signatures: Vec<G1>,
-    weights: Vec<[u8; 8]>,
+    messages: Column,
+    signatures: Column,
+    weights: Vec<u64>,
     /// One run for each key, covering all rows in order.
     runs: Vec<Run<'a>>,
     /// Items that got no row, because their signature is not a valid point.
@@ -97,37 +137,45 @@ impl Spoiled<'_> {
 }
 
 impl<'a> Batch<'a> {
-    fn new<M>(
+    fn new<M: Message>(
         items: &[(&'a PublicKey, &M, &EncodedPoint)],
-        to_point: impl Fn(&M) -> G1,
         rng: &mut impl CryptoRng,
     ) -> Self {
+        Self::on(Backend::for_items(items.len()), items, rng)
+    }
+
+    fn on<M: Message>(
+        backend: Backend,
+        items: &[(&'a PublicKey, &M, &EncodedPoint)],
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let decoded =
+            M::screen(backend, items.iter().map(|item| CurvePoint::decode(item.2)).collect());
+        let (mut indices, malformed): (Vec<_>, _) =
+            (0..items.len()).partition(|&i| decoded[i].is_some());
+        let key_of = |index: &usize| &items[*index].0.encoded;
+        indices.sort_by_key(key_of);
+
+        let messages: Vec<_> = indices.iter().map(|&index| items[index].1).collect();
+        let signatures = indices.iter().filter_map(|&index| decoded[index]).collect();
+        let [messages, signatures] = M::columns(backend, &messages, signatures);
         // The caller's generator may cost a system call for each draw.
         let mut rng = ChaCha20Rng::from_rng(rng);
-        let key_of = |index: &usize| &items[*index].0.encoded;
-        let mut order: Vec<usize> = (0..items.len()).collect();
-        order.sort_by_key(key_of);
+        let weights: Vec<_> = indices.iter().map(|_| rng.next_u64().max(1)).collect();
 
-        let mut batch = Self::default();
-        for same_key in order.chunk_by(|a, b| key_of(a) == key_of(b)) {
-            let start = batch.indices.len();
-            for &index in same_key {
-                let (_, message, signature) = items[index];
-                let Some(signature) = G1::decode(signature) else {
-                    batch.malformed.push(index);
-                    continue;
-                };
-                batch.indices.push(index);
-                batch.messages.push(to_point(message));
-                batch.signatures.push(signature);
-                batch.weights.push(rng.next_u64().max(1).to_le_bytes());
-            }
-            let rows = start..batch.indices.len();
-            if !rows.is_empty() {
-                batch.runs.push(batch.run(&items[same_key[0]].0.point, rows));
-            }
+        let mut ranges: Vec<Range<usize>> = Vec::new();
+        for same_key in indices.chunk_by(|a, b| key_of(a) == key_of(b)) {
+            let start = ranges.last().map_or(0, |before| before.end);
+            ranges.push(start..start + same_key.len());
         }
-        batch
+        let sums = messages.vartime_sums(&ranges, &weights);
+        let run = |(rows, message_sum): (Range<usize>, G1)| Run {
+            key: &items[indices[rows.start]].0.point,
+            rows,
+            message_sum,
+        };
+        let runs = ranges.into_iter().zip(sums).map(run).collect();
+        Self { indices, messages, signatures, weights, runs, malformed }
     }
 
     fn all_valid(&self) -> bool {
@@ -168,15 +216,13 @@ impl<'a> Batch<'a> {
     }
 
     fn run<'k>(&self, key: &'k G2, rows: Range<usize>) -> Run<'k> {
-        let message_sum =
-            G1::vartime_sum(&self.messages[rows.clone()], &self.weights[rows.clone()]);
+        let message_sum = self.messages.vartime_sums(slice::from_ref(&rows), &self.weights)[0];
         Run { key, rows, message_sum }
     }
 
     /// The defect of the weighted sum of adjacent runs.
     fn defect(&self, runs: &[Run]) -> Defect {
-        let rows = rows_of(runs);
-        let signature_sum = G1::vartime_sum(&self.signatures[rows.clone()], &self.weights[rows]);
+        let signature_sum = self.signatures.vartime_sums(&[rows_of(runs)], &self.weights)[0];
         Defect::of(&signature_sum, runs.iter().map(|run| (&run.message_sum, run.key)))
     }
 }

@@ -2,37 +2,47 @@
 
 use std::fmt;
 
-use super::curve::{G1, Scalar};
+use super::backend::{Backend, Checked};
+use super::curve::{CurvePoint, G1, Scalar};
 use super::{EncodedPoint, SecretKey};
 
 /// A point that is safe to multiply by a key share: it is in G1 and is not infinity.
 ///
 /// Signing a point with a part of small order would leak the share modulo that order.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct BlindedMessage(pub(super) G1);
+#[derive(Clone, Copy)]
+pub struct BlindedMessage(pub(super) Checked);
 
 impl BlindedMessage {
     /// Checks a point that came from outside.
     pub fn decode(encoded: &EncodedPoint) -> Option<Self> {
-        G1::decode(encoded).map(Self)
+        G1::decode(encoded).map(|point| Self(point.into()))
     }
 
     /// [`Self::decode`] for many points.
     pub fn decode_all(encoded: &[EncodedPoint]) -> Vec<Option<Self>> {
-        encoded.iter().map(Self::decode).collect()
+        let points: Vec<_> = encoded.iter().map(CurvePoint::decode).collect();
+        Backend::for_items(points.len()).check(&points).into_iter().map(|p| p.map(Self)).collect()
     }
 
     /// The sum of `parts`, unless it is infinity. Nobody can unblind a signature on it, but it
     /// costs a guardian as much as any other and a benchmark far less.
     pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
-        G1::sum(parts.into_iter().map(|part| &part.0)).map(Self)
+        G1::sum(parts.into_iter().map(|part| &part.0.point)).map(|sum| Self(sum.into()))
     }
 
     /// The point as it travels.
     pub fn encode(&self) -> EncodedPoint {
-        self.0.encode()
+        self.0.point.encode()
     }
 }
+
+impl PartialEq for BlindedMessage {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.point == other.0.point
+    }
+}
+
+impl Eq for BlindedMessage {}
 
 impl fmt::Debug for BlindedMessage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -52,7 +62,7 @@ impl Blinding {
 
     /// Hides `message`. The result is a uniform point, whatever the message.
     pub fn blind(&self, message: &[u8; 32]) -> BlindedMessage {
-        BlindedMessage(G1::hash(message).mul(&self.0))
+        BlindedMessage(G1::hash(message).mul(&self.0).into())
     }
 
     /// Turns a signature on the blinded message into one on the message.
@@ -71,5 +81,11 @@ impl fmt::Debug for Blinding {
 
 /// Signs each message with the key beside it, in time that does not depend on the keys.
 pub fn sign_all(items: &[(&SecretKey, &BlindedMessage)]) -> Vec<EncodedPoint> {
-    items.iter().map(|(key, message)| message.0.mul(&key.0).encode()).collect()
+    let items: Vec<_> = items.iter().map(|(key, message)| (&key.0, &message.0)).collect();
+    Backend::for_items(items.len()).multiply(&items).iter().map(G1::encode).collect()
+}
+
+/// Signs one message by blst, whichever back end [`sign_all`] uses. A way to check that one.
+pub fn sign_plainly(key: &SecretKey, message: &BlindedMessage) -> EncodedPoint {
+    message.0.point.mul(&key.0.scalar).encode()
 }

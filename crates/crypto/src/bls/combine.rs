@@ -6,6 +6,7 @@
 //! at most one full multiplication, instead of t.
 
 use super::EncodedPoint;
+use super::backend::{Backend, Multiplier};
 use super::curve::{CurvePoint, Scalar};
 
 /// Combines the shares of one set of guardians.
@@ -13,7 +14,7 @@ use super::curve::{CurvePoint, Scalar};
 pub struct Combiner {
     numerators: Vec<i128>,
     /// Absent if the denominator is one, as it is for the first t guardians.
-    inverse_denominator: Option<Scalar>,
+    inverse_denominator: Option<Multiplier>,
 }
 
 /// A share that is on the curve. Nothing else is known of it, not even its subgroup.
@@ -43,7 +44,7 @@ impl Combiner {
         Some(Self {
             numerators: numerators.iter().map(|numerator| numerator / common).collect(),
             inverse_denominator: (denominator != 1)
-                .then(|| Scalar::reduce_nonzero(&denominator.to_be_bytes()).invert()),
+                .then(|| Scalar::reduce_nonzero(&denominator.to_be_bytes()).invert().into()),
         })
     }
 
@@ -53,25 +54,31 @@ impl Combiner {
     /// missing. A result that verifies is the one right signature, but it does not vouch for the
     /// shares, whose errors may have cancelled.
     pub fn combine_all(&self, items: &[&[EncodedPoint]]) -> Vec<Option<EncodedPoint>> {
-        let combine = |shares: &&[EncodedPoint]| {
-            self.combine(&Share::decode_all(shares).into_iter().collect::<Option<Vec<_>>>()?)
+        let decode = |shares: &&[EncodedPoint]| {
+            Share::decode_all(shares).into_iter().collect::<Option<Vec<_>>>().unwrap_or_default()
         };
-        items.iter().map(combine).collect()
+        let decoded: Vec<_> = items.iter().map(decode).collect();
+        self.combine_decoded(&decoded.iter().map(Vec::as_slice).collect::<Vec<_>>())
     }
 
     /// [`Self::combine_all`], for a caller that has another use for the decoded shares.
     pub fn combine_decoded(&self, items: &[&[Share]]) -> Vec<Option<EncodedPoint>> {
-        items.iter().map(|shares| self.combine(shares)).collect()
-    }
+        let backend = Backend::for_items(items.len());
+        let is_whole = |shares: &[Share]| shares.len() == self.numerators.len();
+        let whole = items.iter().copied().filter(|shares| is_whole(shares));
+        let mut sums = backend.vartime_row_sums(&points(whole), &self.numerators).into_iter();
+        let sums: Vec<_> =
+            items.iter().map(|shares| is_whole(shares).then(|| sums.next())?).collect();
 
-    fn combine(&self, shares: &[Share]) -> Option<EncodedPoint> {
-        if shares.len() != self.numerators.len() {
-            return None;
-        }
         // One subgroup check serves for all shares: a part of small order has either vanished
         // from the sum, doing no harm, or fails here.
-        let sum = sum(shares, &self.numerators).check()?;
-        Some(self.inverse_denominator.as_ref().map_or(sum, |inverse| sum.mul(inverse)).encode())
+        let sums = backend.check(&sums);
+        let Some(inverse) = &self.inverse_denominator else {
+            return sums.iter().map(|sum| sum.map(|sum| sum.point.encode())).collect();
+        };
+        let work: Vec<_> = sums.iter().flatten().map(|sum| (inverse, sum)).collect();
+        let mut products = backend.multiply(&work).into_iter();
+        sums.iter().map(|sum| sum.and_then(|_| Some(products.next()?.encode()))).collect()
     }
 }
 
@@ -101,9 +108,22 @@ impl Parity {
 
     /// Whether `shares`, one from each signer and all of one message, lie on one polynomial.
     pub fn holds(&self, shares: &[Share]) -> bool {
-        let runs = shares.windows(self.checks[0].len());
-        runs.len() == self.checks.len()
-            && runs.zip(&self.checks).all(|(run, check)| sum(run, check).is_infinity())
+        shares.len() == self.signers() && self.first_failure(shares).is_none()
+    }
+
+    /// The first message for which [`Self::holds`] fails, given all shares of each in turn.
+    pub fn first_failure(&self, shares: &[Share]) -> Option<usize> {
+        let rows = shares.chunks_exact(self.signers());
+        let backend = Backend::for_items(rows.len());
+        let failure = |(start, check): (usize, &Vec<i128>)| {
+            let runs = points(rows.clone().map(|row| &row[start..start + check.len()]));
+            backend.vartime_row_sums(&runs, check).iter().position(|sum| !sum.is_infinity())
+        };
+        self.checks.iter().enumerate().filter_map(failure).min()
+    }
+
+    fn signers(&self) -> usize {
+        self.checks[0].len() + self.checks.len() - 1
     }
 }
 
@@ -129,9 +149,8 @@ fn lagrange(signers: &[u8], n: usize) -> Option<(Vec<i128>, i128)> {
     Some((present.iter().map(numerator).collect(), absent.iter().product()))
 }
 
-fn sum(shares: &[Share], coefficients: &[i128]) -> CurvePoint {
-    let points: Vec<_> = shares.iter().map(|share| share.0).collect();
-    CurvePoint::vartime_sum(&points, coefficients)
+fn points<'a>(rows: impl Iterator<Item = &'a [Share]>) -> Vec<CurvePoint> {
+    rows.flatten().map(|share| share.0).collect()
 }
 
 fn binomial(n: i128, k: i128) -> i128 {

@@ -16,6 +16,9 @@ use zeroize::{Zeroize, Zeroizing};
 
 use super::{CompressedPoint, DST, EncodedKey, EncodedPoint};
 
+/// The curve's parameter is minus this. The group's order is Z⁴ − Z² + 1.
+pub const Z: u64 = 0xd201_0000_0001_0000;
+
 /// An integer modulo the group order. Its arithmetic takes constant time.
 #[derive(Clone)]
 pub struct Scalar(blst_fr);
@@ -69,6 +72,13 @@ impl Scalar {
         result
     }
 
+    pub fn negate(&self) -> Self {
+        let mut negative = Self(blst_fr::default());
+        // SAFETY: references only.
+        unsafe { blst_fr_cneg(&mut negative.0, &self.0, true) };
+        negative
+    }
+
     pub fn invert(&self) -> Self {
         let mut inverse = Self(blst_fr::default());
         // SAFETY: references only.
@@ -100,7 +110,7 @@ impl Drop for Scalar {
 
 /// A point on the curve that contains G1. It may have a part of small order.
 #[derive(Clone, Copy)]
-pub struct CurvePoint(blst_p1_affine);
+pub struct CurvePoint(pub blst_p1_affine);
 
 impl CurvePoint {
     /// Reads the one uncompressed encoding of any point but infinity.
@@ -185,6 +195,15 @@ impl CurvePoint {
 pub struct G1(blst_p1_affine);
 
 impl G1 {
+    /// For a back end that has checked or made the point itself.
+    pub fn trust(point: CurvePoint) -> Self {
+        Self(point.0)
+    }
+
+    pub fn widen(&self) -> CurvePoint {
+        CurvePoint(self.0)
+    }
+
     pub fn decode(encoded: &EncodedPoint) -> Option<Self> {
         CurvePoint::decode(encoded)?.check()
     }
@@ -226,9 +245,13 @@ impl G1 {
         Some(Self(to_affine(&sum))).filter(|sum| !sum.is_infinity())
     }
 
-    /// `Σ weight · point`, for little-endian weights.
-    pub fn vartime_sum(points: &[Self], weights: &[[u8; 8]]) -> Self {
+    /// `Σ weight · point`.
+    pub fn vartime_sum(points: &[Self], weights: &[u64]) -> Self {
         assert_eq!(points.len(), weights.len());
+        // blst's tables go wrong on infinity.
+        let finite = points.iter().zip(weights).filter(|(point, _)| !point.is_infinity());
+        let (points, weights): (Vec<Self>, Vec<_>) =
+            finite.map(|(p, w)| (p, w.to_le_bytes())).unzip();
         let mut sum = blst_p1::default();
         if !points.is_empty() {
             // To blst, a pointer followed by null means one contiguous array.

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::backend::Multiplier;
 use super::curve::{Defect, G1, G2, Scalar};
 use super::{BlindedMessage, EncodedKey, EncodedPoint};
 
@@ -31,7 +32,7 @@ impl PublicKey {
 
     /// Whether `signature`, a share or a combination of shares, is this key's on `message`.
     pub fn verify_blind(&self, message: &BlindedMessage, signature: &EncodedPoint) -> bool {
-        self.verify_point(&message.0, signature)
+        self.verify_point(&message.0.point, signature)
     }
 
     fn verify_point(&self, message: &G1, signature: &EncodedPoint) -> bool {
@@ -48,28 +49,28 @@ impl fmt::Debug for PublicKey {
 
 /// A guardian's key share, or a whole key from [`deal`](super::deal). It is zeroized when dropped.
 #[derive(Clone)]
-pub struct SecretKey(pub(super) Scalar);
+pub struct SecretKey(pub(super) Multiplier);
 
 impl SecretKey {
     /// Reads a big-endian integer, which must be above zero and below the group order.
     pub fn from_bytes(bytes: &[u8; 32]) -> Option<Self> {
-        Scalar::decode(bytes).map(Self)
+        Scalar::decode(bytes).map(|scalar| Self(scalar.into()))
     }
 
     /// The secret that [`Self::from_bytes`] takes. The caller must zeroize it.
     pub fn to_bytes(&self) -> [u8; 32] {
-        self.0.encode()
+        self.0.scalar.encode()
     }
 
     /// The key that verifies this one's signatures.
     pub fn public(&self) -> PublicKey {
-        let point = G2::mul_generator(&self.0);
+        let point = G2::mul_generator(&self.0.scalar);
         PublicKey { point, encoded: point.encode() }
     }
 
     /// Signs in the open, to prepare notes for tests and benchmarks. Guardians only sign blind.
     pub fn sign_message(&self, message: &[u8; 32]) -> EncodedPoint {
-        G1::hash(message).mul(&self.0).encode()
+        G1::hash(message).mul(&self.0.scalar).encode()
     }
 }
 

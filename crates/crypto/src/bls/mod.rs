@@ -10,18 +10,23 @@
 //! There is one rule for every point that comes from outside: it is canonically encoded, on
 //! the curve, in the prime-order subgroup, and not infinity.
 
+mod backend;
 mod batch;
 mod blind;
 mod combine;
 mod curve;
 mod encoding;
+#[cfg_attr(not(target_arch = "x86_64"), path = "no_ifma.rs")]
+mod ifma;
 mod keys;
+mod recode;
 mod sharing;
 
+pub use backend::backend_name;
 pub use batch::{
     all_valid, all_valid_blind, find_invalid, find_invalid_blind, find_invalid_groups,
 };
-pub use blind::{BlindedMessage, Blinding, sign_all};
+pub use blind::{BlindedMessage, Blinding, sign_all, sign_plainly};
 pub use combine::{Combiner, Parity, Share};
 pub use encoding::{CompressedPoint, EncodedPoint};
 pub use keys::{PublicKey, SecretKey};

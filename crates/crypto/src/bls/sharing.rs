@@ -18,9 +18,11 @@ pub fn deal(n: usize, t: usize, rng: &mut impl CryptoRng) -> (SecretKey, Vec<Sec
     let share_at = |point: usize| {
         let point = Scalar::reduce_nonzero(&point.to_be_bytes());
         let lower = coefficients[..t - 1].iter().rev();
-        SecretKey(lower.fold(coefficients[t - 1].clone(), |sum, next| sum.mul_add(&point, next)))
+        SecretKey(
+            lower.fold(coefficients[t - 1].clone(), |sum, next| sum.mul_add(&point, next)).into(),
+        )
     };
-    (SecretKey(coefficients[0].clone()), (1..=n).map(share_at).collect())
+    (SecretKey(coefficients[0].clone().into()), (1..=n).map(share_at).collect())
 }
 
 /// Whether any `t` of the guardians with these share keys can sign for `whole`, and no fewer.

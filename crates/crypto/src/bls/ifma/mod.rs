@@ -1,0 +1,79 @@
+//! G1 arithmetic on eight points at once, with the 52-bit multiplier of AVX-512 IFMA.
+//!
+//! It takes and returns blst's affine points, and every result is the one that blst would give.
+//! Read `field.rs` first, then `jacobian.rs` and `projective.rs`, then the four algorithms:
+//! `subgroup.rs`, `multiply.rs`, `sums.rs` and `hash.rs`.
+
+#![allow(unsafe_code)]
+
+mod affine;
+mod bound;
+mod constants;
+mod convert;
+mod field;
+mod hash;
+mod jacobian;
+mod limbs;
+mod multiply;
+mod projective;
+mod subgroup;
+mod sums;
+#[cfg(test)]
+mod tests;
+
+use blst::blst_p1_affine;
+
+use super::recode::Digits;
+
+/// Proof that this processor has the instructions. Every `unsafe` below rests on it alone.
+#[derive(Clone, Copy)]
+pub struct Ifma(());
+
+impl Ifma {
+    pub fn detect() -> Option<Self> {
+        let present =
+            is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq");
+        present.then_some(Self(()))
+    }
+
+    /// Z times each point that is in G1, and infinity for each that is not.
+    pub fn check(self, points: &[blst_p1_affine]) -> Vec<blst_p1_affine> {
+        // SAFETY: `self` exists.
+        unsafe { subgroup::check(points) }
+    }
+
+    /// Multiplies in constant time, given each point of G1 and what `check` returned for it.
+    /// Infinity means that this product must be made some other way.
+    pub fn multiply(
+        self,
+        items: &[(blst_p1_affine, blst_p1_affine, &Digits)],
+    ) -> Vec<blst_p1_affine> {
+        // SAFETY: `self` exists.
+        unsafe { multiply::multiply(items) }
+    }
+
+    /// `Σ weight · point` for each strand.
+    pub fn vartime_weighted_sums(
+        self,
+        strands: &[(&[blst_p1_affine], &[u64])],
+    ) -> Vec<blst_p1_affine> {
+        // SAFETY: `self` exists.
+        unsafe { sums::weighted(strands) }
+    }
+
+    /// `Σ coefficient · point` for each row of `coefficients.len()` points.
+    pub fn vartime_row_sums(
+        self,
+        points: &[blst_p1_affine],
+        coefficients: &[i128],
+    ) -> Vec<blst_p1_affine> {
+        // SAFETY: `self` exists.
+        unsafe { sums::rows(points, coefficients) }
+    }
+
+    /// For each message, the point that becomes its hash when the cofactor is cleared.
+    pub fn map(self, messages: &[&[u8; 32]]) -> Option<Vec<blst_p1_affine>> {
+        // SAFETY: `self` exists.
+        unsafe { hash::map(messages) }
+    }
+}

@@ -1,0 +1,277 @@
+//! Every operation against blst. On a processor without IFMA they say so and test nothing.
+//!
+//! `HARBORMINT_FUZZ_ROUNDS=N` makes the random ones run N times as long, from a new seed.
+
+use std::{array, env};
+
+use blst::*;
+use rand_chacha::ChaCha20Rng;
+use rand_core::{Rng, SeedableRng};
+
+use super::{
+    Ifma,
+    affine::store_all,
+    convert::invert_all,
+    field::{Fp, linear},
+    hash,
+};
+use crate::bls::{
+    backend::{Backend, Checked, Column, Multiplier},
+    curve::{CurvePoint, G1, Scalar, Z},
+};
+
+const BLST: Backend = Backend(None);
+
+fn repeat(test: impl Fn(Ifma, &mut ChaCha20Rng)) {
+    let Some(ifma) = Ifma::detect() else { return eprintln!("this processor has no IFMA") };
+    let rounds = env::var("HARBORMINT_FUZZ_ROUNDS").ok().map(|rounds| rounds.parse().unwrap());
+    let first = rounds.map_or(0, |_: u64| u64::from(std::process::id()) << 32);
+    for seed in first..first + rounds.unwrap_or(2) {
+        println!("seed {seed}");
+        test(ifma, &mut ChaCha20Rng::seed_from_u64(seed));
+    }
+}
+
+fn unary(op: unsafe extern "C" fn(*mut blst_fp, *const blst_fp), a: blst_fp) -> blst_fp {
+    let mut result = blst_fp::default();
+    // SAFETY: references only.
+    unsafe { op(&mut result, &a) };
+    result
+}
+
+fn binary(
+    op: unsafe extern "C" fn(*mut blst_fp, *const blst_fp, *const blst_fp),
+    a: blst_fp,
+    b: blst_fp,
+) -> blst_fp {
+    let mut result = blst_fp::default();
+    // SAFETY: references only.
+    unsafe { op(&mut result, &a, &b) };
+    result
+}
+
+fn integer(big_endian: &[u8]) -> blst_fp {
+    let mut element = blst_fp::default();
+    // SAFETY: the pointer and the length come from one slice.
+    unsafe { blst_fp_from_be_bytes(&mut element, big_endian.as_ptr(), big_endian.len()) };
+    element
+}
+
+fn bytes<const N: usize>(rng: &mut impl Rng) -> [u8; N] {
+    array::from_fn(|_| rng.next_u32() as u8)
+}
+
+/// Random, or near 0 or p, or such that the limbs of our form are runs of zeros and ones.
+fn element(rng: &mut impl Rng) -> blst_fp {
+    let magnitude = match rng.next_u32() % 3 {
+        0 => integer(&bytes::<64>(rng)),
+        1 => integer(&[rng.next_u32() as u8 % 3]),
+        _ => {
+            let runs = bytes::<6>(rng).map(|byte| [if byte & 1 == 1 { 0xff } else { 0 }; 8]);
+            let radix = integer(&array::from_fn::<_, 53, _>(|i| u8::from(i == 0)));
+            binary(blst_fp_mul, integer(&runs.as_flattened()[1..]), unary(blst_fp_inverse, radix))
+        }
+    };
+    if rng.next_u32() & 1 == 1 {
+        magnitude
+    } else {
+        binary(blst_fp_sub, blst_fp::default(), magnitude)
+    }
+}
+
+fn any_point(rng: &mut impl Rng) -> CurvePoint {
+    loop {
+        let x = integer(&bytes::<64>(rng));
+        let yy = binary(blst_fp_add, binary(blst_fp_mul, unary(blst_fp_sqr, x), x), integer(&[4]));
+        let mut y = blst_fp::default();
+        // SAFETY: references only.
+        if unsafe { blst_fp_sqrt(&mut y, &yy) } {
+            return CurvePoint(blst_p1_affine { x, y });
+        }
+    }
+}
+
+fn times(point: CurvePoint, factor: i128) -> CurvePoint {
+    CurvePoint::vartime_sum(&[point], &[factor])
+}
+
+/// Members, infinity, points of each small order and their sums with members, twins and opposites.
+fn awkward_points(rng: &mut impl Rng, len: usize) -> Vec<CurvePoint> {
+    let mut points = vec![G1::hash(&bytes(rng)).widen()];
+    while points.len() < len {
+        let (member, last) = (G1::hash(&bytes(rng)).widen(), points[points.len() - 1]);
+        let choice = rng.next_u32() % 10;
+        let order = [3, 11, 10_177, 859_267, 52_437_899][rng.next_u32() as usize % 5];
+        let mut small = || {
+            // The group's order is Z²·Z² − Z² + 1, and every small order divides Z + 1.
+            let (point, z) = (any_point(rng), i128::from(Z));
+            let zz = times(times(point, z), z);
+            let torsion =
+                CurvePoint::vartime_sum(&[times(times(zz, z), z), zz, point], &[1, -1, 1]);
+            times(torsion, (z + 1) / order)
+        };
+        points.push(match choice {
+            0 => CurvePoint(blst_p1_affine::default()),
+            1 => last,
+            2 => times(last, -1),
+            3 => small(),
+            4 => CurvePoint::vartime_sum(&[member, small()], &[1, 1]),
+            5 => any_point(rng),
+            _ => member,
+        });
+    }
+    points
+}
+
+#[test]
+fn the_field_agrees_with_blst() {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn compare(a: [blst_fp; 8], b: [blst_fp; 8]) {
+        let each = |op| array::from_fn(|lane| binary(op, a[lane], b[lane]));
+        // Multiples of p make them about as large as any formula does, and change nothing.
+        let (x, y) = (linear!(1 * Fp::load(a); + 1000 p), linear!(1 * Fp::load(b); + 1000 p));
+        assert_eq!(x.store(), a);
+        assert_eq!(x.mul(&y).store(), each(blst_fp_mul));
+        assert_eq!(x.square().store(), a.map(|a| unary(blst_fp_sqr, a)));
+        assert_eq!(
+            x.mul_add(&y, &y, &x).store(),
+            each(blst_fp_mul).map(|p| binary(blst_fp_add, p, p))
+        );
+        assert_eq!(linear!(1 * x, -1 * Fp::load(b); + 2 p).store(), each(blst_fp_sub));
+        assert_eq!(x.square().root().square().store(), x.square().store());
+
+        let mut inverses = [x, y];
+        let zeros = invert_all(&mut inverses);
+        for lane in 0..8 {
+            let is_zero = a[lane] == blst_fp::default();
+            assert_eq!(zeros[0] >> lane & 1 == 1, is_zero);
+            assert!(is_zero || inverses[0].store()[lane] == unary(blst_fp_inverse, a[lane]));
+        }
+    }
+    repeat(|_, rng| {
+        for _ in 0..1000 {
+            // SAFETY: `repeat` has found the instructions.
+            unsafe { compare(array::from_fn(|_| element(rng)), array::from_fn(|_| element(rng))) };
+        }
+    });
+}
+
+#[test]
+fn the_subgroup_check_agrees_with_blst() {
+    repeat(|ifma, rng| {
+        let len = 200 + rng.next_u32() as usize % 8;
+        let points: Vec<_> = awkward_points(rng, len).into_iter().map(Some).chain([None]).collect();
+        let verdicts = |backend: Backend| -> Vec<_> {
+            backend.check(&points).iter().map(|checked| checked.map(|c| c.point.encode())).collect()
+        };
+        assert_eq!(verdicts(Backend(Some(ifma))), verdicts(BLST));
+        assert!((50..170).contains(&verdicts(BLST).iter().flatten().count()));
+    });
+}
+
+#[test]
+fn products_agree_with_blst_for_edge_and_random_keys() {
+    repeat(|ifma, rng| {
+        let number = |n: u64| Scalar::reduce_nonzero(&n.to_be_bytes());
+        let mut scalars: Vec<_> = (0..100).map(|_| Scalar::random(rng)).collect();
+        // In base Z, with each part at an edge.
+        for _ in 0..60 {
+            let mut part = || [1, 2, 3, 1 << 63, Z - 2, Z - 1, Z][rng.next_u32() as usize % 7];
+            let parts = (0..part() % 4).map(|_| number(part()));
+            let scalar = parts.fold(number(1), |sum, part| sum.mul_add(&number(Z), &part));
+            scalars.extend([scalar.negate(), scalar]);
+        }
+        let multipliers: Vec<Multiplier> = scalars.into_iter().map(Into::into).collect();
+        let points: Vec<_> =
+            multipliers.iter().map(|_| Some(G1::hash(&bytes(rng)).widen())).collect();
+        let mut checked: Vec<_> =
+            Backend(Some(ifma)).check(&points).into_iter().flatten().collect();
+        checked.iter_mut().step_by(5).for_each(|checked| *checked = Checked::from(checked.point));
+        let items: Vec<_> = multipliers.iter().zip(&checked).collect();
+        assert!(Backend(Some(ifma)).multiply(&items) == BLST.multiply(&items));
+    });
+}
+
+/// Otherwise a back end that always gave up, and left the work to blst, would pass the test above.
+#[test]
+fn random_keys_meet_no_exceptional_addition() {
+    repeat(|ifma, rng| {
+        let point = G1::hash(&bytes(rng)).widen().0;
+        let times_z = ifma.check(&[point])[0];
+        let digits: Vec<_> =
+            (0..200).map(|_| crate::bls::recode::Digits::new(&Scalar::random(rng))).collect();
+        let items: Vec<_> = digits.iter().map(|digits| (point, times_z, digits)).collect();
+        assert!(
+            ifma.multiply(&items).into_iter().all(|product| !CurvePoint(product).is_infinity())
+        );
+    });
+}
+
+#[test]
+fn sums_of_awkward_points_agree_with_blst() {
+    repeat(|ifma, rng| {
+        let points = awkward_points(rng, 420);
+        let edges = [0, 1, 7, 8, u64::MAX, 0x8888_8888_8888_8888, 0x7777_7777_7777_7778];
+        let weight = |_| *edges.get(rng.next_u32() as usize % 14).unwrap_or(&rng.next_u64());
+        let weights: Vec<_> = (0..points.len()).map(weight).collect();
+        let cut = 10 + rng.next_u32() as usize % 400;
+        for ranges in
+            [&[0..0, 0..1, 1..10, 10..cut, cut..420][..], &[cut..cut + 3, 0..0], &[0..0, 5..5]]
+        {
+            let sums =
+                |backend: Backend| backend.points(points.clone()).vartime_sums(ranges, &weights);
+            assert!(sums(Backend(Some(ifma))) == sums(BLST));
+        }
+        for coefficients in [&[1, 1][..], &[1, -1], &[5, -10, 10, -5, 1], &[0, 3, i128::MAX]] {
+            let sums = |backend: Backend| -> Vec<_> {
+                backend
+                    .vartime_row_sums(&points[..90], coefficients)
+                    .iter()
+                    .map(|sum| sum.0)
+                    .collect()
+            };
+            assert_eq!(sums(Backend(Some(ifma))), sums(BLST));
+        }
+    });
+}
+
+#[test]
+fn hashes_agree_with_blst() {
+    repeat(|ifma, rng| {
+        let messages: Vec<[u8; 32]> = (0..260 + rng.next_u32() % 8).map(|_| bytes(rng)).collect();
+        let Column::Mapped(_, mapped) = Backend(Some(ifma)).hashes(&Vec::from_iter(&messages))
+        else {
+            panic!("the work was left to blst");
+        };
+        assert!(BLST.clear_cofactors(&mapped) == Vec::from_iter(messages.iter().map(G1::hash)));
+    });
+}
+
+#[test]
+fn edge_elements_are_mapped_as_by_blst_or_not_at_all() {
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn compare(u: blst_fp, v: blst_fp) {
+        let Some(mapped) = hash::from_elements(&[Fp::load([u; 8]), Fp::load([v; 8])]) else {
+            let zero = blst_fp::default();
+            return assert!(
+                u == zero || v == zero || unary(blst_fp_sqr, u) == unary(blst_fp_sqr, v)
+            );
+        };
+        let (mut point, mut expected) = (blst_p1::default(), blst_p1_affine::default());
+        // SAFETY: references only.
+        unsafe {
+            blst_map_to_g1(&mut point, &u, &v);
+            blst_p1_to_affine(&mut expected, &point);
+        }
+        assert_eq!(
+            BLST.clear_cofactors(&[CurvePoint(store_all(&mapped, 1)[0])])[0].widen().0,
+            expected
+        );
+    }
+    repeat(|_, rng| {
+        for _ in 0..200 {
+            // SAFETY: `repeat` has found the instructions.
+            unsafe { compare(element(rng), element(rng)) };
+        }
+    });
+}
