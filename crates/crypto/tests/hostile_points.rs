@@ -71,6 +71,10 @@ fn with_unreduced_x(point: &EncodedPoint) -> Option<EncodedPoint> {
     Some(unreduced(point, 0)).filter(|point| point.0[0] >> 5 == 0)
 }
 
+fn with_small_parts(valid: &EncodedPoint) -> [EncodedPoint; 3] {
+    [order_three(), -order_three(), torsion()].map(|part| plus(valid, part))
+}
+
 /// Encodings close to `valid` that are no member of the group.
 fn invalid_points(valid: &EncodedPoint) -> Vec<EncodedPoint> {
     let flip = |flag: u8| {
@@ -93,10 +97,9 @@ fn invalid_points(valid: &EncodedPoint) -> Vec<EncodedPoint> {
         flip(COMPRESSED),
         flip(INFINITY),
         encode(order_three()),
-        plus(valid, order_three()),
-        plus(valid, -order_three()),
-        plus(valid, torsion()),
+        encode(torsion()),
     ];
+    points.extend(with_small_parts(valid));
     points.extend(with_unreduced_x(valid));
     points
 }
@@ -121,6 +124,11 @@ impl Notes {
 
     /// Asserts that every kind of check refuses exactly the items `expected`.
     fn assert_invalid(&self, expected: &[usize], rng: &mut ChaCha20Rng) {
+        self.assert_verdicts(expected, expected, rng);
+    }
+
+    /// The same, where the checks of notes refuse other items than those of blind signatures.
+    fn assert_verdicts(&self, as_notes: &[usize], expected: &[usize], rng: &mut ChaCha20Rng) {
         let open: Vec<_> = (self.keys.iter().cycle().zip(&self.messages).zip(&self.signatures))
             .map(|((key, message), signature)| (key, message, signature))
             .collect();
@@ -129,17 +137,17 @@ impl Notes {
         let blind: Vec<_> =
             open.iter().zip(&points).map(|(item, point)| (item.0, point, item.2)).collect();
 
-        assert_eq!(bls::find_invalid(&open, rng), expected);
+        assert_eq!(bls::find_invalid(&open, rng), as_notes);
         let groups: Vec<_> = (0..open.len()).map(|index| index / 3).collect();
-        let mut spoiled: Vec<_> = expected.iter().map(|index| groups[*index]).collect();
+        let mut spoiled: Vec<_> = as_notes.iter().map(|index| groups[*index]).collect();
         spoiled.dedup();
         assert_eq!(bls::find_invalid_groups(&open, &groups, rng), spoiled);
         assert_eq!(bls::find_invalid_blind(&blind, rng), expected);
-        assert_eq!(bls::all_valid(&open, rng), expected.is_empty());
+        assert_eq!(bls::all_valid(&open, rng), as_notes.is_empty());
         assert_eq!(bls::all_valid_blind(&blind, rng), expected.is_empty());
         for index in (0..open.len()).filter(|index| *index < 4 || expected.contains(index)) {
             let (key, message, signature) = open[index];
-            assert_eq!(key.verify(message, signature), !expected.contains(&index));
+            assert_eq!(key.verify(message, signature), !as_notes.contains(&index));
             assert_eq!(key.verify_blind(&points[index], signature), !expected.contains(&index));
         }
     }
@@ -154,10 +162,11 @@ fn an_invalid_point_is_never_signed_unblinded_or_accepted() {
     assert_eq!(BlindedMessage::decode(&valid).unwrap().encode(), valid);
     for point in invalid_points(&valid) {
         assert_eq!(BlindedMessage::decode(&point), None, "{point}");
-        assert_eq!(BlindedMessage::decode_all(&[point]), [None]);
+        assert_eq!(BlindedMessage::decode_all(&[point; 9]), [None; 9]);
         assert_eq!(Blinding::from_seed(&[1; 64]).unblind(&point), None);
         notes.signatures[index] = point;
-        notes.assert_invalid(&[index], &mut rng());
+        let is_a_note = with_small_parts(&valid).contains(&point);
+        notes.assert_verdicts(&[index][..usize::from(!is_a_note)], &[index], &mut rng());
     }
 }
 
@@ -178,11 +187,21 @@ fn compressing_agrees_with_another_library_and_repairs_nothing() {
 }
 
 #[test]
-fn a_part_of_order_three_is_refused_whatever_the_weights() {
+fn a_part_of_order_three_gets_the_same_verdict_whatever_the_weights() {
     let (mut notes, mut rng) = (Notes::new(2, 1), rng());
     notes.signatures[1] = plus(&notes.signatures[1], order_three());
     for _ in 0..30 {
-        notes.assert_invalid(&[1], &mut rng);
+        notes.assert_verdicts(&[], &[1], &mut rng);
+    }
+}
+
+/// The tests in this file use the fastest back end. This runs them all again on the other.
+#[test]
+fn plain_blst_gives_the_same_verdicts() {
+    if bls::backend_name() != "blst" {
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = again.env("HARBORMINT_CURVE", "blst").output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
     }
 }
 
@@ -251,7 +270,9 @@ fn combining_a_share_with_a_small_order_part_gives_the_right_signature_or_none()
             for point in invalid_points(&honest[liar]) {
                 let mut shares = honest.clone();
                 shares[liar] = point;
-                match combiner.combine_all(&[&shares])[0] {
+                let alone = combiner.combine_all(&[&shares])[0];
+                assert_eq!(combiner.combine_all(&[&shares, &honest]), [alone, Some(right)]);
+                match alone {
                     Some(signature) if signature == right => survived += 1,
                     Some(signature) => panic!("{point} led to {signature}"),
                     None => refused += 1,

@@ -1,8 +1,9 @@
 //! Checking many signatures with one pairing for each key.
 //!
 //! Signatures are summed with secret random weights, so that errors cannot be made to cancel: a
-//! bad sum passes with probability 2⁻⁶⁴. Each signature's subgroup is checked on its own, because
-//! in a sum a part of order 3 vanishes one time in three.
+//! bad sum passes with probability 2⁻⁶⁴. Both sums are multiplied by the cofactor, which wipes out
+//! a part of small order whatever the weights. Merely checking a sum's subgroup would not do: a
+//! part of order 3 vanishes from it one time in three, and guardians would disagree.
 //!
 //! A failed batch is halved, first between keys and then within one. Only the left half needs a
 //! pairing, since the right half's defect is what remains of the whole's. So one bad item in n
@@ -76,14 +77,14 @@ trait Message {
 }
 
 impl Message for [u8; 32] {
-    type Signature = G1;
+    type Signature = CurvePoint;
 
-    fn screen(backend: Backend, points: Vec<Option<CurvePoint>>) -> Vec<Option<G1>> {
-        BlindedMessage::screen(backend, points)
+    fn screen(_: Backend, points: Vec<Option<CurvePoint>>) -> Vec<Option<CurvePoint>> {
+        points
     }
 
-    fn columns(backend: Backend, messages: &[&Self], signatures: Vec<G1>) -> [Column; 2] {
-        [backend.hashes(messages), Column::Members(backend, signatures)]
+    fn columns(backend: Backend, messages: &[&Self], signatures: Vec<CurvePoint>) -> [Column; 2] {
+        [backend.hashes(messages), backend.points(signatures)]
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use super::backend::Multiplier;
-use super::curve::{Defect, G1, G2, Scalar};
+use super::backend::{Backend, Multiplier};
+use super::curve::{CurvePoint, Defect, G1, G2, Scalar};
 use super::{BlindedMessage, EncodedKey, EncodedPoint};
 
 /// The public side of a mint key or of a key share. It is in G2 and is not infinity.
@@ -25,19 +25,22 @@ impl PublicKey {
         self.encoded
     }
 
-    /// Whether `signature` is this key's standard BLS signature on `message`.
+    /// Whether `signature` is this key's standard BLS signature on `message`, give or take a
+    /// point of small order.
     pub fn verify(&self, message: &[u8; 32], signature: &EncodedPoint) -> bool {
-        self.verify_point(&G1::hash(message), signature)
+        CurvePoint::decode(signature).is_some_and(|signature| {
+            let cleared = Backend(None).clear_cofactors(&[G1::hash(message).widen(), signature]);
+            self.signs(&cleared[0], &cleared[1])
+        })
     }
 
     /// Whether `signature`, a share or a combination of shares, is this key's on `message`.
     pub fn verify_blind(&self, message: &BlindedMessage, signature: &EncodedPoint) -> bool {
-        self.verify_point(&message.0.point, signature)
+        G1::decode(signature).is_some_and(|signature| self.signs(&message.0.point, &signature))
     }
 
-    fn verify_point(&self, message: &G1, signature: &EncodedPoint) -> bool {
-        G1::decode(signature)
-            .is_some_and(|signature| Defect::of(&signature, [(message, &self.point)]).is_none())
+    fn signs(&self, message: &G1, signature: &G1) -> bool {
+        Defect::of(signature, [(message, &self.point)]).is_none()
     }
 }
 

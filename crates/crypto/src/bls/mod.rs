@@ -7,8 +7,10 @@
 //!
 //! What remains, `k·H(m)`, is a standard BLS signature in the suite [`DST`].
 //!
-//! There is one rule for every point that comes from outside: it is canonically encoded, on
-//! the curve, in the prime-order subgroup, and not infinity.
+//! Every point from outside must be canonically encoded, on the curve and not infinity. Blinded
+//! messages and shares must also be in the prime-order subgroup. A finished signature is judged
+//! with its cofactor cleared instead, which a batch can do once for all. So adding a point of
+//! small order leaves it valid, and gains nothing: a note is spent by its serial.
 
 mod backend;
 mod batch;
