@@ -23,8 +23,8 @@ mod tests {
     fn reads_numbers_and_names_and_nothing_else() {
         assert!(matches!(parse("10.0.0.1:7000"), Ok(Ingress::Socket(_))));
         assert!(matches!(parse("[::1]:7000"), Ok(Ingress::Socket(_))));
-        assert!(matches!(parse("node0:7000"), Ok(Ingress::Dns { port: 7000, .. })));
-        for bad in ["", "node0", ":7000", "node0:", "node0:70000", "http://node0:7000", "::1:70"] {
+        assert!(matches!(parse("alpha:7000"), Ok(Ingress::Dns { port: 7000, .. })));
+        for bad in ["", "alpha", ":7000", "alpha:", "alpha:70000", "http://alpha:7000", "::1:70"] {
             assert!(parse(bad).is_err(), "{bad}");
         }
     }
