@@ -61,7 +61,8 @@ pub(crate) async fn run<E: Runtime>(
         match chore {
             Chore::Shares(accepted) => {
                 let keys = guardian.keys.clone();
-                let answers = guardian.spare(move |_| sign::sign(&keys, accepted.iter())).await;
+                let answers =
+                    guardian.spare(move |rng| sign::sign(&keys, accepted.iter(), rng)).await;
                 answers.into_iter().for_each(|answer| outbox.state(answer));
             }
             Chore::Deposit(transfer) => {

@@ -7,6 +7,7 @@ use std::{borrow::Cow, sync::Arc};
 use harbormint_crypto::bls::{self, BlindedMessage};
 use harbormint_ledger::Accepted;
 use harbormint_protocol::{GuardianKeys, Shares, Statement, Verified};
+use rand_core::Rng;
 
 use crate::{
     Runtime, guardian::Guardian, limits::SIGN_OUTPUTS_TARGET, metrics::Stage, reply::Outbox,
@@ -25,8 +26,8 @@ pub(crate) async fn release<E: Runtime>(guardian: &Arc<Guardian<E>>, awaited: Ve
         let guardian = guardian.clone();
         guardian.context.child("sign").spawn(|_| async move {
             let keys = guardian.keys.clone();
-            let work = move |_: &mut _| {
-                let answers = sign(&keys, job.iter().map(|awaited| &awaited.accepted));
+            let work = move |rng: &mut _| {
+                let answers = sign(&keys, job.iter().map(|awaited| &awaited.accepted), rng);
                 for (awaited, answer) in job.iter().zip(answers) {
                     awaited.watchers.iter().for_each(|watcher| watcher.state(answer.clone()));
                 }
@@ -41,6 +42,7 @@ pub(crate) async fn release<E: Runtime>(guardian: &Arc<Guardian<E>>, awaited: Ve
 pub(crate) fn sign<'a>(
     keys: &GuardianKeys,
     requests: impl Iterator<Item = &'a Accepted>,
+    rng: &mut impl Rng,
 ) -> Vec<Vec<Statement>> {
     let requests: Vec<_> = requests.map(|accepted| (accepted, blinded(accepted))).collect();
     let mut pairs = Vec::new();
@@ -50,7 +52,17 @@ pub(crate) fn sign<'a>(
             |denomination| keys.share(terms.keyset, denomination).expect("the keyset was verified");
         pairs.extend(terms.outputs.iter().map(|o| share(o.denomination)).zip(blinded.iter()));
     }
-    let mut shares = bls::sign_all(&pairs).into_iter();
+    let shares = bls::sign_all(&pairs);
+    // A wrong share would convict us. A fault in the vector code or the processor stops us instead.
+    if let Some(spot) = (rng.next_u32() as usize).checked_rem(pairs.len()) {
+        let (key, message) = pairs[spot];
+        assert!(
+            shares[spot] == bls::sign_plainly(key, message),
+            "this machine computes wrong shares"
+        );
+    }
+
+    let mut shares = shares.into_iter();
     let answer = |(accepted, blinded): &(&Accepted, Cow<_>)| {
         let acceptance = accepted.acceptance();
         let shares = shares.by_ref().take(<[_]>::len(blinded)).collect();

@@ -9,6 +9,7 @@ use std::{
     thread,
 };
 
+use harbormint_crypto::bls;
 use harbormint_ordering::Timing;
 use harbormint_protocol::{Federation, GuardianKeys};
 use harbormint_reserve::HttpReserve;
@@ -82,7 +83,7 @@ impl Config {
         }
         let all_cores = || thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         let listen_http = listen(self.listen_http, &public.url, "listen-http")?;
-        tracing::info!(guardian = %me, name = public.name, federation = %federation.id(), "starting");
+        tracing::info!(guardian = %me, name = public.name, curve = bls::backend_name(), federation = %federation.id(), "starting");
         let setup = Setup {
             listen_peers: listen(self.listen_peers, &public.peer_address, "listen-peers")?,
             listen_clients: listen(self.listen_clients, &public.client_address, "listen-clients")?,
