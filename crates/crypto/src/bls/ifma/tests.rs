@@ -142,10 +142,10 @@ fn the_field_agrees_with_blst() {
 
         let mut inverses = [x, y];
         let zeros = invert_all(&mut inverses);
-        for lane in 0..8 {
-            let is_zero = a[lane] == blst_fp::default();
+        for (lane, a) in a.into_iter().enumerate() {
+            let is_zero = a == blst_fp::default();
             assert_eq!(zeros[0] >> lane & 1 == 1, is_zero);
-            assert!(is_zero || inverses[0].store()[lane] == unary(blst_fp_inverse, a[lane]));
+            assert!(is_zero || inverses[0].store()[lane] == unary(blst_fp_inverse, a));
         }
     }
     repeat(|_, rng| {
