@@ -11,7 +11,7 @@ use commonware_runtime::{Blob, Error as RuntimeError, ReadOptions};
 use commonware_utils::sync::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
-use crate::limits::{CHUNK_BYTES, FILE_BYTES_MAX, PAGE_BYTES};
+use crate::limits::{CHUNK_BYTES, FILE_BYTES_MAX, PAGE_BYTES, SCAN_BYTES};
 use crate::segment::{self, Outline, Segment};
 use crate::{Error, Hash, Key, Manifest, Runtime, SegmentRef, page};
 
@@ -274,11 +274,13 @@ impl<E: Runtime> Files<E> {
     ) -> Result<bool, Error> {
         if let Some((blob, len)) = self.open_blob(file, disk).await? {
             let mut outline = Outline::default();
-            for offset in (0..len).step_by(CHUNK_BYTES) {
-                let chunk = segment::read(&blob, offset, CHUNK_BYTES, len, ReadOptions::default());
-                let Ok(chunk) = chunk.await else { break };
-                outline.extend(&chunk);
-                chunk.chunks(PAGE_BYTES).for_each(&mut visit);
+            for offset in (0..len).step_by(SCAN_BYTES) {
+                let pages = segment::read(&blob, offset, SCAN_BYTES, len, ReadOptions::default());
+                let Ok(pages) = pages.await else { break };
+                for page in pages.chunks(PAGE_BYTES) {
+                    outline.extend(page);
+                    visit(page);
+                }
             }
             let segment = Segment::new(blob.clone(), outline);
             if segment.reference.hash == file.hash {

@@ -17,6 +17,10 @@ pub const FILE_BYTES_MAX: usize = CHUNK_BYTES / size_of::<crate::Hash>() * CHUNK
 /// Files read at once when a store opens. More than eight cores, since each also waits for the disk.
 pub(crate) const LOADS_MAX: usize = 12;
 
+/// One read when a whole file is checked. Each read goes to another thread and back, and on a busy
+/// machine that wait is longer than the work on a chunk.
+pub(crate) const SCAN_BYTES: usize = 32 * CHUNK_BYTES;
+
 /// Pages read at once by one look-up.
 pub(crate) const PAGE_READS_MAX: usize = 16;
 
