@@ -3,6 +3,8 @@
 use std::{fs, thread, time::Duration};
 
 use harbormint_guardian::Phase;
+use harbormint_protocol::GuardianId;
+use harbormint_testkit::attackers::Attack;
 
 use crate::{
     folder,
@@ -126,6 +128,30 @@ fn a_killed_transfer_resumes_where_it_was() {
         assert!(resumed >= done, "it had {done} bytes, and went on from {resumed}");
         stage.wait_until_live(3);
         stage.rely_on(3);
+    });
+}
+
+#[test]
+fn a_donor_of_wrong_slow_and_endless_data_costs_only_time() {
+    play(7, SHORT_EPOCHS, |stage| {
+        stage.kill(&[0]);
+        stage.local.corrupt(GuardianId(0));
+        stage.local.cheat(GuardianId(0), &[(Attack::BadSegments, 1.0)].into()).unwrap();
+        stage.start(&[0]);
+        stage.pass_epochs(0, 2);
+
+        // A bad donor is asked so little that it may need several transfers to show all its tricks.
+        let tricks = ["wrong_checkpoint", "wrong_chunk", "slow_chunk", "endless_chunk"];
+        let has_shown_all = (0..10).any(|_| {
+            wipe(stage, 6);
+            stage.start(&[6]);
+            let deeds = stage.local.get(node(0), "/metrics").unwrap();
+            tricks.iter().all(|trick| deeds.contains(trick))
+        });
+        assert!(has_shown_all);
+        let past = |guardian| fs::read(stage.segment(guardian, stage.past)).unwrap();
+        assert!(past(6) == past(1));
+        stage.rely_on(6);
     });
 }
 
