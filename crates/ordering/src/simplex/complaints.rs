@@ -4,7 +4,8 @@
 //! hold it, so an honest leader has it or can fetch it, whatever its author does. Waits beyond an
 //! allowance add up for each lane. A *censor* is late on one lane even with time allowed for
 //! fetching. A *dawdler* is late on f+1 lanes with none allowed: one of those has an honest author,
-//! who sent the leader its batches.
+//! who sent the leader its batches. A dawdler that proposes in bursts, just before each timeout,
+//! keeps half of those waits short. So the leader's silences add up as well.
 //!
 //! One guardian's opinion changes nothing. It joins a complaint that f+1 make, and acts on one
 //! that a quorum makes, so the honest ones act together or not at all.
@@ -20,6 +21,8 @@ use crate::{
 
 /// How many leader timeouts of lateness a lane may build up.
 const LATENESS_TIMEOUTS_MAX: u32 = 2;
+/// A leader may be overdue for one part in this many of its term.
+const OVERDUE_ONE_IN: u32 = 10;
 
 /// What a leader is measured against.
 #[derive(Clone, Copy)]
@@ -33,6 +36,9 @@ pub(super) struct Patience {
 /// Our view of one term's leader.
 pub(super) struct Complaints {
     lanes: Vec<Waits>,
+    /// For how long we have had no proposal to work on.
+    silence: Duration,
+    overdue: Lateness,
     aggrieved: bool,
     joined: bool,
     deposed: bool,
@@ -55,7 +61,8 @@ struct Lateness(Duration);
 impl Complaints {
     pub fn new(guardians: usize) -> Self {
         let lanes = vec![Waits::default(); guardians];
-        Self { lanes, aggrieved: false, joined: false, deposed: false }
+        let (silence, overdue) = Default::default();
+        Self { lanes, silence, overdue, aggrieved: false, joined: false, deposed: false }
     }
 
     pub fn is_complaining(&self) -> bool {
@@ -65,6 +72,18 @@ impl Complaints {
     /// Whether to refuse the rest of the term.
     pub fn is_deposed(&self) -> bool {
         self.deposed
+    }
+
+    /// Notes that there is a proposal to work on, be it only a heartbeat.
+    pub fn heard(&mut self) {
+        self.silence = Duration::ZERO;
+    }
+
+    /// Notes that time has `passed`. The leader is overdue once it has been silent for `allowance`.
+    pub fn waited(&mut self, passed: Duration, allowance: Duration, timeout: Duration) {
+        self.silence += passed;
+        let overdue = passed.min(self.silence.saturating_sub(allowance));
+        self.overdue = self.overdue.after(overdue, passed / OVERDUE_ONE_IN, timeout);
     }
 
     /// Notes that a block orders up to `tips`.
@@ -93,7 +112,8 @@ impl Complaints {
             censored |= lane.after(wait, patience).0.is_too_much(patience.timeout);
             late += usize::from(lane.if_pushed.is_too_much(patience.timeout));
         }
-        self.aggrieved = censored || late > faults(self.lanes.len());
+        let dawdles = late > faults(self.lanes.len()) || self.overdue.is_too_much(patience.timeout);
+        self.aggrieved = censored || dawdles;
     }
 
     /// Notes how many peers complain about this term.
@@ -108,15 +128,16 @@ impl Waits {
     /// `if_fetched` and `if_pushed`, with one more wait counted.
     fn after(&self, wait: Duration, patience: Patience) -> (Lateness, Lateness) {
         let Patience { timeout, slow_view } = patience;
-        let add = |Lateness(earlier), allowance| {
-            let ceiling = timeout * (LATENESS_TIMEOUTS_MAX + 1);
-            Lateness(Duration::saturating_sub(earlier + wait, allowance + slow_view).min(ceiling))
-        };
-        (add(self.if_fetched, timeout * 2), add(self.if_pushed, timeout / 4))
+        let if_fetched = self.if_fetched.after(wait, timeout * 2 + slow_view, timeout);
+        (if_fetched, self.if_pushed.after(wait, timeout / 4 + slow_view, timeout))
     }
 }
 
 impl Lateness {
+    fn after(self, wait: Duration, allowance: Duration, timeout: Duration) -> Self {
+        Self((self.0 + wait).saturating_sub(allowance).min(timeout * (LATENESS_TIMEOUTS_MAX + 1)))
+    }
+
     fn is_too_much(self, timeout: Duration) -> bool {
         self.0 > timeout * LATENESS_TIMEOUTS_MAX
     }

@@ -1,6 +1,9 @@
 //! The one task that owns the replica and joins it to the engine, the network and the guardian.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use commonware_codec::Encode as _;
@@ -128,11 +131,12 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             self.replica.fetch(&awaited, self.timeouts.leader(), now);
         }
         if is_tick {
-            self.last_tick = now;
+            // A longer gap is our own stall, and is not held against the leader.
+            let passed = elapsed(std::mem::replace(&mut self.last_tick, now), now).min(2 * tick);
             let prune = inputs.wishes.borrow().prune;
             self.replica.prune(prune);
             self.review_standing(now).await?;
-            self.review_leader(now);
+            self.review_leader(passed, now);
         }
         self.replica.flush();
         self.publish();
@@ -215,6 +219,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
 
     fn note_proposal(&mut self, view: u64, digest: &Digest, now: SystemTime) {
         self.timeouts.proposed(view, now);
+        self.complaints.heard();
         if let Some((_, tips)) = self.replica.position(digest)
             && term_of(view) == self.progress.term
         {
@@ -253,7 +258,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     /// Adjusts the timeouts, judges the leader, and tells the peers.
-    fn review_leader(&mut self, now: SystemTime) {
+    fn review_leader(&mut self, passed: Duration, now: SystemTime) {
         let (term, timeout) = (self.progress.term, self.timeouts.leader());
         let is_voting = self.standing.role() == Role::Voting;
         let peers = self.replica.peers();
@@ -267,6 +272,9 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
 
         let before = (self.complaints.is_complaining(), self.complaints.is_deposed());
         if is_voting && self.replica.is_caught_up() {
+            // A slow disk has raised the slowdown already.
+            let allowance = self.timing.heartbeat * 3 / 2 * self.timeouts.slowdown();
+            self.complaints.waited(passed, allowance, timeout);
             self.complaints.proposed(&self.replica.head().tips, self.patience(), now);
             self.complaints.held(
                 &peers.held_by_quorum(&self.replica.reach()),
