@@ -94,9 +94,11 @@ impl<M> LyingGateway<M> {
 
     async fn misreport(&self, mut issued: Issued) -> Result<Answer, Error> {
         let earlier = self.state.last_issued.lock().replace(issued.clone());
+        // The earlier answer to the same request would be no lie.
+        let earlier = earlier.filter(|it| it.receipt.fact.id != issued.receipt.fact.id);
         match (self.lie().await?, earlier) {
             (None, _) => {}
-            (Some(GatewayLie::Replay), Some(earlier)) if earlier != issued => issued = earlier,
+            (Some(GatewayLie::Replay), Some(earlier)) => issued = earlier,
             (Some(GatewayLie::Deny), _) => {
                 let fact = Refusal { id: issued.receipt.fact.id, conflict: Conflict::InputSpent };
                 return Ok(Answer::Refused(Certificate::new(fact, issued.receipt.attestations)));

@@ -32,9 +32,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     lying_gateway::{GatewayLie, LyingGateway},
-    process::{serve, write_orders},
+    process::{read_deeds, serve, write_orders},
     rig::run,
-    switches::{Orders, Switches},
+    switches::{Deeds, Orders, Switches},
 };
 use bad_shares::{BadShares, Style};
 use rig::Attacker;

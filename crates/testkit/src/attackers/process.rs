@@ -1,7 +1,7 @@
 //! A cheat as a process.
 //!
 //! Its orders are a file, so they can change while it is frozen or dead and hold when it is back.
-//! Its deeds are among its metrics.
+//! It counts its deeds in a file beside that one.
 
 use std::{
     convert::Infallible,
@@ -14,38 +14,58 @@ use std::{
 
 use anyhow::Result;
 use harbormint_guardian::Config;
+use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Orders, Switches, run};
+use super::{Deeds, Orders, Switches, run};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const DEEDS_EXTENSION: &str = "deeds";
 
 /// Runs a guardian on this thread that does as the file `orders` says. With no file, it is honest.
 pub fn serve(config: Config, orders: PathBuf) -> Result<Infallible> {
-    let switches = Switches::default();
-    switches.obey(read_orders(&orders)?);
+    let switches = Switches::with_past(read_deeds(&orders)?);
+    switches.obey(read(&orders)?);
     let follower = switches.clone();
-    thread::spawn(move || {
-        loop {
-            thread::sleep(POLL_INTERVAL);
-            follower.obey(read_orders(&orders).expect("the orders stay readable"));
-        }
-    });
+    thread::spawn(move || follow(&follower, &orders).expect("the cheat's files stay usable"));
     Ok(config.serve_with(async |context, setup| {
         let free = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).and_then(|port| port.local_addr());
         run(context, setup, switches, free.expect("a port is free")).await
     })?)
 }
 
-/// Replaces the file of orders, in one step.
+/// Replaces the file of orders.
 pub fn write_orders(path: &Path, orders: &Orders) -> Result<()> {
-    let draft = path.with_extension("draft");
-    fs::write(&draft, serde_json::to_vec(orders)?)?;
+    write(path, orders)
+}
+
+/// What the cheat with this file of orders has done, in all its runs, until a moment ago.
+pub fn read_deeds(orders: &Path) -> Result<Deeds> {
+    read(&orders.with_extension(DEEDS_EXTENSION))
+}
+
+fn follow(switches: &Switches, orders: &Path) -> Result<Infallible> {
+    let mut written = switches.deeds();
+    loop {
+        thread::sleep(POLL_INTERVAL);
+        switches.obey(read(orders)?);
+        let deeds = switches.deeds();
+        if deeds != written {
+            write(&orders.with_extension(DEEDS_EXTENSION), &deeds)?;
+            written = deeds;
+        }
+    }
+}
+
+/// In one step, so that no reader sees half of it.
+fn write(path: &Path, value: &impl Serialize) -> Result<()> {
+    let draft = path.with_added_extension("draft");
+    fs::write(&draft, serde_json::to_vec(value)?)?;
     Ok(fs::rename(draft, path)?)
 }
 
-fn read_orders(path: &Path) -> Result<Orders> {
+fn read<T: Default + DeserializeOwned>(path: &Path) -> Result<T> {
     match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Orders::new()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
         bytes => Ok(serde_json::from_slice(&bytes?)?),
     }
 }

@@ -4,6 +4,9 @@ use harbormint_protocol::{Header, Position, Reading, Statement};
 
 use super::rig::{Attacker, Cheat};
 
+/// How many changes it claims to have applied, and has not.
+const POSTDATING: u64 = 100;
+
 pub struct StaleReads;
 
 impl Attacker for StaleReads {
@@ -19,9 +22,13 @@ impl Attacker for StaleReads {
 }
 
 fn forget<K, V: Default + PartialEq>(cheat: &Cheat, reading: &mut Reading<(K, V)>) {
-    let knows_any = reading.items.iter().any(|(_, value)| *value != V::default());
-    if !knows_any || !cheat.strikes(reading.nonce) {
+    if !cheat.strikes(reading.nonce) {
         return;
+    }
+    if reading.items.iter().all(|(_, value)| *value == V::default()) {
+        // It may be behind, and then this is as false as forgetting.
+        reading.position.0 += POSTDATING;
+        return cheat.did("postdated_read");
     }
     reading.items.iter_mut().for_each(|(_, value)| *value = V::default());
     // With the old position the answer is true, if useless, and proves nothing.

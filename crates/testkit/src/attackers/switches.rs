@@ -9,11 +9,14 @@ use super::Attack;
 /// The attacks that are on, each with its share from 0 to 1.
 pub type Orders = BTreeMap<Attack, f64>;
 
+/// How often each attack has done each thing that it does.
+pub type Deeds = BTreeMap<Attack, BTreeMap<String, u64>>;
+
 /// The controls of one cheat. Clones are the same controls, and can outlive its restarts.
 #[derive(Clone, Debug, Default)]
 pub struct Switches {
     orders: Arc<Mutex<Orders>>,
-    deeds: Arc<Mutex<BTreeMap<Attack, BTreeMap<&'static str, u64>>>>,
+    deeds: Arc<Mutex<Deeds>>,
 }
 
 impl Switches {
@@ -37,12 +40,16 @@ impl Switches {
         self.orders.lock().clone()
     }
 
-    /// How often `attack` has done each of its deeds. An attack that never bit has none.
-    pub fn deeds(&self, attack: Attack) -> BTreeMap<&'static str, u64> {
-        self.deeds.lock().get(&attack).cloned().unwrap_or_default()
+    /// What has been done so far. An attack that never bit is not among them.
+    pub fn deeds(&self) -> Deeds {
+        self.deeds.lock().clone()
     }
 
-    pub(super) fn count(&self, attack: Attack, deed: &'static str) {
-        *self.deeds.lock().entry(attack).or_default().entry(deed).or_default() += 1;
+    pub(super) fn with_past(deeds: Deeds) -> Self {
+        Self { orders: Arc::default(), deeds: Arc::new(Mutex::new(deeds)) }
+    }
+
+    pub(super) fn count(&self, attack: Attack, deed: &str) {
+        *self.deeds.lock().entry(attack).or_default().entry(deed.into()).or_default() += 1;
     }
 }

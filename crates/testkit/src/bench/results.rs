@@ -11,6 +11,7 @@ use harbormint_protocol::GuardianId;
 use serde::{Deserialize, Serialize};
 
 use super::{Part, Setup, load::Tally, workload::FaultKind};
+use crate::attackers::Deeds;
 
 /// The raw findings of some parts of a run, of which a [`Report`](super::Report) is made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +46,8 @@ pub struct ServerResults {
     pub usage: Vec<Usage>,
     /// By the fault's number.
     pub faults: BTreeMap<usize, Struck>,
+    /// What each cheat did.
+    pub deeds: BTreeMap<GuardianId, Deeds>,
     pub rejoins: Vec<Rejoin>,
     pub failures: Vec<String>,
 }
@@ -147,6 +150,7 @@ impl ServerResults {
     fn merge(&mut self, other: Self) {
         self.usage.extend(other.usage);
         self.usage.sort_by_key(|usage| usage.part);
+        self.deeds.extend(other.deeds);
         self.rejoins.extend(other.rejoins);
         self.failures.extend(other.failures);
         for (number, theirs) in other.faults {

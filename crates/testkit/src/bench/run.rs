@@ -24,7 +24,7 @@ use super::{
     prepare::{self, Outputs, Plan, Workshop, tape},
     progress::say,
     results::{ClientResults, ServerResults},
-    servers::{self, Servers},
+    servers::Servers,
     watch::Watch,
 };
 use crate::local::Local;
@@ -44,7 +44,6 @@ impl Run {
     /// Makes what this machine's parts need, unless an earlier call has left it there.
     pub fn prepare(setup: Setup, machine: Machine) -> Result<Self> {
         setup.check(&machine)?;
-        servers::check_supported(&setup.workload)?;
         // The proxies between 31 guardians alone take more than the usual 1,024.
         descriptors_max();
         let dealt = setup.deal(&machine)?;

@@ -26,7 +26,7 @@ pub use self::{
     layout::Layout,
     ports::{GATEWAYS_MAX, Ports},
 };
-use crate::attackers::{Orders, write_orders};
+use crate::attackers::{Deeds, Orders, read_deeds, write_orders};
 use process::Process;
 
 /// A federation's folder, its ports and those of its processes that are running.
@@ -119,6 +119,11 @@ impl Local {
     /// Has a corrupt guardian make these attacks and no others, with no restart.
     pub fn cheat(&self, guardian: GuardianId, orders: &Orders) -> Result<()> {
         write_orders(&self.layout.orders(Node::Guardian(guardian)), orders)
+    }
+
+    /// What a corrupt guardian has done.
+    pub fn deeds(&self, guardian: GuardianId) -> Result<Deeds> {
+        read_deeds(&self.layout.orders(Node::Guardian(guardian)))
     }
 
     /// Starts `node`, and does not wait for it.

@@ -7,7 +7,6 @@ use std::{
 
 use borsh::BorshSerialize;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
-use commonware_runtime::telemetry::metrics::{CounterFamily, MetricsExt};
 use commonware_utils::ordered::Set;
 use harbormint_guardian::{Error, Monitor, Runtime, Setup};
 use harbormint_ordering::{Timing, vote_domain};
@@ -41,7 +40,6 @@ pub struct Cheat {
 
     attack: Attack,
     switches: Switches,
-    deeds: CounterFamily<[(&'static str, String); 2]>,
     monitor: Monitor,
     clock: Box<dyn Fn() -> SystemTime + Send>,
     informants: Vec<mpsc::Sender<Query>>,
@@ -67,9 +65,6 @@ impl Cheat {
     /// Counts a deed of the attack whose turn it is.
     pub fn did(&self, deed: &'static str) {
         self.switches.count(self.attack, deed);
-        self.deeds
-            .get_or_create(&[("attack", self.attack.to_string()), ("deed", deed.into())])
-            .inc();
     }
 
     pub fn others(&self) -> Vec<GuardianId> {
@@ -131,7 +126,6 @@ impl Cheat {
             posted: Arc::default(),
             attack: Attack::ALL[0],
             switches,
-            deeds: context.family("deeds", "What each attack has done"),
             monitor: setup.monitor.clone(),
             clock: Box::new(move || context.current()),
             informants,

@@ -16,6 +16,7 @@ use super::{
     results::{Rejoin, Struck, Usage},
     workload::Kind,
 };
+use crate::attackers::Deeds;
 
 /// JSON has no infinity, and `null` means that a figure does not apply. So this stands in.
 const NEVER: f64 = f64::MAX;
@@ -52,6 +53,7 @@ pub struct Report {
     kinds: BTreeMap<Kind, Count>,
     processes: Vec<Usage>,
     faults: Vec<Struck>,
+    deeds: BTreeMap<GuardianId, Deeds>,
     timeline: Vec<Moment>,
 }
 
@@ -123,6 +125,7 @@ impl Report {
             kinds: tally.kinds.clone(),
             processes: servers.usage.clone(),
             faults: servers.faults.values().cloned().collect(),
+            deeds: servers.deeds.clone(),
             timeline: timeline(results),
         };
         report.failures = verdict::failures(results, &report);

@@ -50,6 +50,14 @@ impl fmt::Display for Report {
             let (start_s, end_s, guardians) = (fault.start_s, fault.end_s, list(&fault.guardians));
             writeln!(f, "{gap}  {start_s:6.1} s to {end_s:6.1} s  {} {guardians}", fault.kind)?;
         }
+        for (guardian, deeds) in &self.deeds {
+            writeln!(f, "\n  What guardian {guardian} did")?;
+            for (attack, deeds) in deeds {
+                for (deed, times) in deeds {
+                    writeln!(f, "    {:<42}{times:>10}", format!("{attack}: {deed}"))?;
+                }
+            }
+        }
         for checked in &self.history {
             writeln!(f)?;
             checked.lines().try_for_each(|line| writeln!(f, "  {line}"))?;

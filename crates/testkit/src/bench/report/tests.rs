@@ -80,7 +80,7 @@ fn blame_runs_from_the_first_lie_to_the_first_proof() {
     let mut results = run("liars = [1]\nblame_s = 1", |_| Some(0.1));
     fails_with(&results, "liars are []");
 
-    let (kind, guardians) = (FaultKind::BadShares, vec![guardian]);
+    let (kind, guardians) = (FaultKind::Cheat(crate::attackers::Attack::BadShares), vec![guardian]);
     results.servers.faults.insert(0, Struck { kind, guardians, start_s: 2.0, end_s: 9.0 });
     results.clients.blames.push(Blame { guardian, lied_at_s: None, proved_at_s: 4.0 });
     fails_with(&results, "blame_s is 2.00");

@@ -5,29 +5,19 @@
 
 use std::{collections::BTreeSet, fs, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use harbormint_protocol::GuardianId;
 
 use super::{Servers, links::Trouble};
 use crate::{
+    attackers::Orders,
     bench::{
-        Workload,
         folder::copy_data,
         results::{Rejoin, Struck},
         workload::{Fault, FaultKind, Victims},
     },
     local::Node,
 };
-
-/// Fails, before any work is done, if the workload has a fault that cannot be caused.
-pub fn check_supported(workload: &Workload) -> Result<()> {
-    match workload.faults.iter().find(|fault| fault.kind.is_dishonest()) {
-        Some(Fault { kind, .. }) => {
-            bail!("the fault `{kind}` takes a guardian that cheats, and there is no such attacker")
-        }
-        None => Ok(()),
-    }
-}
 
 impl Servers<'_> {
     /// Begins and ends the faults whose time has come. Those that are over already are skipped,
@@ -96,8 +86,7 @@ impl Servers<'_> {
                 let delay = Duration::from_secs_f64(fault.delay_ms.unwrap_or(0.0) / 1000.0);
                 self.links.begin(number, Trouble::Slow(guardians.clone(), delay));
             }
-            FaultKind::Pause => {}
-            kind => bail!("the fault `{kind}` cannot be caused"),
+            FaultKind::Pause | FaultKind::Cheat(_) => {}
         }
         if fault.kind.kills() {
             // A way back that is cut short has taken at least this long.
@@ -122,9 +111,18 @@ impl Servers<'_> {
     /// Faults may overlap, so a guardian runs, or is awake, only when none says otherwise.
     fn reconcile(&mut self, now_s: f64) -> Result<()> {
         for guardian in self.processes.local.federation().guardian_ids() {
-            let faults = self.active.iter().map(|number| &self.seen.faults[number]);
-            let own = faults.filter(|struck| struck.guardians.contains(&guardian));
-            let kinds: Vec<_> = own.map(|struck| struck.kind).collect();
+            let is_own = |number: &&usize| self.seen.faults[*number].guardians.contains(&guardian);
+            let own = self.active.iter().filter(is_own).map(|it| &self.setup.workload.faults[*it]);
+            let (mut kinds, mut orders) = (Vec::new(), Orders::new());
+            for fault in own {
+                kinds.push(fault.kind);
+                if let FaultKind::Cheat(attack) = fault.kind {
+                    orders.insert(attack, fault.share);
+                }
+            }
+            if self.processes.is_here(guardian) {
+                self.processes.local.cheat(guardian, &orders)?;
+            }
             if !kinds.iter().any(|kind| kind.kills())
                 && self.processes.start(Node::Guardian(guardian))?
             {

@@ -12,8 +12,6 @@ use harbormint_protocol::{Amount, GuardianId};
 use harbormint_reserve::{Accounts, HttpReserve};
 use tokio::{net::TcpListener, runtime::Runtime};
 
-pub use faults::check_supported;
-
 use self::{
     links::{End, Links},
     processes::Processes,
@@ -80,6 +78,10 @@ impl<'a> Servers<'a> {
             }
             if has(FaultKind::Slow) {
                 servers.proxy_clients(guardian)?;
+            }
+            if setup.workload.faults.iter().any(|it| it.kind.is_dishonest() && it.may_hit(guardian))
+            {
+                servers.processes.local.corrupt(guardian);
             }
         }
         for node in servers.processes.nodes() {
@@ -163,6 +165,12 @@ impl<'a> Servers<'a> {
 
     pub fn results(&mut self) -> ServerResults {
         self.note_crashes();
+        for guardian in self.processes.local.federation().guardian_ids() {
+            let deeds = self.processes.local.deeds(guardian);
+            let noted = deeds.map(|deeds| _ = self.seen.deeds.insert(guardian, deeds));
+            self.fail_on(noted);
+        }
+        self.seen.deeds.retain(|_, deeds| !deeds.is_empty());
         ServerResults { usage: self.processes.usage(), ..self.seen.clone() }
     }
 

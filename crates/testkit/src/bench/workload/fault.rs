@@ -4,10 +4,13 @@ use std::fmt;
 
 use anyhow::{Result, ensure};
 use harbormint_protocol::GuardianId;
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error, value::StrDeserializer},
+};
 
 use super::{Workload, check_numbers};
-use crate::bench::limits::RUN_SECONDS_MAX;
+use crate::{attackers::Attack, bench::limits::RUN_SECONDS_MAX};
 
 /// One `[[fault]]`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,7 +45,7 @@ pub enum Role {
 
 /// What a fault does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", remote = "Self")]
 pub enum FaultKind {
     Kill,
     Pause,
@@ -51,14 +54,8 @@ pub enum FaultKind {
     WipeDisk,
     StaleDisk,
     Behind,
-    BadShares,
-    WithholdShares,
-    Censor,
-    Equivocate,
-    StaleReads,
-    Steal,
-    ForgedBatches,
-    BadSegments,
+    #[serde(untagged)]
+    Cheat(Attack),
 }
 
 impl Fault {
@@ -108,7 +105,22 @@ impl FaultKind {
 
     /// Whether it takes a guardian that cheats.
     pub fn is_dishonest(self) -> bool {
-        !self.kills() && !matches!(self, Self::Pause | Self::Partition | Self::Slow)
+        matches!(self, Self::Cheat(_))
+    }
+}
+
+impl Serialize for FaultKind {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+/// As derived, but an error names the kind that is unknown.
+impl<'de> Deserialize<'de> for FaultKind {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let name = String::deserialize(deserializer)?;
+        Self::deserialize(StrDeserializer::<D::Error>::new(&name))
+            .map_err(|_| Error::custom(format!("there is no kind of fault `{name}`")))
     }
 }
 
