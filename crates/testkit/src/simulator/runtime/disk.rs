@@ -103,6 +103,13 @@ impl Disk {
         self.state.lock().has_failed
     }
 
+    /// How much is written on it.
+    pub fn bytes(&self) -> u64 {
+        let state = self.state.lock();
+        let files = state.partitions.values().flat_map(BTreeMap::values);
+        files.map(|file| file.lock().cached.len() as u64).sum()
+    }
+
     /// A copy of all that has been written.
     pub fn image(&self) -> Image {
         Image(map_files(&self.state.lock().partitions, |file| {

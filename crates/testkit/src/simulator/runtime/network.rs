@@ -224,7 +224,9 @@ impl Network {
 
     fn transmit(&self, wire: &Wire, packet: Bytes) {
         let (mut state, mut flow) = (self.state.lock(), wire.flow.lock());
-        let arrival = self.clock.current() + state.travel_time(wire.from);
+        // A machine that talks to itself is out of the weather.
+        let way = (wire.from != wire.to).then(|| state.travel_time(wire.from));
+        let arrival = self.clock.current() + way.unwrap_or_default();
         let since_start = arrival.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         state.trace.update(&[wire.from, wire.to]).update(&since_start.as_nanos().to_le_bytes());
         state.trace.update(&packet);

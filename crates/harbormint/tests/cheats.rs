@@ -1,0 +1,153 @@
+//! Guardians and gateways that cheat, as real processes, and the proofs that they leave.
+
+#![allow(clippy::unwrap_used, reason = "all of this is a test")]
+
+use std::{
+    fs,
+    path::Path,
+    process::Command,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use harbormint_gateway::Gateway;
+use harbormint_protocol::{Amount, GuardianId, Invite};
+use harbormint_reserve::HttpReserve;
+use harbormint_testkit::{
+    attackers::{Attack, GatewayLie, LyingGateway},
+    local::{Layout, Local, Node, Ports},
+};
+use harbormint_wallet::{Network, Seed, Wallet};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_harbormint");
+const CHEAT: GuardianId = GuardianId(2);
+const JUDGE: Node = Node::Guardian(GuardianId(0));
+/// It is there to end a hang, not to judge speed.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+#[test]
+fn a_liar_is_named_through_a_gateway_and_the_proofs_hold_offline() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let run = |arguments: &str| harbormint(folder.path(), arguments);
+    let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
+    for arguments in [&format!("join {invite}"), "faucet 1000", "deposit 100"] {
+        run(&format!("wallet {arguments} --timeout 600")).unwrap();
+    }
+    assert_eq!(local.get(JUDGE, "/proofs").unwrap(), "[]");
+
+    local.cheat(CHEAT, &[(Attack::BadShares, 1.0), (Attack::ForgedBatches, 0.1)].into()).unwrap();
+    let is_named = |guardian| {
+        let proofs = local.get(Node::Guardian(GuardianId(guardian)), "/proofs").unwrap();
+        proofs.contains("bad_share") && proofs.contains("invalid_batch")
+    };
+    until(|| {
+        run("wallet deposit 1 --timeout 600").map(|_| [0, 1, 3].into_iter().all(is_named)).unwrap()
+    });
+    until(|| local.deeds(CHEAT).unwrap().len() == 2);
+    let metrics = local.get(JUDGE, "/metrics").unwrap();
+    assert!(metrics.contains(r#"convictions{guardian="2",offence="bad_share"} 1"#));
+    assert!(local.get(JUDGE, "/status").unwrap().contains(r#""convicted":[2]"#));
+    let log = fs::read_to_string(local.layout().log(JUDGE)).unwrap();
+    assert!(log.contains("a guardian has cheated guardian=2"), "{log}");
+
+    local.cheat(CHEAT, &[].into()).unwrap();
+    for (node, to) in [(JUDGE, "guardian"), (Node::Gateway(0), "gateway")] {
+        run(&format!("proof fetch {} --to {to}", local.url(node))).unwrap();
+    }
+    local.nodes().for_each(|node| local.kill(node).unwrap());
+
+    let files = [
+        "guardian/guardian-2-invalid_batch",
+        "guardian/guardian-2-bad_share",
+        "gateway/guardian-2-bad_share",
+    ];
+    for file in files.map(|name| format!("{name}.proof")) {
+        assert!(run(&format!("proof verify {file}")).unwrap().starts_with("Guardian 2 "));
+        let mut bytes = fs::read(folder.path().join(file)).unwrap();
+        assert!(bytes.len() < 2048);
+        bytes[40] ^= 1;
+        fs::write(folder.path().join("doctored"), bytes).unwrap();
+        assert!(run("proof verify doctored").unwrap_err().contains("proves nothing"));
+    }
+}
+
+#[test]
+fn a_wallet_with_no_gateway_gets_valid_notes_and_names_the_liar() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let run =
+        |arguments: &str| harbormint(folder.path(), &format!("wallet {arguments} --timeout 600"));
+    run(&format!("join {}", Invite::new(local.federation(), Vec::new()))).unwrap();
+    run("faucet 1000").unwrap();
+    local.kill(Node::Gateway(0)).unwrap();
+
+    local.cheat(CHEAT, &[(Attack::CancellingShares, 1.0)].into()).unwrap();
+    let is_named = || local.get(JUDGE, "/status").unwrap().contains(r#""convicted":[2]"#);
+    until(|| run("deposit 7 --direct").map(|_| is_named()).unwrap());
+    run("redeem 7 --direct").unwrap();
+}
+
+#[tokio::test]
+async fn a_lying_gateway_only_delays_a_wallet() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let federation = Arc::new(local.federation().clone());
+    let gateway = || LyingGateway::new(Gateway::new(&local.url(Node::Gateway(0))).unwrap());
+    let network = |routes, timeout| {
+        Network::new(federation.clone(), routes, HttpReserve::new(&federation, None), timeout)
+    };
+    let seed = Seed::random(&mut rand::rng());
+    let mut wallet = Wallet::join(&folder.path().join("wallet"), &federation, &[], &seed).unwrap();
+    let liar = gateway();
+    let honest = network(vec![liar.clone()], PATIENCE);
+    wallet.faucet(&honest, Amount(1000)).await.unwrap();
+    wallet.deposit(&honest, Amount(500)).await.unwrap();
+
+    let mut balance = 500;
+    for lie in GatewayLie::ALL {
+        // A wallet prefers the route that last answered, so each call starts afresh at the liar.
+        let both = || network(vec![liar.clone(), gateway()], PATIENCE);
+        liar.turn_on(lie, 1.0);
+        wallet.deposit(&both(), Amount(30)).await.unwrap();
+        wallet.check_held(&both()).await.unwrap();
+
+        // With nowhere else to go, it gives up for now and loses nothing.
+        let (told, alone) = (liar.lies_told(), network(vec![liar.clone()], Duration::from_secs(1)));
+        assert!(wallet.redeem(&alone, Amount(7), wallet.address()).await.is_err(), "{lie:?}");
+        while liar.lies_told() == told {
+            drop(wallet.resume(&alone).await);
+        }
+        assert_eq!(wallet.pending().unwrap().len(), 1);
+        wallet.resume(&both()).await.unwrap();
+        balance += 30 - 7;
+        assert_eq!(wallet.balance().unwrap().spendable, Amount(balance), "{lie:?}");
+    }
+    assert_eq!(honest.reserve_balance(wallet.address()).await.unwrap(), Amount(1000 - balance));
+}
+
+fn federation(folder: &Path) -> Local {
+    let (layout, ports) = (Layout::new(folder.join("mint")), Ports::any().unwrap());
+    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| ()).unwrap();
+    local.corrupt(CHEAT);
+    local.start_all().unwrap();
+    local
+}
+
+/// What the command printed, or what it complained of.
+fn harbormint(folder: &Path, arguments: &str) -> Result<String, String> {
+    let mut command = Command::new(PROGRAM);
+    command.env("HARBORMINT_WALLET", "wallet").env("HARBORMINT_FEDERATION", "mint/federation.json");
+    let output = command.args(arguments.split(' ')).current_dir(folder).output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+fn until(mut is_done: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !is_done() {
+        assert!(start.elapsed() < PATIENCE);
+        thread::sleep(Duration::from_millis(300));
+    }
+}

@@ -1,0 +1,14 @@
+//! Each attacker against a federation of production guardians and clients, in simulated time.
+//!
+//! Every test checks that the attacker really did its deeds, that members were served with valid
+//! notes all the while, and that exactly the guardians who signed something false are convicted.
+
+#![allow(clippy::unwrap_used, reason = "these are tests")]
+
+mod alone;
+mod floods;
+mod leaders;
+mod member;
+mod pairs;
+mod slow_network;
+mod world;

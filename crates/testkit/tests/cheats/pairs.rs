@@ -1,0 +1,80 @@
+//! Two guardians of seven cheat at once. They are the first two to lead, unless a test says not.
+
+use harbormint_testkit::attackers::Attack::{self, *};
+
+use crate::world::simulate;
+
+fn trial(cheats: [(u8, Attack); 2]) {
+    simulate(7, async |world| {
+        cheats.into_iter().for_each(|(guardian, attack)| world.cheat(guardian, attack, 1.0));
+        world.pay_promptly(4).await;
+        for (guardian, attack) in cheats {
+            assert!(!world.deeds(guardian, attack).is_empty(), "{attack} did nothing");
+        }
+        let liars = cheats.into_iter().filter(|it| it.1.is_provable()).map(|it| it.0);
+        world.assert_convicted(&Vec::from_iter(liars)).await;
+    });
+}
+
+#[test]
+fn two_whose_errors_cancel_in_the_signature_are_both_named() {
+    simulate(7, async |world| {
+        // The first five shares to arrive are the ones that their plan counts on.
+        for late in [3, 4] {
+            world.delay(late, std::time::Duration::from_millis(120));
+        }
+        for cheat in [5, 6] {
+            world.cheat(cheat, ColludingShares, 1.0);
+        }
+        world.pay_promptly(1).await;
+        world.assert_did(5, ColludingShares, &["colluding_share"]);
+        world.assert_convicted(&[5, 6]).await;
+    });
+}
+
+#[test]
+fn a_liar_and_a_withholder() {
+    trial([(1, BadShares), (2, WithholdShares)]);
+}
+
+#[test]
+fn two_that_tell_the_same_false_outcomes() {
+    trial([(1, FalseOutcomes), (2, FalseOutcomes)]);
+}
+
+#[test]
+fn two_stale_readers() {
+    trial([(1, StaleReads), (2, StaleReads)]);
+}
+
+#[test]
+fn two_equivocators() {
+    trial([(1, Equivocate), (2, Equivocate)]);
+}
+
+#[test]
+fn two_censors() {
+    trial([(1, Censor), (2, Censor)]);
+}
+
+#[test]
+fn a_thief_and_a_framer() {
+    trial([(1, Steal), (2, Frame)]);
+}
+
+#[test]
+fn a_bad_donor_while_another_guardian_refills_its_disk() {
+    simulate(7, async |world| {
+        while world.status(0).certified_epoch < 4 {
+            world.pay(1).await;
+        }
+        world.cheat(0, BadSegments, 1.0);
+        world.wipe(5).await;
+        world.assert_did(0, BadSegments, &["false_news", "wrong_checkpoint", "wrong_chunk"]);
+        // Now no request is answered without what guardian 5 has fetched.
+        world.stop(0);
+        world.stop(6);
+        world.pay(1).await;
+        world.assert_convicted(&[]).await;
+    });
+}

@@ -1,0 +1,251 @@
+//! A federation in which any guardian can be told to cheat, with 80 ms round trips.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::{NonZeroU64, NonZeroUsize},
+    sync::Arc,
+    time::Duration,
+};
+
+use commonware_runtime::{Clock, Metrics, Runner, Supervisor, deterministic};
+use futures::future::join_all;
+use harbormint_client::{Config, Quorum};
+use harbormint_guardian::{Misconduct, Monitor, Phase, Setup, Status, initialize_folder};
+use harbormint_ordering::Timing;
+use harbormint_protocol::{Dealt, EpochRules, Federation, GuardianId, decode, encode};
+use harbormint_reserve::LocalReserve;
+use harbormint_testkit::{
+    attackers::{self, Attack, Switches},
+    simulator::runtime::{Context, Image, Machine, Network, Stop, Weather},
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::oneshot;
+
+use crate::member::Member;
+
+/// What a request may take while f guardians cheat.
+pub const WAIT_MAX: Duration = Duration::from_secs(2);
+
+const EPOCHS: EpochRules =
+    EpochRules { blocks_max: 16, batch_bytes_max: 4 << 20, segment_entries_min: 8 };
+
+pub struct World {
+    pub federation: Arc<Federation>,
+    pub client: Quorum,
+    pub machines: Vec<Machine>,
+    runtime: deterministic::Context,
+    network: Arc<Network>,
+    setups: Vec<Setup<LocalReserve>>,
+    switches: Vec<Switches>,
+    /// Guardians that have ever been told to cheat.
+    cheats: BTreeSet<u8>,
+    members: Vec<Member>,
+}
+
+/// Runs `test` once `n` guardians are live and the members have notes.
+pub fn simulate(n: u8, test: impl AsyncFnOnce(&mut World)) {
+    let config = deterministic::Config::default().with_cycle(Duration::from_micros(50));
+    let config = config.with_timeout(Some(Duration::from_mins(30)));
+    deterministic::Runner::new(config).start(async |runtime| {
+        let mut world = World::found(runtime, n).await;
+        (0..n).for_each(|guardian| world.start(guardian));
+        world.wait_until_live().await;
+        join_all(world.members.iter_mut().map(Member::deposit)).await;
+        test(&mut world).await;
+    });
+}
+
+impl World {
+    pub fn cheat(&mut self, guardian: u8, attack: Attack, share: f64) {
+        self.cheats.insert(guardian);
+        self.switches[usize::from(guardian)].turn_on(attack, share);
+    }
+
+    /// Has every member make `rounds` payments. Returns the longest wait for any answer.
+    pub async fn pay(&mut self, rounds: usize) -> Duration {
+        let waits = join_all(self.members.iter_mut().map(|member| member.pay(rounds))).await;
+        self.machines.iter().for_each(|machine| assert_eq!(machine.exit(), None));
+        waits.into_iter().max().unwrap()
+    }
+
+    /// Like [`Self::pay`], and no answer may take longer than is promised.
+    pub async fn pay_promptly(&mut self, rounds: usize) {
+        let longest = self.pay(rounds).await;
+        assert!(longest < WAIT_MAX, "a member waited {longest:?}");
+    }
+
+    pub fn assert_did(&self, guardian: u8, attack: Attack, expected: &[&str]) {
+        let deeds = self.deeds(guardian, attack);
+        assert!(expected.iter().all(|deed| deeds.contains_key(*deed)), "{attack} did {deeds:?}");
+    }
+
+    pub fn deeds(&self, guardian: u8, attack: Attack) -> BTreeMap<String, u64> {
+        self.switches[usize::from(guardian)].deeds().remove(&attack).unwrap_or_default()
+    }
+
+    /// Within a second, each honest guardian holds proof against `liars` and nobody else. Returns
+    /// the offences.
+    pub async fn assert_convicted(&mut self, liars: &[u8]) -> BTreeSet<&'static str> {
+        self.sleep(Duration::from_secs(1)).await;
+        let (liars, mut offences) =
+            (Vec::from_iter(liars.iter().copied().map(GuardianId)), BTreeSet::new());
+        for judge in self.honest() {
+            let monitor = &self.setups[usize::from(judge)].monitor;
+            assert_eq!(monitor.status().convicted, liars, "at guardian {judge}");
+            for conviction in monitor.convictions() {
+                let file: Misconduct = decode(&encode(&conviction.misconduct)).unwrap();
+                assert_eq!(
+                    file.culprit(&self.federation, &mut self.runtime),
+                    Some(conviction.guardian)
+                );
+                offences.insert(file.offence());
+            }
+        }
+        assert!(self.client.convictions().iter().all(|it| liars.contains(&it.guardian)));
+        offences
+    }
+
+    /// Ends every attack and stops f honest guardians, so that the mint needs the former cheats.
+    pub async fn assert_honest_again(&mut self) {
+        self.switches.iter().for_each(|switches| switches.obey(Default::default()));
+        self.sleep(Duration::from_secs(2)).await;
+        for guardian in self.honest().into_iter().take(self.federation.f()) {
+            self.stop(guardian);
+        }
+        self.pay(2).await;
+    }
+
+    /// The guardians that are running and have never cheated.
+    pub fn honest(&self) -> Vec<u8> {
+        let guardians = self.federation.guardian_ids().map(|guardian| guardian.0);
+        guardians
+            .filter(|it| !self.cheats.contains(it) && self.machines[usize::from(*it)].is_on())
+            .collect()
+    }
+
+    pub fn status(&self, guardian: u8) -> Status {
+        self.setups[usize::from(guardian)].monitor.status()
+    }
+
+    pub fn proof_bytes(&self, guardian: u8) -> u64 {
+        let convictions = self.setups[usize::from(guardian)].monitor.convictions();
+        convictions.iter().map(|it| encode(&it.misconduct).len() as u64).sum()
+    }
+
+    pub fn leader(&self) -> u8 {
+        self.status(self.honest()[0]).leader.unwrap().0
+    }
+
+    /// The greatest value, at any honest guardian, of the metric whose name ends like this.
+    pub fn metric_max(&self, name: &str) -> u64 {
+        let machines: Vec<_> = self.honest().iter().map(|it| format!("machine=\"{it}\"")).collect();
+        let value = |line: &str| {
+            let (series, value) = line.rsplit_once(' ')?;
+            let (metric, labels) = series.split_once('{')?;
+            let is_wanted = metric.ends_with(name) && machines.iter().any(|it| labels.contains(it));
+            is_wanted.then(|| value.parse().unwrap())
+        };
+        self.runtime.encode().lines().filter_map(value).max().unwrap()
+    }
+
+    /// Makes every packet from `guardian` take `delay`.
+    pub fn delay(&self, guardian: u8, delay: Duration) {
+        self.network.set_weather(guardian, weather(delay));
+    }
+
+    pub fn start(&mut self, guardian: u8) {
+        let index = usize::from(guardian);
+        self.setups[index].monitor = Monitor::new(&self.federation);
+        let (setup, switches) = (self.setups[index].clone(), self.switches[index].clone());
+        let private = format!("10.0.{guardian}.1:3").parse().unwrap();
+        self.machines[index].start(move |context| async move {
+            let Err(error) = attackers::run(context, setup, switches, private).await;
+            error.to_string()
+        });
+    }
+
+    pub fn stop(&mut self, guardian: u8) {
+        self.machines[usize::from(guardian)].stop(Stop::Kill);
+    }
+
+    /// Restarts `guardian` with an empty disk, and waits until it answers again.
+    pub async fn wipe(&mut self, guardian: u8) {
+        self.stop(guardian);
+        self.machines[usize::from(guardian)].disk.restore(&Image::default());
+        self.start(guardian);
+        self.wait_until_live().await;
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        self.runtime.sleep(duration).await;
+    }
+
+    async fn wait_until_live(&self) {
+        let deadline = self.runtime.current() + Duration::from_secs(30);
+        while let Some(late) =
+            self.honest().into_iter().find(|it| self.status(*it).phase != Phase::Live)
+        {
+            assert!(self.runtime.current() < deadline, "guardian {late}: {:?}", self.status(late));
+            self.sleep(Duration::from_millis(50)).await;
+        }
+        self.client.wait_connected(self.honest().len()).await.unwrap();
+    }
+
+    async fn found(runtime: deterministic::Context, n: u8) -> Self {
+        let dealt = Dealt::new(n.into(), &mut ChaCha8Rng::seed_from_u64(0), |charter| {
+            charter.epochs = EPOCHS;
+            for (number, guardian) in charter.guardians.iter_mut().enumerate() {
+                guardian.peer_address = format!("10.0.{number}.1:1");
+                guardian.client_address = format!("10.0.{number}.1:2");
+            }
+        });
+        let Dealt { federation, guardians, reserve, .. } = dealt.unwrap();
+        let (reserve, federation) = (LocalReserve::new(reserve, &federation), Arc::new(federation));
+
+        let network = Network::new(runtime.child("network"));
+        let mut machines: Vec<_> = (0..=n).map(|id| Machine::new(&runtime, &network, id)).collect();
+        for machine in &mut machines[..n.into()] {
+            network.set_weather(machine.id, weather(Duration::from_millis(40)));
+            initialize_folder(idle(machine).await, &federation, None).await.unwrap();
+            machine.stop(Stop::Kill);
+        }
+        let roster = &federation.charter().guardians;
+        let setups = guardians.into_iter().zip(roster).map(|(keys, me)| Setup {
+            federation: federation.clone(),
+            keys: Arc::new(keys),
+            reserve: reserve.clone(),
+            listen_peers: me.peer_address.parse().unwrap(),
+            listen_clients: me.client_address.parse().unwrap(),
+            peers: roster.iter().map(|peer| peer.peer_address.clone()).collect(),
+            cores: NonZeroUsize::new(2).unwrap(),
+            timing: Timing::default(),
+            sessions_max: 1024,
+            donate_bytes_per_s: NonZeroU64::new(1 << 20).unwrap(),
+            monitor: Monitor::new(&federation),
+        });
+        let setups = setups.collect();
+
+        let home = idle(&mut machines[usize::from(n)]).await;
+        let client = Quorum::start(home.child("client"), Config::new(federation.clone()));
+        let member =
+            |first| Member::new(home.child("member"), client.clone(), reserve.clone(), first);
+        let members = (0..n).step_by(2).map(member).collect();
+        let (switches, cheats) = ((0..n).map(|_| Switches::default()).collect(), BTreeSet::new());
+        Self { federation, client, machines, runtime, network, setups, switches, cheats, members }
+    }
+}
+
+fn weather(delay: Duration) -> Weather {
+    Weather { delay, jitter: Duration::from_millis(3), loss: 0.0 }
+}
+
+/// Starts a process that does nothing itself, and returns a context under it.
+async fn idle(machine: &mut Machine) -> Context {
+    let (sender, receiver) = oneshot::channel();
+    machine.start(|context| async move {
+        drop(sender.send(context.child("idle")));
+        std::future::pending().await
+    });
+    receiver.await.unwrap()
+}
