@@ -8,7 +8,10 @@ use std::{
 use tracing_subscriber::EnvFilter;
 
 /// What is logged unless `HARBORMINT_LOG` says otherwise.
-const LOG_DEFAULT: &str = "warn,harbormint=info";
+///
+/// The consensus engine warns of each bad message, with which a peer could fill the disk.
+const LOG_DEFAULT: &str =
+    "warn,harbormint=info,commonware_consensus=error,commonware_resolver=error";
 
 /// Sets up logging, and the two ways in which a process ends without being asked to.
 pub fn prepare(tethered: bool) {
