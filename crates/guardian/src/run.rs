@@ -173,7 +173,7 @@ pub async fn run_on<E: Runtime>(
         anchor: newest.unwrap_or_else(|| Checkpoint::genesis(&federation).anchor),
         timing: setup.timing,
     };
-    let (validator, unvalidated) = Validator::new();
+    let (validator, unvalidated) = Validator::new(federation.n(), setup.cores.get());
     let (ordering, events) =
         ordering::start(context.child("ordering"), config, validator, channels.ordering).await?;
 

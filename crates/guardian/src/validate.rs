@@ -1,14 +1,25 @@
 //! Verifies the batches in other guardians' lanes, before this one votes for them.
+//!
+//! A cheat can fill its lane with valid requests far faster than anyone can verify them, and that
+//! proves nothing. So no lane gets more than half of the cores, and one that is crowded gets one.
 
-use std::{convert::Infallible, sync::Arc, time::SystemTime};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::SystemTime,
+};
 
 use bytes::Bytes;
 use futures::StreamExt;
+use harbormint_ordering::limits::LANE_CROWDED_BYTES;
 use harbormint_protocol::{
     Entry, Federation, Request, Verified, VerifiedEntry, decode, verify_all,
 };
 use rand_core::CryptoRng;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::{
     Error, Runtime,
@@ -20,10 +31,27 @@ use crate::{
 
 /// What ordering calls. Batches from all lanes are pooled, since a forged one convicts its author.
 #[derive(Clone)]
-pub(crate) struct Validator(mpsc::Sender<Job>);
+pub(crate) struct Validator {
+    jobs: mpsc::Sender<Job>,
+    lanes: Arc<[LaneGate]>,
+    /// How many notes of one lane may be queued or with a core.
+    lane_notes_max: u32,
+}
 
+struct LaneGate {
+    /// Bytes that have no verdict yet.
+    backlog: AtomicUsize,
+    /// Locked while one batch takes its permits, so that the oldest is finished first.
+    notes: Mutex<Arc<Semaphore>>,
+}
+
+/// Counts towards a backlog until it is dropped. Ordering may lose interest at any moment.
+struct Waiting<'a>(&'a AtomicUsize, usize);
+
+/// A batch, or one piece of a large one.
 pub(crate) struct Job {
     entries: Vec<Entry>,
+    turn: OwnedSemaphorePermit,
     verdict: oneshot::Sender<Option<Checked>>,
 }
 
@@ -36,9 +64,40 @@ pub(crate) struct Checked {
 }
 
 impl Validator {
-    pub fn new() -> (Self, mpsc::Receiver<Job>) {
+    pub fn new(guardians: usize, cores: usize) -> (Self, mpsc::Receiver<Job>) {
         let (jobs, receiver) = mpsc::channel(VALIDATE_QUEUE_BATCHES_MAX);
-        (Self(jobs), receiver)
+        let notes = VERIFY_NOTES_TARGET * cores.div_ceil(2);
+        let gate = |_| LaneGate {
+            backlog: AtomicUsize::new(0),
+            notes: Mutex::new(Arc::new(Semaphore::new(notes))),
+        };
+        let lanes = (0..guardians).map(gate).collect();
+        (Self { jobs, lanes, lane_notes_max: notes as u32 }, receiver)
+    }
+
+    /// The verdict, unless the guardian is stopping.
+    async fn check(
+        &self,
+        author: u8,
+        bytes: usize,
+        entries: Vec<Entry>,
+    ) -> Option<Option<Checked>> {
+        let gate = &self.lanes[usize::from(author)];
+        let _waiting = Waiting::new(&gate.backlog, bytes);
+        let mut answers = Vec::new();
+        let notes = gate.notes.lock().await;
+        for entries in pieces(entries) {
+            let is_crowded = gate.backlog.load(Relaxed) > LANE_CROWDED_BYTES;
+            let cost = if is_crowded { u32::MAX } else { weigh(&entries) as u32 };
+            let turn =
+                notes.clone().acquire_many_owned(cost.min(self.lane_notes_max)).await.ok()?;
+            let (verdict, answer) = oneshot::channel();
+            self.jobs.send(Job { entries, turn, verdict }).await.ok()?;
+            answers.push(answer);
+        }
+        drop(notes);
+        let verdicts = futures::future::try_join_all(answers).await.ok()?;
+        Some(verdicts.into_iter().collect::<Option<_>>().map(Checked::join))
     }
 }
 
@@ -47,19 +106,30 @@ impl harbormint_ordering::Validator for Validator {
 
     fn validate(
         &self,
-        _: u8,
+        author: u8,
         payload: Bytes,
     ) -> impl Future<Output = Option<Checked>> + Send + 'static {
-        let jobs = self.0.clone();
+        let validator = self.clone();
         async move {
-            let (verdict, answer) = oneshot::channel();
-            let _ = jobs.send(Job { entries: decode(&payload).ok()?, verdict }).await;
-            match answer.await {
-                Ok(verdict) => verdict,
-                // We are stopping. `None` would be an accusation.
-                Err(_) => std::future::pending().await,
+            match validator.check(author, payload.len(), decode(&payload).ok()?).await {
+                Some(verdict) => verdict,
+                // To answer `None` here would be an accusation.
+                None => std::future::pending().await,
             }
         }
+    }
+}
+
+impl<'a> Waiting<'a> {
+    fn new(backlog: &'a AtomicUsize, bytes: usize) -> Self {
+        backlog.fetch_add(bytes, Relaxed);
+        Self(backlog, bytes)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
     }
 }
 
@@ -68,6 +138,11 @@ impl Checked {
         let _queued = Arc::new(guardian.metrics.enqueue(Stage::Order));
         Self { entries: entries.into(), since: guardian.context.current(), _queued }
     }
+
+    fn join(pieces: Vec<Self>) -> Self {
+        let entries = pieces.iter().flat_map(|piece| piece.entries.iter().cloned()).collect();
+        Self { entries, ..pieces.into_iter().last().expect("a batch has a piece") }
+    }
 }
 
 pub(crate) async fn run<E: Runtime>(
@@ -75,11 +150,11 @@ pub(crate) async fn run<E: Runtime>(
     jobs: mpsc::Receiver<Job>,
 ) -> Result<Infallible, Error> {
     let guardian = &*guardian;
-    let weigh = |job: &Job| requests(&job.entries).map(|r| notes_in_and_out(r)).sum::<usize>() + 1;
+    let weigh = |job: &Job| weigh(&job.entries);
     let batches = batches(&guardian.context, jobs, VERIFY_GAP, || VERIFY_NOTES_TARGET, weigh);
     let each = |jobs: Vec<Job>| async move {
-        let (entries, verdicts): (Vec<_>, Vec<_>) =
-            jobs.into_iter().map(|j| (j.entries, j.verdict)).unzip();
+        let (entries, verdicts, _turns): (Vec<_>, Vec<_>, Vec<_>) =
+            jobs.into_iter().map(|j| (j.entries, j.verdict, j.turn)).collect();
         let federation = guardian.federation.clone();
         let verify = move |rng: &mut _| verify_batches(&federation, &entries, rng);
         for (verdict, verified) in
@@ -128,9 +203,68 @@ pub(crate) fn notes_in_and_out(request: &Request) -> usize {
     request.witnesses.len() + request.terms.outputs.len()
 }
 
+fn weigh(entries: &[Entry]) -> usize {
+    let weigh = |entry: &Entry| match entry {
+        Entry::Request(request) => notes_in_and_out(request).max(1),
+        Entry::Paid(_) => 1,
+    };
+    entries.iter().map(weigh).sum()
+}
+
+/// Cuts a batch into at least one piece, each a job for one core.
+fn pieces(entries: Vec<Entry>) -> Vec<Vec<Entry>> {
+    let (mut pieces, mut piece, mut weight) = (Vec::new(), Vec::new(), 0);
+    for entry in entries {
+        if weight >= VERIFY_NOTES_TARGET {
+            pieces.push(std::mem::take(&mut piece));
+            weight = 0;
+        }
+        weight += weigh(std::slice::from_ref(&entry));
+        piece.push(entry);
+    }
+    pieces.push(piece);
+    pieces
+}
+
 fn requests(entries: &[Entry]) -> impl Iterator<Item = &Arc<Request>> {
     entries.iter().filter_map(|entry| match entry {
         Entry::Request(request) => Some(request),
         Entry::Paid(_) => None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use harbormint_crypto::ed25519::Signature;
+    use harbormint_ordering::Validator as _;
+    use harbormint_protocol::{Paid, RequestId, encode};
+
+    use super::*;
+
+    #[test]
+    fn a_lane_gets_half_of_the_cores_and_a_crowded_one_gets_one() {
+        let paid = Entry::Paid(Paid { request: RequestId([0; 32]), signature: Signature([0; 64]) });
+        let payload = Bytes::from(encode(&vec![paid; 8 * VERIFY_NOTES_TARGET]));
+        let (validator, mut jobs) = Validator::new(4, 8);
+        let mut waiting = Vec::new();
+        let mut push = |author, batches| {
+            waiting
+                .extend((0..batches).map(|_| validator.validate(author, payload.clone()).boxed()));
+            waiting.iter_mut().for_each(|verdict| assert!(verdict.now_or_never().is_none()));
+            std::iter::from_fn(|| jobs.try_recv().ok()).collect::<Vec<_>>()
+        };
+
+        let first = push(1, 1);
+        assert_eq!(first.len(), 4);
+        assert!(push(1, LANE_CROWDED_BYTES / payload.len()).is_empty());
+        let other_lane = push(2, 1);
+        assert_eq!(other_lane.len(), 4);
+
+        // One piece was in line before the lane became crowded.
+        drop(first);
+        for _ in 0..3 {
+            assert_eq!(push(1, 0).len(), 1);
+        }
+    }
 }

@@ -24,6 +24,8 @@ pub(crate) const TERM_VIEWS: u32 = 1 << 24;
 /// version that ran before having had no more.
 pub(crate) const OPTIMISTIC_VIEWS: u64 = 12;
 
+/// A lane of which this much waits is proposed only as far as a quorum has validated it.
+pub const LANE_CROWDED_BYTES: usize = LANE_WINDOW_BYTES / 2;
 /// What is held of a lane unasked. Twice the window, since we may lag behind its author.
 pub(crate) const LANE_PUSHED_BYTES_MAX: usize = 2 * LANE_WINDOW_BYTES;
 /// What is held of a lane before we fetch only what we cannot do without.

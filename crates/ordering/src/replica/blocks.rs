@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Anchor, Batch, Cut, Digest, Error, Tip, Validator,
-    limits::LEAD_BLOCKS_MAX,
+    limits::{LANE_CROWDED_BYTES, LEAD_BLOCKS_MAX},
     log::{Commit, Location, Ordered, Record},
     wire::Control,
 };
@@ -26,12 +26,16 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     ///
     /// A batch is proposed as soon as we hold it, since the others are about to. But an author that
     /// sent its batches to us alone would have every block wait while they are fetched. So a lane
-    /// that peers have lacked lately goes only as far as a quorum reports.
+    /// that peers have lacked lately goes only as far as a quorum reports. So does a crowded one,
+    /// which peers may take seconds longer to validate than we did.
     pub fn propose(&mut self, parent: &Digest, now: SystemTime) -> Option<Digest> {
         let (height, ordered) = self.chain.position(parent)?;
         let lately = self.timing.leader_timeout * LACK_MEMORY_TIMEOUTS;
         let held = LazyCell::new(|| self.peers.held_by_quorum(&self.reach()));
-        let limit = |author| self.peers.is_lacking(author, lately, now).then(|| held[author]);
+        let limit = |author: usize| {
+            let is_crowded = self.lanes[author].weight() >= LANE_CROWDED_BYTES;
+            (is_crowded || self.peers.is_lacking(author, lately, now)).then(|| held[author])
+        };
         let lanes = self.lanes.iter().zip(ordered).enumerate();
         let tips: Vec<_> =
             lanes.map(|(author, (lane, tip))| lane.reach(tip, limit(author))).collect();
