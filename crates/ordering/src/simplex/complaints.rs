@@ -109,8 +109,11 @@ impl Complaints {
             }
             lane.held = held;
             let wait = lane.waiting.map_or(Duration::ZERO, |(_, since)| elapsed(since, now));
-            censored |= lane.after(wait, patience).0.is_too_much(patience.timeout);
-            late += usize::from(lane.if_pushed.is_too_much(patience.timeout));
+            let (if_fetched, if_pushed) = lane.after(wait, patience);
+            censored |= if_fetched.is_too_much(patience.timeout);
+            // The wait that is still going on counts, since for a censor none ever ends.
+            let is_late = |lateness: Lateness| lateness.is_too_much(patience.timeout);
+            late += usize::from(is_late(lane.if_pushed) || is_late(if_pushed));
         }
         let dawdles = late > faults(self.lanes.len()) || self.overdue.is_too_much(patience.timeout);
         self.aggrieved = censored || dawdles;
