@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbormint_guardian::checkpoint::wire as checkpoints;
+use harbormint_guardian::checkpoint::{Endorsement, Heading, wire as checkpoints};
 use harbormint_protocol::GuardianId;
 use harbormint_store::{
     limits::CHUNK_BYTES,
@@ -43,6 +43,12 @@ impl Attacker for BadSegments {
                 cheat.did("wrong_checkpoint");
             }
             Some(checkpoints::Message::News(mut news)) if cheat.strikes(news.height) => {
+                // Unasked, so that it is there before any true answer can be.
+                if let Some(Endorsement { heading: Heading { digest, .. }, .. }) = news.newest {
+                    let part = checkpoints::Message::Part { digest, offset: 0, bytes: vec![0; 64] };
+                    cheat.post(Letter::new(Channel::Checkpoints, letter.peers.clone(), &part));
+                    cheat.did("wrong_checkpoint");
+                }
                 news.height = u64::MAX;
                 news.newest.iter_mut().for_each(|newest| newest.heading.epoch += 1);
                 letter.rewrite(&checkpoints::Message::News(news));
