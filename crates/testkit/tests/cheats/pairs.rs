@@ -65,7 +65,8 @@ fn a_thief_and_a_framer() {
 #[test]
 fn a_bad_donor_while_another_guardian_refills_its_disk() {
     simulate(7, async |world| {
-        while world.status(0).certified_epoch < 4 {
+        // With more files than donors, every donor is asked for one.
+        while world.status(0).certified_epoch < 10 {
             world.pay(1).await;
         }
         world.cheat(0, BadSegments, 1.0);
