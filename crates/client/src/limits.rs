@@ -78,13 +78,13 @@ pub const REREAD_DELAY_MAX: Duration = ms(2_000);
 // Curve arithmetic.
 
 /// A batch starts once it has this many outputs,
-pub const BATCH_OUTPUTS_MIN: usize = 1_024;
+pub const BATCH_OUTPUTS_MIN: usize = 384;
 
 /// or this long after the one before.
 pub const BATCH_GAP: Duration = ms(20);
 
 /// A larger batch saves little more, and all its members wait for the last.
-pub const BATCH_OUTPUTS_MAX: usize = 2_048;
+pub const BATCH_OUTPUTS_MAX: usize = 768;
 
 /// While shares wait this long to be combined, new calls are let in only as old ones finish,
 pub const BACKLOG_DELAY_TOLERATED: Duration = ms(60);
