@@ -9,11 +9,14 @@
 //! once for each liar, however many lies it holds.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
     time::SystemTime,
 };
 
-use harbormint_crypto::bls::{self, BlindedMessage, Combiner, EncodedPoint, Parity, Share};
+use harbormint_crypto::bls::{
+    self, BlindedMessage, Combined, Combiner, EncodedPoint, Parity, Share, VouchedMessage,
+};
 use harbormint_protocol::{Federation, GuardianId, Keyset, Proof, RequestId, Statement, Summary};
 use rand_core::CryptoRng;
 
@@ -59,7 +62,7 @@ pub fn combine(
     rng: &mut impl CryptoRng,
 ) -> (Vec<(RequestId, Combination)>, Lies) {
     let mut lies = Lies::default();
-    let drafts = batch.iter().map(|gathered| Draft::new(federation, gathered, banned, &mut lies));
+    let drafts = Draft::all(federation, batch, banned, &mut lies).into_iter();
     // A known liar's shares are verified apart, so that they cannot spoil anyone else's batch.
     let (mut trusted, mut suspect): (Vec<_>, Vec<_>) =
         drafts.partition(|draft| draft.signers.without(banned) == draft.signers);
@@ -79,17 +82,21 @@ pub fn combine(
         }
     }
     let drafts = trusted.into_iter().chain(suspect);
-    (drafts.map(|draft| (draft.gathered.id, draft.result)).collect(), lies)
+    (drafts.map(Draft::finish).collect(), lies)
 }
 
 /// Checks each request's shares against each other, but for those by `banned` guardians.
 pub fn audit(federation: &Federation, batch: &[Gathered], banned: Set) -> Lies {
     let mut lies = Lies { liars: banned, proofs: Vec::new() };
-    for gathered in batch {
+    let parity = |signers: &[u8]| Parity::new(signers, federation.n(), federation.t());
+    let groups = by_signers(batch, |gathered| gathered.offers_without(banned)).into_iter();
+    let doubtful = groups.filter(|(signers, group)| {
+        parity(signers).is_none_or(|parity| parity.first_failure(&group.shares).is_some())
+    });
+    for gathered in doubtful.flat_map(|(_, group)| group.requests) {
         loop {
-            let offers: Vec<_> = gathered.offers_without(lies.liars).collect();
-            let signers: Vec<_> = offers.iter().map(|offer| offer.guardian().0).collect();
-            let Some(parity) = Parity::new(&signers, federation.n(), federation.t()) else { break };
+            let offers = gathered.offers_without(lies.liars);
+            let Some(parity) = parity(&signers(&offers)) else { break };
             let bad_output = match by_output(&offers) {
                 Ok(shares) => parity.first_failure(&shares),
                 Err(output) => Some(output),
@@ -129,8 +136,20 @@ impl Offer {
 }
 
 impl Gathered {
-    fn offers_without(&self, liars: Set) -> impl Iterator<Item = &Offer> {
-        self.offers.iter().map(Arc::as_ref).filter(move |offer| !liars.contains(offer.guardian()))
+    /// In the order of the roster.
+    fn offers_without(&self, liars: Set) -> Vec<&Offer> {
+        let mut offers: Vec<_> = self.offers.iter().map(Arc::as_ref).collect();
+        offers.retain(|offer| !liars.contains(offer.guardian()));
+        offers.sort_by_key(|offer| offer.guardian());
+        offers
+    }
+
+    /// Up to t offers. The roster's first are best, since their coefficients need no division.
+    fn choose(&self, federation: &Federation, banned: Set, liars: Set) -> Vec<&Offer> {
+        let mut offers = self.offers_without(liars);
+        offers.sort_by_key(|offer| banned.contains(offer.guardian()));
+        offers.truncate(federation.t());
+        offers
     }
 
     fn keyset<'a>(&self, federation: &'a Federation) -> &'a Keyset {
@@ -161,35 +180,63 @@ impl Lies {
 /// One request's signatures, yet to be verified.
 struct Draft<'a> {
     gathered: &'a Gathered,
-    blinded: Vec<BlindedMessage>,
-    /// Whose shares went into `result`.
+    /// The request has a receipt, so honest guardians have checked these.
+    blinded: Vec<VouchedMessage>,
+    /// Whose shares went into `signatures`.
     signers: Set,
-    result: Combination,
+    /// Or why there are none.
+    signatures: Result<Vec<Combined>, Combination>,
 }
 
 impl<'a> Draft<'a> {
-    fn new(federation: &Federation, gathered: &'a Gathered, banned: Set, lies: &mut Lies) -> Self {
-        let (signers, result) = (Set::default(), Combination::Impossible);
-        let mut draft = Self { gathered, blinded: Vec::new(), signers, result };
-        let encoded: Vec<_> = gathered.summary.terms.outputs.iter().map(|o| o.blinded).collect();
-        if let Some(blinded) = BlindedMessage::decode_all(&encoded).into_iter().collect() {
-            draft.blinded = blinded;
-            draft.interpolate(federation, banned, lies);
+    /// Interpolates at once for all requests with the same signers, since long lists are faster.
+    fn all(
+        federation: &Federation,
+        batch: &'a [Gathered],
+        banned: Set,
+        lies: &mut Lies,
+    ) -> Vec<Self> {
+        let mut drafts = Vec::new();
+        let choose = |gathered: &'a Gathered| gathered.choose(federation, banned, Set::default());
+        for (signers, group) in by_signers(batch, choose) {
+            let mut sums = combine_rows(&signers, &group.shares, federation.n()).into_iter();
+            for gathered in group.requests {
+                let outputs = &gathered.summary.terms.outputs;
+                let own: Vec<_> = sums.by_ref().take(outputs.len()).collect();
+                let is_whole = signers.len() == federation.t();
+                let signatures = own.into_iter().collect::<Option<Vec<_>>>().filter(|_| is_whole);
+
+                let blinded = outputs.iter().map(|output| VouchedMessage::decode(&output.blinded));
+                let mut draft = Self {
+                    gathered,
+                    blinded: blinded.flatten().collect(),
+                    signers: signers.iter().copied().map(GuardianId).collect(),
+                    signatures: Err(Combination::Impossible),
+                };
+                match signatures {
+                    _ if draft.blinded.len() < outputs.len() => {
+                        draft.give_up(Combination::Impossible)
+                    }
+                    Some(signatures) => draft.signatures = Ok(signatures),
+                    None => draft.interpolate(federation, banned, lies),
+                }
+                drafts.push(draft);
+            }
         }
-        draft
+        drafts
     }
 
+    /// Interpolates for this request alone, and names any liar who is in the way.
     fn interpolate(&mut self, federation: &Federation, banned: Set, lies: &mut Lies) {
         loop {
-            let mut offers: Vec<_> = self.gathered.offers_without(lies.liars).collect();
-            offers.sort_by_key(|offer| banned.contains(offer.guardian()));
-            let Some(offers) = offers.get(..federation.t()) else {
+            let offers = self.gathered.choose(federation, banned, lies.liars);
+            if offers.len() < federation.t() {
                 return self.give_up(Combination::Lacking);
-            };
-            match interpolate(offers, federation.n()) {
+            }
+            match interpolate(&offers, federation.n()) {
                 Ok(signatures) => {
                     self.signers = offers.iter().map(|offer| offer.guardian()).collect();
-                    self.result = Combination::Signed(signatures);
+                    self.signatures = Ok(signatures);
                     return;
                 }
                 Err(output) if lies.blame(federation, self.gathered, output) => {}
@@ -199,18 +246,53 @@ impl<'a> Draft<'a> {
     }
 
     fn give_up(&mut self, why: Combination) {
-        (self.signers, self.result) = (Set::default(), why);
+        (self.signers, self.signatures) = (Set::default(), Err(why));
+    }
+
+    fn finish(self) -> (RequestId, Combination) {
+        let signed = |all: Vec<_>| Combination::Signed(all.iter().map(Combined::encode).collect());
+        (self.gathered.id, self.signatures.map_or_else(|why| why, signed))
     }
 }
 
+/// Requests with shares by the same guardians.
+#[derive(Default)]
+struct Group<'a> {
+    requests: Vec<&'a Gathered>,
+    /// [`by_output`] of each in turn.
+    shares: Vec<Share>,
+}
+
+/// Sorts requests by whose offers are chosen. One with a malformed share goes under no signers.
+fn by_signers<'a>(
+    batch: &'a [Gathered],
+    choose: impl Fn(&'a Gathered) -> Vec<&'a Offer>,
+) -> BTreeMap<Vec<u8>, Group<'a>> {
+    let mut groups = BTreeMap::<_, Group>::new();
+    for gathered in batch {
+        let offers = choose(gathered);
+        let (signers, shares) =
+            by_output(&offers).map(|shares| (signers(&offers), shares)).unwrap_or_default();
+        let group = groups.entry(signers).or_default();
+        group.requests.push(gathered);
+        group.shares.extend(shares);
+    }
+    groups
+}
+
 /// The signature on each output, or the index of an output whose shares make no valid point.
-fn interpolate(offers: &[&Offer], n: usize) -> Result<Vec<EncodedPoint>, usize> {
-    let signers: Vec<_> = offers.iter().map(|offer| offer.guardian().0).collect();
-    let combiner = Combiner::new(&signers, n).expect("each guardian makes one offer");
-    let shares = by_output(offers)?;
-    let rows: Vec<_> = shares.chunks(offers.len()).collect();
-    let numbered = combiner.combine_decoded(&rows).into_iter().enumerate();
+fn interpolate(offers: &[&Offer], n: usize) -> Result<Vec<Combined>, usize> {
+    let numbered = combine_rows(&signers(offers), &by_output(offers)?, n).into_iter().enumerate();
     numbered.map(|(index, signature)| signature.ok_or(index)).collect()
+}
+
+fn combine_rows(signers: &[u8], shares: &[Share], n: usize) -> Vec<Option<Combined>> {
+    let Some(combiner) = Combiner::new(signers, n) else { return Vec::new() };
+    combiner.combine_decoded(&shares.chunks(signers.len()).collect::<Vec<_>>())
+}
+
+fn signers(offers: &[&Offer]) -> Vec<u8> {
+    offers.iter().map(|offer| offer.guardian().0).collect()
 }
 
 /// All shares of the first output, then of the second, and so on. Or an output with a malformed one.
@@ -228,7 +310,7 @@ fn find_one_invalid(
 ) -> Option<(usize, usize)> {
     let (mut places, mut items) = (Vec::new(), Vec::new());
     for (index, draft) in drafts.iter().enumerate() {
-        let Combination::Signed(signatures) = &draft.result else { continue };
+        let Ok(signatures) = &draft.signatures else { continue };
         let keyset = draft.gathered.keyset(federation);
         for (output, wanted) in draft.gathered.summary.terms.outputs.iter().enumerate() {
             let key = keyset.mint_key(wanted.denomination);
@@ -236,13 +318,13 @@ fn find_one_invalid(
             items.push((key, &draft.blinded[output], &signatures[output]));
         }
     }
-    if items.is_empty() || bls::all_valid_blind(&items, rng) {
+    if items.is_empty() || bls::all_valid_combined(&items, rng) {
         return None;
     }
     let (mut start, mut end) = (0, items.len());
     while end - start > 1 {
         let middle = start.midpoint(end);
-        if bls::all_valid_blind(&items[start..middle], rng) {
+        if bls::all_valid_combined(&items[start..middle], rng) {
             start = middle;
         } else {
             end = middle;

@@ -5,7 +5,7 @@
 use bls12_381::{G1Affine, G1Projective, G2Affine, Scalar};
 use harbormint_crypto::bls::{
     self, BlindedMessage, Blinding, Combiner, CompressedPoint, EncodedKey, EncodedPoint, PublicKey,
-    SecretKey,
+    SecretKey, Share, VouchedMessage,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
@@ -145,6 +145,22 @@ impl Notes {
         assert_eq!(bls::find_invalid_blind(&blind, rng), expected);
         assert_eq!(bls::all_valid(&open, rng), as_notes.is_empty());
         assert_eq!(bls::all_valid_blind(&blind, rng), expected.is_empty());
+
+        let vouch = |point: &BlindedMessage| VouchedMessage::decode(&point.encode()).unwrap();
+        let vouched: Vec<_> = points.iter().map(vouch).collect();
+        let items: Vec<_> =
+            open.iter().zip(&vouched).map(|(it, point)| (it.0, point, it.2)).collect();
+        assert_eq!(bls::find_invalid_vouched(&items, rng), expected);
+        let alone = Combiner::new(&[0], 1).unwrap();
+        let combine = |share: Option<Share>| alone.combine_decoded(&[&[share?]])[0];
+        let combined: Option<Vec<_>> =
+            Share::decode_all(&self.signatures).into_iter().map(combine).collect();
+        let is_valid = combined.is_some_and(|combined| {
+            let items: Vec<_> =
+                items.iter().zip(&combined).map(|(it, sum)| (it.0, it.1, sum)).collect();
+            bls::all_valid_combined(&items, rng)
+        });
+        assert_eq!(is_valid, expected.is_empty());
         for index in (0..open.len()).filter(|index| *index < 4 || expected.contains(index)) {
             let (key, message, signature) = open[index];
             assert_eq!(key.verify(message, signature), !as_notes.contains(&index));

@@ -16,7 +16,7 @@ use rand_core::{CryptoRng, Rng, SeedableRng};
 
 use super::backend::{Backend, Column};
 use super::curve::{CurvePoint, Defect, G1, G2};
-use super::{BlindedMessage, EncodedPoint, PublicKey};
+use super::{BlindedMessage, Combined, EncodedPoint, PublicKey, VouchedMessage};
 
 /// Whether [`PublicKey::verify`] accepts every item.
 pub fn all_valid(
@@ -61,6 +61,23 @@ pub fn find_invalid_blind(
     Batch::new(items, rng).find_spoiled(&|index| index)
 }
 
+/// [`all_valid_blind`], without the subgroup checks that have been made already.
+pub fn all_valid_combined(
+    items: &[(&PublicKey, &VouchedMessage, &Combined)],
+    rng: &mut impl CryptoRng,
+) -> bool {
+    let signatures: Vec<_> = items.iter().map(|(_, _, signature)| Some(signature.0)).collect();
+    Batch::screened(Backend::for_items(items.len()), items, &signatures, rng).all_valid()
+}
+
+/// [`find_invalid_blind`], without checking the messages' subgroup again.
+pub fn find_invalid_vouched(
+    items: &[(&PublicKey, &VouchedMessage, &EncodedPoint)],
+    rng: &mut impl CryptoRng,
+) -> Vec<usize> {
+    Batch::new(items, rng).find_spoiled(&|index| index)
+}
+
 /// A kind of thing that is signed.
 trait Message {
     type Signature: Copy;
@@ -98,6 +115,19 @@ impl Message for BlindedMessage {
     fn columns(backend: Backend, messages: &[&Self], signatures: Vec<G1>) -> [Column; 2] {
         let messages = messages.iter().map(|message| message.0.point).collect();
         [messages, signatures].map(|points| Column::Members(backend, points))
+    }
+}
+
+impl Message for VouchedMessage {
+    type Signature = G1;
+
+    fn screen(backend: Backend, points: Vec<Option<CurvePoint>>) -> Vec<Option<G1>> {
+        BlindedMessage::screen(backend, points)
+    }
+
+    fn columns(backend: Backend, messages: &[&Self], signatures: Vec<G1>) -> [Column; 2] {
+        let messages = messages.iter().map(|message| message.0).collect();
+        [backend.points(messages), Column::Members(backend, signatures)]
     }
 }
 
@@ -152,6 +182,15 @@ impl<'a> Batch<'a> {
     ) -> Self {
         let decoded =
             M::screen(backend, items.iter().map(|item| CurvePoint::decode(item.2)).collect());
+        Self::screened(backend, items, &decoded, rng)
+    }
+
+    fn screened<M: Message, S>(
+        backend: Backend,
+        items: &[(&'a PublicKey, &M, S)],
+        decoded: &[Option<M::Signature>],
+        rng: &mut impl CryptoRng,
+    ) -> Self {
         let (mut indices, malformed): (Vec<_>, _) =
             (0..items.len()).partition(|&i| decoded[i].is_some());
         let key_of = |index: &usize| &items[*index].0.encoded;

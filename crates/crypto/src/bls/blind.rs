@@ -50,6 +50,19 @@ impl fmt::Debug for BlindedMessage {
     }
 }
 
+/// A blinded message whose subgroup someone else has checked, such as a quorum of guardians.
+///
+/// It cannot be signed. A signature on it is checked as if it had no part of small order.
+#[derive(Clone, Copy)]
+pub struct VouchedMessage(pub(super) CurvePoint);
+
+impl VouchedMessage {
+    /// Reads any point on the curve but infinity.
+    pub fn decode(encoded: &EncodedPoint) -> Option<Self> {
+        CurvePoint::decode(encoded).map(Self)
+    }
+}
+
 /// The secret factor that hides one message from the guardians. It is zeroized when dropped.
 #[derive(Clone)]
 pub struct Blinding(Scalar);

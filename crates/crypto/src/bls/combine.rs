@@ -7,7 +7,7 @@
 
 use super::EncodedPoint;
 use super::backend::{Backend, Multiplier};
-use super::curve::{CurvePoint, Scalar};
+use super::curve::{CurvePoint, G1, Scalar};
 
 /// Combines the shares of one set of guardians.
 #[derive(Clone)]
@@ -20,6 +20,10 @@ pub struct Combiner {
 /// A share that is on the curve. Nothing else is known of it, not even its subgroup.
 #[derive(Clone, Copy)]
 pub struct Share(CurvePoint);
+
+/// What shares have been combined to. It is in G1 and is not infinity, but may be no signature.
+#[derive(Clone, Copy)]
+pub struct Combined(pub(super) G1);
 
 /// Tells, without a pairing, whether more than t shares agree with each other.
 ///
@@ -58,11 +62,12 @@ impl Combiner {
             Share::decode_all(shares).into_iter().collect::<Option<Vec<_>>>().unwrap_or_default()
         };
         let decoded: Vec<_> = items.iter().map(decode).collect();
-        self.combine_decoded(&decoded.iter().map(Vec::as_slice).collect::<Vec<_>>())
+        let combined = self.combine_decoded(&decoded.iter().map(Vec::as_slice).collect::<Vec<_>>());
+        combined.iter().map(|signature| signature.as_ref().map(Combined::encode)).collect()
     }
 
     /// [`Self::combine_all`], for a caller that has another use for the decoded shares.
-    pub fn combine_decoded(&self, items: &[&[Share]]) -> Vec<Option<EncodedPoint>> {
+    pub fn combine_decoded(&self, items: &[&[Share]]) -> Vec<Option<Combined>> {
         let backend = Backend::for_items(items.len());
         let is_whole = |shares: &[Share]| shares.len() == self.numerators.len();
         let whole = items.iter().copied().filter(|shares| is_whole(shares));
@@ -74,11 +79,18 @@ impl Combiner {
         // from the sum, doing no harm, or fails here.
         let sums = backend.check(&sums);
         let Some(inverse) = &self.inverse_denominator else {
-            return sums.iter().map(|sum| sum.map(|sum| sum.point.encode())).collect();
+            return sums.iter().map(|sum| sum.map(|sum| Combined(sum.point))).collect();
         };
         let work: Vec<_> = sums.iter().flatten().map(|sum| (inverse, sum)).collect();
         let mut products = backend.multiply(&work).into_iter();
-        sums.iter().map(|sum| sum.and_then(|_| Some(products.next()?.encode()))).collect()
+        sums.iter().map(|sum| sum.and_then(|_| products.next().map(Combined))).collect()
+    }
+}
+
+impl Combined {
+    /// The point as it travels.
+    pub fn encode(&self) -> EncodedPoint {
+        self.0.encode()
     }
 }
 

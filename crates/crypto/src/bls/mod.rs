@@ -26,10 +26,11 @@ mod sharing;
 
 pub use backend::backend_name;
 pub use batch::{
-    all_valid, all_valid_blind, find_invalid, find_invalid_blind, find_invalid_groups,
+    all_valid, all_valid_blind, all_valid_combined, find_invalid, find_invalid_blind,
+    find_invalid_groups, find_invalid_vouched,
 };
-pub use blind::{BlindedMessage, Blinding, sign_all, sign_plainly};
-pub use combine::{Combiner, Parity, Share};
+pub use blind::{BlindedMessage, Blinding, VouchedMessage, sign_all, sign_plainly};
+pub use combine::{Combined, Combiner, Parity, Share};
 pub use encoding::{CompressedPoint, EncodedPoint};
 pub use keys::{PublicKey, SecretKey};
 pub use sharing::{deal, is_sharing};

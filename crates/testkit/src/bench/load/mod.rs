@@ -93,7 +93,7 @@ impl<'a> Generator<'a> {
             jobs: tape::read(&folder.tape(number))?,
             gateways: Gateways::new(setup, machine)?,
             direct: Direct::start(federation.clone(), diary.clone(), folder.scratch(number))?,
-            verifier: Verifier::new(federation.clone(), around.outputs.clone())?,
+            verifier: Verifier::new(federation.clone())?,
             runtime: runtime.worker_threads(threads).thread_name("members").enable_all().build()?,
             diary,
         })

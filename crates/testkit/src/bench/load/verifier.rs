@@ -10,13 +10,16 @@ use std::{
 
 use commonware_utils::sync::Mutex;
 use harbormint_client::Issued;
-use harbormint_crypto::{bls, ed25519::Signed};
+use harbormint_crypto::{
+    bls::{self, VouchedMessage},
+    ed25519::Signed,
+};
 use harbormint_protocol::Federation;
 use tokio::sync::oneshot;
 
 use crate::bench::{
     limits::{BATCH_ANSWERS_MAX, BATCH_INTERVAL, KNOWN_BULLETINS_MAX},
-    prepare::{Outputs, Prepared},
+    prepare::Prepared,
 };
 
 /// A thread for each core. They end when this is dropped.
@@ -30,7 +33,6 @@ struct Case {
 
 struct Shared {
     federation: Arc<Federation>,
-    outputs: Arc<Outputs>,
     /// With the time of the last batch. The limit on open jobs bounds the queue.
     queue: Mutex<(mpsc::Receiver<Case>, Instant)>,
     /// One bulletin serves many receipts, so most signatures have been seen before.
@@ -38,10 +40,10 @@ struct Shared {
 }
 
 impl Verifier {
-    pub fn new(federation: Arc<Federation>, outputs: Arc<Outputs>) -> io::Result<Self> {
+    pub fn new(federation: Arc<Federation>) -> io::Result<Self> {
         let (sender, cases) = mpsc::channel();
         let queue = Mutex::new((cases, Instant::now()));
-        let shared = Arc::new(Shared { federation, outputs, queue, known: Mutex::default() });
+        let shared = Arc::new(Shared { federation, queue, known: Mutex::default() });
         for _ in 0..thread::available_parallelism()?.get() {
             let shared = shared.clone();
             thread::Builder::new().name("verifier".into()).spawn(move || {
@@ -78,13 +80,13 @@ impl Shared {
         let mut rows = Vec::new();
         for (owner, Case { prepared, issued, .. }) in batch.iter().enumerate() {
             let outputs = prepared.request.terms.outputs.iter().zip(&issued.signatures);
-            rows.extend(outputs.enumerate().map(|(index, (output, signature))| {
-                let point = self.outputs.point(prepared.outputs, index, output);
+            rows.extend(outputs.map(|(output, signature)| {
+                let point = VouchedMessage::decode(&output.blinded).expect("we made it");
                 (owner, keyset.mint_key(output.denomination), point, signature)
             }));
         }
         let items: Vec<_> = rows.iter().map(|(_, key, point, sig)| (*key, point, *sig)).collect();
-        for bad in bls::find_invalid_blind(&items, &mut rand::rng()) {
+        for bad in bls::find_invalid_vouched(&items, &mut rand::rng()) {
             verdicts[rows[bad].0] = false;
         }
         for (case, verdict) in batch.into_iter().zip(verdicts) {
@@ -126,7 +128,7 @@ mod tests {
     use super::*;
     use crate::bench::{
         Seed, Setup,
-        prepare::{Errand, Plan, Workshop},
+        prepare::{Errand, Outputs, Plan, Workshop},
         workload::tests::minimal,
     };
 
@@ -154,9 +156,9 @@ mod tests {
     async fn each_wrong_answer_is_picked_out_of_its_batch() {
         let setup = Setup { workload: minimal("").unwrap(), seed: Seed(1), generators: 1 };
         let dealt = Dealt::new(4, &mut setup.seed.rng("", ()), |_| ()).unwrap();
-        let outputs = Arc::new(Outputs::new(setup.seed));
+        let outputs = Outputs::new(setup.seed);
         let workshop = Workshop { plan: Plan::new(&setup, 0), dealt: &dealt, outputs: &outputs };
-        let verifier = Verifier::new(dealt.federation.clone().into(), outputs.clone()).unwrap();
+        let verifier = Verifier::new(dealt.federation.clone().into()).unwrap();
         let request = |number| match workshop.job(number, 0.0).errand {
             Errand::Spend(prepared) => prepared,
             _ => panic!("the mix has only reissues"),

@@ -1,9 +1,9 @@
 //! The blinded messages of a run: a sample of real ones, and decoys for the rest.
 //!
-//! A real one costs a key, a hash to the curve and a multiplication, and decoding it again to
-//! check its signature costs a third as much. A decoy is a sum of eight points from secret tables,
-//! picked by the bytes of its scrambled number. To a guardian it is one more point that it has
-//! never seen, and its signature is checked against the mint's public key like any other.
+//! A real one costs a key, a hash to the curve and a multiplication. A decoy is a sum of
+//! eight points from secret tables, picked by the bytes of its scrambled number. To a guardian it
+//! is one more point that it has never seen, and its signature is checked against the mint's public
+//! key like any other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::bls::{BlindedMessage, Blinding};
@@ -42,15 +42,6 @@ impl Outputs {
             None => Output { denomination, blinded: self.decoy(name, index).encode() },
         };
         denominations.iter().enumerate().map(output).collect()
-    }
-
-    /// The point that `output` encodes, which [`Self::make`] put at `index`.
-    pub fn point(&self, name: OutputsName, index: usize, output: &Output) -> BlindedMessage {
-        if name.is_real {
-            BlindedMessage::decode(&output.blinded).expect("we made it")
-        } else {
-            self.decoy(name, index)
-        }
     }
 
     /// What unblinds an output, if it is real.

@@ -228,13 +228,11 @@ mod tests {
                         Vec::new()
                     }
                 };
-                for (contender, Prepared { request, outputs: name }) in requests.iter().enumerate()
-                {
+                for (contender, Prepared { request, .. }) in requests.iter().enumerate() {
                     assert_eq!(verdict(request.clone()), None);
                     assert_eq!(sent.insert(encode(request)), kind != Kind::Retry);
-                    for (index, output) in request.terms.outputs.iter().enumerate() {
+                    for output in &request.terms.outputs {
                         assert_eq!(points.insert(output.blinded), kind != Kind::Retry);
-                        assert_eq!(outputs.point(*name, index, output).encode(), output.blinded);
                     }
                     for (index, note) in request.inputs.notes().iter().enumerate() {
                         let is_old = kind == Kind::Retry
