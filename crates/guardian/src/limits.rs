@@ -20,6 +20,8 @@ pub const OUTBOX_BYTES_PAUSE: usize = 512 << 10;
 pub const OUTBOX_BYTES_MAX: usize = 16 << 20;
 /// Statements go into a bulletin until it is this long. The last may add 128 KiB.
 pub const BULLETIN_BYTES_TARGET: usize = 256 << 10;
+/// The least time between two bulletins to one session, unless a full one is waiting.
+pub const BULLETIN_GAP: Duration = Duration::from_millis(4);
 /// Notices in one frame.
 pub const FRAME_NOTICES_MAX: usize = 4096;
 /// Queries that are looked up in one view of the ledger.

@@ -14,8 +14,8 @@ use crate::{
     Runtime,
     guardian::Guardian,
     limits::{
-        BULLETIN_BYTES_TARGET, FRAME_NOTICES_MAX, OUTBOX_BYTES_MAX, OUTBOX_BYTES_PAUSE,
-        RETRY_AFTER_MS,
+        BULLETIN_BYTES_TARGET, BULLETIN_GAP, FRAME_NOTICES_MAX, OUTBOX_BYTES_MAX,
+        OUTBOX_BYTES_PAUSE, RETRY_AFTER_MS,
     },
     memory::Memory,
     metrics::Stage,
@@ -107,7 +107,7 @@ pub(crate) async fn write<E: Runtime>(
 ) {
     loop {
         let take = |queue: &mut Queue| queue.take(&replies.0.memory);
-        let Some((statements, notices, _place)) = replies.0.queue.lock().as_mut().map(take) else {
+        let Some((statements, notices, place)) = replies.0.queue.lock().as_mut().map(take) else {
             return;
         };
         if statements.is_empty() && notices.is_empty() {
@@ -116,7 +116,7 @@ pub(crate) async fn write<E: Runtime>(
         }
         replies.0.drained.notify_waiters();
 
-        let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Reply));
+        let (since, queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Reply));
         let frames: Vec<_> = guardian.metrics.charge(Stage::Reply, || {
             let bulletin =
                 (!statements.is_empty()).then(|| guardian.attest(statements).into_bulletin());
@@ -127,6 +127,13 @@ pub(crate) async fn write<E: Runtime>(
             return;
         }
         guardian.metrics.observe(Stage::Reply, since, guardian.context.current());
+        drop((queued, place));
+
+        // Each bulletin costs a signature here, and a check to the gateway and to its members.
+        if replies.0.queue.lock().as_ref().is_some_and(|queue| queue.bytes < BULLETIN_BYTES_TARGET)
+        {
+            guardian.context.sleep(BULLETIN_GAP).await;
+        }
     }
 }
 
