@@ -17,6 +17,9 @@ pub const HELD_BYTES_MAX: usize = 256 << 20;
 /// Requests from suspect addresses that may wait to be verified. A connection has only one.
 pub const SCREENED_MAX: usize = 4_096;
 
+/// How long a request is followed after its member has hung up, to learn whether it was forged.
+pub const VERDICT_PATIENCE: Duration = Duration::from_secs(2);
+
 /// The hint given when the gateway itself is full.
 pub const RETRY_AFTER: Duration = Duration::from_millis(500);
 

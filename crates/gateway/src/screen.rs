@@ -12,16 +12,21 @@ use std::{
 };
 
 use commonware_utils::sync::Mutex;
+use futures::FutureExt;
 use harbormint_client::{Answer, Error, Quorum, Route};
 use harbormint_protocol::{Federation, Request, verify_all};
 use harbormint_transport::Suspects;
-use tokio::{sync::Semaphore, task::spawn_blocking};
+use tokio::{
+    sync::{Semaphore, oneshot},
+    task::spawn_blocking,
+    time::sleep,
+};
 
-use crate::limits::{RETRY_AFTER, SCREENED_MAX};
+use crate::limits::{RETRY_AFTER, SCREENED_MAX, VERDICT_PATIENCE};
 
 pub struct Screen {
     federation: Arc<Federation>,
-    suspects: Mutex<Suspects>,
+    suspects: Arc<Mutex<Suspects>>,
     waiting: Semaphore,
     cores: Arc<Semaphore>,
 }
@@ -33,18 +38,11 @@ pub struct Visitor {
     turn: Arc<Semaphore>,
 }
 
-/// Judges an address when a call ends. Hanging up counts against it, or no forger would stay.
-struct Verdict<'a> {
-    screen: &'a Screen,
-    address: IpAddr,
-    is_sound: Option<bool>,
-}
-
 impl Screen {
     pub fn new(federation: Arc<Federation>, cores: NonZeroUsize) -> Self {
         Self {
             federation,
-            suspects: Mutex::default(),
+            suspects: Arc::default(),
             waiting: Semaphore::new(SCREENED_MAX),
             cores: Arc::new(Semaphore::new(cores.get().div_ceil(4))),
         }
@@ -58,20 +56,27 @@ impl Screen {
         route: Route,
     ) -> Result<Answer, Error> {
         request.check_shape(&self.federation)?;
-        let mut verdict = Verdict { screen: self, address: visitor.address, is_sound: Some(false) };
-        let answer = async {
-            if self.suspects.lock().contains(visitor.address, SystemTime::now()) {
-                self.verify(visitor, request.clone()).await?;
+        let (suspects, address) = (self.suspects.clone(), visitor.address);
+        if suspects.lock().contains(address, SystemTime::now()) {
+            self.verify(visitor, request.clone()).await?;
+        }
+
+        // A forger would hang up before the verdict. But so does an honest member who has been
+        // answered elsewhere, so hanging up is no offence: the call goes on for a moment without them.
+        let (quorum, (mut member, answered)) = (quorum.clone(), oneshot::channel());
+        tokio::spawn(async move {
+            let answer = tokio::select! {
+                answer = quorum.submit_via(request, route) => answer,
+                () = member.closed().then(|()| sleep(VERDICT_PATIENCE)) => return,
+            };
+            match answer {
+                Ok(Answer::Issued(_)) => suspects.lock().credit(address, SystemTime::now()),
+                Err(Error::Rejected(_)) => suspects.lock().blame(address, SystemTime::now()),
+                Ok(Answer::Refused(_)) | Err(Error::Busy { .. } | Error::Unknown(_)) => {}
             }
-            quorum.submit_via(request, route).await
-        };
-        let answer = answer.await;
-        verdict.is_sound = match answer {
-            Ok(Answer::Issued(_)) => Some(true),
-            Err(Error::Rejected(_)) => Some(false),
-            Ok(Answer::Refused(_)) | Err(Error::Busy { .. } | Error::Unknown(_)) => None,
-        };
-        answer
+            let _ = member.send(answer);
+        });
+        answered.await.map_err(|_| Error::Unknown("the gateway is stopping".into()))?
     }
 
     async fn verify(&self, visitor: &Visitor, request: Arc<Request>) -> Result<(), Error> {
@@ -79,10 +84,12 @@ impl Screen {
         let _turn = visitor.turn.try_acquire().map_err(|_| busy())?;
         let _waiting = self.waiting.try_acquire().map_err(|_| busy())?;
         let core = self.cores.clone().acquire_owned().await.map_err(|_| busy())?;
-        let federation = self.federation.clone();
+        let (federation, suspects) = (self.federation.clone(), self.suspects.clone());
+        let address = visitor.address;
         let verdict = spawn_blocking(move || {
             let _core = core;
-            verify_all(&federation, [request], &mut rand::rng()).remove(0).map(drop)
+            let verdict = verify_all(&federation, [request], &mut rand::rng()).remove(0).map(drop);
+            verdict.inspect_err(|_| suspects.lock().blame(address, SystemTime::now()))
         });
         Ok(verdict.await.map_err(|_| busy())??)
     }
@@ -91,16 +98,5 @@ impl Screen {
 impl Visitor {
     pub fn new(address: SocketAddr) -> Self {
         Self { address: address.ip(), turn: Arc::new(Semaphore::new(1)) }
-    }
-}
-
-impl Drop for Verdict<'_> {
-    fn drop(&mut self) {
-        let (mut suspects, now) = (self.screen.suspects.lock(), SystemTime::now());
-        match self.is_sound {
-            Some(true) => suspects.credit(self.address, now),
-            Some(false) => suspects.blame(self.address, now),
-            None => {}
-        }
     }
 }

@@ -8,13 +8,13 @@ mod fakes;
 #[path = "../../client/tests/quorum/keys.rs"]
 mod keys;
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
 use futures::future::join_all;
 use harbormint_client::{Answer, Error, Mint};
 use harbormint_gateway::{Endpoint, Gateway, Problem, Response, serve_on};
-use harbormint_protocol::{GuardianId, Nonce, Rejection, encode};
+use harbormint_protocol::{GuardianId, Nonce, Rejection, Request, encode};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -118,6 +118,41 @@ fn bad_input_gets_its_number() {
             assert_eq!(response.decode::<Answer>(), Err(rejection.into()));
         }
         reissue(&gateway, 0).await;
+    });
+}
+
+/// Submits `request`, and hangs up as soon as a guardian has been handed anything.
+async fn hang_up_on(Scene { gateway, fakes, .. }: &Scene, request: Arc<Request>) -> bool {
+    let before = fakes.submits().len();
+    tokio::select! {
+        _ = gateway.submit(request) => {}
+        () = until(async || fakes.submits().len() > before) => {}
+    }
+    fakes.submits().len() > before
+}
+
+#[test]
+fn members_who_give_up_on_a_stalled_mint_do_not_make_their_address_a_suspect() {
+    run(async |scene| {
+        scene.fakes.state().stalled = true;
+        for number in 0..30 {
+            assert!(hang_up_on(&scene, request(number)).await);
+        }
+        scene.fakes.state().stalled = false;
+        // A suspect would get one call at a time on a connection.
+        let proxy = Gateway::multiplexed(&url(scene.address)).unwrap();
+        join_all((30..50).map(|number| reissue(&proxy, number))).await;
+    });
+}
+
+#[test]
+fn a_forger_who_hangs_up_is_soon_kept_from_the_guardians() {
+    run(async |scene| {
+        scene.fakes.state().delay = [Duration::from_millis(200); 7];
+        let mut number = 0;
+        while hang_up_on(&scene, damaged(&request(number))).await {
+            number += 1;
+        }
     });
 }
 
