@@ -5,9 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use harbormint_protocol::{
-    Attested, Digest, GuardianId, Query, Rejection, Statement, hash, limits::OUTPUTS_MAX,
-};
+use harbormint_protocol::{Attested, Digest, GuardianId, Query, Rejection, Statement, hash};
 
 use crate::{
     Error,
@@ -48,11 +46,6 @@ pub fn key_of(statement: &Statement) -> Option<Digest> {
             Query::Check { nonce: reading.nonce, serials }
         }
         Statement::Found(reading) => {
-            // Answers are kept, so a cheat must not be able to make them huge.
-            let mut records = reading.items.iter().filter_map(|(_, record)| record.as_ref());
-            if records.any(|record| record.denominations.len() > OUTPUTS_MAX) {
-                return None;
-            }
             let tags = reading.items.iter().map(|(tag, _)| *tag).collect();
             Query::Find { nonce: reading.nonce, tags }
         }

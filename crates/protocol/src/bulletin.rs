@@ -81,8 +81,11 @@ impl Bulletin {
         OpenBulletin { bulletin: Self { header, statements, signature }, tree }
     }
 
-    /// Checks the signature.
+    /// Checks the signature, and that no statement is overlong.
     pub fn open(self, federation: &Federation) -> Option<OpenBulletin> {
+        if !self.statements.iter().all(Statement::is_within_limits) {
+            return None;
+        }
         let tree = tree(&self.statements)?;
         let message = self.header.message(federation.id(), tree.root());
         let valid =
@@ -135,7 +138,7 @@ impl Attestation {
 
     /// The signature check that [`Self::verify`] comes down to, for callers that batch or cache.
     pub fn signed(&self, federation: &Federation, statement: &Statement) -> Option<Signed> {
-        if self.path.len() > PATH_LEN_MAX {
+        if self.path.len() > PATH_LEN_MAX || !statement.is_within_limits() {
             return None;
         }
         let root = merkle::climb(statement.leaf(), &self.path);

@@ -21,8 +21,9 @@ pub const READ_ITEMS_MAX: usize = 256;
 /// An encoded request. The largest valid one is about 75 KiB.
 pub const REQUEST_BYTES_MAX: usize = 96 << 10;
 
-/// One frame between a client and a guardian, either way.
-pub const FRAME_BYTES_MAX: usize = 1 << 20;
+/// One frame between a client and a guardian, either way. It holds the largest proof: twelve full
+/// readings of records, by a liar and the f+1 who outvote it in the largest federation.
+pub const FRAME_BYTES_MAX: usize = 1280 << 10;
 
 /// Hashes in a Merkle path.
 pub const PATH_LEN_MAX: usize = 12;

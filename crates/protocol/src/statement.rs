@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{bls::EncodedPoint, byte_array};
 use serde::{Deserialize, Serialize};
 
-use crate::{Denomination, Deposit, Digest, KeysetId, Payout, RequestId, Serial, Tag, hash};
+use crate::{
+    Denomination, Deposit, Digest, KeysetId, Payout, RequestId, Serial, Tag, hash,
+    limits::{OUTPUTS_MAX, READ_ITEMS_MAX},
+};
 
 /// Something that a guardian says, and can be held to.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,6 +115,21 @@ pub struct Record {
 }
 
 impl Statement {
+    /// Whether it is no longer than an honest guardian's can be. No signature counts on one that
+    /// is, or a liar could pad a lie until its proof fits in no frame.
+    pub(crate) fn is_within_limits(&self) -> bool {
+        match self {
+            Self::Accepted(_) | Self::Refused(_) | Self::Deposited(_) => true,
+            Self::Shares(shares) => shares.shares.len() <= OUTPUTS_MAX,
+            Self::Checked(reading) => reading.items.len() <= READ_ITEMS_MAX,
+            Self::Found(reading) => {
+                let mut records = reading.items.iter().filter_map(|(_, record)| record.as_ref());
+                reading.items.len() <= READ_ITEMS_MAX
+                    && records.all(|record| record.denominations.len() <= OUTPUTS_MAX)
+            }
+        }
+    }
+
     pub(crate) fn leaf(&self) -> Digest {
         hash("harbormint/1/leaf", self)
     }

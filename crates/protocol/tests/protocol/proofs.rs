@@ -5,9 +5,9 @@
 use std::sync::Arc;
 
 use harbormint_crypto::bls::EncodedPoint;
-use harbormint_protocol::*;
+use harbormint_protocol::{limits::*, *};
 
-use crate::mint::{MINT, acceptance, invalid_points, mark, refusal};
+use crate::mint::{MINT, acceptance, denomination, invalid_points, mark, refusal};
 
 const HONEST: u8 = 0;
 const CHEATS: [u8; 2] = [5, 6];
@@ -49,6 +49,48 @@ fn found(guardian: u8, position: u64, tag: Tag, accepted_at: Option<u64>) -> Att
         denominations: Vec::new(),
     });
     MINT.say(guardian, Statement::Found(reading(position, vec![(tag, record)])))
+}
+
+/// Shares, a reading of notes and a reading of records.
+fn statements_of(items: usize, outputs: usize) -> [Statement; 3] {
+    let (id, payout) =
+        (RequestId([1; 32]), Payout { account: Account([6; 32]), amount: Amount(1) });
+    let record = Record {
+        acceptance: Acceptance { payout: Some(payout), ..acceptance(id, 1) },
+        inputs_digest: Digest([2; 32]),
+        keyset: MINT.federation().active_keyset().id(),
+        denominations: vec![denomination(0); outputs],
+    };
+    [
+        Statement::Shares(Shares { id, shares: vec![EncodedPoint([0; 96]); outputs] }),
+        Statement::Checked(reading(1, vec![(Serial([1; 32]), true); items])),
+        Statement::Found(reading(1, vec![(Tag([2; 32]), Some(record)); items])),
+    ]
+}
+
+#[test]
+fn an_overlong_statement_is_not_heard() {
+    let is_heard = |statement: Statement| {
+        let bulletin = MINT.bulletin(LIAR, mark(1, "true"), vec![statement]);
+        let is_attested = bulletin.attested(0).signer(MINT.federation()).is_some();
+        assert_eq!(bulletin.into_bulletin().open(MINT.federation()).is_some(), is_attested);
+        is_attested
+    };
+    assert_eq!(statements_of(READ_ITEMS_MAX, OUTPUTS_MAX).map(is_heard), [true; 3]);
+    assert_eq!(statements_of(READ_ITEMS_MAX + 1, 1).map(is_heard), [true, false, false]);
+    assert_eq!(statements_of(1, OUTPUTS_MAX + 1).map(is_heard), [false, true, false]);
+}
+
+/// The other kinds hold one statement, one request and one certificate at most.
+#[test]
+fn the_longest_statements_of_the_largest_federation_are_outvoted_in_one_frame() {
+    for statement in statements_of(READ_ITEMS_MAX, OUTPUTS_MAX) {
+        let mut lie = MINT.say(LIAR, statement);
+        lie.attestation.path = vec![Digest([0; 32]); PATH_LEN_MAX];
+        let others = vec![lie.clone(); (GUARDIANS_MAX - 1) / 3 + 1];
+        let frame = encode(&vec![Query::Accuse(Box::new(Proof::Outvoted { lie, others }))]);
+        assert!(frame.len() <= FRAME_BYTES_MAX, "{} bytes", frame.len());
+    }
 }
 
 #[test]
