@@ -21,7 +21,8 @@ pub struct Federation {
 }
 
 byte_array! {
-    /// Names a federation. It covers every key and rule, and no address, so guardians can move.
+    /// Names a federation. It covers the roster, the rules and the founding keyset. It leaves out
+    /// addresses and later keysets, so it does not vouch for a file: the fingerprint does.
     pub struct FederationId([u8; 32]);
 }
 
@@ -244,7 +245,7 @@ impl TryFrom<File> for Federation {
         let keysets = keysets.filter(|all| !all.is_empty()).ok_or(FederationError::Keyset)?;
 
         let roster: Vec<_> = guardians.iter().map(|g| (&g.name, g.identity)).collect();
-        let constitution = (name, roster, reserve.identity, epochs, &file.keysets);
+        let constitution = (name, roster, reserve.identity, epochs, &file.keysets[..1]);
         let id = FederationId(hash("harbormint/1/federation", &constitution).0);
         Ok(Self { id, file, keysets })
     }

@@ -49,9 +49,13 @@ impl Wallet {
     ) -> Result<Self, Error> {
         let store = Store::open(folder)?;
         store.transact(|| {
+            // The id leaves out later keysets, and an invite must not bring in keys of its own.
+            let is_same = |old: &Federation| {
+                old.id() == federation.id() && old.keyset_specs() == federation.keyset_specs()
+            };
             match store.membership()? {
                 None => store.found(seed)?,
-                Some(old) if old.federation.id() == federation.id() => {}
+                Some(old) if is_same(&old.federation) => {}
                 Some(_) => return Err(Error::OtherWallet(folder.into())),
             }
             Ok(store.set_mint(federation, gateways)?)

@@ -46,6 +46,18 @@ fn the_id_survives_a_move_and_the_fingerprint_does_not() {
 }
 
 #[test]
+fn the_id_survives_a_new_keyset_and_the_fingerprint_does_not() {
+    let (ours, other) = (MINT.federation(), Mint::new(7, 1));
+    let mut keysets = [ours.keyset_specs(), other.federation().keyset_specs()].concat();
+    let rotated = Federation::new(ours.charter().clone(), keysets.clone()).unwrap();
+    assert_eq!(rotated.id(), ours.id());
+    assert_ne!(rotated.fingerprint(), ours.fingerprint());
+
+    keysets.reverse();
+    assert_ne!(Federation::new(ours.charter().clone(), keysets).unwrap().id(), ours.id());
+}
+
+#[test]
 fn an_unsound_file_is_refused() {
     let changes: [fn(&mut Value); 8] = [
         |file| file["version"] = json!(2),

@@ -29,6 +29,10 @@ fn a_wallet_is_private_has_one_user_and_is_never_replaced() {
     let words = wallet.seed().words();
     drop(wallet);
     assert_eq!(code(join(&World::new(2))), 702);
+    let (ours, thiefs) = (&world.dealt.federation, &World::new(2).dealt.federation);
+    let keysets = [ours.keyset_specs(), thiefs.keyset_specs()].concat();
+    let widened = Federation::new(ours.charter().clone(), keysets).unwrap();
+    assert_eq!(code(Wallet::join(&folder, &widened, &[], &Seed::random(&mut rand::rng()))), 702);
     assert_eq!(join(&world).unwrap().seed().words(), words);
 }
 
