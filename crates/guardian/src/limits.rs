@@ -2,6 +2,12 @@
 
 use std::time::Duration;
 
+use harbormint_ordering::LANE_WINDOW_BYTES;
+use harbormint_protocol::limits::{
+    EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, OUTPUTS_MAX, SEGMENT_ENTRIES_MAX,
+};
+use harbormint_store::limits::FILE_BYTES_MAX;
+
 // Sessions.
 
 /// Clients connected at once, if the system allows as many. The longest silent makes way.
@@ -127,3 +133,13 @@ pub const SUPERSEDED_PATIENCE: Duration = Duration::from_secs(10);
 pub const LIVE_LAG_BLOCKS_MAX: u64 = 8;
 /// How fast segments are read back to find rot: 300 million notes in about an hour.
 pub const SCRUB_BYTES_PER_S: u64 = 4_000_000;
+
+// Under any charter, a tail fits in a file: what was too short to seal, one more epoch, and the
+// block that ends it. A request takes fewer bytes in the store than in a batch.
+const _: () = {
+    // The largest record, with its key and its part of a page's slack.
+    let entry_bytes = 160 + OUTPUTS_MAX as u64;
+    let block_bytes = (GUARDIANS_MAX * LANE_WINDOW_BYTES) as u64;
+    let tail_bytes = SEGMENT_ENTRIES_MAX * entry_bytes + EPOCH_BATCH_BYTES_MAX + block_bytes;
+    assert!(tail_bytes <= FILE_BYTES_MAX as u64);
+};

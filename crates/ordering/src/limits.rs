@@ -17,7 +17,7 @@ pub const MESSAGE_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + (64 << 10);
 /// A batch counts as at least this much, so that one budget bounds both bytes and batches.
 pub(crate) const BATCH_WEIGHT_BYTES_MIN: usize = 16 << 10;
 /// How far a lane may run ahead of finality, and the most of one lane that a block may order.
-pub(crate) const LANE_WINDOW_BYTES: usize = 8 << 20;
+pub const LANE_WINDOW_BYTES: usize = 8 << 20;
 /// The views in a leader's term: days' worth, so in practice it leads until it fails.
 pub(crate) const TERM_VIEWS: u32 = 1 << 24;
 /// How far votes may run ahead of the current view. Recovery from a lost disk counts on the

@@ -1,6 +1,6 @@
 //! The federation file: who the guardians are and which keys they hold. A wallet trusts nothing else.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{byte_array, ed25519};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Account, Digest, Keyset, KeysetId, KeysetSpec, hash,
-    limits::{GUARDIANS_MAX, GUARDIANS_MIN},
+    limits::{EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, SEGMENT_ENTRIES_MAX},
 };
 
 /// A federation file that has been checked. Its serde form is the file.
@@ -107,6 +107,13 @@ pub enum FederationError {
     Roster,
     #[error("a federation needs a keyset, with a valid key for each denomination and guardian")]
     Keyset,
+    #[error("two denominations have one key, so a note of either would pass for the other")]
+    RepeatedKey,
+    #[error(
+        "an epoch takes at least 1 block and 1 to {EPOCH_BATCH_BYTES_MAX} bytes, \
+         and a segment 1 to {SEGMENT_ENTRIES_MAX} entries"
+    )]
+    Epochs,
     #[error("the file is for protocol version {0}, and this program speaks version {VERSION}")]
     Version(u32),
 }
@@ -189,7 +196,7 @@ impl Federation {
 }
 
 impl Charter {
-    /// Checks the roster.
+    /// Checks the roster and the rules.
     pub fn check(&self) -> Result<(), FederationError> {
         if !(GUARDIANS_MIN..=GUARDIANS_MAX).contains(&self.guardians.len()) {
             return Err(FederationError::Size(self.guardians.len()));
@@ -197,7 +204,11 @@ impl Charter {
         if !self.guardians.is_sorted_by(|a, b| a.identity < b.identity) {
             return Err(FederationError::Roster);
         }
-        Ok(())
+        let EpochRules { blocks_max, batch_bytes_max, segment_entries_min } = self.epochs;
+        let is_workable = blocks_max > 0
+            && (1..=EPOCH_BATCH_BYTES_MAX).contains(&batch_bytes_max)
+            && (1..=SEGMENT_ENTRIES_MAX).contains(&segment_entries_min);
+        is_workable.then_some(()).ok_or(FederationError::Epochs)
     }
 
     /// How many guardians may crash or cheat.
@@ -243,6 +254,11 @@ impl TryFrom<File> for Federation {
         let keysets: Option<Vec<_>> =
             file.keysets.iter().map(|spec| Keyset::decode(spec, guardians.len())).collect();
         let keysets = keysets.filter(|all| !all.is_empty()).ok_or(FederationError::Keyset)?;
+        let mut denominations = file.keysets.iter().flat_map(|spec| &spec.denominations);
+        let mut mint_keys = BTreeSet::new();
+        if !denominations.all(|keys| mint_keys.insert(keys.mint)) {
+            return Err(FederationError::RepeatedKey);
+        }
 
         let roster: Vec<_> = guardians.iter().map(|g| (&g.name, g.identity)).collect();
         let constitution = (name, roster, reserve.identity, epochs, &file.keysets[..1]);

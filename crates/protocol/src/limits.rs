@@ -34,6 +34,13 @@ pub const BULLETIN_STATEMENTS_MAX: usize = 1 << PATH_LEN_MAX;
 /// A guardian keeps a watch for at least this long. A client that waits longer renews it.
 pub const WATCH_LIFE_MS: u64 = 20_000;
 
+/// The most that a charter may ask for before a segment is sealed.
+pub const SEGMENT_ENTRIES_MAX: u64 = 1 << 21;
+
+/// The longest epoch that a charter may ask for. It comes on top of those entries, and all must fit
+/// in one file of the store.
+pub const EPOCH_BATCH_BYTES_MAX: u64 = 768 << 20;
+
 /// Notes in one token.
 pub const TOKEN_NOTES_MAX: usize = 4096;
 

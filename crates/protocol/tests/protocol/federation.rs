@@ -75,6 +75,31 @@ fn an_unsound_file_is_refused() {
 }
 
 #[test]
+fn unworkable_epochs_are_refused() {
+    let check = |(blocks_max, batch_bytes_max, segment_entries_min)| {
+        let epochs = EpochRules { blocks_max, batch_bytes_max, segment_entries_min };
+        let charter = Charter { epochs, ..MINT.federation().charter().clone() };
+        Federation::new(charter, MINT.federation().keyset_specs().to_vec()).err()
+    };
+    let (bytes, entries) = (limits::EPOCH_BATCH_BYTES_MAX, limits::SEGMENT_ENTRIES_MAX);
+    assert_eq!([(1, 1, 1), (u64::MAX, bytes, entries)].map(check), [None, None]);
+    for rules in [(0, 1, 1), (1, 0, 1), (1, 1, 0), (1, bytes + 1, 1), (1, 1, entries + 1)] {
+        assert_eq!(check(rules), Some(FederationError::Epochs), "{rules:?}");
+    }
+}
+
+#[test]
+fn no_key_serves_two_denominations() {
+    let (ours, other) = (MINT.federation(), Mint::new(7, 1));
+    for keyset in [0, 1] {
+        let mut keysets = [ours.keyset_specs(), other.federation().keyset_specs()].concat();
+        keysets[keyset].denominations[39] = keysets[0].denominations[0].clone();
+        let refusal = Federation::new(ours.charter().clone(), keysets).err();
+        assert_eq!(refusal, Some(FederationError::RepeatedKey));
+    }
+}
+
+#[test]
 fn a_key_file_names_its_owner_only_if_it_is_whole() {
     let bytes = MINT.0.guardians[4].to_bytes();
     let owner = |bytes: &[u8], federation| GuardianKeys::from_bytes(bytes)?.owner(federation);
