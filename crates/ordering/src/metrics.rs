@@ -2,7 +2,7 @@
 
 use commonware_runtime::{
     Metrics as Registry,
-    telemetry::metrics::{Counter, Gauge, MetricsExt as _},
+    telemetry::metrics::{Counter, Gauge, Histogram, MetricsExt as _},
 };
 
 pub(crate) struct Metrics {
@@ -19,6 +19,7 @@ pub(crate) struct PeerMetrics {
     pub height: Gauge,
     pub silent_ms: Gauge,
     pub held_bytes: Gauge,
+    pub wait_seconds: Histogram,
     pub ordered_batches: Counter,
     pub requests: Counter,
     pub unanswered: Counter,
@@ -35,6 +36,11 @@ impl Metrics {
                 height: peer.gauge("height", "The committed height that it reports"),
                 silent_ms: peer.gauge("silent_ms", "Time since its last report"),
                 held_bytes: peer.gauge("held_bytes", "Weight of its lane held but not ordered"),
+                wait_seconds: peer.histogram(
+                    "wait_seconds",
+                    "From a batch of its lane arriving to its being ordered",
+                    (0..12).map(|doublings| 0.005 * f64::from(1 << doublings)),
+                ),
                 ordered_batches: peer.counter("ordered_batches", "Batches ordered from its lane"),
                 requests: peer.counter("requests", "Requests sent to it for missing data"),
                 unanswered: peer.counter("unanswered", "Requests to it that timed out"),

@@ -101,7 +101,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     }
 
     /// Commits the final blocks whose batches are all here.
-    pub fn commit(&mut self) -> Result<(), Error> {
+    pub fn commit(&mut self, now: SystemTime) -> Result<(), Error> {
         while !self.log.is_congested()
             && let Some(cut) = self.chain.final_at(self.chain.head().height + 1)
         {
@@ -111,7 +111,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             match self.batches_of(cut) {
                 None => break,
                 Some(Err(Broken)) => return Err(Error::Conflict(cut.height)),
-                Some(Ok(batches)) => self.commit_block(cut.clone(), &batches),
+                Some(Ok(batches)) => self.commit_block(cut.clone(), &batches, now),
             }
         }
         Ok(())
@@ -195,16 +195,20 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         logged.location
     }
 
-    fn commit_block(&mut self, cut: Cut, order: &[(u8, Tip)]) {
+    fn commit_block(&mut self, cut: Cut, order: &[(u8, Tip)], now: SystemTime) {
         let anchor = cut.anchor();
         let mut commit = Commit { cut, batches: Vec::new() };
         let mut batches = Vec::new();
         for &(author, tip) in order {
             let location = self.log_batch(author, &tip, anchor.height);
             commit.batches.push(Ordered { author, place: tip.place(), location });
-            self.metrics.peers[usize::from(author)].ordered_batches.inc();
 
             let held = self.lanes[usize::from(author)].remove(&tip).expect("it is on a path");
+            let metrics = &self.metrics.peers[usize::from(author)];
+            metrics.ordered_batches.inc();
+            if let Some(arrived) = held.arrived {
+                metrics.wait_seconds.observe(crate::elapsed(arrived, now).as_secs_f64());
+            }
             let checked = match held.validity {
                 Validity::Valid(checked) => checked,
                 Validity::Pending { .. } | Validity::Invalid => None,

@@ -3,7 +3,7 @@
 //! A cheat's lanes can have forks, holes and invalid batches. So batches are filed by digest, and a
 //! path between two tips is always followed by hash.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::{collections::BTreeMap, ops::Bound, time::SystemTime};
 
 use commonware_utils::futures::Aborter;
 
@@ -26,6 +26,8 @@ pub(super) struct Held<C> {
     /// We asked for it or wrote it, so its author cannot push it out with others.
     pub wanted: bool,
     pub logged: Option<Logged>,
+    /// When it came from a peer, if it did.
+    pub arrived: Option<SystemTime>,
 }
 
 pub(super) enum Validity<C> {

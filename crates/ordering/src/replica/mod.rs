@@ -121,12 +121,12 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     pub fn append(&mut self, payload: Bytes, checked: Option<V::Checked>) {
         let batch = self.own.sign(&self.federation, payload);
         self.outbox.send_bulk(None, &Bulk::Push(batch.clone()));
-        self.hold(batch, Origin::Vouched(checked));
+        self.hold(batch, Origin::Vouched(checked), None);
     }
 
     pub fn receive_bulk(&mut self, peer: u8, message: Bulk, now: SystemTime) {
         match message {
-            Bulk::Push(batch) => self.hold(batch, Origin::Pushed),
+            Bulk::Push(batch) => self.hold(batch, Origin::Pushed, Some(now)),
             Bulk::Batches(batches) => self.take_batches(peer, batches, now),
             Bulk::Blocks(cuts) => self.take_blocks(peer, cuts),
         }
@@ -223,7 +223,12 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     }
 
     /// Files an authentic batch, if it can still be ordered and there is room.
-    fn hold(&mut self, batch: SignedBatch, origin: Origin<V::Checked>) {
+    fn hold(
+        &mut self,
+        batch: SignedBatch,
+        origin: Origin<V::Checked>,
+        arrived: Option<SystemTime>,
+    ) {
         let (author, tip) = (batch.signed.header.author, batch.signed.header.tip());
         let index = usize::from(author);
         if let Some(rival) = self.lanes[index].rival(&tip) {
@@ -251,7 +256,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
                 Validity::Pending { _task }
             }
         };
-        lane.insert(tip, Held { batch, validity, wanted, logged: None });
+        lane.insert(tip, Held { batch, validity, wanted, logged: None, arrived });
     }
 
     fn validated(&mut self, author: u8, tip: &Tip, checked: Option<V::Checked>) {

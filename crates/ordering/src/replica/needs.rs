@@ -69,7 +69,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
                 return;
             }
             expected = Tip { sequence: header.sequence - 1, digest: header.parent, ..expected };
-            self.hold(batch, if need.vouched { Origin::Vouched(None) } else { Origin::Asked });
+            let origin = if need.vouched { Origin::Vouched(None) } else { Origin::Asked };
+            self.hold(batch, origin, Some(now));
         }
     }
 

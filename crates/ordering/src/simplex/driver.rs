@@ -123,7 +123,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         }
 
         let now = context.current();
-        self.replica.commit()?;
+        self.replica.commit(now)?;
         self.answer(now);
         let is_tick = now < self.last_tick || elapsed(self.last_tick, now) >= tick;
         if is_tick || fetched {

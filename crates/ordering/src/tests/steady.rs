@@ -17,6 +17,21 @@ fn batches_are_ordered_in_four_hops() {
 }
 
 #[test]
+fn each_peers_batches_are_timed_from_arrival_to_order() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.wait(5000).await;
+        let buckets = world.metric("wait_seconds_bucket");
+        let timed: Vec<_> = buckets.as_chunks::<13>().0.iter().filter(|it| it[12] > 0).collect();
+        assert_eq!(timed.len(), 4 * 3);
+        // Two or three hops of 40 ms are left when a batch arrives.
+        for &[_, _, _, within_40_ms, _, within_160_ms, .., all] in timed {
+            assert!(2 * within_40_ms < all && 2 * within_160_ms > all, "{buckets:?}");
+        }
+    });
+}
+
+#[test]
 fn a_lone_batch_wakes_an_idle_leader() {
     simulate(0, 7, async |world| {
         world.network.links().delay = ms(0);
