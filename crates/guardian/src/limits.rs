@@ -14,6 +14,8 @@ use harbormint_store::limits::FILE_BYTES_MAX;
 pub const SESSIONS_MAX: usize = 16_384;
 /// Sessions that have been thrown out and are not yet closed.
 pub const SESSIONS_CLOSING_MAX: usize = 64;
+/// How long a session stays open to say why it is ending.
+pub const FAREWELL: Duration = Duration::from_secs(1);
 /// Frames, queued work and unread replies, of all sessions together. The oldest makes way.
 pub const SESSION_BYTES_MAX: usize = 512 << 20;
 /// A frame is counted this many times over, for the queries that it is decoded into.

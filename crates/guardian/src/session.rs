@@ -5,7 +5,7 @@ use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 use commonware_macros::select;
 use commonware_runtime::{Handle, Listener, SinkOf, StreamOf};
 use futures::{StreamExt, stream::FuturesUnordered};
-use harbormint_protocol::{Notice, Query, decode, limits::FRAME_BYTES_MAX};
+use harbormint_protocol::{Notice, Query, Rejection, decode, limits::FRAME_BYTES_MAX};
 use harbormint_reserve::Reserve;
 use harbormint_transport::{
     Guest, Place, Room,
@@ -18,7 +18,7 @@ use crate::{
     chores::{self, Chore},
     guardian::Guardian,
     intake,
-    limits::{INTAKE_QUERIES_MAX, SESSION_BYTES_MAX, SESSIONS_CLOSING_MAX},
+    limits::{FAREWELL, INTAKE_QUERIES_MAX, SESSION_BYTES_MAX, SESSIONS_CLOSING_MAX},
     memory::{Counted, Memory},
     metrics::show,
     read,
@@ -118,7 +118,11 @@ async fn read_frames<E: Runtime>(
     mut seat: Place,
     mut receiver: Receiver<Counted<StreamOf<E>>>,
 ) {
-    while let Ok(frame) = receiver.recv().await {
+    let error = loop {
+        let frame = match receiver.recv().await {
+            Ok(frame) => frame,
+            Err(error) => break error,
+        };
         seat.renew();
         match decode::<Vec<Query>>(&frame) {
             Ok(queries) => dispatch(guardian, session, queries).await,
@@ -127,6 +131,11 @@ async fn read_frames<E: Runtime>(
         session.outbox.room().await;
         // A client that never pauses must not keep this thread from the other tasks.
         commonware_runtime::reschedule().await;
+    };
+    // Such a frame is not read, so the next one cannot be found.
+    if error.is_too_large() {
+        session.outbox.notify(Notice::Unreadable(Rejection::TooLarge));
+        guardian.context.sleep(FAREWELL).await;
     }
 }
 

@@ -26,3 +26,10 @@ pub enum Error {
     #[error("the connection failed: {0}")]
     Stream(#[from] cups::Error),
 }
+
+impl Error {
+    /// Whether the other side announced a message over the limit. It can still be told so.
+    pub fn is_too_large(&self) -> bool {
+        matches!(self, Self::Stream(cups::Error::RecvTooLarge(_)))
+    }
+}

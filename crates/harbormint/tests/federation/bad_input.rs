@@ -115,6 +115,7 @@ fn oversized_and_truncated_messages() {
 
             // The guardian does not read such a frame, and so cannot find the next one.
             line.send(vec![0; FRAME_BYTES_MAX + 1]).await;
+            assert_eq!(line.hear().await, Heard::Notice(Notice::Unreadable(TooLarge)));
             assert_eq!(line.hear().await, Heard::HangUp);
         }
         assert_unchanged(local, &member, before, &notes).await;
