@@ -60,6 +60,26 @@ fn dev_stops_everything_and_carries_on_from_its_folder() {
 }
 
 #[test]
+fn dev_starts_over_after_a_broken_ceremony_and_on_no_other_keys() {
+    let (shell, dev) = (Shell::new(), "dev --guardians 4 --folder mint");
+    for folder in ["mint/keys", "mint/data/guardian-0"] {
+        fs::create_dir_all(shell.path(folder)).unwrap();
+    }
+    fs::write(shell.path("mint/keys/guardian-0"), "precious").unwrap();
+    assert!(shell.fail(dev).contains("must hold no keys"));
+
+    fs::create_dir(shell.path("mint/keys/ceremony")).unwrap();
+    fs::write(shell.path("mint/keys/ceremony/identity-0"), "half").unwrap();
+    let founder = fs::File::open(shell.path("mint")).unwrap();
+    founder.lock().unwrap();
+    assert!(shell.fail(dev).contains("a ceremony is on"));
+    assert_eq!(fs::read(shell.path("mint/keys/guardian-0")).unwrap(), b"precious");
+
+    founder.unlock().unwrap();
+    shell.dev(dev);
+}
+
+#[test]
 fn a_federation_is_founded_and_run_by_hand() {
     let (shell, ports) = (Shell::new(), Ports::any().unwrap());
     let reserve = shell.succeed("reserve --data reserve --print-identity");

@@ -25,7 +25,9 @@ impl Local {
         n: usize,
         amend: impl FnOnce(&mut Charter),
     ) -> Result<Self> {
+        let _lock = make_way(&layout)?;
         create(&layout)?;
+        fs::create_dir(layout.ceremony())?;
         let mut identities = (0..n)
             .map(|number| {
                 let file = layout.ceremony().join(format!("identity-{number}"));
@@ -72,10 +74,21 @@ impl Layout {
     }
 }
 
+/// Locks the folder, and clears away a ceremony that was cut short. Its keys never signed a note.
+fn make_way(layout: &Layout) -> Result<File> {
+    fs::create_dir_all(layout.root())?;
+    let lock = File::open(layout.root())?;
+    lock.try_lock().with_context(|| format!("a ceremony is on in {}", layout.root().display()))?;
+    if layout.ceremony().exists() && !layout.federation().exists() {
+        layout.clear()?;
+    }
+    Ok(lock)
+}
+
 fn create(layout: &Layout) -> Result<()> {
     let folder = layout.root().display();
     layout.create().with_context(|| {
-        format!("cannot found a federation in {folder}: if an attempt was cut short, delete it")
+        format!("cannot found a federation in {folder}, which must hold no keys or data")
     })
 }
 

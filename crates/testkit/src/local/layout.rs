@@ -67,4 +67,13 @@ impl Layout {
         DirBuilder::new().mode(0o700).create(self.0.join("keys"))?;
         fs::create_dir(self.0.join("data"))
     }
+
+    /// Undoes [`Self::create`], but for the logs.
+    pub(super) fn clear(&self) -> io::Result<()> {
+        let data = self.0.join("data");
+        if data.exists() {
+            fs::remove_dir_all(data)?;
+        }
+        fs::remove_dir_all(self.0.join("keys"))
+    }
 }
