@@ -76,6 +76,15 @@ pub enum Event {
         /// What the guardian says of its totals.
         books: Books,
     },
+    /// This guardian was made to cheat for a while. It is held to what it signed before and after.
+    CheatsBetween {
+        /// The cheat.
+        guardian: GuardianId,
+        /// When it was told to begin, in microseconds on the record's clock.
+        from_us: u64,
+        /// When it was told to stop.
+        until_us: u64,
+    },
 }
 
 /// A guardian's totals over all keysets.

@@ -4,7 +4,7 @@ use harbormint_protocol::*;
 use harbormint_testkit::history::{Effort, Event, Promise, Promise::*};
 
 use crate::{
-    mint::{DEALT, Mint, id, shares, signatures},
+    mint::{DEALT, Mint, TICK_US, id, shares, signatures},
     sound_day,
 };
 
@@ -235,6 +235,42 @@ fn a_guardian_answers_from_an_old_disk() {
         mint.events.push(Event::LostDisk(GuardianId(0)));
         read_from_the_past(mint);
     });
+}
+
+/// Guardian 0 signs a receipt, cheats for a moment, loses its disk, and reads from before all that.
+fn a_cheat_reads_from_an_old_disk(mint: &mut Mint, after_ticks: usize) {
+    let (guardian, note) = (GuardianId(0), mint.note());
+    let reading = mint.reading(vec![(note.note.serial, false)]);
+    let answer = mint.attest(0, Statement::Checked(reading));
+    let request = mint.spending(&note);
+    mint.accept(&request);
+    mint.wait(10);
+    let (from_us, until_us) = (mint.now_us(), mint.now_us());
+    mint.events.push(Event::CheatsBetween { guardian, from_us, until_us });
+    mint.events.push(Event::LostDisk(guardian));
+    mint.wait(after_ticks);
+    mint.read(Vec::new(), vec![answer]);
+}
+
+#[test]
+fn a_guardian_that_has_stopped_cheating_answers_from_an_old_disk() {
+    breaks(&[], |mint| a_cheat_reads_from_an_old_disk(mint, 0));
+    breaks(&[CatchUp], |mint| a_cheat_reads_from_an_old_disk(mint, 5));
+}
+
+#[test]
+fn a_guardian_lies_before_or_long_after_it_cheats() {
+    for (lies_at, promises) in [(0, &[OneAnswer][..]), (20, &[]), (70, &[]), (90, &[OneAnswer])] {
+        breaks(promises, |mint| {
+            let request = mint.reissue();
+            mint.accept(&request);
+            let (guardian, from_us) = (GuardianId(3), mint.now_us() + 20 * TICK_US);
+            mint.events.push(Event::CheatsBetween { guardian, from_us, until_us: from_us });
+            mint.wait(lies_at);
+            let acceptance = Acceptance { id: id(&request), position: Position(1), payout: None };
+            mint.say(3, Statement::Accepted(acceptance));
+        });
+    }
 }
 
 #[test]

@@ -24,11 +24,14 @@ pub const OPENING: Opening = Opening {
     outstanding: Amount(1000),
 };
 
+/// From one event to the next.
+pub const TICK_US: u64 = 1_000_000;
+
 /// Every note here is worth 8.
 pub const NOTE: Amount = Amount(8);
 
 pub struct Mint {
-    /// Each event's time is its index.
+    /// Each event's time is its index, in ticks.
     pub events: Vec<Event>,
     pub mark: Mark,
     pub outstanding: u64,
@@ -149,7 +152,15 @@ impl Mint {
     }
 
     pub fn read(&mut self, believed: Vec<(Serial, bool)>, answers: Vec<Attested>) {
-        self.events.push(Event::Read { asked_us: self.events.len() as u64, believed, answers });
+        self.events.push(Event::Read { asked_us: self.now_us(), believed, answers });
+    }
+
+    pub fn now_us(&self) -> u64 {
+        self.events.len() as u64 * TICK_US
+    }
+
+    pub fn wait(&mut self, ticks: usize) {
+        self.events.extend(vec![Event::SpentBefore(Vec::new()); ticks]);
     }
 
     pub fn close(&mut self) {
@@ -163,8 +174,8 @@ impl Mint {
     }
 
     pub fn write_to(&self, recorder: Recorder) -> History {
-        for (time_us, event) in (0..).zip(&self.events) {
-            recorder.record(Duration::from_micros(time_us), event);
+        for (tick, event) in (0..).zip(&self.events) {
+            recorder.record(Duration::from_micros(tick * TICK_US), event);
         }
         recorder.finish().unwrap()
     }

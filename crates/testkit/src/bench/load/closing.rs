@@ -24,7 +24,7 @@ use crate::{
         clock::Clock,
         limits::{CLOSING_S, POLL_INTERVAL, POLL_TIMEOUT},
         prepare::{self, Outputs, OutputsName, Prepared},
-        results::Blame,
+        results::{Blame, Struck},
         watch::Watch,
         workload::FaultKind,
     },
@@ -83,13 +83,20 @@ impl Members {
 
     /// Records who was made to misbehave, and who was caught.
     pub async fn collect_proofs(&self, watch: &Watch, clock: Clock) {
-        for fault in watch.faults() {
-            let event = match fault.kind {
-                FaultKind::WipeDisk | FaultKind::StaleDisk => Event::LostDisk,
-                kind if kind.is_dishonest() => Event::Cheats,
-                _ => continue,
-            };
-            fault.guardians.into_iter().for_each(|guardian| self.diary.note(event(guardian)));
+        let (faults, start_us) = (watch.faults(), self.diary.now_us() as f64 - clock.now_s() * 1e6);
+        let time_us = |at_s: f64| (start_us + at_s * 1e6) as u64;
+        for fault in &faults {
+            for &guardian in &fault.guardians {
+                self.diary.note(match fault.kind {
+                    FaultKind::WipeDisk | FaultKind::StaleDisk => Event::LostDisk(guardian),
+                    FaultKind::Cheat(_) => Event::CheatsBetween {
+                        guardian,
+                        from_us: time_us(fault.start_s),
+                        until_us: time_us(awake_s(&faults, guardian, fault.end_s)),
+                    },
+                    _ => continue,
+                });
+            }
         }
 
         let mut blames = Vec::new();
@@ -165,4 +172,14 @@ impl Members {
             }
         }
     }
+}
+
+/// When `guardian` can first obey orders given at `at_s`. `faults` are not in the order of time.
+fn awake_s(faults: &[Struck], guardian: GuardianId, at_s: f64) -> f64 {
+    let pause = faults.iter().find(|fault| {
+        fault.kind == FaultKind::Pause
+            && fault.guardians.contains(&guardian)
+            && (fault.start_s..fault.end_s).contains(&at_s)
+    });
+    pause.map_or(at_s, |pause| awake_s(faults, guardian, pause.end_s))
 }

@@ -24,8 +24,8 @@ pub fn check(run: &Run, fates: &[Fate], spends: &Spends, order: &Order, facts: &
     check_transfers(run, fates, &journal, facts);
     check_supply(run, fates, spends, &journal);
     if run.is_whole {
-        for (header, _, books) in facts.closings.iter().filter(|(h, ..)| run.is_honest(h.guardian))
-        {
+        let honest = facts.closings.iter().filter(|(h, at, _)| run.was_honest(h.guardian, *at));
+        for (header, _, books) in honest {
             if let Err(how) = check_totals(run, order, &journal, books) {
                 run.broken(Promise::TrueBooks, format!("guardian {} {how}", header.guardian));
             }
@@ -63,8 +63,8 @@ fn check_transfers(run: &Run, fates: &[Fate], journal: &Journal, facts: &Facts) 
             broken(format!("{id} was paid, but not accepted"));
         }
     }
-    for (guardian, deposit) in &facts.deposits_attested {
-        if run.is_honest(*guardian) && !journal.has(deposit) {
+    for (guardian, seen, deposit) in &facts.deposits_attested {
+        if run.was_honest(*guardian, *seen) && !journal.has(deposit) {
             broken(format!(
                 "guardian {guardian} attested {}, which was never made",
                 deposit.transfer

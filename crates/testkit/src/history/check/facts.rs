@@ -10,7 +10,9 @@ use harbormint_protocol::{
 };
 
 use super::{
-    Guardians, Key, Moment, bit, key,
+    Guardians, Key, Moment, bit,
+    cheats::Spell,
+    key,
     sent::{Sample, Sent, record_key},
 };
 use crate::history::{Books, Event, RecordError, record::Chunk};
@@ -43,21 +45,21 @@ facts! {
     sent: Sent,
     sightings: Sighting,
     /// The shares of requests in the sample, and under `None` their blind signatures.
-    sampled_points: (RequestId, Option<GuardianId>, Vec<EncodedPoint>),
+    sampled_points: ((RequestId, Option<GuardianId>, Vec<EncodedPoint>), Moment),
     /// Every blind signature.
     issued_points: Key,
-    marks: (GuardianId, Mark),
+    marks: (GuardianId, Moment, Mark),
     /// A guardian had signed something about this position by then.
     progress: (GuardianId, Moment, u64),
     asked: (Nonce, Moment),
     readings: Reading,
     beliefs: Belief,
     /// A guardian said that it had seen this transfer.
-    deposits_attested: (GuardianId, Deposit),
+    deposits_attested: (GuardianId, Moment, Deposit),
     /// What was not properly signed, from a guardian or else as a client believed it.
-    unsigned: (Option<GuardianId>, String),
+    unsigned: (Option<(GuardianId, Moment)>, String),
     convictions: (GuardianId, &'static str),
-    cheats: GuardianId,
+    spells: Spell,
     lost_disks: (GuardianId, Moment),
     /// Each part has its own copy of the journal.
     reserve_in: (u16, Deposit),
@@ -96,6 +98,7 @@ pub struct Points {
 /// One guardian's answer to a read.
 pub struct Reading {
     pub guardian: GuardianId,
+    pub seen: Moment,
     pub nonce: Nonce,
     pub position: u64,
     pub notes: Vec<(Key, bool)>,
@@ -172,7 +175,12 @@ impl Reader<'_> {
             Event::Convicted(guardian) => {
                 facts.convictions.push((guardian, "evidence from ordering"))
             }
-            Event::Cheats(guardian) => facts.cheats.push(guardian),
+            Event::Cheats(guardian) => {
+                facts.spells.push(Spell { guardian, part: now.part, times_us: 0..=u64::MAX })
+            }
+            Event::CheatsBetween { guardian, from_us, until_us } => {
+                facts.spells.push(Spell { guardian, part: now.part, times_us: from_us..=until_us })
+            }
             Event::LostDisk(guardian) => facts.lost_disks.push((guardian, now)),
             Event::ReserveIn(deposit) => facts.reserve_in.push((now.part, deposit)),
             Event::ReserveOut(id, payout) => facts.reserve_out.push((now.part, id, payout)),
@@ -220,7 +228,7 @@ impl Reader<'_> {
             self.facts.issued_points.extend(signatures.iter().map(|point| key(&point.0)));
             self.sight(id, 0, Said::Signatures(Points::of(&signatures)));
             if self.sample.has(id) {
-                self.facts.sampled_points.push((id, None, signatures));
+                self.facts.sampled_points.push(((id, None, signatures), self.now));
             }
         }
     }
@@ -232,7 +240,8 @@ impl Reader<'_> {
             Err(_) => None,
         };
         let Some(bulletin) = bulletin else {
-            return self.facts.unsigned.push((Some(from), format!("a frame from guardian {from}")));
+            let what = format!("a frame from guardian {from}");
+            return self.facts.unsigned.push((Some((from, self.now)), what));
         };
         let header = bulletin.header();
         self.header(header);
@@ -286,7 +295,7 @@ impl Reader<'_> {
     }
 
     fn header(&mut self, Header { guardian, mark }: Header) {
-        self.facts.marks.push((guardian, mark));
+        self.facts.marks.push((guardian, self.now, mark));
         self.facts.progress.push((guardian, self.now, mark.position.0));
     }
 
@@ -305,9 +314,9 @@ impl Reader<'_> {
 
     /// Only acceptances and refusals come with more than one signer.
     fn statement(&mut self, signers: Guardians, statement: &Statement) {
-        let guardian = GuardianId(signers.trailing_zeros() as u8);
+        let (guardian, seen) = (GuardianId(signers.trailing_zeros() as u8), self.now);
         let reading =
-            |nonce, position, notes, tags| Reading { guardian, nonce, position, notes, tags };
+            |nonce, position, notes, tags| Reading { guardian, seen, nonce, position, notes, tags };
         match statement {
             Statement::Accepted(acceptance) => self.acceptance(signers, acceptance, false),
             Statement::Refused(refusal) => {
@@ -316,15 +325,12 @@ impl Reader<'_> {
             Statement::Shares(shares) => {
                 self.sight(shares.id, signers, Said::Shares(Points::of(&shares.shares)));
                 if self.sample.has(shares.id) {
-                    self.facts.sampled_points.push((
-                        shares.id,
-                        Some(guardian),
-                        shares.shares.clone(),
-                    ));
+                    let points = (shares.id, Some(guardian), shares.shares.clone());
+                    self.facts.sampled_points.push((points, seen));
                 }
             }
             Statement::Deposited(deposit) => {
-                self.facts.deposits_attested.push((guardian, *deposit))
+                self.facts.deposits_attested.push((guardian, seen, *deposit))
             }
             Statement::Checked(read) => {
                 let notes = read.items.iter().map(|(serial, spent)| (key(&serial.0), *spent));

@@ -55,8 +55,7 @@ pub fn decide(run: &Run, facts: &mut Facts) -> Vec<Fate> {
 
     sightings.par_chunk_by(|a, b| a.id == b.id).for_each(|same| {
         let id = same[0].id;
-        let is_gain =
-            |s: &Sighting| !matches!(s.said, Said::Refused(_)) && run.is_binding(s.signers);
+        let is_gain = |s: &Sighting| !matches!(s.said, Said::Refused(_)) && s.is_binding(run);
         if same.iter().any(is_gain) && fates.binary_search_by_key(&id, |f| f.sent.id).is_err() {
             run.broken(Promise::NoTheft, format!("{id} was accepted, but never sent"));
         }
@@ -97,7 +96,7 @@ impl Fate {
 
     fn weigh_outcomes(&mut self, run: &Run, sightings: &[Sighting]) {
         let id = self.sent.id;
-        for sighting in sightings.iter().filter(|sighting| run.is_binding(sighting.signers)) {
+        for sighting in sightings.iter().filter(|sighting| sighting.is_binding(run)) {
             match &sighting.said {
                 Said::Accepted { position, payout, .. } => {
                     let first = *self.position.get_or_insert(*position);
@@ -142,8 +141,8 @@ impl Fate {
         let (id, outputs) = (self.sent.id, self.sent.outputs);
         // The mint's own signatures have no signer.
         let mut seen: Vec<(Guardians, Points)> = Vec::new();
-        let mut sharers: Guardians = 0;
-        for &Sighting { signers, ref said, .. } in sightings {
+        let (mut sharers, mut honest_sharers): (Guardians, Guardians) = (0, 0);
+        for &Sighting { signers, at, ref said, .. } in sightings {
             let points = match said {
                 Said::Shares(points) | Said::Signatures(points) => *points,
                 Said::GaveUp if self.position.is_some() => {
@@ -153,9 +152,10 @@ impl Fate {
                 _ => continue,
             };
             sharers |= signers;
-            if signers & run.cheats != 0 {
+            if signers & run.cheats.excused(at) != 0 {
                 continue;
             }
+            honest_sharers |= signers;
             match seen.iter().find(|(known, _)| *known == signers) {
                 None => seen.push((signers, points)),
                 Some((_, first)) if *first == points => {}
@@ -171,10 +171,16 @@ impl Fate {
 
         let (f, t) = (run.federation.f(), run.federation.t());
         let is_combined = seen.iter().any(|(signers, _)| *signers == 0);
-        self.is_minted = is_combined || (sharers & !run.cheats).count_ones() as usize + f >= t;
+        self.is_minted = is_combined || honest_sharers.count_ones() as usize + f >= t;
         let is_collected = outputs == 0 || is_combined || sharers.count_ones() as usize >= t;
         if self.receipt_at.is_some() && !is_collected {
             run.broken(Promise::Collectable, format!("{id} has a receipt, but no signatures"));
         }
+    }
+}
+
+impl Sighting {
+    fn is_binding(&self, run: &Run) -> bool {
+        run.is_binding(self.signers, run.cheats.excused(self.at))
     }
 }

@@ -5,6 +5,7 @@
 //! hold those fates against one kind of promise.
 
 mod books;
+mod cheats;
 mod facts;
 mod fates;
 mod order;
@@ -14,12 +15,15 @@ mod sample;
 mod sent;
 mod spends;
 
-use std::sync::{Mutex, PoisonError};
+use std::{
+    mem,
+    sync::{Mutex, PoisonError},
+};
 
 use harbormint_protocol::{Federation, GuardianId};
 use rayon::prelude::*;
 
-use self::{facts::Facts, fates::Fate, sent::Sample, spends::Spends};
+use self::{cheats::Cheats, facts::Facts, fates::Fate, sent::Sample, spends::Spends};
 use super::{History, Opening, Promise, RecordError, Verdict};
 
 /// For how many requests to do the curve arithmetic, which takes milliseconds for each.
@@ -50,11 +54,12 @@ impl History {
         let mut facts = Facts::join(chunks.par_iter().map(read).collect::<Result<_, _>>()?);
 
         let opening = self.parts[0].opening;
+        let parts = self.parts.iter().map(|part| part.opening.part);
         let run = Run {
             federation: &self.federation,
             opening,
             is_whole: self.parts.len() == usize::from(opening.parts),
-            cheats: facts.cheats.iter().fold(0, |cheats, &guardian| cheats | bit(guardian)),
+            cheats: Cheats::new(mem::take(&mut facts.spells), parts),
             verdict: Mutex::default(),
         };
         run.judge_evidence(&facts);
@@ -76,7 +81,7 @@ struct Run<'a> {
     federation: &'a Federation,
     opening: Opening,
     is_whole: bool,
-    cheats: Guardians,
+    cheats: Cheats,
     verdict: Mutex<Verdict>,
 }
 
@@ -96,16 +101,22 @@ struct Moment {
 const EXAMPLES_MAX: usize = 5;
 
 impl Run<'_> {
+    /// Whether it never cheated.
     fn is_honest(&self, guardian: GuardianId) -> bool {
-        self.cheats & bit(guardian) == 0
+        self.cheats.ever() & bit(guardian) == 0
+    }
+
+    /// Whether it is held to a statement that was `seen` then.
+    fn was_honest(&self, guardian: GuardianId, seen: Moment) -> bool {
+        self.cheats.excused(seen) & bit(guardian) == 0
     }
 
     /// Whether the mint is held to what these guardians signed together.
     ///
-    /// Guardians may take turns to cheat, so `cheats` can hold more than f. Clients believe any
+    /// Guardians may take turns to cheat, so `excused` can hold more than f. Clients believe any
     /// f + 1 all the same.
-    fn is_binding(&self, signers: Guardians) -> bool {
-        signers & !self.cheats != 0 || signers.count_ones() as usize > self.federation.f()
+    fn is_binding(&self, signers: Guardians, excused: Guardians) -> bool {
+        signers & !excused != 0 || signers.count_ones() as usize > self.federation.f()
     }
 
     fn note(&self, change: impl FnOnce(&mut Verdict)) {
@@ -124,7 +135,7 @@ impl Run<'_> {
 
     fn judge_evidence(&self, facts: &Facts) {
         for (from, what) in &facts.unsigned {
-            if from.is_none_or(|guardian| self.is_honest(guardian)) {
+            if from.is_none_or(|(guardian, seen)| self.was_honest(guardian, seen)) {
                 self.broken(Promise::Evidence, what.clone());
             }
         }

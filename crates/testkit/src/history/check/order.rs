@@ -29,8 +29,8 @@ const GUESSES_MAX: u64 = 20_000;
 pub fn check<'a>(run: &Run, fates: &'a [Fate], facts: &Facts) -> Order<'a> {
     let order = Order::new(run, fates);
 
-    let honest = facts.marks.iter().filter(|(guardian, _)| run.is_honest(*guardian));
-    let mut marks: Vec<_> = honest.map(|(_, mark)| *mark).chain([run.opening.mark]).collect();
+    let honest = facts.marks.iter().filter(|&&(guardian, at, _)| run.was_honest(guardian, at));
+    let mut marks: Vec<_> = honest.map(|(.., mark)| *mark).chain([run.opening.mark]).collect();
     marks.par_sort_unstable_by_key(|mark| (mark.position, mark.head));
     marks.dedup();
     for fork in marks.chunk_by(|a, b| a.position == b.position).filter(|heads| heads.len() > 1) {
@@ -51,7 +51,7 @@ pub fn check<'a>(run: &Run, fates: &'a [Fate], facts: &Facts) -> Order<'a> {
         verdict.tally.positions_chained = positions_chained;
     });
 
-    let honest = facts.progress.iter().filter(|(guardian, ..)| run.is_honest(*guardian));
+    let honest = facts.progress.iter().filter(|&&(guardian, at, _)| run.was_honest(guardian, at));
     let seen = Timeline::new(honest.map(|&(_, at, position)| (at, position)).collect());
     order.accepted.par_iter().filter(|(_, fate)| fate.has_one_sender).for_each(
         |(position, fate)| {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use harbormint_protocol::Nonce;
 use rayon::prelude::*;
 
 use super::{
@@ -11,9 +12,16 @@ use super::{
 };
 
 pub fn check(run: &Run, fates: &[Fate], spends: &Spends, facts: &Facts) {
-    let honest: Vec<_> = facts.readings.iter().filter(|r| run.is_honest(r.guardian)).collect();
+    let mut asked = HashMap::new();
+    for &(nonce, at) in &facts.asked {
+        asked.entry(nonce).and_modify(|first: &mut Moment| *first = at.min(*first)).or_insert(at);
+    }
+    let is_honest = |&&Reading { guardian, seen, nonce, .. }: &&Reading| {
+        run.cheats.excused_since(asked.get(&nonce).copied(), seen) & bit(guardian) == 0
+    };
+    let honest: Vec<_> = facts.readings.iter().filter(is_honest).collect();
     honest.par_iter().for_each(|reading| check_truth(run, spends, reading));
-    check_freshness(run, &honest, facts);
+    check_freshness(run, &honest, &asked, facts);
     facts.beliefs.par_iter().for_each(|belief| check_belief(run, spends, belief));
     check_endings(run, fates, &honest, facts);
     run.note(|verdict| verdict.tally.readings = facts.readings.len() as u64);
@@ -35,13 +43,15 @@ fn check_truth(run: &Run, spends: &Spends, reading: &Reading) {
 }
 
 /// An honest guardian never answers from before anything that it had signed when it was asked.
-fn check_freshness(run: &Run, readings: &[&Reading], facts: &Facts) {
-    let mut asked = HashMap::new();
-    for &(nonce, at) in &facts.asked {
-        asked.entry(nonce).and_modify(|first: &mut Moment| *first = at.min(*first)).or_insert(at);
-    }
+fn check_freshness(
+    run: &Run,
+    readings: &[&Reading],
+    asked: &HashMap<Nonce, Moment>,
+    facts: &Facts,
+) {
     let timeline = |guardian| {
         let own = facts.progress.iter().filter(|(signer, ..)| *signer == guardian);
+        let own = own.filter(|(_, seen, _)| run.was_honest(guardian, *seen));
         Timeline::new(own.map(|&(_, at, position)| (at, position)).collect())
     };
     let signed: Vec<_> = run.federation.guardian_ids().map(timeline).collect();
@@ -104,7 +114,7 @@ fn check_endings(run: &Run, fates: &[Fate], readings: &[&Reading], facts: &Facts
         })
     };
     let current = run.federation.guardian_ids().filter(|&guardian| is_current(guardian));
-    if !run.is_binding(current.fold(0, |all, guardian| all | bit(guardian))) {
+    if !run.is_binding(current.fold(0, |all, guardian| all | bit(guardian)), run.cheats.ever()) {
         run.broken(Promise::Service, "no honest guardian closed the record up to date".into());
     }
     run.note(|verdict| {

@@ -28,8 +28,11 @@ pub fn check(run: &Run, fates: &[Fate], facts: &Facts) {
         .collect();
     run.note(|verdict| verdict.tally.sampled = cases.len() as u64);
 
-    let is_trusted = |(_, by, _): &&Points| by.is_none_or(|guardian| run.is_honest(guardian));
-    let mut points: Vec<_> = facts.sampled_points.iter().filter(is_trusted).collect();
+    let is_trusted = |((_, by, _), seen): &&(Points, _)| {
+        by.is_none_or(|guardian| run.was_honest(guardian, *seen))
+    };
+    let trusted = facts.sampled_points.iter().filter(is_trusted);
+    let mut points: Vec<_> = trusted.map(|(points, _)| points).collect();
     points.par_sort_unstable();
     points.dedup();
 
