@@ -10,7 +10,10 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use harbormint_testkit::local::Ports;
+use harbormint_testkit::{
+    history::{Event, History},
+    local::Ports,
+};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -45,6 +48,13 @@ fn the_smoke_workload_passes_and_leaves_only_what_was_asked_for() {
     assert!(fs::read_to_string(folder.path().join("page.html")).unwrap().contains("kill [3]"));
     assert_eq!(fs::read_dir(folder.path().join("work")).unwrap().count(), 0);
     succeeds(&mut harbormint(&folder, "verify-history record --full"));
+
+    let events = History::open(&folder.path().join("record")).unwrap().events().unwrap();
+    let rejections = events.iter().filter(|(_, event)| {
+        matches!(event, Event::Response { status: Some(400 | 413), body, .. } if !body.is_empty())
+    });
+    let invalid = events.iter().filter(|(_, it)| matches!(it, Event::Sent { suspect: true, .. }));
+    assert!((1..=rejections.count()).contains(&invalid.count()));
 }
 
 #[test]

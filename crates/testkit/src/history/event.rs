@@ -85,6 +85,24 @@ pub enum Event {
         /// When it was told to stop.
         until_us: u64,
     },
+    /// One try at a gateway. These show rejections, "try later" and retries, and are not judged.
+    Call {
+        /// Names the call within its part.
+        number: u64,
+        /// Where it went.
+        url: String,
+        /// For a submission, only the BLAKE3 hash of the bytes, which are in [`Self::Sent`].
+        body: Vec<u8>,
+    },
+    /// What came of a call. One that its caller abandoned has none.
+    Response {
+        /// The call.
+        number: u64,
+        /// The HTTP status, or `None` if no whole response came.
+        status: Option<u16>,
+        /// Empty for the answer to a submission, which is in [`Self::Outcome`].
+        body: Vec<u8>,
+    },
 }
 
 /// A guardian's totals over all keysets.

@@ -4,10 +4,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use harbormint_client::{Answer, Error, Mint, Quorum, Route};
-use harbormint_gateway::{Endpoint, Gateway};
+use harbormint_client::{Answer, Error, Quorum, Readings, Route};
+use harbormint_gateway::Endpoint;
 use harbormint_protocol::{
-    Federation, GuardianId, Nonce, Request, Serial, Terms, encode, limits::READ_ITEMS_MAX,
+    Certificate, Deposit, Federation, GuardianId, Nonce, Request, Serial, Terms, encode,
+    limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{self as reserve, Accounts, HttpReserve};
 use rand::RngExt;
@@ -22,6 +23,7 @@ use super::{
     patience::{Miss, Patience},
     scores::{Scores, Ticket},
     verifier::Verifier,
+    wire::Wire,
 };
 use crate::{
     bench::{
@@ -101,7 +103,7 @@ impl Members {
         sleep(LOST_ANSWER_DELAY).await;
         // Another gateway, if there is one, which cannot have kept anything.
         let gateways = self.gateways.of(visit.member + 1);
-        let collect = async |at: &Gateway| at.collect(prepared.request.summary()).await;
+        let collect = async |at: &Wire| at.ask(Endpoint::Collect, prepared.request.summary()).await;
         let issued = self.patience.insist(visit.ticket, &gateways, collect).await;
         let answer = self.record(&prepared.request, issued.map(Answer::Issued))?;
         expect(self.judge(prepared, answer).await?, Fate::Accepted)
@@ -125,8 +127,9 @@ impl Members {
         let id = self.patience.insist(visit.ticket, &[&self.reserve], pay).await?;
 
         let gateways = self.gateways.of(visit.member);
-        let attested =
-            self.patience.insist(visit.ticket, &gateways, |at| at.attest_deposit(id)).await?;
+        let attest = async |at: &Wire| at.ask(Endpoint::AttestDeposit, id).await;
+        let attested: Certificate<Deposit> =
+            self.patience.insist(visit.ticket, &gateways, attest).await?;
         let fact = attested.fact;
         let is_ours = (fact.transfer, fact.amount, fact.claim) == (id, amount, claim.public());
         require(is_ours && attested.verify(federation), "the deposit was attested falsely")?;
@@ -144,9 +147,8 @@ impl Members {
 
         let (asked_us, nonce) = (self.diary.now_us(), Nonce(rand::random()));
         let gateways = self.gateways.of(visit.member);
-        let read =
-            self.patience.insist(visit.ticket, &gateways, |at| at.check(nonce, serials.clone()));
-        let readings = read.await?;
+        let read = async |at: &Wire| at.ask(Endpoint::Check, (nonce, &serials)).await;
+        let readings: Readings = self.patience.insist(visit.ticket, &gateways, read).await?;
         let spent = readings.spent(&self.federation, nonce, &serials);
         let believed: Vec<_> = serials.into_iter().zip(spent.iter().flatten().copied()).collect();
         // Whether the hot note was spent by then is for the history checker to say.
@@ -210,9 +212,8 @@ impl Members {
     async fn post(&self, visit: Visit<'_>, bytes: Vec<u8>, suspect: bool) -> Result<Answer, Miss> {
         let body = Bytes::copy_from_slice(&bytes);
         self.diary.note(Event::Sent { bytes, suspect });
-        let post = async |at: &Gateway| {
-            at.post(Endpoint::Submit, body.clone(), Some(visit.entry)).await?.decode()
-        };
+        let post =
+            async |at: &Wire| at.post(Endpoint::Submit, body.clone(), Some(visit.entry)).await;
         self.patience.insist(visit.ticket, &self.gateways.of(visit.member), post).await
     }
 

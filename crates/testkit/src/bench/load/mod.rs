@@ -12,6 +12,7 @@ mod scores;
 mod tally;
 mod verifier;
 mod waits;
+mod wire;
 
 use std::{
     io,
@@ -91,7 +92,7 @@ impl<'a> Generator<'a> {
         Ok(Self {
             around,
             jobs: tape::read(&folder.tape(number))?,
-            gateways: Gateways::new(setup, machine)?,
+            gateways: Gateways::new(setup, machine, &diary)?,
             direct: Direct::start(federation.clone(), diary.clone(), folder.scratch(number))?,
             verifier: Verifier::new(federation.clone())?,
             runtime: runtime.worker_threads(threads).thread_name("members").enable_all().build()?,

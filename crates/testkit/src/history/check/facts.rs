@@ -152,6 +152,7 @@ impl Reader<'_> {
                 }
             }
             Event::Outcome { outcome, signatures } => self.outcome(&outcome, signatures),
+            Event::Call { .. } | Event::Response { .. } => {}
             Event::GaveUp(id) => self.sight(id, 0, Said::GaveUp),
             Event::Read { asked_us, believed, answers } => {
                 let asked = Moment { time_us: asked_us, ..now };
