@@ -30,15 +30,15 @@ impl Attacker for BadShares {
             match cheat.pick(*id, self.0) {
                 Style::Cancelling if shares[0] != shares[last] => {
                     shares.swap(0, last);
-                    cheat.did("cancelling_pair");
+                    cheat.lied("cancelling_pair");
                 }
                 Style::Colluding if let Some(moved) = collude(cheat, &id.0, &shares[last]) => {
                     shares[last] = moved;
-                    cheat.did("colluding_share");
+                    cheat.lied("colluding_share");
                 }
                 _ => {
                     negate(&mut shares[last]);
-                    cheat.did("wrong_share");
+                    cheat.lied("wrong_share");
                 }
             }
         }

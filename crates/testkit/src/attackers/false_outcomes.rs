@@ -30,23 +30,23 @@ impl Attacker for FalseOutcomes {
                 Statement::Accepted(Acceptance { id, .. }) if !cheat.strikes(id) => {}
                 Statement::Accepted(Acceptance { id, .. }) if refuses(cheat, id) => {
                     *statement = refusal(id);
-                    cheat.did("false_refusal");
+                    cheat.lied("false_refusal");
                 }
                 Statement::Accepted(ref mut acceptance) => {
                     acceptance.position.0 += 1;
-                    cheat.did("false_position");
+                    cheat.lied("false_position");
                 }
                 Statement::Refused(Refusal { id, .. }) if cheat.strikes(id) => {
                     let position = Position(1);
                     *statement = Statement::Accepted(Acceptance { id, position, payout: None });
-                    cheat.did("false_acceptance");
+                    cheat.lied("false_acceptance");
                 }
                 _ => {}
             }
         }
         if cheat.strikes(header.mark) && cheat.pick(header.mark, &[false, true]) {
             header.mark.head.0[0] ^= 1;
-            cheat.did("false_head");
+            cheat.lied("false_head");
         }
     }
 }

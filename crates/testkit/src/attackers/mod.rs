@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     lying_gateway::{GatewayLie, LyingGateway},
-    process::{read_deeds, serve, write_orders},
+    process::{read_deeds, read_first_lie, serve, write_orders},
     rig::run,
     switches::{Deeds, Orders, Switches},
 };

@@ -1,7 +1,7 @@
 //! A cheat as a process.
 //!
 //! Its orders are a file, so they can change while it is frozen or dead and hold when it is back.
-//! It counts its deeds in a file beside that one.
+//! It counts its deeds in a file beside that one, and notes its first lie in another.
 
 use std::{
     convert::Infallible,
@@ -9,7 +9,7 @@ use std::{
     net::{Ipv4Addr, TcpListener},
     path::{Path, PathBuf},
     thread,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::Result;
@@ -20,6 +20,7 @@ use super::{Deeds, Orders, Switches, run};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DEEDS_EXTENSION: &str = "deeds";
+const FIRST_LIE_EXTENSION: &str = "lied";
 
 /// Runs a guardian on this thread that does as the file `orders` says. With no file, it is honest.
 pub fn serve(config: Config, orders: PathBuf) -> Result<Infallible> {
@@ -43,6 +44,11 @@ pub fn read_deeds(orders: &Path) -> Result<Deeds> {
     read(&orders.with_extension(DEEDS_EXTENSION))
 }
 
+/// When the cheat with this file of orders first lied to a client.
+pub fn read_first_lie(orders: &Path) -> Result<Option<SystemTime>> {
+    read(&orders.with_extension(FIRST_LIE_EXTENSION))
+}
+
 fn follow(switches: &Switches, orders: &Path) -> Result<Infallible> {
     let mut written = switches.deeds();
     loop {
@@ -50,6 +56,9 @@ fn follow(switches: &Switches, orders: &Path) -> Result<Infallible> {
         switches.obey(read(orders)?);
         let deeds = switches.deeds();
         if deeds != written {
+            if let (Some(time), None) = (switches.first_lie.get(), read_first_lie(orders)?) {
+                write(&orders.with_extension(FIRST_LIE_EXTENSION), time)?;
+            }
             write(&orders.with_extension(DEEDS_EXTENSION), &deeds)?;
             written = deeds;
         }

@@ -36,6 +36,6 @@ fn forget<K, V: Default + PartialEq>(cheat: &Cheat, reading: &mut Reading<(K, V)
         reading.position = Position(0);
         cheat.did("old_read");
     } else {
-        cheat.did("false_read");
+        cheat.lied("false_read");
     }
 }

@@ -1,6 +1,10 @@
 //! Turns attacks on and off, and counts what they did.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::SystemTime,
+};
 
 use commonware_utils::sync::Mutex;
 
@@ -17,6 +21,7 @@ pub type Deeds = BTreeMap<Attack, BTreeMap<String, u64>>;
 pub struct Switches {
     orders: Arc<Mutex<Orders>>,
     deeds: Arc<Mutex<Deeds>>,
+    pub(super) first_lie: Arc<OnceLock<SystemTime>>,
 }
 
 impl Switches {
@@ -46,7 +51,7 @@ impl Switches {
     }
 
     pub(super) fn with_past(deeds: Deeds) -> Self {
-        Self { orders: Arc::default(), deeds: Arc::new(Mutex::new(deeds)) }
+        Self { deeds: Arc::new(Mutex::new(deeds)), ..Self::default() }
     }
 
     pub(super) fn count(&self, attack: Attack, deed: &str) {

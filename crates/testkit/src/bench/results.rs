@@ -48,6 +48,8 @@ pub struct ServerResults {
     pub faults: BTreeMap<usize, Struck>,
     /// What each cheat did.
     pub deeds: BTreeMap<GuardianId, Deeds>,
+    /// When each cheat first sent a client a lie, noticed or not.
+    pub first_lies_s: BTreeMap<GuardianId, f64>,
     pub rejoins: Vec<Rejoin>,
     pub failures: Vec<String>,
 }
@@ -151,6 +153,7 @@ impl ServerResults {
         self.usage.extend(other.usage);
         self.usage.sort_by_key(|usage| usage.part);
         self.deeds.extend(other.deeds);
+        self.first_lies_s.extend(other.first_lies_s);
         self.rejoins.extend(other.rejoins);
         self.failures.extend(other.failures);
         for (number, theirs) in other.faults {

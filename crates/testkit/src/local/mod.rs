@@ -14,7 +14,7 @@ use std::{
     fmt, fs,
     path::{Path, PathBuf},
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -26,7 +26,7 @@ pub use self::{
     layout::Layout,
     ports::{GATEWAYS_MAX, Ports},
 };
-use crate::attackers::{Deeds, Orders, read_deeds, write_orders};
+use crate::attackers::{Deeds, Orders, read_deeds, read_first_lie, write_orders};
 use process::Process;
 
 /// A federation's folder, its ports and those of its processes that are running.
@@ -124,6 +124,11 @@ impl Local {
     /// What a corrupt guardian has done.
     pub fn deeds(&self, guardian: GuardianId) -> Result<Deeds> {
         read_deeds(&self.layout.orders(Node::Guardian(guardian)))
+    }
+
+    /// When a corrupt guardian first lied to a client.
+    pub fn first_lie(&self, guardian: GuardianId) -> Result<Option<SystemTime>> {
+        read_first_lie(&self.layout.orders(Node::Guardian(guardian)))
     }
 
     /// Starts `node`, and does not wait for it.

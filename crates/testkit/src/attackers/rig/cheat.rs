@@ -67,6 +67,12 @@ impl Cheat {
         self.switches.count(self.attack, deed);
     }
 
+    /// Counts a deed that tells a client something false for certain.
+    pub fn lied(&self, deed: &'static str) {
+        self.switches.first_lie.get_or_init(|| self.now());
+        self.did(deed);
+    }
+
     pub fn others(&self) -> Vec<GuardianId> {
         self.federation.guardian_ids().filter(|guardian| *guardian != self.me).collect()
     }

@@ -150,13 +150,15 @@ fn timeline(Results { setup, clients, .. }: &Results) -> Vec<Moment> {
 
 /// For each liar, the time from its first lie to the first proof.
 ///
-/// If no client says when it was lied to, the fault's start stands in, which is never later.
+/// A client knows only of the lies that it caught, so the liar's own note counts too. If neither
+/// names a time, the fault's start stands in, which is never later.
 fn blame_s(Results { clients, servers, .. }: &Results) -> BTreeMap<GuardianId, Option<f64>> {
     let of = |liar: GuardianId| {
         let blames = || clients.blames.iter().filter(move |blame| blame.guardian == liar);
         let cheated = servers.faults.values().filter(|fault| fault.kind.is_dishonest());
         let cheated = cheated.filter(|fault| fault.guardians.contains(&liar));
-        let lied = (blames().filter_map(|blame| blame.lied_at_s).reduce(f64::min))
+        let caught = blames().filter_map(|blame| blame.lied_at_s);
+        let lied = (caught.chain(servers.first_lies_s.get(&liar).copied()).reduce(f64::min))
             .or_else(|| cheated.map(|fault| fault.start_s).reduce(f64::min))?;
         Some(blames().map(|blame| blame.proved_at_s).reduce(f64::min)? - lied)
     };

@@ -86,6 +86,8 @@ fn blame_runs_from_the_first_lie_to_the_first_proof() {
     fails_with(&results, "blame_s is 2.00");
     results.clients.blames.push(Blame { guardian, lied_at_s: Some(3.5), proved_at_s: 4.5 });
     assert_eq!(Report::of(&results).blame_s, Some(0.5));
+    results.servers.first_lies_s.insert(guardian, 2.5);
+    fails_with(&results, "blame_s is 1.50");
 }
 
 #[test]

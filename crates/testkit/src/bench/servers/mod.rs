@@ -139,6 +139,13 @@ impl<'a> Servers<'a> {
             }
         }
         self.fail_on(caused);
+        for guardian in self.processes.local.federation().guardian_ids() {
+            let lied = self.processes.local.first_lie(guardian);
+            let noted = lied.map(|time| {
+                self.seen.first_lies_s.extend(time.map(|time| (guardian, clock.at(time))));
+            });
+            self.fail_on(noted);
+        }
     }
 
     /// Serves the generators on other machines until they must be done, which is later if the
