@@ -82,7 +82,8 @@ impl Report {
         let honest = || tally.kinds.iter().filter(|(kind, _)| kind.is_honest());
         let owed: u64 = honest().map(|(_, count)| count.sent).sum();
         let completed: u64 = honest().map(|(_, count)| count.answered + count.excused).sum();
-        let stalls = workload.measured().into_iter().map(|span| tally.longest_stall_ms(span));
+        let loaded = workload.measured_under_load().into_iter();
+        let stalls = loaded.map(|span| tally.longest_stall_ms(span));
         let has_reissues = tally.kinds.contains_key(&Kind::Reissue);
 
         let guardians = || servers.usage.iter().filter(|u| matches!(u.part, Part::Guardian(_)));

@@ -59,6 +59,18 @@ fn a_lost_request_is_infinitely_slow() {
 }
 
 #[test]
+fn a_phase_without_requests_is_no_stall() {
+    let with_last_phase = |rate| {
+        let mut results = run("", |at_s| (at_s < 10.0).then_some(0.1));
+        results.setup.workload =
+            minimal(&format!("[[phase]]\nseconds = 10\nrate = {rate}")).unwrap();
+        Report::of(&results).longest_stall_ms
+    };
+    assert_eq!(with_last_phase(0), Some(100.0));
+    assert!(with_last_phase(1) > Some(9000.0));
+}
+
+#[test]
 fn a_missing_part_a_wrong_answer_or_a_late_generator_fails_any_run() {
     fails_with(&part(0, "", |_| Some(0.1)), "generator-1");
 

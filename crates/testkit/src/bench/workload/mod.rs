@@ -148,8 +148,17 @@ impl Workload {
 
     /// The stretches that count. Measured phases that follow each other make one stretch.
     pub(crate) fn measured(&self) -> Vec<Range<f64>> {
+        self.stretches(|phase| phase.measured)
+    }
+
+    /// Those of them in which requests are sent. Only there is silence a stall.
+    pub(crate) fn measured_under_load(&self) -> Vec<Range<f64>> {
+        self.stretches(|phase| phase.measured && phase.peak_rate() > 0.0)
+    }
+
+    fn stretches(&self, counts: impl Fn(&Phase) -> bool) -> Vec<Range<f64>> {
         let mut stretches: Vec<Range<f64>> = Vec::new();
-        for (span, _) in self.timetable().filter(|(_, phase)| phase.measured) {
+        for (span, _) in self.timetable().filter(|(_, phase)| counts(phase)) {
             match stretches.last_mut() {
                 Some(last) if last.end == span.start => last.end = span.end,
                 _ => stretches.push(span),
