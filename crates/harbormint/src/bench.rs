@@ -1,7 +1,10 @@
 //! `harbormint bench` and `harbormint bench-merge`.
 
 use std::{
-    env, fs,
+    env,
+    fmt::Display,
+    fs,
+    io::{self, Write},
     path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
@@ -152,17 +155,20 @@ impl Command {
             ensure!(report.wrong_answers == 0, "wrong answers at {rate} a second\n{report}");
             let passed = report.passed;
             if passed {
-                println!("{rate} a second passes");
+                show(format_args!("{rate} a second passes"));
                 best = report;
             } else {
-                println!("{rate} a second fails: {}", report.failures.join("; "));
+                show(format_args!("{rate} a second fails: {}", report.failures.join("; ")));
                 limit = report.failures;
             }
             Ok(passed)
         })?;
         let highest = highest.context("no rate passes")?;
         self.files.conclude(&best)?;
-        println!("\nThe highest rate is {highest} a second. Above it: {}", limit.join("; "));
+        show(format_args!(
+            "\nThe highest rate is {highest} a second. Above it: {}",
+            limit.join("; ")
+        ));
         Ok(())
     }
 
@@ -175,14 +181,14 @@ impl Command {
         };
         let run = self.prepare(workload, hosts, Ports::public(machines.first_port)?)?;
         let (Some(start_at), Some(file)) = (machines.start_at, &machines.results) else {
-            println!("prepared: run the same command with --start-at and --results");
+            show("prepared: run the same command with --start-at and --results");
             return Ok(());
         };
         let passed =
             run.play(Some(UNIX_EPOCH + Duration::from_secs(start_at.into())), |results| {
                 results.write(file)?;
-                println!("wrote {}", file.display());
-                results.failures().iter().for_each(|failure| println!("{failure}"));
+                show(format_args!("wrote {}", file.display()));
+                results.failures().iter().for_each(show);
                 Ok(results.failures().is_empty())
             })?;
         ensure!(passed, "the run failed on this machine");
@@ -223,7 +229,7 @@ impl Merge {
 
 impl Files {
     fn conclude(&self, report: &Report) -> Result<()> {
-        print!("\n{report}");
+        show(format_args!("\n{}", report.to_string().trim_end()));
         let write = |path: &Path, contents: String| {
             fs::write(path, contents).with_context(|| format!("cannot write {}", path.display()))
         };
@@ -236,4 +242,9 @@ impl Files {
         ensure!(report.passed, "the run failed");
         Ok(())
     }
+}
+
+/// Prints a line. A reader that has left, as `head` does, must not cost the run its files.
+fn show(line: impl Display) {
+    _ = writeln!(io::stdout(), "{line}");
 }

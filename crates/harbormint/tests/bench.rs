@@ -3,7 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use std::{
-    fs,
+    fs, io,
     path::Path,
     process::{Child, Command},
     thread,
@@ -98,10 +98,9 @@ fn parts_that_share_no_folder_make_one_run() {
         &mut harbormint(&folder, "bench-merge 0.json 1.json 2.json"),
         "no results of generator-1",
     );
-    succeeds(&mut harbormint(
-        &folder,
-        "bench-merge 0.json 1.json 2.json 3.json --report report.json",
-    ));
+    let (_, closed_pipe) = io::pipe().unwrap();
+    let merge = "bench-merge 0.json 1.json 2.json 3.json --report report.json";
+    succeeds(harbormint(&folder, merge).stdout(closed_pipe));
     assert!(report(&folder)["p50_ms"].as_f64() > Some(20.0));
     succeeds(&mut harbormint(&folder, "verify-history record"));
 }
