@@ -102,6 +102,7 @@ fn parts_that_share_no_folder_make_one_run() {
     let merge = "bench-merge 0.json 1.json 2.json 3.json --report report.json";
     succeeds(harbormint(&folder, merge).stdout(closed_pipe));
     assert!(report(&folder)["p50_ms"].as_f64() > Some(20.0));
+    assert!(report(&folder)["history"].as_str().unwrap().contains("kept    the guardians' totals"));
     succeeds(&mut harbormint(&folder, "verify-history record"));
 }
 

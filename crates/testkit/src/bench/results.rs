@@ -11,7 +11,7 @@ use harbormint_protocol::GuardianId;
 use serde::{Deserialize, Serialize};
 
 use super::{Part, Setup, load::Tally, workload::FaultKind};
-use crate::attackers::Deeds;
+use crate::{attackers::Deeds, history::Verdict};
 
 /// The raw findings of some parts of a run, of which a [`Report`](super::Report) is made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,14 +28,15 @@ pub struct Results {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClientResults {
     pub tally: Tally,
+    /// Those that members noticed. The history checker may find more.
     pub wrong_answers: u64,
     /// Requests that had no final answer even after healing.
     pub never_answered: u64,
     /// The first few wrong answers, and whatever else fails the run.
     pub failures: Vec<String>,
     pub blames: Vec<Blame>,
-    /// What the history checker says of each record.
-    pub history: Vec<String>,
+    /// What the history checker says of the records.
+    pub history: Option<Verdict>,
     /// New notes that were unblinded, verified and spent after the run.
     pub notes_respent: u64,
 }
@@ -120,10 +121,10 @@ impl Results {
 
     /// What these parts saw that fails the run, whatever the others saw.
     pub fn failures(&self) -> Vec<String> {
-        let ClientResults { wrong_answers, never_answered, failures, .. } = &self.clients;
+        let ClientResults { never_answered, failures, .. } = &self.clients;
         let counts = [
             (*never_answered, "requests without an answer even after healing"),
-            (*wrong_answers, "wrong answers"),
+            (self.clients.all_wrong_answers(), "wrong answers"),
         ];
         let counts = counts.iter().filter(|(count, _)| *count > 0);
         let counts = counts.map(|(count, what)| format!("{what}: {count}"));
@@ -132,13 +133,17 @@ impl Results {
 }
 
 impl ClientResults {
+    pub fn all_wrong_answers(&self) -> u64 {
+        self.wrong_answers + self.history.as_ref().map_or(0, Verdict::wrong_answers)
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.tally.merge(&other.tally);
         self.wrong_answers += other.wrong_answers;
         self.never_answered += other.never_answered;
         self.failures.extend(other.failures);
         self.blames.extend(other.blames);
-        self.history.extend(other.history);
+        self.history = self.history.take().into_iter().chain(other.history).reduce(Verdict::merge);
         self.notes_respent += other.notes_respent;
     }
 }

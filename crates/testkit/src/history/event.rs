@@ -7,6 +7,7 @@ use harbormint_protocol::{
     RequestId, Serial,
 };
 use harbormint_reserve::Movement;
+use serde::{Deserialize, Serialize};
 
 /// Where a run starts from. Every part of a run states the same, but for its own number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -106,7 +107,9 @@ pub enum Event {
 }
 
 /// A guardian's totals over all keysets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct Books {
     /// The position that they are for.
     pub position: Position,

@@ -14,9 +14,11 @@
 mod check;
 mod event;
 mod record;
+mod sums;
 mod verdict;
 
 pub use check::Effort;
 pub use event::{Books, Event, Opening};
 pub use record::{History, RecordError, Recorder};
+pub use sums::Sums;
 pub use verdict::{Breach, Promise, Tally, Verdict};

@@ -6,9 +6,12 @@ use std::{
 };
 
 use harbormint_protocol::GuardianId;
+use serde::{Deserialize, Serialize};
+
+use super::Sums;
 
 /// The result of [`History::check`](super::History::check). It prints as a report.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
     /// The promises that were broken.
     pub breaches: BTreeMap<Promise, Breach>,
@@ -16,14 +19,16 @@ pub struct Verdict {
     pub liars: BTreeSet<GuardianId>,
     /// Honest guardians that made no closing statement, or one from before the last acceptance.
     pub behind: BTreeSet<GuardianId>,
-    /// Whether the record has every part of its run. If not, the totals cannot be checked.
+    /// Whether the record has every part of its run. If not, the totals wait for [`Self::merge`].
     pub is_whole: bool,
     /// How much there was to check.
     pub tally: Tally,
+    /// What it takes to check the totals of several parts.
+    pub sums: Sums,
 }
 
 /// Something that the mint promises and a record can show.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "`Promise::text` says it")]
 pub enum Promise {
     SpentOnce,
@@ -46,7 +51,7 @@ pub enum Promise {
 }
 
 /// The ways in which one promise was broken.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Breach {
     /// How many.
     pub count: u64,
@@ -55,7 +60,7 @@ pub struct Breach {
 }
 
 /// Counts of what was checked.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     /// Different request ids that were sent.
     pub requests: u64,
@@ -75,7 +80,29 @@ pub struct Tally {
     pub positions_chained: u64,
 }
 
+const EXAMPLES_MAX: usize = 5;
+
 impl Verdict {
+    /// Joins the verdicts on different parts of one run. With the last, it checks the totals.
+    pub fn merge(mut self, other: Self) -> Self {
+        for (promise, theirs) in other.breaches {
+            let ours = self.breaches.entry(promise).or_default();
+            ours.count += theirs.count;
+            ours.examples.extend(theirs.examples);
+            ours.examples.truncate(EXAMPLES_MAX);
+        }
+        self.liars.extend(other.liars);
+        self.behind.extend(other.behind);
+        self.tally.add(other.tally);
+        self.sums.add(other.sums);
+        if self.sums.has_every_part() {
+            for how in self.sums.discrepancies().collect::<Vec<_>>() {
+                self.broken(Promise::TrueBooks, how);
+            }
+        }
+        self
+    }
+
     /// Whether every promise was kept.
     pub fn passed(&self) -> bool {
         self.breaches.is_empty()
@@ -84,6 +111,28 @@ impl Verdict {
     /// How many breaches there are in all. One wrong answer may break several promises.
     pub fn wrong_answers(&self) -> u64 {
         self.breaches.values().map(|breach| breach.count).sum()
+    }
+
+    pub(super) fn broken(&mut self, promise: Promise, how: String) {
+        let breach = self.breaches.entry(promise).or_default();
+        breach.count += 1;
+        if breach.examples.len() < EXAMPLES_MAX {
+            breach.examples.push(how);
+        }
+    }
+}
+
+impl Tally {
+    fn add(&mut self, other: Self) {
+        self.requests += other.requests;
+        self.accepted += other.accepted;
+        self.refused += other.refused;
+        self.sampled += other.sampled;
+        self.readings += other.readings;
+        // Parts see many of the same positions.
+        self.marks = self.marks.max(other.marks);
+        self.positions = self.positions.max(other.positions);
+        self.positions_chained = self.positions_chained.max(other.positions_chained);
     }
 }
 
@@ -138,7 +187,7 @@ impl fmt::Display for Verdict {
         for promise in Promise::ALL {
             let text = promise.text();
             match self.breaches.get(&promise) {
-                None if promise == Promise::TrueBooks && !self.is_whole => {
+                None if promise == Promise::TrueBooks && !self.sums.has_every_part() => {
                     writeln!(f, "unknown {text}")?;
                 }
                 None => writeln!(f, "kept    {text}")?,
@@ -159,8 +208,10 @@ impl fmt::Display for Verdict {
         } else {
             writeln!(f, "SAMPLED:\nthose of {sampled} of the {accepted} accepted requests.")?;
         }
-        if !self.is_whole {
+        if !self.sums.has_every_part() {
             writeln!(f, "Other parts of the run are missing, and their requests with them.")?;
+        } else if !self.is_whole {
+            writeln!(f, "The parts were checked one by one, and only their totals together.")?;
         }
         self.liars.iter().try_for_each(|g| writeln!(f, "Guardian {g} is proved to have lied."))?;
         self.behind.iter().try_for_each(|g| writeln!(f, "Guardian {g} ended silent or behind."))

@@ -170,3 +170,36 @@ fn parts_are_checked_alone_and_together() {
     assert!(verdict.passed() && verdict.is_whole, "{verdict}");
     assert_eq!(verdict.tally.accepted, 7, "{} is in the second part", id(&request));
 }
+
+#[test]
+fn the_verdicts_on_parts_add_up_to_a_check_of_the_totals() {
+    let merged = |last_part: fn(&mut Mint)| {
+        let mut mint = sound_day();
+        let check = |mint: &mut Mint, part| {
+            mint.close();
+            let opening = Opening { part, parts: 2, ..OPENING };
+            let history = mint.write_to(Recorder::in_memory(federation(), opening));
+            let verdict = history.check(Effort::Full).unwrap();
+            assert!(verdict.passed() && verdict.to_string().contains("unknown"), "{verdict}");
+            mint.events.clear();
+            verdict
+        };
+        let first = check(&mut mint, 0);
+        let request = mint.redemption();
+        mint.accept(&request);
+        mint.pay(&request);
+        last_part(&mut mint);
+        first.merge(check(&mut mint, 1))
+    };
+    let sound = merged(|_| ());
+    assert!(sound.passed() && !sound.to_string().contains("unknown"), "{sound}");
+    assert_eq!(sound.tally.accepted, 7);
+
+    let unrecorded = |mint: &mut Mint| {
+        let request = mint.reissue();
+        mint.apply(&request);
+    };
+    for doctored in [merged(|mint| mint.outstanding += 1), merged(unrecorded)] {
+        assert!(doctored.breaches.keys().eq(&[Promise::TrueBooks]), "{doctored}");
+    }
+}

@@ -156,8 +156,7 @@ impl<'a> Generator<'a> {
         say("checking the record");
         let verdict = members.diary.recorder.finish()?.check(Effort::default())?;
         let mut results = scores.update(std::mem::take);
-        results.wrong_answers += verdict.wrong_answers();
-        results.history.push(verdict.to_string());
+        results.history = Some(verdict);
         Ok(results)
     }
 }

@@ -58,7 +58,7 @@ impl fmt::Display for Report {
                 }
             }
         }
-        for checked in &self.history {
+        if let Some(checked) = &self.history {
             writeln!(f)?;
             checked.lines().try_for_each(|line| writeln!(f, "  {line}"))?;
         }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use harbormint_protocol::{Deposit, Payout, RequestId, TransferId};
+use harbormint_protocol::{Deposit, GuardianId, Payout, RequestId, TransferId};
 use rayon::prelude::*;
 
 use super::{Facts, Fate, Promise, Run, Spends, order::Order, sent::value};
-use crate::history::Books;
+use crate::history::{Books, Sums};
 
 /// The mint's account at the reserve.
 struct Journal {
@@ -24,13 +24,36 @@ pub fn check(run: &Run, fates: &[Fate], spends: &Spends, order: &Order, facts: &
     check_transfers(run, fates, &journal, facts);
     check_supply(run, fates, spends, &journal);
     if run.is_whole {
-        let honest = facts.closings.iter().filter(|(h, at, _)| run.was_honest(h.guardian, *at));
-        for (header, _, books) in honest {
-            if let Err(how) = check_totals(run, order, &journal, books) {
-                run.broken(Promise::TrueBooks, format!("guardian {} {how}", header.guardian));
+        for (guardian, books) in honest_closings(run, facts) {
+            if let Err(how) = check_totals(run, order, &journal, &books) {
+                run.broken(Promise::TrueBooks, format!("guardian {guardian} {how}"));
             }
         }
     }
+}
+
+/// What these `parts` add to the totals of their run.
+pub fn sums(run: &Run, parts: u16, order: &Order, facts: &Facts) -> Sums {
+    Sums {
+        parts,
+        accepted: order.accepted.len() as u64,
+        redemptions: order.redemptions.len() as u64,
+        change: change(&order.accepted),
+        position: order.accepted.last().map_or(0, |(position, _)| *position),
+        closings: honest_closings(run, facts),
+        run: run.opening.into(),
+    }
+}
+
+fn honest_closings(run: &Run, facts: &Facts) -> Vec<(GuardianId, Books)> {
+    let honest =
+        facts.closings.iter().filter(|(header, at, _)| run.was_honest(header.guardian, *at));
+    honest.map(|(header, _, books)| (header.guardian, *books)).collect()
+}
+
+/// Notes issued, less notes spent.
+fn change(accepted: &[(u64, &Fate)]) -> i128 {
+    accepted.par_iter().map(|(_, fate)| fate.sent.issued as i128 - fate.sent.spent() as i128).sum()
 }
 
 /// Joins the parts' copies of the journal, in none of which anything may happen twice.
@@ -106,9 +129,7 @@ fn check_supply(run: &Run, fates: &[Fate], spends: &Spends, journal: &Journal) {
 
 fn check_totals(run: &Run, order: &Order, journal: &Journal, books: &Books) -> Result<(), String> {
     let position = books.position.0;
-    let change = |(_, fate): &(u64, &Fate)| fate.sent.issued as i128 - fate.sent.spent() as i128;
-    let outstanding = i128::from(run.opening.outstanding.0)
-        + order.up_to(position).par_iter().map(change).sum::<i128>();
+    let outstanding = i128::from(run.opening.outstanding.0) + change(order.up_to(position));
     if outstanding != i128::from(books.outstanding.0) {
         return Err(format!(
             "has {} outstanding at {position}, not {outstanding}",

@@ -71,8 +71,9 @@ impl History {
         privacy::check(&run, &fates, &mut facts.issued_points);
         sample::check(&run, &fates, &facts);
 
+        let sums = books::sums(&run, self.parts.len() as u16, &order, &facts);
         let verdict = run.verdict.into_inner().unwrap_or_else(PoisonError::into_inner);
-        Ok(Verdict { is_whole: run.is_whole, ..verdict })
+        Ok(Verdict { is_whole: run.is_whole, sums, ..verdict })
     }
 }
 
@@ -98,8 +99,6 @@ struct Moment {
     time_us: u64,
 }
 
-const EXAMPLES_MAX: usize = 5;
-
 impl Run<'_> {
     /// Whether it never cheated.
     fn is_honest(&self, guardian: GuardianId) -> bool {
@@ -124,13 +123,7 @@ impl Run<'_> {
     }
 
     fn broken(&self, promise: Promise, how: String) {
-        self.note(|verdict| {
-            let breach = verdict.breaches.entry(promise).or_default();
-            breach.count += 1;
-            if breach.examples.len() < EXAMPLES_MAX {
-                breach.examples.push(how);
-            }
-        });
+        self.note(|verdict| verdict.broken(promise, how));
     }
 
     fn judge_evidence(&self, facts: &Facts) {
