@@ -201,7 +201,8 @@ mod tests {
     #[test]
     fn a_backlog_comes_out_whole_in_frames_that_fit() {
         let (outbox, replies) = Outbox::new(Memory::plenty());
-        (0..1000).for_each(|_| outbox.state(largest_shares()));
+        let most = OUTBOX_BYTES_MAX / encode(&largest_shares()).len();
+        (0..most).for_each(|_| outbox.state(largest_shares()));
         let mut queue = replies.0.queue.lock().take().unwrap();
         let mut taken = 0;
         while queue.bytes > 0 {
@@ -209,6 +210,6 @@ mod tests {
             assert!(encode(&statements).len() < FRAME_BYTES_MAX / 2);
             taken += statements.len();
         }
-        assert_eq!(taken, 1000);
+        assert_eq!(taken, most);
     }
 }
