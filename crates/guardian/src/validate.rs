@@ -153,13 +153,16 @@ pub(crate) async fn run<E: Runtime>(
     let weigh = |job: &Job| weigh(&job.entries);
     let batches = batches(&guardian.context, jobs, VERIFY_GAP, || VERIFY_NOTES_TARGET, weigh);
     let each = |jobs: Vec<Job>| async move {
-        let (entries, verdicts, _turns): (Vec<_>, Vec<_>, Vec<_>) =
-            jobs.into_iter().map(|j| (j.entries, j.verdict, j.turn)).collect();
         let federation = guardian.federation.clone();
-        let verify = move |rng: &mut _| verify_batches(&federation, &entries, rng);
-        for (verdict, verified) in
-            verdicts.into_iter().zip(guardian.pool.run(Stage::Validate, verify).await)
-        {
+        let verify = move |rng: &mut _| {
+            // A quorum may have finalized a batch while it waited for a core. Skipping it is how a
+            // guardian that has fallen behind gets back.
+            let wanted = jobs.into_iter().filter(|job| !job.verdict.is_closed());
+            let (entries, verdicts, _turns): (Vec<_>, Vec<_>, Vec<_>) =
+                wanted.map(|job| (job.entries, job.verdict, job.turn)).collect();
+            verdicts.into_iter().zip(verify_batches(&federation, &entries, rng))
+        };
+        for (verdict, verified) in guardian.pool.run(Stage::Validate, verify).await {
             let _ = verdict.send(verified.map(|entries| Checked::new(guardian, entries)));
         }
     };
