@@ -114,6 +114,9 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
             let mut state = self.guardian.state.write().await;
             let rules = self.guardian.federation.charter().epochs;
             let seal = state.store.tail_entries() >= rules.segment_entries_min;
+            if seal {
+                tracing::debug!(epoch, "sealing a segment");
+            }
             (state.books.clone(), state.store.snapshot(seal))
         };
         books.check()?;

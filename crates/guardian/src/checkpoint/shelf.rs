@@ -58,6 +58,7 @@ impl<E: Runtime> Shelf<E> {
     ) -> Result<(), Error> {
         if certified.checkpoint.epoch > self.epoch() {
             write(&guardian.context, &certified).await?;
+            tracing::debug!(epoch = certified.checkpoint.epoch, "kept a certified checkpoint");
             self.kept.push_back(certified);
         }
         self.show(guardian);

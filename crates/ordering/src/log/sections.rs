@@ -6,7 +6,7 @@ use bytes::Bytes;
 use commonware_runtime::{Blob, IoBuf, ReadOptions, Storage, WriteOptions};
 use commonware_utils::sync::Mutex;
 use tokio::sync::{mpsc, watch};
-use tracing::warn;
+use tracing::{debug, warn};
 
 use super::{
     record::{Frame, Location, Record},
@@ -150,6 +150,7 @@ impl<B: Blob> Writer<B> {
             let start = self.sections.start();
             self.sections.0.lock().remove(&start);
             storage.remove(PARTITION, Some(&start.to_be_bytes())).await.map_err(Error::disk)?;
+            debug!(start, "pruned a section of the ordering log");
         }
         Ok(())
     }
