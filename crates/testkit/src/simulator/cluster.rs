@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::Ipv4Addr,
     num::{NonZeroU64, NonZeroUsize},
     sync::Arc,
     time::Duration,
@@ -21,7 +22,10 @@ use super::{
     runtime::{Context, Image, Machine, MachineId, Network, Stop},
     scenario::Scenario,
 };
-use crate::history::Event;
+use crate::{
+    attackers::{self, Orders, Switches},
+    history::Event,
+};
 
 /// Machines 0 to n-1 are the guardians, the next n stand by for their twins, and clients follow.
 pub(super) struct Cluster {
@@ -35,6 +39,7 @@ pub(super) struct Cluster {
     faulty: BTreeMap<GuardianId, Faultiness>,
     /// For each guardian with a twin, the machines that reach the twin instead.
     twins: BTreeMap<GuardianId, BTreeSet<MachineId>>,
+    attackers: BTreeMap<GuardianId, Switches>,
     log: Log,
 }
 
@@ -105,8 +110,22 @@ impl Cluster {
         };
         let setups = dealt.guardians.iter().zip(roster).cycle().take(2 * n).map(setup).collect();
         let (backups, faulty, twins) = (vec![Vec::new(); n], BTreeMap::new(), BTreeMap::new());
-        let mut cluster =
-            Self { federation, network, reserve, machines, setups, backups, faulty, twins, log };
+        let mut cluster = Self {
+            federation,
+            network,
+            reserve,
+            machines,
+            setups,
+            backups,
+            faulty,
+            twins,
+            attackers: BTreeMap::new(),
+            log,
+        };
+        for (&guardian, orders) in &scenario.cheats {
+            cluster.mark(guardian, Faultiness::Cheat);
+            cluster.attackers.entry(guardian).or_default().obey(orders.clone());
+        }
         (0..n as MachineId).for_each(|machine| cluster.start(machine));
         (cluster, clients)
     }
@@ -154,8 +173,14 @@ impl Cluster {
         }
         self.setups[index].monitor = Monitor::new(&self.federation);
         let setup = self.setups[index].clone();
-        self.machines[index].start(|context| async {
-            let Err(error) = guardian::run(context, setup).await;
+        let switches =
+            self.guardian_on(id).and_then(|guardian| self.attackers.get(&guardian)).cloned();
+        let private = (Ipv4Addr::new(127, 0, 0, id), 3).into();
+        self.machines[index].start(move |context| async move {
+            let Err(error) = match switches {
+                None => guardian::run(context, setup).await,
+                Some(switches) => attackers::run(context, setup, switches, private).await,
+            };
             error.to_string()
         });
     }
@@ -252,6 +277,18 @@ impl Cluster {
     pub fn end_twins(&mut self) {
         for guardian in std::mem::take(&mut self.twins).into_keys() {
             self.stop(self.twin_of(guardian), Stop::Kill);
+        }
+    }
+
+    /// Calls off all attacks, and logs what they did.
+    pub fn end_attacks(&self) {
+        for switches in self.attackers.values() {
+            switches.obey(Orders::new());
+            for (attack, deeds) in switches.deeds() {
+                for (deed, times) in deeds {
+                    info!(times, "attack: {attack:?} {deed}");
+                }
+            }
         }
     }
 

@@ -9,6 +9,7 @@ mod cluster;
 mod coverage;
 mod faults;
 mod members;
+mod prober;
 mod reserve;
 mod run;
 pub mod runtime;

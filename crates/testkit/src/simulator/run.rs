@@ -5,20 +5,18 @@ use std::{sync::Arc, time::Duration};
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor, deterministic};
 use futures::FutureExt;
 use harbormint_guardian::{Phase, Status};
-use harbormint_protocol::{
-    Amount, Attested, Dealt, Federation, GuardianId, Nonce, Query, Reply, TrySum, decode, encode,
-    limits::FRAME_BYTES_MAX,
-};
+use harbormint_protocol::{Amount, Attested, Dealt, GuardianId, TrySum};
 use harbormint_reserve::Accounts;
-use harbormint_transport::session;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tokio::sync::watch;
 
 use super::{
     Log,
     cluster::{BACKUP_INTERVAL, Cluster},
     faults::{Fault, Storm},
     members::{Errand, Member, Members},
+    prober,
     runtime::Context,
     scenario::{Scenario, pick},
 };
@@ -36,6 +34,7 @@ pub(super) struct Run {
     clients: Vec<Context>,
     members: Arc<Members>,
     errands: Vec<(Errand, Handle<()>)>,
+    last_words: Vec<watch::Receiver<Option<Attested>>>,
     log: Log,
 }
 
@@ -49,7 +48,10 @@ impl Run {
         let (cluster, clients) = Cluster::found(&runtime, scenario, dealt, log.clone()).await;
         let (federation, reserve) = (cluster.federation.clone(), cluster.reserve.local.clone());
         let members = Members::new(&clients, federation, reserve, log.clone());
-        Self { runtime, cluster, clients, members, errands: Vec::new(), log }
+        let probe =
+            |guardian| prober::start(&clients[0], &cluster.federation, guardian, log.clone());
+        let last_words = cluster.federation.guardian_ids().map(probe).collect();
+        Self { runtime, cluster, clients, members, errands: Vec::new(), last_words, log }
     }
 
     /// An error is a failure that the record cannot show: a guardian stopped, or progress did.
@@ -66,9 +68,10 @@ impl Run {
             self.begin(errand);
         }
         self.finish_errands().await?;
+        self.cluster.end_attacks();
         self.wait("every honest guardian to be live, level and without debts", Self::is_settled)
             .await?;
-        self.close().await
+        self.wait("every honest guardian to answer a read", Self::close).await
     }
 
     /// Records what is known even of a run that failed, so that the checker can say more.
@@ -139,27 +142,18 @@ impl Run {
         statuses.iter().all(|status| status.as_ref().is_some_and(is_settled))
     }
 
-    /// Has each honest guardian sign where it stands.
-    async fn close(&mut self) -> Result<(), String> {
-        let mut asked = Vec::new();
-        for guardian in self.cluster.honest() {
-            let federation = self.cluster.federation.clone();
-            let ask = move |context| last_word(context, federation, guardian);
-            asked.push((guardian, self.clients[0].child("closing").spawn(ask)));
-        }
-        let have_answered = |run: &mut Self| {
-            asked.retain_mut(|(guardian, task)| {
-                let Some(Ok(attested)) = task.now_or_never() else { return true };
-                let status = run.cluster.status(*guardian).expect("nothing stops it now");
-                let outstanding = status.outstanding.into_values().try_sum().expect("it is little");
-                let books =
-                    Books { position: status.mark.position, outstanding, unpaid: Amount::ZERO };
-                run.log.record(Event::Closing { attested: Box::new(attested), books });
-                false
-            });
-            asked.is_empty()
+    /// Records where each honest guardian says that it stands, once its signature says so too.
+    fn close(&mut self) -> bool {
+        let closing = |guardian: GuardianId| {
+            let status = self.cluster.status(guardian).filter(|status| status.unpaid == 0)?;
+            let attested = self.last_words[guardian.index()].borrow().clone()?;
+            let outstanding = status.outstanding.into_values().try_sum().ok()?;
+            let books = Books { position: status.mark.position, outstanding, unpaid: Amount::ZERO };
+            let is_current = attested.attestation.header.mark == status.mark;
+            is_current.then(|| Event::Closing { attested: Box::new(attested), books })
         };
-        self.wait("every honest guardian to answer a read", have_answered).await
+        let closings: Option<Vec<_>> = self.cluster.honest().map(closing).collect();
+        closings.map(|all| all.into_iter().for_each(|event| self.log.record(event))).is_some()
     }
 
     async fn wait(
@@ -192,32 +186,5 @@ impl Run {
         let lines: String = self.cluster.federation.guardian_ids().map(line).collect();
         let errands: Vec<_> = self.errands.iter().map(|(errand, _)| errand).collect();
         format!("{lines}  unfinished: {errands:?}")
-    }
-}
-
-async fn last_word(
-    mut context: Context,
-    federation: Arc<Federation>,
-    guardian: GuardianId,
-) -> Attested {
-    let (namespace, public) =
-        (federation.id().0, &federation.charter().guardians[guardian.index()]);
-    loop {
-        let query = Query::Check { nonce: Nonce(context.random()), serials: Vec::new() };
-        let ask = async {
-            let (dialer, address) = (context.child("dial"), &public.client_address);
-            let dial =
-                session::dial(dialer, &namespace, address, public.identity, FRAME_BYTES_MAX as u32);
-            let (mut sender, mut receiver) = dial.await.ok()?;
-            sender.send(encode(&vec![query])).await.ok()?;
-            match decode(&receiver.recv().await.ok()?).ok()? {
-                Reply::Bulletin(bulletin) => Some(bulletin.open(&federation)?.attested(0)),
-                Reply::Notices(_) => None,
-            }
-        };
-        if let Some(attested) = ask.await {
-            return attested;
-        }
-        context.sleep(Duration::from_secs(1)).await;
     }
 }

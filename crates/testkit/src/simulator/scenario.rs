@@ -7,11 +7,12 @@ use std::{
 };
 
 use harbormint_ordering::Timing;
-use harbormint_protocol::{Dealt, EpochRules};
+use harbormint_protocol::{Dealt, EpochRules, GuardianId};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::{faults::Fault, runtime::Weather};
+use crate::attackers::{Attack, Orders};
 
 /// One run's federation, network, load and kinds of fault.
 #[derive(Clone, Debug)]
@@ -34,12 +35,14 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// How many things members do during the storm.
     pub errands: u32,
+    /// The guardians that cheat, at most f. They go on until every errand has ended.
+    pub cheats: BTreeMap<GuardianId, Orders>,
 }
 
 const EPOCHS: [EpochRules; 3] = [
-    EpochRules { blocks_max: 4, batch_bytes_max: 4 << 10, segment_entries_min: 1 },
-    EpochRules { blocks_max: 12, batch_bytes_max: 2 << 10, segment_entries_min: 8 },
-    EpochRules { blocks_max: 32, batch_bytes_max: 8 << 10, segment_entries_min: 4 },
+    EpochRules { blocks_max: 2, batch_bytes_max: 4 << 10, segment_entries_min: 1 },
+    EpochRules { blocks_max: 5, batch_bytes_max: 2 << 10, segment_entries_min: 8 },
+    EpochRules { blocks_max: 12, batch_bytes_max: 8 << 10, segment_entries_min: 4 },
 ];
 
 impl Scenario {
@@ -52,9 +55,10 @@ impl Scenario {
         let mut faults: Vec<_> =
             Fault::ALL.into_iter().filter(|_| rng.random_bool(share_of_kinds)).collect();
         faults.push(pick(rng, &Fault::ALL));
+        // A run's cost grows with the square of this.
+        let n = pick(rng, &[4, 4, 4, 4, 4, 4, 5, 7]);
         Self {
-            // A run's cost grows with the square of this.
-            n: pick(rng, &[4, 4, 4, 4, 4, 4, 5, 7]),
+            n,
             epochs: pick(rng, &EPOCHS),
             timing: Timing { block_gap: ms(pick(rng, &[20, 50, 100])), ..Timing::default() },
             weather: Weather {
@@ -67,6 +71,7 @@ impl Scenario {
             fault_gap: ms(pick(rng, &[400, 1_000, 1_000, 2_000])),
             faults,
             errands: rng.random_range(15..35),
+            cheats: draw_cheats(rng, n),
         }
     }
 
@@ -86,6 +91,21 @@ impl Scenario {
         let mut known = DEALT.lock().unwrap_or_else(PoisonError::into_inner);
         known.entry((self.n, self.epochs.blocks_max)).or_insert_with(deal).clone()
     }
+}
+
+fn draw_cheats(rng: &mut ChaCha8Rng, n: usize) -> BTreeMap<GuardianId, Orders> {
+    let mut cheats = BTreeMap::new();
+    // Each one takes the place of a lost disk or a twin, which need runs of their own.
+    while cheats.len() < (n - 1) / 3 && rng.random_bool(0.4) {
+        let attacks = (0..rng.random_range(1..=3)).map(|_| match pick(rng, &Attack::ALL) {
+            // At full size these send megabytes a second, which only makes a run slow.
+            attack @ (Attack::Flood | Attack::Replay) => (attack, 0.01),
+            attack => (attack, pick(rng, &[0.3, 1.0, 1.0])),
+        });
+        let orders = attacks.collect();
+        cheats.insert(GuardianId(rng.random_range(0..n as u8)), orders);
+    }
+    cheats
 }
 
 /// One of `options`, of which there must be some.

@@ -82,7 +82,7 @@ const SECTOR_BYTES: usize = 512;
 impl Disk {
     pub(super) fn new(mut clock: deterministic::Context) -> Arc<Self> {
         let mut rng = ChaCha8Rng::from_rng(&mut clock);
-        let sync_time_max = Duration::from_millis(1 << rng.random_range(0..6));
+        let sync_time_max = Duration::from_millis(1 << rng.random_range(0..8));
         let state = State {
             partitions: BTreeMap::new(),
             sync_time_max,

@@ -120,7 +120,7 @@ impl Network {
 
     /// Blocks these directions, and heals all others.
     pub fn set_cuts(&self, cuts: BTreeSet<(MachineId, MachineId)>) {
-        self.state.lock().cuts = cuts;
+        self.state.lock().cuts = cuts.into_iter().filter(|(from, to)| from != to).collect();
         self.wires().iter().for_each(|wire| wire.readable.notify_one());
     }
 
