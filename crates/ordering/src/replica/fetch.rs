@@ -114,8 +114,14 @@ impl Fetcher {
         let mut asks = Vec::new();
         for item in due {
             let Request { need, asked, .. } = self.requests[&item];
+            // Others hold what a quorum voted for. Waiting out a leader that lacks it for block after
+            // block, while the timeouts double, would take minutes.
+            let is_worth_asking = |peer| {
+                peers.report(peer).is_some()
+                    && (!need.vouched || self.shun_left(peer, now).is_zero())
+            };
             let peer = match (need.source, asked) {
-                (Source::Peer(peer), None) if peers.report(peer).is_some() => Some(peer),
+                (Source::Peer(peer), None) if is_worth_asking(peer) => Some(peer),
                 _ => self.choose(&need, asked, &load, peers, timeout, now),
             };
             let Some(peer) = peer else { continue };

@@ -103,7 +103,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         let Awaited { digest, leader, vouched } = *awaited;
         let (source, grace) = (Source::Peer(leader), self.timing.block_gap);
         let need = |item, above, vouched| Need { item, above, source, vouched, grace };
-        let need_block = |digest| need(Item::Block(digest), u64::MAX, false);
+        let need_block = |digest| need(Item::Block(digest), u64::MAX, vouched);
         let Some(block) = self.chain.get(&digest) else {
             let is_committed = self.is_committed(&digest);
             return needs.extend((!is_committed).then(|| need_block(digest)));
