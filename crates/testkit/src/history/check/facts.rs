@@ -13,6 +13,7 @@ use super::{
     Guardians, Key, Moment, bit,
     cheats::Spell,
     key,
+    Guardians, Key, Moment, bit, faults, key, quorum,
     sent::{Sample, Sent, record_key},
 };
 use crate::history::{Books, Event, RecordError, record::Chunk};
@@ -196,7 +197,7 @@ impl Reader<'_> {
     fn request(&mut self, request: Arc<Request>, suspect: bool) {
         let mut sent = Sent::new(self.federation, request.clone(), self.now, suspect, self.sample);
         if let Inputs::Deposit(deposit) = &request.inputs
-            && self.quorum(deposit, self.federation.t()).is_none()
+            && self.signers(deposit, quorum(self.federation)).is_none()
         {
             sent.flaw = Some("has a deposit that no quorum attested");
         }
@@ -216,8 +217,8 @@ impl Reader<'_> {
     fn outcome(&mut self, outcome: &Outcome, signatures: Vec<EncodedPoint>) {
         let (id, federation) = (outcome.id(), self.federation);
         let (signers, statement) = match outcome {
-            Outcome::Accepted(c) => (self.quorum(c, federation.t()), c.fact.statement()),
-            Outcome::Refused(c) => (self.quorum(c, federation.f() + 1), c.fact.statement()),
+            Outcome::Accepted(c) => (self.signers(c, quorum(federation)), c.fact.statement()),
+            Outcome::Refused(c) => (self.signers(c, faults(federation) + 1), c.fact.statement()),
         };
         match signers {
             Some(signers) => self.statement(signers, &statement),
@@ -266,7 +267,7 @@ impl Reader<'_> {
     }
 
     /// Who signed `certificate`, if at least `needed` did.
-    fn quorum<F: Fact>(
+    fn signers<F: Fact>(
         &mut self,
         certificate: &Certificate<F>,
         needed: usize,

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use super::{
     Facts, Guardians, Moment, Promise, Run,
     facts::{Points, Said, Sighting},
-    matching,
+    faults, matching, quorum,
     sent::Sent,
 };
 
@@ -129,7 +129,7 @@ impl Fate {
                 && position == accepted_at
             {
                 signers |= sighting.signers;
-                if signers.count_ones() as usize >= run.federation.t() {
+                if signers.count_ones() as usize >= quorum(run.federation) {
                     self.receipt_at = Some(sighting.at);
                     break;
                 }
@@ -169,7 +169,7 @@ impl Fate {
             run.broken(Promise::NoInflation, format!("{id} was signed, but not accepted"));
         }
 
-        let (f, t) = (run.federation.f(), run.federation.t());
+        let (f, t) = (faults(run.federation), quorum(run.federation));
         let is_combined = seen.iter().any(|(signers, _)| *signers == 0);
         self.is_minted = is_combined || honest_sharers.count_ones() as usize + f >= t;
         let is_collected = outputs == 0 || is_combined || sharers.count_ones() as usize >= t;

@@ -147,6 +147,16 @@ impl Moment {
     }
 }
 
+/// f, worked out here so that a mistake in the mint's own quorums shows.
+fn faults(federation: &Federation) -> usize {
+    (federation.n() - 1) / 3
+}
+
+/// t.
+fn quorum(federation: &Federation) -> usize {
+    federation.n() - faults(federation)
+}
+
 fn bit(guardian: GuardianId) -> Guardians {
     Guardians::checked_shl(1, guardian.0.into()).unwrap_or(0)
 }
