@@ -282,7 +282,9 @@ impl Blob {
     /// Begins to save the last `count` changes, which goes on even if nobody waits.
     fn save(&self, count: usize) -> impl Future<Output = Result<(), Error>> + use<> {
         let now = self.disk.clock.current();
-        let done = now + self.disk.sync_time();
+        // Now and then one sync stalls, and the syncs of other files overtake it.
+        let is_stalled = self.disk.state.lock().rng.random_ratio(1, 32);
+        let done = now + self.disk.sync_time() * if is_stalled { 16 } else { 1 };
         let file = &mut *self.file.lock();
         file.is_poisoned |= self.disk.state.lock().fail_if(DiskFault::FailedSync).is_err();
         let result = if file.is_poisoned { Err(error(DiskFault::FailedSync)) } else { Ok(()) };
