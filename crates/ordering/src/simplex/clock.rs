@@ -10,6 +10,7 @@ use std::{
 };
 
 use commonware_macros::select;
+use commonware_p2p::{LimitedSender, Recipients};
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
     signal::Signal,
@@ -83,6 +84,31 @@ impl<E: Clock> Dial<E> {
                 () = self.real.sleep(left.min(NAP_MAX) * slowdown) => {},
             }
         }
+    }
+}
+
+/// A sender whose "try again at" is on the engine's clock, and not on the real one.
+///
+/// The two drift apart without bound. An engine that is ahead would try again in a loop that never
+/// yields, and one that is behind would wait for as long as it is behind.
+pub(super) struct Retimed<S, E>(pub S, pub Arc<Dial<E>>);
+
+impl<S: Clone, E> Clone for Retimed<S, E> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone(), self.1.clone())
+    }
+}
+
+impl<S: LimitedSender, E: Clock> LimitedSender for Retimed<S, E> {
+    type PublicKey = S::PublicKey;
+    type Checked<'a> = S::Checked<'a>;
+
+    fn check(&mut self, to: Recipients<S::PublicKey>) -> Result<S::Checked<'_>, SystemTime> {
+        let Self(sender, dial) = self;
+        sender.check(to).map_err(|real| {
+            let wait = crate::elapsed(dial.real.current(), real) / dial.pace.lock().slowdown;
+            dial.now() + wait.max(Duration::from_millis(1))
+        })
     }
 }
 

@@ -25,7 +25,7 @@ use tokio::sync::oneshot;
 use super::{
     GENESIS,
     bridge::{Absentees, Bridge},
-    clock::Slowed,
+    clock::{Retimed, Slowed},
     votes::{Finalization, Vote},
     witness::Witnessed,
 };
@@ -95,8 +95,9 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Engin
             fetch_retry_delay: timeout / 8,
             forward: ForwardPolicy::Disabled,
         };
+        let resolver = (Retimed(self.resolver.0, context.dial.clone()), self.resolver.1);
         let engine = simplex::Engine::new(context, config);
-        let _ = engine.start(self.votes, self.certificates, self.resolver).await;
+        let _ = engine.start(self.votes, self.certificates, resolver).await;
         Err(Error::Engine)
     }
 
