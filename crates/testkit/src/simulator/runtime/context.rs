@@ -108,7 +108,7 @@ impl Metrics for Context {
 
 impl Clock for Context {
     fn current(&self) -> SystemTime {
-        self.process.skew.lock().read(self.inner.current())
+        self.process.read_clock(self.inner.current())
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {

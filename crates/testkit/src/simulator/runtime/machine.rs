@@ -56,7 +56,11 @@ enum State {
 
 thread_local! {
     static RUNNING: Cell<Option<MachineId>> = const { Cell::new(None) };
+    static CLOCK_READS: Cell<u32> = const { Cell::new(0) };
 }
+
+/// Time stands still during a poll, so a task that waits for it without yielding would never end.
+const CLOCK_READS_PER_POLL_MAX: u32 = 1_000_000;
 
 /// The machine whose task this thread is polling.
 pub fn running_machine() -> Option<MachineId> {
@@ -162,6 +166,7 @@ impl Process {
             State::Exited(_) | State::Stopped => return Poll::Pending,
         }
         RUNNING.set(Some(self.machine));
+        CLOCK_READS.set(0);
         let polled = catch_unwind(AssertUnwindSafe(|| task.poll(cx)));
         RUNNING.set(None);
         polled.unwrap_or_else(|panic| {
@@ -170,6 +175,13 @@ impl Process {
             self.exit(format!("panicked: {text}"));
             Poll::Pending
         })
+    }
+
+    /// What its clock shows at `true_time`.
+    pub fn read_clock(&self, true_time: SystemTime) -> SystemTime {
+        let reads = CLOCK_READS.replace(CLOCK_READS.get().saturating_add(1));
+        assert!(reads != CLOCK_READS_PER_POLL_MAX, "a task spins without yielding");
+        self.skew.lock().read(true_time)
     }
 
     fn exit(&self, why: String) {
