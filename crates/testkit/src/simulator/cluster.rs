@@ -80,6 +80,8 @@ impl Cluster {
         ids.clone().for_each(|id| network.set_weather(id, scenario.weather));
         let mut machines: Vec<_> = ids.map(|id| Machine::new(runtime, &network, id)).collect();
 
+        machines.iter().for_each(|machine| machine.disk.limit_sync_time(scenario.sync_time_max()));
+
         for machine in &mut machines[..n] {
             let context = idle(machine).await;
             let made = guardian::initialize_folder(context, &federation, None).await;

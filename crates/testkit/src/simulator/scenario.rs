@@ -75,6 +75,16 @@ impl Scenario {
         }
     }
 
+    /// The slowest that a disk may be.
+    ///
+    /// A cheat that keeps the blocks coming leaves a guardian with a very slow disk behind for good.
+    /// That one is then faulty too, which is one more than the promises allow.
+    pub fn sync_time_max(&self) -> Duration {
+        let mut attacks = self.cheats.values().flat_map(Orders::keys);
+        let is_busy = attacks.any(|attack| *attack == Attack::Replay);
+        if is_busy { Duration::from_millis(32) } else { Duration::MAX }
+    }
+
     /// The federation's keys. Dealing takes longer than many a run, so runs share them.
     pub fn keys(&self) -> Arc<Dealt> {
         static DEALT: Mutex<BTreeMap<(usize, u64), Arc<Dealt>>> = Mutex::new(BTreeMap::new());

@@ -93,6 +93,12 @@ impl Disk {
         Arc::new(Self { clock, state: Mutex::new(state) })
     }
 
+    /// Makes the disk at least this fast, but for its stalls.
+    pub fn limit_sync_time(&self, limit: Duration) {
+        let state = &mut *self.state.lock();
+        state.sync_time_max = state.sync_time_max.min(limit);
+    }
+
     /// Makes the disk fail, or stop failing.
     pub fn set_fault(&self, fault: Option<DiskFault>) {
         self.state.lock().fault = fault;
