@@ -80,7 +80,11 @@ impl Cluster {
         ids.clone().for_each(|id| network.set_weather(id, scenario.weather));
         let mut machines: Vec<_> = ids.map(|id| Machine::new(runtime, &network, id)).collect();
 
-        machines.iter().for_each(|machine| machine.disk.limit_sync_time(scenario.sync_time_max()));
+        let mut rng = runtime.child("disks");
+        for machine in &machines {
+            let sync_time_max = Duration::from_millis(1 << rng.random_range(0..8));
+            machine.disk.make_erratic(sync_time_max.min(scenario.sync_time_max()));
+        }
 
         for machine in &mut machines[..n] {
             let context = idle(machine).await;

@@ -54,6 +54,7 @@ type Partitions<T> = BTreeMap<String, BTreeMap<Vec<u8>, T>>;
 struct State {
     partitions: Partitions<Arc<Mutex<File>>>,
     sync_time_max: Duration,
+    is_erratic: bool,
     fault: Option<DiskFault>,
     has_failed: bool,
     rng: ChaCha8Rng,
@@ -82,10 +83,11 @@ const SECTOR_BYTES: usize = 512;
 impl Disk {
     pub(super) fn new(mut clock: deterministic::Context) -> Arc<Self> {
         let mut rng = ChaCha8Rng::from_rng(&mut clock);
-        let sync_time_max = Duration::from_millis(1 << rng.random_range(0..8));
+        let sync_time_max = Duration::from_millis(1 << rng.random_range(0..6));
         let state = State {
             partitions: BTreeMap::new(),
             sync_time_max,
+            is_erratic: false,
             fault: None,
             has_failed: false,
             rng,
@@ -93,10 +95,10 @@ impl Disk {
         Arc::new(Self { clock, state: Mutex::new(state) })
     }
 
-    /// Makes the disk at least this fast, but for its stalls.
-    pub fn limit_sync_time(&self, limit: Duration) {
+    /// Has syncs take up to `sync_time_max`, and now and then far longer.
+    pub fn make_erratic(&self, sync_time_max: Duration) {
         let state = &mut *self.state.lock();
-        state.sync_time_max = state.sync_time_max.min(limit);
+        (state.sync_time_max, state.is_erratic) = (sync_time_max, true);
     }
 
     /// Makes the disk fail, or stop failing.
@@ -218,6 +220,12 @@ impl Disk {
         Ok(files.keys().cloned().collect())
     }
 
+    /// While one sync stalls, those of other files overtake it.
+    fn stalls(&self) -> bool {
+        let state = &mut *self.state.lock();
+        state.is_erratic && state.rng.random_ratio(1, 32)
+    }
+
     fn sync_time(&self) -> Duration {
         let state = &mut *self.state.lock();
         state.rng.random_range(state.sync_time_max / 8..=state.sync_time_max)
@@ -288,9 +296,7 @@ impl Blob {
     /// Begins to save the last `count` changes, which goes on even if nobody waits.
     fn save(&self, count: usize) -> impl Future<Output = Result<(), Error>> + use<> {
         let now = self.disk.clock.current();
-        // Now and then one sync stalls, and the syncs of other files overtake it.
-        let is_stalled = self.disk.state.lock().rng.random_ratio(1, 32);
-        let done = now + self.disk.sync_time() * if is_stalled { 16 } else { 1 };
+        let done = now + self.disk.sync_time() * if self.disk.stalls() { 16 } else { 1 };
         let file = &mut *self.file.lock();
         file.is_poisoned |= self.disk.state.lock().fail_if(DiskFault::FailedSync).is_err();
         let result = if file.is_poisoned { Err(error(DiskFault::FailedSync)) } else { Ok(()) };
