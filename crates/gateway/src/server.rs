@@ -63,9 +63,9 @@ fn read_federation(config: &Config) -> io::Result<Federation> {
     })
 }
 
-/// Sockets take a small part of the time that shares do.
+/// Sockets and bookkeeping take nearly as much time as shares do.
 fn network_threads(workers: NonZeroUsize) -> usize {
-    workers.get().div_ceil(4).max(2)
+    workers.get().div_ceil(2).clamp(2, 8)
 }
 
 fn connections_max() -> usize {
