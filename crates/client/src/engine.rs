@@ -82,7 +82,7 @@ pub enum Call {
 struct Engine<E> {
     context: E,
     world: World,
-    exchanges: BTreeMap<RequestId, Exchange>,
+    exchanges: BTreeMap<RequestId, Box<Exchange>>,
     polls: BTreeMap<Digest, Poll>,
     heads: Heads,
     throttle: Throttle,
@@ -239,8 +239,8 @@ impl<E: Runtime> Engine<E> {
 
     /// Makes sure of an unanswered exchange. An answer is never reused: guardians are asked anew.
     fn open(&mut self, id: RequestId, summary: Summary) {
-        if self.exchanges.get(&id).is_none_or(Exchange::is_answered) {
-            let fresh = Exchange::new(id, summary, &self.world);
+        if self.exchanges.get(&id).is_none_or(|exchange| exchange.is_answered()) {
+            let fresh = Box::new(Exchange::new(id, summary, &self.world));
             if let Some(mut answered) = self.exchanges.insert(id, fresh) {
                 answered.audit(&mut self.world);
             }

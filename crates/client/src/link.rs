@@ -157,9 +157,7 @@ impl Link {
                 Reply::Bulletin(bulletin) => {
                     let open = bulletin.open(&self.federation);
                     let own = open.filter(|open| open.header().guardian == self.guardian);
-                    let own = own.ok_or(End::Garbled)?;
-                    let statements = (0..own.statements().len()).map(|index| own.attested(index));
-                    News::Statements(statements.collect(), permit)
+                    News::Statements(own.ok_or(End::Garbled)?.into_attested(), permit)
                 }
             });
         }

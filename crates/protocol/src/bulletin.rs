@@ -119,6 +119,14 @@ impl OpenBulletin {
         }
     }
 
+    /// Every statement, each able to stand alone.
+    pub fn into_attested(mut self) -> Vec<Attested> {
+        let statements = std::mem::take(&mut self.bulletin.statements).into_iter().enumerate();
+        let attest =
+            |(index, statement)| Attested { statement, attestation: self.attestation(index) };
+        statements.map(attest).collect()
+    }
+
     /// The form that travels.
     pub fn into_bulletin(self) -> Bulletin {
         self.bulletin

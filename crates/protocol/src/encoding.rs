@@ -12,7 +12,9 @@ byte_array! {
 
 /// The bytes of `value`.
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
-    borsh::to_vec(value).expect("writing to memory cannot fail")
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or_default());
+    value.serialize(&mut bytes).expect("writing to memory cannot fail");
+    bytes
 }
 
 /// The value that `bytes` encode, with nothing left over.
@@ -27,7 +29,9 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Rejection> {
 ///
 /// Ed25519 keys sign nothing but such hashes, so a signature cannot be reused either.
 pub fn hash(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Digest {
-    Digest(blake3::hash(&encode(&(domain, value))).into())
+    let mut hasher = blake3::Hasher::new();
+    (domain, value).serialize(&mut hasher).expect("hashing cannot fail");
+    Digest(hasher.finalize().into())
 }
 
 impl Digest {

@@ -24,7 +24,9 @@ impl Tree {
 
     pub(crate) fn path(&self, leaf: usize) -> Vec<Digest> {
         let sibling = |(height, level): (usize, &Vec<_>)| level.get((leaf >> height) ^ 1).copied();
-        self.0.iter().enumerate().filter_map(sibling).collect()
+        let mut path = Vec::with_capacity(self.0.len() - 1);
+        path.extend(self.0.iter().enumerate().filter_map(sibling));
+        path
     }
 }
 
