@@ -12,8 +12,7 @@ use harbormint_protocol::{
 use super::{
     Guardians, Key, Moment, bit,
     cheats::Spell,
-    key,
-    Guardians, Key, Moment, bit, faults, key, quorum,
+    faults, key, quorum,
     sent::{Sample, Sent, record_key},
 };
 use crate::history::{Books, Event, RecordError, record::Chunk};
