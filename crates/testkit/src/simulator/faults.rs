@@ -27,6 +27,9 @@ pub enum Fault {
     CrashMany,
     /// All lose power at one instant.
     CrashAll,
+    /// At every guardian, syncs of one kind of file hang until all lose power. Whatever does not
+    /// wait for such a sync gets well ahead of it.
+    CrashAllUnsynced,
     /// One loses power again and again while it starts.
     CrashLoop,
     /// One is away for so long that its peers prune what it lacks.
@@ -86,11 +89,12 @@ enum Step {
 
 impl Fault {
     /// Every kind.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::CrashOne,
         Self::CrashLeader,
         Self::CrashMany,
         Self::CrashAll,
+        Self::CrashAllUnsynced,
         Self::CrashLoop,
         Self::LongAbsence,
         Self::Freeze,
@@ -146,7 +150,10 @@ impl<'a> Storm<'a> {
         cluster.end_twins();
         for (_, step) in std::mem::take(&mut self.agenda) {
             match step {
-                Step::Crash(machine, _) => cluster.start(machine),
+                Step::Crash(machine, _) => {
+                    cluster.stop(machine, Stop::PowerCut);
+                    cluster.start(machine);
+                }
                 step => self.take(cluster, step),
             }
         }
@@ -184,6 +191,14 @@ impl<'a> Storm<'a> {
                         if is_all { Stop::PowerCut } else { how },
                         lasting,
                     );
+                }
+            }
+            Fault::CrashAllUnsynced => {
+                let partition =
+                    cluster.machine(victim).disk.partitions().into_iter().choose(rng)?;
+                for machine in cluster.running() {
+                    cluster.machine(machine).disk.hang(&partition);
+                    self.later(Duration::from_millis(800), Step::Crash(machine, lasting / 4));
                 }
             }
             Fault::CrashLoop => {

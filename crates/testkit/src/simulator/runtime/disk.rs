@@ -44,6 +44,7 @@ pub enum DiskFault {
 /// An open file.
 pub struct Blob {
     disk: Arc<Disk>,
+    partition: String,
     file: Arc<Mutex<File>>,
     /// Its being shared shows that the file is open.
     _lease: Arc<()>,
@@ -55,6 +56,7 @@ struct State {
     partitions: Partitions<Arc<Mutex<File>>>,
     sync_time_max: Duration,
     is_erratic: bool,
+    hung_partition: Option<String>,
     fault: Option<DiskFault>,
     has_failed: bool,
     rng: ChaCha8Rng,
@@ -88,6 +90,7 @@ impl Disk {
             partitions: BTreeMap::new(),
             sync_time_max,
             is_erratic: false,
+            hung_partition: None,
             fault: None,
             has_failed: false,
             rng,
@@ -99,6 +102,16 @@ impl Disk {
     pub fn make_erratic(&self, sync_time_max: Duration) {
         let state = &mut *self.state.lock();
         (state.sync_time_max, state.is_erratic) = (sync_time_max, true);
+    }
+
+    /// The partitions that it holds.
+    pub fn partitions(&self) -> Vec<String> {
+        self.state.lock().partitions.keys().cloned().collect()
+    }
+
+    /// Lets no new sync in `partition` end, until the machine is next stopped.
+    pub fn hang(&self, partition: &str) {
+        self.state.lock().hung_partition = Some(partition.into());
     }
 
     /// Makes the disk fail, or stop failing.
@@ -169,7 +182,7 @@ impl Disk {
             // The old process's handles, which are dropped a little later, reach only the old file.
             *slot = File::new(version, bytes);
         }
-        (state.fault, state.has_failed) = (None, false);
+        (state.fault, state.hung_partition, state.has_failed) = (None, None, false);
         harmed
     }
 
@@ -198,7 +211,12 @@ impl Disk {
             return Err(error(DiskFault::FailedSync));
         }
         file.save_all();
-        let blob = Blob { disk: self.clone(), file: slot.clone(), _lease: file.lease.clone() };
+        let blob = Blob {
+            disk: self.clone(),
+            partition: partition.into(),
+            file: slot.clone(),
+            _lease: file.lease.clone(),
+        };
         Ok((blob, file.cached.len() as u64, file.version))
     }
 
@@ -221,9 +239,13 @@ impl Disk {
     }
 
     /// While one sync stalls, those of other files overtake it.
-    fn stalls(&self) -> bool {
+    fn time_to_save(&self, partition: &str) -> Duration {
+        let usual = self.sync_time();
         let state = &mut *self.state.lock();
-        state.is_erratic && state.rng.random_ratio(1, 32)
+        if state.hung_partition.as_deref() == Some(partition) {
+            return Duration::from_hours(1);
+        }
+        if state.is_erratic && state.rng.random_ratio(1, 32) { usual * 16 } else { usual }
     }
 
     fn sync_time(&self) -> Duration {
@@ -296,7 +318,7 @@ impl Blob {
     /// Begins to save the last `count` changes, which goes on even if nobody waits.
     fn save(&self, count: usize) -> impl Future<Output = Result<(), Error>> + use<> {
         let now = self.disk.clock.current();
-        let done = now + self.disk.sync_time() * if self.disk.stalls() { 16 } else { 1 };
+        let done = now + self.disk.time_to_save(&self.partition);
         let file = &mut *self.file.lock();
         file.is_poisoned |= self.disk.state.lock().fail_if(DiskFault::FailedSync).is_err();
         let result = if file.is_poisoned { Err(error(DiskFault::FailedSync)) } else { Ok(()) };
