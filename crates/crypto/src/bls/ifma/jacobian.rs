@@ -1,7 +1,7 @@
 //! Eight points as (X/Z², Y/Z³), whose doubling is the cheapest.
 //!
-//! The addition is incomplete. Given equal or opposite points, or infinity, it makes Z zero, and Z
-//! then stays zero through every later step. So a result is either right or comes out as infinity.
+//! The addition is incomplete. Given equal or opposite points it makes Z zero, and Z then stays
+//! zero through every later step. So a result is either right or comes out as infinity.
 
 use super::{
     affine::Affine,
@@ -36,6 +36,7 @@ impl Jacobian {
         Self { x, y, z }
     }
 
+    /// `other` must not be infinity in a lane whose result matters: (0, 0) would pass for a point.
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn add(&self, other: &Affine) -> Self {
         let zz = self.z.square();
