@@ -6,6 +6,7 @@
 //!
 //! `ed25519-zebra` signs and checks. Where the processor has AVX-512 IFMA, batches go to
 //! commonware's faster and younger library instead, but [`find_invalid`] refuses nothing on its word.
+//! `HARBORMINT_CURVE=blst` rules that one out, as it does all other use of IFMA.
 
 use std::fmt;
 
@@ -18,7 +19,7 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::byte_array;
+use crate::{bls, byte_array};
 
 /// What is signed in front of every digest: a name, behind its length.
 pub const PREFIX: &[u8; 11] = b"\x0aharbormint";
@@ -95,7 +96,9 @@ pub fn all_valid(items: &[Signed], rng: &mut impl CryptoRng) -> bool {
     // How much is drawn depends on the library, and on a hash map's order. With a generator of
     // its own, neither can make a seeded simulation take another course.
     let rng = ChaCha20Rng::from_rng(rng);
-    items.is_empty() || if has_ifma() { wide_batch(items, rng) } else { plain_batch(items, rng) }
+    // The younger library runs anywhere, but is worth trusting only where it is much faster.
+    let check = if bls::uses_ifma() { wide_batch } else { plain_batch };
+    items.is_empty() || check(items, rng)
 }
 
 /// The indices, ascending, of the items that [`PublicKey::verify`] refuses.
@@ -154,14 +157,6 @@ fn wide_batch(items: &[Signed], mut rng: ChaCha20Rng) -> bool {
         },
         &Sequential,
     )
-}
-
-/// The younger library runs anywhere, but is worth trusting only where it is much faster.
-fn has_ifma() -> bool {
-    cfg_select! {
-        target_arch = "x86_64" => is_x86_feature_detected!("avx512ifma"),
-        _ => false,
-    }
 }
 
 #[cfg(test)]

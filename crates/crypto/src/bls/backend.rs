@@ -50,7 +50,12 @@ pub enum Column {
 
 /// The name of the back end that this process uses for large batches.
 pub fn backend_name() -> &'static str {
-    Backend::for_items(usize::MAX).0.map_or("blst", |_| "avx512-ifma")
+    if uses_ifma() { "avx512-ifma" } else { "blst" }
+}
+
+/// Whether the processor has IFMA, and the operator has not ruled it out.
+pub fn uses_ifma() -> bool {
+    Backend::for_items(usize::MAX).0.is_some()
 }
 
 impl Backend {

@@ -25,6 +25,7 @@ mod recode;
 mod sharing;
 
 pub use backend::backend_name;
+pub(crate) use backend::uses_ifma;
 pub use batch::{
     all_valid, all_valid_blind, all_valid_combined, find_invalid, find_invalid_blind,
     find_invalid_groups, find_invalid_vouched,
