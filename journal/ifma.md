@@ -52,6 +52,24 @@ that it can be, worked out from the formulas. Nothing branches on data, so one p
 differ the guardian stops before it sends any. That costs about 3% of signing. It catches a broken
 back end or processor at once, and a single stray bit flip only with luck.
 
+## A second reader
+
+Someone who had not written it looked for an input on which the back ends, or a single and a batch
+check, disagree, and found none. Nor did 300 rounds of the comparison with blst
+(`HARBORMINT_FUZZ_ROUNDS=300 cargo test --release -p harbormint-crypto --lib`). They did find that
+`HARBORMINT_CURVE=blst` left Ed25519 batches on IFMA. It no longer does.
+
+The timing test (`--example timing`) saw no leak, in one run of 100,000 batches a line on the busy
+Xeon. These are its largest |t|, where 4.5 suggests a leak:
+
+| | blst | IFMA |
+|---|---:|---:|
+| a sparse key | 0.9 | 1.6 |
+| a dense key | 1.5 | 1.7 |
+| a planted leak | 15.1 | 156.6 |
+
+It times whole batches, so it says nothing of what a neighbour on the same core could see.
+
 ## Not done
 
 - *Square-root hints on the wire.* They would save about 9 µs a note of the 17.6, for 96 more bytes
