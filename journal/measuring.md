@@ -24,8 +24,7 @@ more clever than the product.
 | all real: a key, a hash to the curve and a multiplication each | 2.5 ms |
 | decoys: the sum of eight points from secret tables of 256 | 1.07 ms |
 
-What is left is the five input notes, which must be real. A decoy has a second use: the verifier
-makes it again from its number, and so skips decoding and the subgroup check for half its points.
+What is left is the five input notes, which must be real.
 About 200 requests of each generator have real outputs, which are unblinded and spent after the run.
 
 We thought of the cheaper walk `B, B+D, B+2D, …` and did not try it: a guardian could sign those
