@@ -221,13 +221,13 @@ fn a_full_disk_stops_a_guardian_until_there_is_room() {
     simulate(0, 4, async |world| {
         world.warm_up().await;
         for partition in ["ordering-log", "ordering-votes"] {
+            world.wait(1000).await;
+            assert_eq!(world.memory(0).failure, None);
             world.nodes[0].disk.fill(partition);
             world.wait(500).await;
             assert!(matches!(world.memory(0).failure, Some(Error::Disk(_))), "{partition}");
             world.cut_power(0);
             world.start(0);
-            world.wait(1000).await;
-            assert_eq!(world.memory(0).failure, None);
         }
         world.settle(3, &[]).await;
     });
