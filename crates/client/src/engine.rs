@@ -211,6 +211,11 @@ impl<E: Runtime> Engine<E> {
             {
                 caller.tell(Err(busy));
             }
+            // An honest guardian is among those, and every quorum has one of them. Asking again
+            // for each new call would only add to their work.
+            Call::Submit { caller, .. } if world.pace.resting(world.now) > world.federation.f() => {
+                caller.tell(Err(busy));
+            }
             Call::Poll { caller, .. } if !world.has_quorum() => caller.tell(Err(busy)),
             Call::Accuse { caller, .. } if world.doubts.is_full() => caller.tell(Err(busy)),
 

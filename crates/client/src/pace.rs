@@ -119,6 +119,11 @@ impl Pace {
         self.guardians[guardian.index()].busy_until = now + retry_after.min(REST_MAX);
     }
 
+    /// How many guardians have just said that they are busy.
+    pub fn resting(&self, now: SystemTime) -> usize {
+        self.guardians.iter().filter(|form| now < form.busy_until).count()
+    }
+
     /// From the median, which f guardians cannot move beyond what an honest one shows.
     fn update_patience(&mut self) {
         let mut latencies: Vec<_> = self.guardians.iter().map(|form| form.latency).collect();

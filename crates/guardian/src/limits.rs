@@ -65,7 +65,7 @@ pub const ADMIT_WAIT_MAX: Duration = Duration::from_millis(400);
 /// No request is admitted while work waits this long for a core.
 pub const POOL_WAIT_MAX: Duration = Duration::from_millis(120);
 /// What a client is told when it is turned away.
-pub const RETRY_AFTER_MS: u32 = 250;
+pub const RETRY_AFTER_MS: u32 = 100;
 /// Notes in the first batch of a session, and in each batch of a forger.
 pub const PROBATION_NOTES_MAX: usize = 64;
 /// A sound request earns a session one credit, up to this,

@@ -2,10 +2,11 @@
 
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
+use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{
     Runtime,
@@ -18,15 +19,23 @@ pub(crate) struct Pool<E> {
     context: E,
     metrics: Arc<Metrics>,
     size: usize,
-    cores: Arc<Semaphore>,
-    /// How long the job that started last had waited.
+    cores: Line,
+    /// A large block brings hundreds of signing jobs at once. They join the line for the cores only
+    /// a few at a time: verifying must not wait behind them, or the votes come late, the leader is
+    /// blamed, and the next block is larger still.
+    signing: Line,
+}
+
+struct Line {
+    turns: Arc<Semaphore>,
+    /// How long the job that got a turn last had waited for it.
     wait: Mutex<Duration>,
 }
 
 impl<E: Runtime> Pool<E> {
     pub fn new(context: E, metrics: Arc<Metrics>, size: NonZeroUsize) -> Self {
-        let cores = Arc::new(Semaphore::new(size.get()));
-        Self { context, metrics, size: size.get(), cores, wait: Mutex::default() }
+        let size = size.get();
+        Self { context, metrics, size, cores: Line::new(size), signing: Line::new(size) }
     }
 
     pub fn size(&self) -> usize {
@@ -35,7 +44,7 @@ impl<E: Runtime> Pool<E> {
 
     /// Whether more work would only make the admitted work late.
     pub fn is_overloaded(&self) -> bool {
-        self.cores.available_permits() == 0 && *self.wait.lock() > POOL_WAIT_MAX
+        self.cores.is_long() || self.signing.is_long()
     }
 
     /// Runs `job` with fresh, secret randomness. Never returns if the guardian is stopping.
@@ -45,8 +54,11 @@ impl<E: Runtime> Pool<E> {
         job: impl FnOnce(&mut ChaCha20Rng) -> T + Send + 'static,
     ) -> T {
         let (since, _queued) = (self.context.current(), self.metrics.enqueue(stage));
-        let core = self.cores.clone().acquire_owned().await.expect("the pool is never closed");
-        *self.wait.lock() = self.context.current().duration_since(since).unwrap_or_default();
+        let _turn = match stage {
+            Stage::Sign => Some(self.signing.turn(&self.context).await),
+            _ => None,
+        };
+        let core = self.cores.turn(&self.context).await;
 
         let metrics = self.metrics.clone();
         let task = self.context.child("job").shared(true).spawn(move |mut context| async move {
@@ -56,6 +68,23 @@ impl<E: Runtime> Pool<E> {
         let Ok(result) = task.await else { return std::future::pending().await };
         self.metrics.observe(stage, since, self.context.current());
         result
+    }
+}
+
+impl Line {
+    fn new(turns: usize) -> Self {
+        Self { turns: Arc::new(Semaphore::new(turns)), wait: Mutex::default() }
+    }
+
+    async fn turn(&self, clock: &impl Clock) -> OwnedSemaphorePermit {
+        let since = clock.current();
+        let turn = self.turns.clone().acquire_owned().await.expect("a line is never closed");
+        *self.wait.lock() = clock.current().duration_since(since).unwrap_or_default();
+        turn
+    }
+
+    fn is_long(&self) -> bool {
+        self.turns.available_permits() == 0 && *self.wait.lock() > POOL_WAIT_MAX
     }
 }
 
