@@ -7,7 +7,12 @@
 //! their batches, as far as their [`Trust`] reaches.
 
 use std::{
-    collections::BTreeSet, convert::Infallible, net::IpAddr, slice, sync::Arc, time::SystemTime,
+    collections::BTreeSet,
+    convert::Infallible,
+    net::IpAddr,
+    slice,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::SystemTime,
 };
 
 use commonware_utils::sync::Mutex;
@@ -23,7 +28,7 @@ use crate::{
     limits::{
         ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX, CREDIT_MAX,
         CREDIT_PER_REJECTION, OWN_BATCH_NOTES_TARGET, PROBATION_NOTES_MAX, RESERVE_CALLS_MAX,
-        UNPAID_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET,
+        UNAPPLIED_BYTES_MAX, UNPAID_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET,
     },
     memory::Memory,
     metrics::Stage,
@@ -276,6 +281,7 @@ fn pass_on<E: Runtime>(
 fn has_room<E: Runtime>(guardian: &Guardian<E>, request: &Request) -> bool {
     let reserve_keeps_up = || guardian.monitor.read(|status| status.unpaid) < UNPAID_MAX;
     !guardian.pool.is_overloaded()
+        && guardian.unapplied_bytes.load(Relaxed) < UNAPPLIED_BYTES_MAX
         && guardian.lane.capacity() > 0
         && (request.terms.payout.is_none() || reserve_keeps_up())
 }

@@ -1,6 +1,6 @@
 //! What the steps of the pipeline share.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicUsize};
 
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
@@ -31,6 +31,7 @@ pub(crate) struct Guardian<E: Runtime> {
     pub shared_batches: mpsc::Sender<Staked>,
     pub sign_jobs: Arc<Semaphore>,
     pub lane: mpsc::Sender<Admitted>,
+    pub unapplied_bytes: Arc<AtomicUsize>,
     /// Bounded by there being one conviction for each guardian and offence.
     pub docket: mpsc::UnboundedSender<Conviction>,
     pub monitor: Monitor,

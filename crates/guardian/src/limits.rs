@@ -63,7 +63,9 @@ pub const ADMIT_QUEUE_BYTES_MAX: usize = 3 << 20;
 /// A request that has waited this long to be verified is turned away.
 pub const ADMIT_WAIT_MAX: Duration = Duration::from_millis(400);
 /// No request is admitted while work waits this long for a core.
-pub const POOL_WAIT_MAX: Duration = Duration::from_millis(120);
+pub const POOL_WAIT_MAX: Duration = Duration::from_millis(200);
+/// Nor while this much of our lane waits to be applied. It is what shows that *others* are overloaded.
+pub const UNAPPLIED_BYTES_MAX: usize = 4 << 20;
 /// What a client is told when it is turned away.
 pub const RETRY_AFTER_MS: u32 = 100;
 /// Notes in the first batch of a session, and in each batch of a forger.
@@ -77,7 +79,7 @@ pub const OWN_BATCH_NOTES_TARGET: usize = 1024;
 /// A request joins the shared batches if this many of its session's sound notes back it.
 pub const TRUST_NOTES_PER_STAKE: usize = 1024;
 /// A bad request cancels this many,
-pub const TRUST_NOTES_PER_REJECTION: usize = 4 * TRUST_NOTES_PER_STAKE;
+pub const TRUST_NOTES_PER_REJECTION: usize = TRUST_NOTES_PER_STAKE;
 /// and a session saves up no more than this.
 pub const TRUST_NOTES_MAX: usize = 128 * TRUST_NOTES_PER_STAKE;
 /// Requests of all sessions that wait for a shared batch.

@@ -159,6 +159,7 @@ pub async fn run_on<E: Runtime>(
         shared_batches,
         sign_jobs: Arc::new(Semaphore::new(SIGN_JOBS_MAX)),
         lane,
+        unapplied_bytes: Arc::default(),
         docket,
         monitor,
         metrics,

@@ -12,7 +12,7 @@ use crate::{
     batches::batches,
     guardian::Guardian,
     limits::{LANE_BATCH_BYTES_TARGET, LANE_GAP},
-    validate::Checked,
+    validate::{Checked, Waiting},
 };
 
 /// An entry that has been verified here. One bad entry in our lane would be proof against us.
@@ -40,8 +40,9 @@ pub(crate) async fn run<E: Runtime>(
     while let Some(batch) = batches.next().await {
         guardian.metrics.count("admitted", batch.len());
         let (entries, verified): (Vec<_>, _) = batch.into_iter().map(|a| (a.0, a.1)).unzip();
-        let checked = Checked::new(&guardian, verified);
-        match ordering.append(encode(&entries).into(), checked).await {
+        let (payload, mut checked) = (encode(&entries), Checked::new(&guardian, verified));
+        checked.unapplied = Some(Arc::new(Waiting::new(&guardian.unapplied_bytes, payload.len())));
+        match ordering.append(payload.into(), checked).await {
             Ok(()) => {}
             Err(AppendError::Stopped) => break,
             Err(AppendError::Size(len)) => unreachable!("no batch is as long as {len} bytes"),

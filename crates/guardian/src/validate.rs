@@ -14,6 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::StreamExt;
+use harbormint_ordering::Vouchers;
 use harbormint_ordering::limits::LANE_CROWDED_BYTES;
 use harbormint_protocol::{
     Entry, Federation, Request, Verified, VerifiedEntry, decode, verify_all,
@@ -40,17 +41,18 @@ pub(crate) struct Validator {
 
 struct LaneGate {
     /// Bytes that have no verdict yet.
-    backlog: AtomicUsize,
+    backlog: Arc<AtomicUsize>,
     /// Locked while one batch takes its permits, so that the oldest is finished first.
     notes: Mutex<Arc<Semaphore>>,
 }
 
 /// Counts towards a backlog until it is dropped. Ordering may lose interest at any moment.
-struct Waiting<'a>(&'a AtomicUsize, usize);
+pub(crate) struct Waiting(Arc<AtomicUsize>, usize);
 
 /// A batch, or one piece of a large one.
 pub(crate) struct Job {
     entries: Vec<Entry>,
+    vouchers: Vouchers,
     turn: OwnedSemaphorePermit,
     verdict: oneshot::Sender<Option<Checked>>,
 }
@@ -61,6 +63,8 @@ pub(crate) struct Checked {
     pub entries: Arc<[VerifiedEntry]>,
     pub since: SystemTime,
     _queued: Arc<Queued>,
+    /// For a batch of our own: its bytes, counted until it is applied or lost.
+    pub unapplied: Option<Arc<Waiting>>,
 }
 
 impl Validator {
@@ -68,19 +72,20 @@ impl Validator {
         let (jobs, receiver) = mpsc::channel(VALIDATE_QUEUE_BATCHES_MAX);
         let notes = VERIFY_NOTES_TARGET * cores.div_ceil(2);
         let gate = |_| LaneGate {
-            backlog: AtomicUsize::new(0),
+            backlog: Arc::default(),
             notes: Mutex::new(Arc::new(Semaphore::new(notes))),
         };
         let lanes = (0..guardians).map(gate).collect();
         (Self { jobs, lanes, lane_notes_max: notes as u32 }, receiver)
     }
 
-    /// The verdict, unless the guardian is stopping.
+    /// The verdict, unless it was not needed or the guardian is stopping.
     async fn check(
         &self,
         author: u8,
         bytes: usize,
         entries: Vec<Entry>,
+        vouchers: Vouchers,
     ) -> Option<Option<Checked>> {
         let gate = &self.lanes[usize::from(author)];
         let _waiting = Waiting::new(&gate.backlog, bytes);
@@ -92,7 +97,10 @@ impl Validator {
             let turn =
                 notes.clone().acquire_many_owned(cost.min(self.lane_notes_max)).await.ok()?;
             let (verdict, answer) = oneshot::channel();
-            self.jobs.send(Job { entries, turn, verdict }).await.ok()?;
+            self.jobs
+                .send(Job { entries, vouchers: vouchers.clone(), turn, verdict })
+                .await
+                .ok()?;
             answers.push(answer);
         }
         drop(notes);
@@ -108,10 +116,11 @@ impl harbormint_ordering::Validator for Validator {
         &self,
         author: u8,
         payload: Bytes,
+        vouchers: Vouchers,
     ) -> impl Future<Output = Option<Checked>> + Send + 'static {
         let validator = self.clone();
         async move {
-            match validator.check(author, payload.len(), decode(&payload).ok()?).await {
+            match validator.check(author, payload.len(), decode(&payload).ok()?, vouchers).await {
                 Some(verdict) => verdict,
                 // To answer `None` here would be an accusation.
                 None => std::future::pending().await,
@@ -120,14 +129,14 @@ impl harbormint_ordering::Validator for Validator {
     }
 }
 
-impl<'a> Waiting<'a> {
-    fn new(backlog: &'a AtomicUsize, bytes: usize) -> Self {
+impl Waiting {
+    pub fn new(backlog: &Arc<AtomicUsize>, bytes: usize) -> Self {
         backlog.fetch_add(bytes, Relaxed);
-        Self(backlog, bytes)
+        Self(backlog.clone(), bytes)
     }
 }
 
-impl Drop for Waiting<'_> {
+impl Drop for Waiting {
     fn drop(&mut self) {
         self.0.fetch_sub(self.1, Relaxed);
     }
@@ -136,7 +145,12 @@ impl Drop for Waiting<'_> {
 impl Checked {
     pub fn new<E: Runtime>(guardian: &Guardian<E>, entries: Vec<VerifiedEntry>) -> Self {
         let _queued = Arc::new(guardian.metrics.enqueue(Stage::Order));
-        Self { entries: entries.into(), since: guardian.context.current(), _queued }
+        Self {
+            entries: entries.into(),
+            since: guardian.context.current(),
+            _queued,
+            unapplied: None,
+        }
     }
 
     fn join(pieces: Vec<Self>) -> Self {
@@ -155,9 +169,10 @@ pub(crate) async fn run<E: Runtime>(
     let each = |jobs: Vec<Job>| async move {
         let federation = guardian.federation.clone();
         let verify = move |rng: &mut _| {
-            // A quorum may have finalized a batch while it waited for a core. Skipping it is how a
+            // Others may have settled a batch while it waited for a core. Skipping it is how a
             // guardian that has fallen behind gets back.
-            let wanted = jobs.into_iter().filter(|job| !job.verdict.is_closed());
+            let is_open = |job: &Job| !job.verdict.is_closed() && !job.vouchers.are_enough();
+            let wanted = jobs.into_iter().filter(is_open);
             let (entries, verdicts, _turns): (Vec<_>, Vec<_>, Vec<_>) =
                 wanted.map(|job| (job.entries, job.verdict, job.turn)).collect();
             verdicts.into_iter().zip(verify_batches(&federation, &entries, rng))
@@ -253,7 +268,9 @@ mod tests {
         let mut waiting = Vec::new();
         let mut push = |author, batches| {
             waiting
-                .extend((0..batches).map(|_| validator.validate(author, payload.clone()).boxed()));
+                .extend((0..batches).map(|_| {
+                    validator.validate(author, payload.clone(), Vouchers::new(1)).boxed()
+                }));
             waiting.iter_mut().for_each(|verdict| assert!(verdict.now_or_never().is_none()));
             std::iter::from_fn(|| jobs.try_recv().ok()).collect::<Vec<_>>()
         };

@@ -28,7 +28,7 @@ use commonware_stream::{
 use commonware_utils::{NZU32, NZUsize, ordered::Map};
 use futures::executor::block_on;
 use harbormint_ordering::{
-    Anchor, Config, Event, Handle, MESSAGE_BYTES_MAX, Timing, Validator, channel_quotas,
+    Anchor, Config, Event, Handle, MESSAGE_BYTES_MAX, Timing, Validator, Vouchers, channel_quotas,
     initialize, start,
 };
 
@@ -46,7 +46,12 @@ struct Lenient;
 impl Validator for Lenient {
     type Checked = Option<Instant>;
 
-    fn validate(&self, _: u8, _: Bytes) -> impl Future<Output = Option<Self::Checked>> + 'static {
+    fn validate(
+        &self,
+        _: u8,
+        _: Bytes,
+        _: Vouchers,
+    ) -> impl Future<Output = Option<Self::Checked>> + 'static {
         std::future::ready(Some(None))
     }
 }

@@ -37,7 +37,7 @@ pub use evidence::{Evidence, Verdict};
 pub use handle::{Batch, Block, Event, Events, Handle, Role, Status};
 pub use limits::{CHANNEL_COUNT, LANE_WINDOW_BYTES, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX};
 pub use simplex::{Vote, initialize, start, vote_domain};
-pub use validator::Validator;
+pub use validator::{Validator, Vouchers};
 
 /// Zero if the clock was set back in between.
 fn elapsed(since: SystemTime, now: SystemTime) -> Duration {

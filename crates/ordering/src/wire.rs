@@ -55,14 +55,14 @@ pub enum Control {
     Dispute(Vec<u8>),
 }
 
-/// Where a guardian stands. Nothing here is proven, so safety rests on none of it.
+/// Where a guardian stands. Nothing here is proven, so safety never rests on fewer than f+1.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// It can serve the blocks above this height.
     pub pruned_height: u64,
     /// The height of its last committed block.
     pub committed_height: u64,
-    /// How far it could order each lane now.
+    /// How far it could order each lane now: it holds every batch up to there, and they are valid.
     pub tips: Vec<Tip>,
     /// Whether it votes.
     pub voting: bool,

@@ -65,7 +65,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         if batches.iter().any(|batch| matches!(validity(batch), Some(Validity::Invalid))) {
             return Some(false);
         }
-        if !batches.iter().all(|batch| matches!(validity(batch), Some(Validity::Valid(_)))) {
+        if !batches.iter().all(|batch| validity(batch).is_some_and(Validity::is_valid)) {
             return None;
         }
         // Writing now hides the fsync behind the round of votes.

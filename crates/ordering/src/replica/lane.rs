@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Bound, time::SystemTime};
 use commonware_utils::futures::Aborter;
 
 use crate::{
-    LaneName, SignedBatch, SignedHeader, Tip,
+    LaneName, SignedBatch, SignedHeader, Tip, Vouchers,
     anchor::Place,
     batch::weight,
     limits::{LANE_PUSHED_BYTES_MAX, LANE_WINDOW_BYTES},
@@ -34,6 +34,7 @@ pub(super) enum Validity<C> {
     /// Dropping this cancels the validation.
     Pending {
         _task: Aborter,
+        vouchers: Vouchers,
     },
     /// With the validator's work, unless a quorum or our own log vouched for it.
     Valid(Option<C>),
@@ -54,6 +55,16 @@ pub(super) enum NoPath {
     Missing { tip: Tip, above: u64 },
     /// The second tip does not extend the first, or by more than a block may.
     Broken,
+}
+
+impl<C> Validity<C> {
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Self::Pending { vouchers, .. } => vouchers.are_enough(),
+            Self::Valid(_) => true,
+            Self::Invalid => false,
+        }
+    }
 }
 
 impl<C> Lane<C> {
@@ -80,6 +91,19 @@ impl<C> Lane<C> {
 
     pub fn remove(&mut self, tip: &Tip) -> Option<Held<C>> {
         self.batches.remove(tip).inspect(|held| self.weight -= weight(&held.batch.payload))
+    }
+
+    /// Notes that `peer` has found `tip` valid, and so each batch that it follows by hash.
+    pub fn vouch(&self, peer: u8, mut tip: Tip) {
+        while let Some(held) = self.get(&tip) {
+            if let Validity::Pending { vouchers, .. } = &held.validity
+                && !vouchers.add(peer)
+            {
+                return;
+            }
+            let Some(sequence) = tip.sequence.checked_sub(1) else { return };
+            tip = Tip { sequence, digest: held.batch.signed.header.parent, ..tip };
+        }
     }
 
     /// Another batch for the same place.
@@ -159,8 +183,7 @@ impl<C> Lane<C> {
 
     fn valid_child(&self, parent: &Tip) -> Option<(&Tip, &Held<C>)> {
         self.at((parent.lane, parent.sequence.checked_add(1)?)).find(|(_, held)| {
-            held.batch.signed.header.parent == parent.digest
-                && matches!(held.validity, Validity::Valid(_))
+            held.batch.signed.header.parent == parent.digest && held.validity.is_valid()
         })
     }
 

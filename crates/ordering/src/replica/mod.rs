@@ -30,8 +30,8 @@ use tokio::sync::mpsc;
 use tracing::warn;
 
 use crate::{
-    Anchor, Digest, Evidence, LaneName, SignedBatch, Timing, Tip, Validator,
-    limits::{LANE_HELD_BYTES_MAX, LEAD_BLOCKS_MAX},
+    Anchor, Digest, Evidence, LaneName, SignedBatch, Timing, Tip, Validator, Vouchers,
+    limits::{LANE_HELD_BYTES_MAX, LEAD_BLOCKS_MAX, faults},
     log::Log,
     metrics::Metrics,
     network::{Federation, Outbox},
@@ -136,7 +136,10 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     pub fn receive(&mut self, peer: u8, message: Control, now: SystemTime) {
         match message {
             Control::Proposal(cut) => self.chain.add(peer, cut, true),
-            Control::Report(report) => self.peers.record(peer, report, now),
+            Control::Report(report) => {
+                self.lanes.iter().zip(&report.tips).for_each(|(lane, tip)| lane.vouch(peer, *tip));
+                self.peers.record(peer, report, now);
+            }
             Control::GetBlocks { digest, above } => {
                 self.serve(peer, || self.find_blocks(&digest, above));
             }
@@ -251,9 +254,11 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             Origin::Vouched(checked) => Validity::Valid(checked),
             _ if batch.payload.is_empty() => Validity::Valid(None),
             Origin::Pushed | Origin::Asked => {
-                let verdict = self.validator.validate(author, batch.payload.clone());
+                let vouchers = Vouchers::new(faults(self.federation.size()));
+                let verdict =
+                    self.validator.validate(author, batch.payload.clone(), vouchers.clone());
                 let _task = self.validations.push(async move { (author, tip, verdict.await) });
-                Validity::Pending { _task }
+                Validity::Pending { _task, vouchers }
             }
         };
         lane.insert(tip, Held { batch, validity, wanted, logged: None, arrived });

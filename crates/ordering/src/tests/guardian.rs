@@ -15,7 +15,9 @@ use super::{
     machine::Machine,
     network::{Inlet, Port},
 };
-use crate::{Anchor, Block, Channels, Config, Error, Event, Evidence, Handle, Status, Validator};
+use crate::{
+    Anchor, Block, Channels, Config, Error, Event, Evidence, Handle, Status, Validator, Vouchers,
+};
 
 /// Payloads that start with this are invalid.
 pub const POISON: u8 = 0xff;
@@ -26,7 +28,12 @@ pub struct Checker(pub Arc<Context>);
 impl Validator for Checker {
     type Checked = Bytes;
 
-    fn validate(&self, _: u8, payload: Bytes) -> impl Future<Output = Option<Bytes>> + 'static {
+    fn validate(
+        &self,
+        _: u8,
+        payload: Bytes,
+        _: Vouchers,
+    ) -> impl Future<Output = Option<Bytes>> + 'static {
         let work = self.0.sleep(Duration::from_millis(5));
         async move {
             work.await;
