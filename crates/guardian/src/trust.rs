@@ -1,7 +1,7 @@
 //! What a session has earned by sound requests, and puts at stake in the shared batches.
 //!
-//! A forgery in a shared batch delays everyone in it. So each request there is backed by more
-//! honest work than finding it out would take, and each that is found out costs more again.
+//! A forgery in a shared batch delays everyone in it. So each request there is backed by about as
+//! much honest work as finding it out would take, and one that is found out forfeits that stake.
 
 use std::sync::Arc;
 
