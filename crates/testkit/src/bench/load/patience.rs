@@ -1,7 +1,7 @@
 //! How long a member keeps asking: with the wallet's own retries, and once more after healing.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, Once},
     time::{Duration, SystemTime},
 };
 
@@ -33,6 +33,7 @@ pub struct Patience {
     repeats: Semaphore,
     healed_s: f64,
     last_answer_s: Mutex<f64>,
+    is_overdue: Once,
 }
 
 /// Why a request did not end as it should.
@@ -57,6 +58,7 @@ impl Patience {
             repeats: Semaphore::new(CALLS_REPEATED_MAX),
             healed_s: setup.healed_s(),
             last_answer_s: Mutex::default(),
+            is_overdue: Once::new(),
         }
     }
 
@@ -94,6 +96,12 @@ impl Patience {
         let _turn = self.repeats.acquire().await;
         while self.has_hope() {
             if let Some(answer) = try_once().await {
+                if self.clock.now_s() > self.healed_s {
+                    self.is_overdue.call_once(|| {
+                        let failure = "requests were still open when the time for healing was over";
+                        self.scores.update(|results| results.failures.push(failure.into()));
+                    });
+                }
                 return answer;
             }
         }
@@ -111,7 +119,8 @@ impl Patience {
         self.is_healed.send_replace(true);
     }
 
-    /// A mint that works off a backlog is slow, which the figures show. It is not broken.
+    /// A backlog that outlasts the healing fails the run. It is waited for all the same, because the
+    /// checker would take the gaps in the record for broken promises.
     fn has_hope(&self) -> bool {
         self.clock.now_s() < self.healed_s.max(*self.last_answer_s.lock() + HEALING_S)
     }
