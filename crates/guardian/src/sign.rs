@@ -101,5 +101,5 @@ fn blinded(accepted: &Accepted) -> Cow<'_, [BlindedMessage]> {
     }
     let points: Vec<_> = accepted.terms().outputs.iter().map(|output| output.blinded).collect();
     let decoded = BlindedMessage::decode_all(&points).into_iter();
-    decoded.map(|point| point.expect("a quorum verified these outputs")).collect()
+    decoded.map(|point| point.expect("an honest guardian verified these outputs")).collect()
 }

@@ -205,7 +205,7 @@ pub(crate) fn verify_batches(
     batches.iter().map(verify_batch).collect()
 }
 
-/// The entries of a batch in a finalized block. A quorum has verified them.
+/// The entries of a batch in a finalized block. An honest guardian has verified them.
 pub(crate) fn finalized(federation: &Federation, payload: &[u8]) -> Option<Arc<[VerifiedEntry]>> {
     let verified = |entry| match entry {
         Entry::Request(request) => {

@@ -45,7 +45,7 @@ type Verdict = Result<Verified, Rejection>;
 impl Verified {
     /// Takes a request from a *finalized* block as verified.
     ///
-    /// A quorum voted for that block, so honest guardians have verified all that is in it. This is
+    /// A quorum voted for that block, so an honest guardian has verified each thing in it. This is
     /// what lets a guardian replay and catch up without any curve arithmetic.
     pub fn by_quorum(federation: &Federation, request: Arc<Request>) -> Self {
         Self::unchecked(federation, request)

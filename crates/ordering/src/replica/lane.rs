@@ -94,13 +94,14 @@ impl<C> Lane<C> {
     }
 
     /// Notes that `peer` has found `tip` valid, and so each batch that it follows by hash.
+    ///
+    /// It stops at the first batch where that is no news. A cheat may report thousands of times a
+    /// second, and must not have us walk a whole lane each time.
     pub fn vouch(&self, peer: u8, mut tip: Tip) {
-        while let Some(held) = self.get(&tip) {
-            if let Validity::Pending { vouchers, .. } = &held.validity
-                && !vouchers.add(peer)
-            {
-                return;
-            }
+        while let Some(held) = self.get(&tip)
+            && let Validity::Pending { vouchers, .. } = &held.validity
+            && vouchers.add(peer)
+        {
             let Some(sequence) = tip.sequence.checked_sub(1) else { return };
             tip = Tip { sequence, digest: held.batch.signed.header.parent, ..tip };
         }
