@@ -98,6 +98,4 @@ tear writes, partitions, loss, jitter, twins, and old and empty disks. We also p
   half a second for as long as it likes.
 - A cheating author can fill the room that a leader keeps for its lane, so that the leader cannot
   fetch what the others hold. That could cost an honest leader its term. We have not tried it.
-- Rot in the log's last file looks like a torn tail and is cut off with a warning. The blocks are
-  fetched again, but the guardian may briefly be behind what it has signed.
-- If the engine cannot write its votes, it panics rather than returning an error.
+- Rot in the log's very last write passes for a torn write. See [catching-up.md](catching-up.md).

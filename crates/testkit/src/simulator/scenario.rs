@@ -78,7 +78,8 @@ impl Scenario {
     /// The slowest that a disk may be.
     ///
     /// A cheat that keeps the blocks coming leaves a guardian with a very slow disk behind for good.
-    /// That one is then faulty too, which is one more than the promises allow.
+    /// That is a weakness of the guardian, and is listed as open in `docs/security.md`. This limit
+    /// should go once it is mended.
     pub fn sync_time_max(&self) -> Duration {
         let mut attacks = self.cheats.values().flat_map(Orders::keys);
         let is_busy = attacks.any(|attack| *attack == Attack::Replay);
