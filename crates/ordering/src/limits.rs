@@ -39,6 +39,8 @@ pub(crate) const FINAL_DIGESTS_MAX: usize = 64;
 /// How far above its last committed block a guardian proposes. It votes twice as far.
 pub(crate) const LEAD_BLOCKS_MAX: u64 = 32;
 
+/// How far our engine may trail a finalization before blocks stop waiting for it.
+pub(crate) const ENGINE_LAG_VIEWS_MAX: u64 = 4;
 /// Final blocks whose batches are fetched at once.
 pub(crate) const CATCH_UP_BLOCKS: usize = 64;
 /// Unanswered requests to one peer. It queues twice as many.

@@ -54,9 +54,15 @@ pub(super) struct Progress {
     /// The last view whose certification the engine has fsynced.
     pub certified_view: u64,
     pub finalization: Option<Finalization>,
+    /// A verified finalization that the engine may not have come to yet.
+    pub overheard: Option<Finalization>,
 }
 
 impl Progress {
+    pub fn newest(&self) -> Option<&Finalization> {
+        self.finalization.iter().chain(&self.overheard).max_by_key(|it| it.view())
+    }
+
     pub fn finalized_view(&self) -> u64 {
         self.finalization.as_ref().map_or(0, |finalization| finalization.view().get())
     }

@@ -150,9 +150,12 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             && finalization.view().get() > before.finalized_view()
         {
             self.timeouts.finalized(finalization.view().get(), now);
-            if finalization.proposal.payload.0 != GENESIS {
-                self.replica.finalize(finalization.proposal.payload.0);
-            }
+        }
+        if let Some(newest) = self.progress.newest()
+            && before.newest().is_none_or(|known| known.view() < newest.view())
+            && newest.proposal.payload.0 != GENESIS
+        {
+            self.replica.finalize(newest.proposal.payload.0);
         }
         if self.progress.term > before.term {
             self.begin_term(now);

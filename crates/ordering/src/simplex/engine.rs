@@ -20,12 +20,15 @@ use commonware_parallel::Sequential;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{Error as JournalError, segmented::variable as journal};
 use commonware_utils::{NZU16, NZU32, NZUsize, NonZeroDuration};
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng as _;
 use tokio::sync::oneshot;
 
 use super::{
     GENESIS,
     bridge::{Absentees, Bridge},
     clock::{Retimed, Slowed},
+    lookout::Lookout,
     votes::{Finalization, Vote},
     witness::Witnessed,
 };
@@ -65,6 +68,12 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Engin
             }
         };
 
+        let lookout = Lookout {
+            receiver: self.certificates.1,
+            scheme: self.scheme.clone(),
+            progress: self.bridge.progress.clone(),
+            rng: ChaCha20Rng::from_rng(&mut context),
+        };
         let timeout = self.leader_timeout;
         let config = simplex::Config {
             scheme: self.scheme,
@@ -97,7 +106,7 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Engin
         };
         let resolver = (Retimed(self.resolver.0, context.dial.clone()), self.resolver.1);
         let engine = simplex::Engine::new(context, config);
-        let _ = engine.start(self.votes, self.certificates, resolver).await;
+        let _ = engine.start(self.votes, (self.certificates.0, lookout), resolver).await;
         Err(Error::Engine)
     }
 

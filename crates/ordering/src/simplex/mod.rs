@@ -11,6 +11,7 @@ mod driver;
 mod engine;
 mod fuse;
 mod lag;
+mod lookout;
 mod questions;
 mod standing;
 mod timeouts;
@@ -93,7 +94,7 @@ where
             .await?;
     let inbox = Inbox::start(&context, &federation, &metrics, bulk.1, control.1);
 
-    let origin = Progress { term: 1, certified_view: 0, finalization: None };
+    let origin = Progress { term: 1, certified_view: 0, finalization: None, overheard: None };
     let (questions, asked) = mpsc::channel(MAILBOX_MESSAGES_MAX);
     let (progress, progressed) = watch::channel(origin.clone());
     let (evidence, accused) = mpsc::channel(MAILBOX_MESSAGES_MAX);
