@@ -83,7 +83,7 @@ impl Cluster {
         let mut rng = runtime.child("disks");
         for machine in &machines {
             let sync_time_max = Duration::from_millis(1 << rng.random_range(0..8));
-            machine.disk.make_erratic(sync_time_max.min(scenario.sync_time_max()));
+            machine.disk.make_erratic(sync_time_max);
         }
 
         for machine in &mut machines[..n] {

@@ -75,17 +75,6 @@ impl Scenario {
         }
     }
 
-    /// The slowest that a disk may be.
-    ///
-    /// A cheat that keeps the blocks coming leaves a guardian with a very slow disk behind for good.
-    /// That is a weakness of the guardian, and is listed as open in `docs/security.md`. This limit
-    /// should go once it is mended.
-    pub fn sync_time_max(&self) -> Duration {
-        let mut attacks = self.cheats.values().flat_map(Orders::keys);
-        let is_busy = attacks.any(|attack| *attack == Attack::Replay);
-        if is_busy { Duration::from_millis(32) } else { Duration::MAX }
-    }
-
     /// The federation's keys. Dealing takes longer than many a run, so runs share them.
     pub fn keys(&self) -> Arc<Dealt> {
         static DEALT: Mutex<BTreeMap<(usize, u64), Arc<Dealt>>> = Mutex::new(BTreeMap::new());
