@@ -26,6 +26,7 @@ const DOSSIER_MAX: usize = 64;
 pub struct Frame {
     case: Option<Arc<Request>>,
     ticks: u32,
+    answers: u32,
     dossier: VecDeque<Attested>,
 }
 
@@ -62,7 +63,8 @@ impl Attacker for Frame {
 
     /// Now and then, gives a client wrong shares under a victim's name.
     fn answering(&mut self, cheat: &mut Cheat, header: &mut Header, said: &mut Vec<Statement>) {
-        if cheat.rng.random_bool(cheat.share / 16.0) {
+        self.answers = self.answers.wrapping_add(1);
+        if self.answers % 16 == 1 && cheat.rng.random_bool(cheat.share) {
             header.guardian = cheat.pick(header.mark, &cheat.others());
             said.iter_mut().for_each(|statement| *statement = twist(statement));
             cheat.did("bulletin_in_false_name");
