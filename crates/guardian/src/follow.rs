@@ -14,7 +14,9 @@ use crate::{
     Checkpoint, Error, Misconduct, Phase, Runtime, apply,
     checkpoint::catch_up::CatchUp,
     guardian::Guardian,
-    limits::{FOLLOW_INTERVAL, JUMP_PATIENCE, JUMP_POSITIONS_MIN, LIVE_LAG_BLOCKS_MAX},
+    limits::{
+        FOLLOW_INTERVAL, JUMP_EPOCHS_MIN, JUMP_PATIENCE, JUMP_POSITIONS_MIN, LIVE_LAG_BLOCKS_MAX,
+    },
     metrics::show,
     validate::Checked,
 };
@@ -147,6 +149,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         let now = self.guardian.context.current();
         self.ordering.borrow().needs_jump
             || newest.position.0.saturating_sub(position.0) >= JUMP_POSITIONS_MIN
+            || newest.epoch >= self.place.epoch + JUMP_EPOCHS_MIN
             || now >= *self.stuck_since.get_or_insert(now) + JUMP_PATIENCE
     }
 

@@ -127,9 +127,11 @@ pub const CHECKPOINTS_REMEMBERED_MAX: usize = 4;
 pub const CHECKPOINTS_KEPT: usize = 2;
 /// A checkpoint travels in parts of this size.
 pub const CHECKPOINT_PART_BYTES: usize = 256 << 10;
-/// A checkpoint this many changes ahead is fetched. A nearer one is reached through the blocks,
+/// A checkpoint this many changes ahead is fetched,
 pub const JUMP_POSITIONS_MIN: u64 = 50_000;
-/// unless no block comes for this long.
+/// or this many epochs, since blocks of repeated requests take time and change nothing.
+pub const JUMP_EPOCHS_MIN: u64 = 4;
+/// A nearer one is reached through the blocks, unless no block comes for this long.
 pub const JUMP_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a fetch goes on once a newer checkpoint is known.
 pub const SUPERSEDED_PATIENCE: Duration = Duration::from_secs(10);
