@@ -44,7 +44,12 @@ impl<E: Runtime> Pool<E> {
 
     /// Whether more work would only make the admitted work late.
     pub fn is_overloaded(&self) -> bool {
-        self.cores.is_long() || self.signing.is_long()
+        self.cores.wait().max(self.signing.wait()) > POOL_WAIT_MAX
+    }
+
+    /// How far signing is behind.
+    pub fn signing_wait(&self) -> Duration {
+        self.signing.wait()
     }
 
     /// Runs `job` with fresh, secret randomness. Never returns if the guardian is stopping.
@@ -83,8 +88,8 @@ impl Line {
         turn
     }
 
-    fn is_long(&self) -> bool {
-        self.turns.available_permits() == 0 && *self.wait.lock() > POOL_WAIT_MAX
+    fn wait(&self) -> Duration {
+        if self.turns.available_permits() == 0 { *self.wait.lock() } else { Duration::ZERO }
     }
 }
 

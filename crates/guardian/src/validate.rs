@@ -17,7 +17,7 @@ use futures::StreamExt;
 use harbormint_ordering::Vouchers;
 use harbormint_ordering::limits::LANE_CROWDED_BYTES;
 use harbormint_protocol::{
-    Entry, Federation, Request, Verified, VerifiedEntry, decode, verify_all,
+    Entry, Federation, GuardianId, Request, Verified, VerifiedEntry, decode, verify_all,
 };
 use rand_core::CryptoRng;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -26,7 +26,10 @@ use crate::{
     Error, Runtime,
     batches::batches,
     guardian::Guardian,
-    limits::{VALIDATE_QUEUE_BATCHES_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET},
+    limits::{
+        SIGN_WAIT_DEFERS_ALL, SIGN_WAIT_DEFERS_SOME, VALIDATE_BATCHES_PER_CORE,
+        VALIDATE_QUEUE_BATCHES_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET, VOUCHER_PATIENCE,
+    },
     metrics::{Queued, Stage},
 };
 
@@ -51,6 +54,7 @@ pub(crate) struct Waiting(Arc<AtomicUsize>, usize);
 
 /// A batch, or one piece of a large one.
 pub(crate) struct Job {
+    author: u8,
     entries: Vec<Entry>,
     vouchers: Vouchers,
     turn: OwnedSemaphorePermit,
@@ -98,7 +102,7 @@ impl Validator {
                 notes.clone().acquire_many_owned(cost.min(self.lane_notes_max)).await.ok()?;
             let (verdict, answer) = oneshot::channel();
             self.jobs
-                .send(Job { entries, vouchers: vouchers.clone(), turn, verdict })
+                .send(Job { author, entries, vouchers: vouchers.clone(), turn, verdict })
                 .await
                 .ok()?;
             answers.push(answer);
@@ -167,22 +171,50 @@ pub(crate) async fn run<E: Runtime>(
     let weigh = |job: &Job| weigh(&job.entries);
     let batches = batches(&guardian.context, jobs, VERIFY_GAP, || VERIFY_NOTES_TARGET, weigh);
     let each = |jobs: Vec<Job>| async move {
-        let federation = guardian.federation.clone();
-        let verify = move |rng: &mut _| {
-            // Others may have settled a batch while it waited for a core. Skipping it is how a
-            // guardian that has fallen behind gets back.
-            let is_open = |job: &Job| !job.verdict.is_closed() && !job.vouchers.are_enough();
-            let wanted = jobs.into_iter().filter(is_open);
-            let (entries, verdicts, _turns): (Vec<_>, Vec<_>, Vec<_>) =
-                wanted.map(|job| (job.entries, job.verdict, job.turn)).collect();
-            verdicts.into_iter().zip(verify_batches(&federation, &entries, rng))
+        // Shares are needed from t guardians, but verdicts only from f+1. So one that is short of
+        // cores gives the others time to vouch.
+        let signing_wait = guardian.pool.signing_wait();
+        let (now, later): (Vec<_>, _) = jobs.into_iter().partition(|job| {
+            let is_our_turn = is_among_first(&guardian.federation, guardian.me, job.author);
+            signing_wait <= if is_our_turn { SIGN_WAIT_DEFERS_ALL } else { SIGN_WAIT_DEFERS_SOME }
+        });
+        let deferred = async {
+            if !later.is_empty() {
+                guardian.context.sleep(VOUCHER_PATIENCE).await;
+                verify(guardian, later).await;
+            }
         };
-        for (verdict, verified) in guardian.pool.run(Stage::Validate, verify).await {
-            let _ = verdict.send(verified.map(|entries| Checked::new(guardian, entries)));
-        }
+        futures::join!(verify(guardian, now), deferred);
     };
-    batches.for_each_concurrent(2 * guardian.pool.size(), each).await;
+    batches.for_each_concurrent(VALIDATE_BATCHES_PER_CORE * guardian.pool.size(), each).await;
     Err(Error::Stopped)
+}
+
+/// The f+1 guardians after a lane's author verify it first. With the author, that is one to spare.
+fn is_among_first(federation: &Federation, me: GuardianId, author: u8) -> bool {
+    (me.index() + federation.n() - usize::from(author)) % federation.n() <= federation.f() + 1
+}
+
+async fn verify<E: Runtime>(guardian: &Guardian<E>, mut jobs: Vec<Job>) {
+    // Others may settle a batch before it gets a core. Skipping it is how a guardian that has
+    // fallen behind gets back.
+    let is_open = |job: &Job| !job.verdict.is_closed() && !job.vouchers.are_enough();
+    jobs.retain(is_open);
+    if jobs.is_empty() {
+        return;
+    }
+    let federation = guardian.federation.clone();
+    let verify = move |rng: &mut _| {
+        let (entries, verdicts, _turns): (Vec<_>, Vec<_>, Vec<_>) = jobs
+            .into_iter()
+            .filter(is_open)
+            .map(|job| (job.entries, job.verdict, job.turn))
+            .collect();
+        verdicts.into_iter().zip(verify_batches(&federation, &entries, rng))
+    };
+    for (verdict, verified) in guardian.pool.run(Stage::Validate, verify).await {
+        let _ = verdict.send(verified.map(|entries| Checked::new(guardian, entries)));
+    }
 }
 
 /// The one rule for batches: a batch is valid if every entry in it is.
