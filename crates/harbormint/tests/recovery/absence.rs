@@ -145,8 +145,8 @@ fn a_donor_of_wrong_slow_and_endless_data_costs_only_time() {
         let has_shown_all = (0..10).any(|_| {
             wipe(stage, 6);
             stage.start(&[6]);
-            let deeds = stage.local.get(node(0), "/metrics").unwrap();
-            tricks.iter().all(|trick| deeds.contains(trick))
+            let deeds = stage.local.deeds(GuardianId(0)).unwrap();
+            tricks.iter().all(|trick| deeds.values().any(|done| done.contains_key(*trick)))
         });
         assert!(has_shown_all);
         let past = |guardian| fs::read(stage.segment(guardian, stage.past)).unwrap();
