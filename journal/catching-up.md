@@ -73,8 +73,22 @@ For the empty disk, replace that file's faults by `kind = "wipe_disk"` on guardi
 One epoch ended in that run, with two guardians down. The slowest request of each second took 319 to 549 ms around it, and 352 to 807 ms in
 the 30 seconds before. So we saw no cost, but the noise is above the goal of 250 ms, and the tail was small.
 
-Not measured: a gap of 270 million, which lies between the two above; journals at the full rate, which by the rules are about three epochs of 384 MiB;
-and any rate above 100 a second. Two runs at 500 fell behind before the guardian came back, and were cut short: one by a full disk, one by us.
+Two runs at 500 a second fell behind before the guardian came back, and were cut short: one by a full disk, one by us.
+
+### On separate machines
+
+[The benchmarks](../docs/benchmarks.md) have these runs.
+
+| | found | goal |
+|---|---|---|
+| 50 million missed, at 15,000 a second | 18 s. A like run fetched 1.97 GB. | 60 s |
+| the others' p99 meanwhile | **1.47 times** at 15,000 a second, and 1.00 at 11,250 | 1.1 |
+| 270 million missed, at 1,500 a second | 62 s | 300 s |
+| a restart with 300 million | 3 to 7 s when idle, and 7.6 to 14.7 s under load | 15 s |
+| journals at 15,000 a second | at most 1.1 GB | 3 GB |
+| all seven lose power, three times | nothing lost, and back unaided | |
+
+The run at 11,250 was meant for 15,000, but one of its four generators missed the start.
 
 ### Opening the store
 

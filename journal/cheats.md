@@ -62,16 +62,12 @@ in one run, and a peer may send 2,048 a second. Those warnings are now off by de
 
 ## Still open
 
-- **`two_cheats.toml` does not pass.** With the remedy above, every request is completed and every
-  promise kept, but p99 is 7.9 s and may be 2 s. That run had a load average of 50 to 80 on 32 cores
-  and four threads a guardian, and p99 was 1.5 s before any fault. Still, the floods stand out: up
-  to 4 s under junk, and 4 to 11 s under copies.
+- Floods are dear. On one machine, with a load average of 50 to 80 on 32 cores, `two_cheats.toml` had a
+  p99 of 7.9 s. On separate machines it passes with 1.4 s, which is still four times the quiet figure.
 - A cheat that keeps just under 4 MiB waiting still gets half of the cores, and its lane passes no
   admission control. No attacker tries that yet.
 - Proof of a lie among guardians stays with those that saw it. A cheat that equivocates once, to
   one peer, is named there alone.
 - The proof of an invalid batch holds the whole batch, up to 1 MiB.
-- On that busy machine, at 200 requests a second, `peak_liar.toml` named the liar in 0.07 s and
-  `peak_races.toml` named nobody. Both completed everything and missed their p99: 1,169 and 831 ms.
-- `rough_day.toml` ran only at load averages above 150. At 100 requests a second it completed 61%,
-  with every promise kept and just the two liars named. It has yet to run on a quiet machine.
+- On separate machines `peak_liar.toml` and `rough_day.toml` pass too. `peak_races.toml` keeps every
+  promise, but misses its p99 at the full rate. The runs are in [the benchmarks](../docs/benchmarks.md).

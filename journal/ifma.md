@@ -76,6 +76,7 @@ It times whole batches, so it says nothing of what a neighbour on the same core 
   on each that every guardian must receive, hash and fsync.
 - *Verifying by f+1 guardians only, or signing by t.* With two guardians down the other five must
   sign everything and verify three fifths of it, so the rate that must hold in that case gains little.
+  A form of it was built later, [for another reason](overload.md).
 - *Vector pairings.* A batch still pays about 3 ms for its 21 Miller loops, which is why batches must
   be large, and their size is most of the latency that is not the network's.
 
