@@ -81,8 +81,8 @@ Two runs at 500 a second fell behind before the guardian came back, and were cut
 
 | | found | goal |
 |---|---|---|
-| 50 million missed, at 15,000 a second | 18 s. A like run fetched 1.97 GB. | 60 s |
-| the others' p99 meanwhile | **1.47 times** at 15,000 a second, and 1.00 at 11,250 | 1.1 |
+| 50 million missed, at 15,000 a second | 18 and 24 s. A like run fetched 1.97 GB. | 60 s |
+| the others' p99 meanwhile | 1.08 times; **1.47** before verifying could be [put off](overload.md); 1.00 at 11,250 a second | 1.1 |
 | 270 million missed, at 1,500 a second | 62 s | 300 s |
 | a restart with 300 million | 3 to 7 s when idle, and 7.6 to 14.7 s under load | 15 s |
 | journals at 15,000 a second | at most 1.1 GB | 3 GB |

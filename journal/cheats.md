@@ -69,5 +69,5 @@ in one run, and a peer may send 2,048 a second. Those warnings are now off by de
 - Proof of a lie among guardians stays with those that saw it. A cheat that equivocates once, to
   one peer, is named there alone.
 - The proof of an invalid batch holds the whole batch, up to 1 MiB.
-- On separate machines `peak_liar.toml` and `rough_day.toml` pass too. `peak_races.toml` keeps every
-  promise, but misses its p99 at the full rate. The runs are in [the benchmarks](../docs/benchmarks.md).
+- On separate machines `rough_day.toml` passes too. At the full rate `peak_liar.toml` passed once and
+  missed its p99 once, and `peak_races.toml` missed its p99. The runs are in [the benchmarks](../docs/benchmarks.md).
