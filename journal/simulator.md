@@ -22,7 +22,8 @@ A seed means something only for one version of the code. The seeds below are fro
 - **Log lines are the coverage marks.** Production code carries nothing else for the simulator.
 - **Each seed draws some of the 22 kinds of fault,** and in four seeds of ten a cheat with up to three attacks.
   Cheats go on after healing, until every member has been served.
-- Floods and replays make a seed many times dearer, so each is in only about one seed in 200.
+- Floods and replays make a seed many times dearer. For a while we drew them five times less often than
+  other attacks. That hid a stall, and was undone.
 
 A rollback that no peer had seen makes its guardian count as a cheat, as the design says. Any other
 guardian that stops without a disk error, or takes an intact disk for an old one, fails the seed.
@@ -46,6 +47,12 @@ showed the same thing with no flood at all, and both changes were undone.
 than the slow disk can write. We ran it with six seeds. Without the lookout the guardian jumped 6 to 250 times
 in each. With it, five needed at most 3 jumps, but one was still behind 70 s after healing. Real epochs last
 thousands of times as many bytes. The slow engine's own backlog also still grows.
+
+**Seed 5429 fails, and is not fixed.** It is the one failure in seeds 0 to 9,999 since floods and replays are
+drawn at their full rate again. Of four guardians, one cheats with replays, bad shares and bad segments, and
+ends about 22 tiny epochs a second. An honest guardian that fell behind never finishes a transfer: it starts
+over for a newer checkpoint four times a second. Its shares are needed, so a reissue waits for ever. We think
+that donors drop each checkpoint before it is fetched, and should keep one that is being asked for.
 
 ## That it has teeth
 
@@ -76,6 +83,7 @@ We think that replay here is over before any client has connected.
 
 ## What 10,000 seeds reached
 
+These sweeps had the rarer floods and replays.
 The first sweep of seeds 0 to 9,999 failed once, at 8693. After that fix, all passed, in 17 minutes on 16 threads.
 They simulated 171,171 s, in which 182,597 requests were accepted and 88,336 refused.
 

@@ -99,8 +99,7 @@ fn draw_cheats(rng: &mut ChaCha8Rng, n: usize) -> BTreeMap<GuardianId, Orders> {
     while cheats.len() < (n - 1) / 3 && rng.random_bool(0.4) {
         let attacks = (0..rng.random_range(1..=3)).map(|_| match pick(rng, &Attack::ALL) {
             // Even at this size, verifying what these send takes as long as twenty other runs.
-            attack @ (Attack::Flood | Attack::Replay) if rng.random_bool(0.2) => (attack, 0.01),
-            Attack::Flood | Attack::Replay => (Attack::Equivocate, 1.0),
+            attack @ (Attack::Flood | Attack::Replay) => (attack, 0.01),
             attack => (attack, pick(rng, &[0.3, 1.0, 1.0])),
         });
         let orders = attacks.collect();
