@@ -5,8 +5,8 @@
 arrangement of blst calls closes that gap: signing the eight outputs alone takes 670.
 
 **Choice.** Our own G1 arithmetic on AVX-512 IFMA, in `crypto/src/bls/ifma`, behind the batch calls
-that already existed. It is picked at run time. Pairings, G2, encodings and single operations stay
-with blst, and so does everything on a processor without the instructions.
+that already existed. It is picked at run time. G2, encodings and single operations stay with blst,
+and so does everything on a processor without the instructions. [Pairings](pairings.md) came later.
 
 ## What it costs
 
@@ -77,8 +77,6 @@ It times whole batches, so it says nothing of what a neighbour on the same core 
 - *Verifying by f+1 guardians only, or signing by t.* With two guardians down the other five must
   sign everything and verify three fifths of it, so the rate that must hold in that case gains little.
   A form of it was built later, [for another reason](overload.md).
-- *Vector pairings.* A batch still pays about 3 ms for its 21 Miller loops, which is why batches must
-  be large, and their size is most of the latency that is not the network's.
 
 ## Wrong guesses
 

@@ -12,6 +12,7 @@ use rand_core::{Rng, SeedableRng};
 const ITEMS: usize = 1000;
 const DENOMINATIONS: usize = 20;
 const FORGED_COUNTS: [usize; 5] = [0, 1, 10, 100, ITEMS];
+const BATCH_SIZES: [usize; 5] = [20, 50, 100, 250, 500];
 
 fn main() {
     let mut rng = ChaCha20Rng::seed_from_u64(0);
@@ -55,6 +56,10 @@ fn checking_notes(messages: &[[u8; 32]], rng: &mut ChaCha20Rng) {
         let mut notes = notes.clone();
         scattered(count).for_each(|index| notes[index].1 = &[0; 32]);
         time(&format!("notes, {count} forged"), || bls::find_invalid(&notes, rng));
+    }
+    for size in BATCH_SIZES {
+        let check = || notes.chunks(size).filter(|batch| bls::all_valid(batch, rng)).count();
+        time(&format!("notes, batches of {size}"), check);
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Both give the same bytes and the same verdicts. `HARBORMINT_CURVE=blst` rules out the first.
 
-use std::{env, ops::Range, sync::LazyLock};
+use std::{env, sync::LazyLock};
 
 use blst::blst_p1_affine;
 
@@ -14,9 +14,6 @@ use super::{
 
 /// Eight lanes cost about as much as blst does for this many.
 const IFMA_ITEMS_MIN: usize = 2;
-
-/// Longer strands share their doublings better, but their tables must fit in the cache.
-const STRAND_POINTS_MAX: usize = 32;
 
 /// The way in which a batch is worked on.
 #[derive(Clone, Copy)]
@@ -34,18 +31,6 @@ pub struct Checked {
 pub struct Multiplier {
     pub scalar: Scalar,
     digits: Digits,
-}
-
-/// One side of a batch of signatures. Its weighted sums come with the cofactor cleared.
-pub enum Column {
-    /// Members of G1.
-    Members(Backend, Vec<G1>),
-    /// Points on the curve whose cofactor is cleared already, since blst can add up no others.
-    Cleared(Vec<G1>),
-    /// Points on the curve.
-    Points(Ifma, Vec<CurvePoint>),
-    /// Points that would be the messages' hashes if their cofactor were cleared.
-    Mapped(Ifma, Vec<CurvePoint>),
 }
 
 /// The name of the back end that this process uses for large batches.
@@ -122,56 +107,6 @@ impl Backend {
     pub fn clear_cofactors(self, points: &[CurvePoint]) -> Vec<G1> {
         self.vartime_row_sums(points, &[i128::from(Z) + 1]).into_iter().map(G1::trust).collect()
     }
-
-    /// The RFC 9380 hashes of `messages`.
-    pub fn hashes(self, messages: &[&[u8; 32]]) -> Column {
-        match self.0.and_then(|ifma| Some((ifma, ifma.map(messages)?))) {
-            Some((ifma, mapped)) => {
-                Column::Mapped(ifma, mapped.into_iter().map(CurvePoint).collect())
-            }
-            None => {
-                Column::Members(self, messages.iter().map(|message| G1::hash(message)).collect())
-            }
-        }
-    }
-
-    /// Any points on the curve.
-    pub fn points(self, points: Vec<CurvePoint>) -> Column {
-        match self.0 {
-            Some(ifma) => Column::Points(ifma, points),
-            None => Column::Cleared(self.clear_cofactors(&points)),
-        }
-    }
-}
-
-impl Column {
-    /// `(Z + 1) · Σ weight · point` over each range of rows. `weights` has one for every row.
-    pub fn vartime_sums(&self, ranges: &[Range<usize>], weights: &[u64]) -> Vec<G1> {
-        let by_blst = |points: &[G1]| -> Vec<G1> {
-            let sum = |rows: &Range<usize>| {
-                G1::vartime_sum(&points[rows.clone()], &weights[rows.clone()])
-            };
-            ranges.iter().map(sum).collect()
-        };
-        let widen = |points: Vec<G1>| points.iter().map(G1::widen).collect::<Vec<_>>();
-        let clear = |ifma: Option<Ifma>, sums: Vec<CurvePoint>| {
-            Backend(ifma.filter(|_| sums.len() >= IFMA_ITEMS_MIN)).clear_cofactors(&sums)
-        };
-        match self {
-            Self::Cleared(points) => by_blst(points),
-            Self::Members(Backend(None), points) => clear(None, widen(by_blst(points))),
-            &Self::Members(Backend(Some(ifma)), ref points) => {
-                clear(Some(ifma), strand_sums(ifma, |row| points[row].widen(), ranges, weights))
-            }
-            &Self::Points(ifma, ref points) => {
-                clear(Some(ifma), strand_sums(ifma, |row| points[row], ranges, weights))
-            }
-            &Self::Mapped(ifma, ref points) => {
-                let sums = strand_sums(ifma, |row| points[row], ranges, weights);
-                clear(Some(ifma), widen(clear(Some(ifma), sums)))
-            }
-        }
-    }
 }
 
 impl From<G1> for Checked {
@@ -184,29 +119,4 @@ impl From<Scalar> for Multiplier {
     fn from(scalar: Scalar) -> Self {
         Self { digits: Digits::new(&scalar), scalar }
     }
-}
-
-/// Cuts the ranges into strands, enough to fill the lanes, and adds up the strands of each.
-fn strand_sums(
-    ifma: Ifma,
-    point: impl Fn(usize) -> CurvePoint,
-    ranges: &[Range<usize>],
-    weights: &[u64],
-) -> Vec<CurvePoint> {
-    let points: Vec<Vec<_>> =
-        ranges.iter().map(|rows| rows.clone().map(|row| point(row).0).collect()).collect();
-    // A little under the most, if that makes the strands of one range a multiple of eight.
-    let total: usize = points.iter().map(Vec::len).sum();
-    let len = total.div_ceil(8 * total.div_ceil(8 * STRAND_POINTS_MAX).max(1)).max(1);
-    let cut = points.iter().zip(ranges);
-    let strands: Vec<_> = cut
-        .flat_map(|(points, rows)| points.chunks(len).zip(weights[rows.clone()].chunks(len)))
-        .collect();
-
-    let mut sums = ifma.vartime_weighted_sums(&strands).into_iter().map(CurvePoint);
-    let join = |rows: &Range<usize>| {
-        let parts: Vec<_> = sums.by_ref().take(rows.len().div_ceil(len)).collect();
-        CurvePoint::vartime_sum(&parts, &vec![1; parts.len()])
-    };
-    ranges.iter().map(join).collect()
 }

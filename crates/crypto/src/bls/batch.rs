@@ -1,9 +1,9 @@
 //! Checking many signatures with one pairing for each key.
 //!
 //! Signatures are summed with secret random weights, so that errors cannot be made to cancel: a
-//! bad sum passes with probability 2⁻⁶⁴. Both sums are multiplied by the cofactor, which wipes out
-//! a part of small order whatever the weights. Merely checking a sum's subgroup would not do: a
-//! part of order 3 vanishes from it one time in three, and guardians would disagree.
+//! bad sum passes with probability 2⁻⁶⁴. The pairing is blind to a part of small order, whatever
+//! the weights. Checking a sum's subgroup would not do: a part of order 3 vanishes from it one
+//! time in three, and guardians would disagree.
 //!
 //! A failed batch is halved, first between keys and then within one. Only the left half needs a
 //! pairing, since the right half's defect is what remains of the whole's. So one bad item in n
@@ -14,8 +14,10 @@ use std::{collections::BTreeSet, ops::Range, slice};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, Rng, SeedableRng};
 
-use super::backend::{Backend, Column};
-use super::curve::{CurvePoint, Defect, G1, G2};
+use super::backend::Backend;
+use super::column::Column;
+use super::curve::{CurvePoint, G1};
+use super::defect::{Defect, Prepared};
 use super::{BlindedMessage, Combined, EncodedPoint, PublicKey, VouchedMessage};
 
 /// Whether [`PublicKey::verify`] accepts every item.
@@ -101,7 +103,7 @@ impl Message for [u8; 32] {
     }
 
     fn columns(backend: Backend, messages: &[&Self], signatures: Vec<CurvePoint>) -> [Column; 2] {
-        [backend.hashes(messages), backend.points(signatures)]
+        [Column::hashes(backend, messages), Column::points(backend, signatures)]
     }
 }
 
@@ -114,7 +116,7 @@ impl Message for BlindedMessage {
 
     fn columns(backend: Backend, messages: &[&Self], signatures: Vec<G1>) -> [Column; 2] {
         let messages = messages.iter().map(|message| message.0.point).collect();
-        [messages, signatures].map(|points| Column::Members(backend, points))
+        [messages, signatures].map(|points| Column::members(backend, points))
     }
 }
 
@@ -127,12 +129,13 @@ impl Message for VouchedMessage {
 
     fn columns(backend: Backend, messages: &[&Self], signatures: Vec<G1>) -> [Column; 2] {
         let messages = messages.iter().map(|message| message.0).collect();
-        [backend.points(messages), Column::Members(backend, signatures)]
+        [Column::points(backend, messages), Column::members(backend, signatures)]
     }
 }
 
 /// Decoded items in rows, sorted by key.
 struct Batch<'a> {
+    backend: Backend,
     /// Where each row stood in the caller's list.
     indices: Vec<usize>,
     messages: Column,
@@ -146,9 +149,10 @@ struct Batch<'a> {
 
 /// Adjacent rows under one key.
 struct Run<'a> {
-    key: &'a G2,
+    key: &'a Prepared,
     rows: Range<usize>,
-    message_sum: G1,
+    message_sum: CurvePoint,
+    signature_sum: CurvePoint,
 }
 
 /// The groups that are known to hold a bad item.
@@ -208,14 +212,16 @@ impl<'a> Batch<'a> {
             let start = ranges.last().map_or(0, |before| before.end);
             ranges.push(start..start + same_key.len());
         }
-        let sums = messages.vartime_sums(&ranges, &weights);
-        let run = |(rows, message_sum): (Range<usize>, G1)| Run {
-            key: &items[indices[rows.start]].0.point,
+        let [message_sums, signature_sums] =
+            [&messages, &signatures].map(|column| column.vartime_sums(&ranges, &weights));
+        let run = |(index, rows): (usize, Range<usize>)| Run {
+            key: &items[indices[rows.start]].0.prepared,
             rows,
-            message_sum,
+            message_sum: message_sums[index],
+            signature_sum: signature_sums[index],
         };
-        let runs = ranges.into_iter().zip(sums).map(run).collect();
-        Self { indices, messages, signatures, weights, runs, malformed }
+        let runs = ranges.into_iter().enumerate().map(run).collect();
+        Self { backend, indices, messages, signatures, weights, runs, malformed }
     }
 
     fn all_valid(&self) -> bool {
@@ -242,7 +248,13 @@ impl<'a> Batch<'a> {
         self.search_keys(right, defect.without(&left_defect), spoiled);
     }
 
-    fn search_rows(&self, key: &G2, rows: Range<usize>, defect: Defect, spoiled: &mut Spoiled) {
+    fn search_rows(
+        &self,
+        key: &Prepared,
+        rows: Range<usize>,
+        defect: Defect,
+        spoiled: &mut Spoiled,
+    ) {
         if defect.is_none() || spoiled.covers(&self.indices[rows.clone()]) {
             return;
         }
@@ -255,15 +267,18 @@ impl<'a> Batch<'a> {
         self.search_rows(key, middle..rows.end, defect.without(&left_defect), spoiled);
     }
 
-    fn run<'k>(&self, key: &'k G2, rows: Range<usize>) -> Run<'k> {
-        let message_sum = self.messages.vartime_sums(slice::from_ref(&rows), &self.weights)[0];
-        Run { key, rows, message_sum }
+    fn run<'k>(&self, key: &'k Prepared, rows: Range<usize>) -> Run<'k> {
+        let [message_sum, signature_sum] = [&self.messages, &self.signatures]
+            .map(|column| column.vartime_sums(slice::from_ref(&rows), &self.weights)[0]);
+        Run { key, rows, message_sum, signature_sum }
     }
 
-    /// The defect of the weighted sum of adjacent runs.
+    /// The defect of the weighted sum of some runs.
     fn defect(&self, runs: &[Run]) -> Defect {
-        let signature_sum = self.signatures.vartime_sums(&[rows_of(runs)], &self.weights)[0];
-        Defect::of(&signature_sum, runs.iter().map(|run| (&run.message_sum, run.key)))
+        let signature_sum = CurvePoint::sum(runs.iter().map(|run| run.signature_sum));
+        let mut pairs: Vec<_> = runs.iter().map(|run| (run.message_sum, run.key)).collect();
+        pairs.push((signature_sum, self.messages.base()));
+        Defect::of(self.backend, &pairs)
     }
 }
 

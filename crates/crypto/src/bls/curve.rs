@@ -153,6 +153,17 @@ impl CurvePoint {
         CompressedPoint(bytes)
     }
 
+    /// `Σ point`.
+    pub fn sum(points: impl IntoIterator<Item = Self>) -> Self {
+        let mut sum = blst_p1::default();
+        let out = &raw mut sum;
+        for point in points {
+            // SAFETY: `out` points to a live local.
+            unsafe { blst_p1_add_or_double_affine(out, out, &point.0) };
+        }
+        Self(to_affine(&sum))
+    }
+
     /// `Σ coefficient · point`, by doubling and adding with formulas that have no exceptions.
     pub fn vartime_sum(points: &[Self], coefficients: &[i128]) -> Self {
         assert_eq!(points.len(), coefficients.len());
@@ -236,13 +247,8 @@ impl G1 {
 
     /// `Σ point`, unless that is infinity.
     pub fn sum<'a>(points: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
-        let mut sum = blst_p1::default();
-        let out = &raw mut sum;
-        for point in points {
-            // SAFETY: `out` points to a live local.
-            unsafe { blst_p1_add_or_double_affine(out, out, &point.0) };
-        }
-        Some(Self(to_affine(&sum))).filter(|sum| !sum.is_infinity())
+        Some(Self(CurvePoint::sum(points.into_iter().map(Self::widen)).0))
+            .filter(|sum| !sum.is_infinity())
     }
 
     /// `Σ weight · point`.
@@ -283,7 +289,7 @@ impl G1 {
 
 /// A member of the prime-order group of public keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct G2(blst_p2_affine);
+pub struct G2(pub blst_p2_affine);
 
 impl G2 {
     pub fn decode(encoded: &EncodedKey) -> Option<Self> {
@@ -328,58 +334,6 @@ impl G2 {
     pub fn is_infinity(&self) -> bool {
         // SAFETY: references only.
         unsafe { blst_p2_affine_is_inf(&self.0) }
-    }
-}
-
-/// How far a signature is from being right: a value of the pairing that is one if it is right.
-///
-/// The defect of a sum of signatures is the product of their defects.
-#[derive(Clone, Copy)]
-pub struct Defect(blst_fp12);
-
-impl Defect {
-    /// `Π e(message, key) / e(signature, generator)`. No key may be infinity.
-    pub fn of<'a>(signature: &G1, signed: impl IntoIterator<Item = (&'a G1, &'a G2)>) -> Self {
-        // SAFETY: a constant that blst never writes.
-        let negated_generator = G2(unsafe { BLS12_381_NEG_G2 });
-        let mut pairs: Vec<_> = signed.into_iter().collect();
-        pairs.push((signature, &negated_generator));
-        // Infinity pairs to one, but blst's loop over many pairs does not know that.
-        let (points, keys): (Vec<_>, Vec<_>) = pairs
-            .into_iter()
-            .filter(|(point, _)| !point.is_infinity())
-            .map(|(point, key)| (&raw const point.0, &raw const key.0))
-            .unzip();
-
-        // SAFETY: blst returns a pointer to a constant.
-        let mut product = unsafe { *blst_fp12_one() };
-        if !points.is_empty() {
-            let out = &raw mut product;
-            // SAFETY: both lists hold `points.len()` pointers to values that outlive the call.
-            unsafe {
-                blst_miller_loop_n(out, keys.as_ptr(), points.as_ptr(), points.len());
-                blst_final_exp(out, out);
-            }
-        }
-        Self(product)
-    }
-
-    pub fn is_none(&self) -> bool {
-        // SAFETY: references only.
-        unsafe { blst_fp12_is_one(&self.0) }
-    }
-
-    /// What is left of a sum's defect without that of one part.
-    pub fn without(&self, part: &Self) -> Self {
-        let mut rest = part.0;
-        let out = &raw mut rest;
-        // SAFETY: `out` points to a live local.
-        unsafe {
-            // Among the pairing's values, the conjugate is the inverse.
-            blst_fp12_conjugate(out);
-            blst_fp12_mul(out, out, &self.0);
-        }
-        Self(rest)
     }
 }
 

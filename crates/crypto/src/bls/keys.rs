@@ -3,13 +3,14 @@
 use std::fmt;
 
 use super::backend::{Backend, Multiplier};
-use super::curve::{CurvePoint, Defect, G1, G2, Scalar};
+use super::curve::{CurvePoint, G1, G2, Scalar};
+use super::defect::{Defect, Prepared};
 use super::{BlindedMessage, EncodedKey, EncodedPoint};
 
 /// The public side of a mint key or of a key share. It is in G2 and is not infinity.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct PublicKey {
-    pub(super) point: G2,
+    pub(super) prepared: Prepared,
     /// Kept because batches are sorted by it.
     pub(super) encoded: EncodedKey,
 }
@@ -17,7 +18,7 @@ pub struct PublicKey {
 impl PublicKey {
     /// Checks a key that came from outside.
     pub fn decode(encoded: &EncodedKey) -> Option<Self> {
-        G2::decode(encoded).map(|point| Self { point, encoded: *encoded })
+        G2::decode(encoded).map(|point| Self { prepared: point.into(), encoded: *encoded })
     }
 
     /// The key as it travels.
@@ -40,9 +41,18 @@ impl PublicKey {
     }
 
     fn signs(&self, message: &G1, signature: &G1) -> bool {
-        Defect::of(signature, [(message, &self.point)]).is_none()
+        let pairs = [(message.widen(), &self.prepared), (signature.widen(), Prepared::base())];
+        Defect::of(Backend(None), &pairs).is_none()
     }
 }
+
+impl PartialEq for PublicKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.encoded == other.encoded
+    }
+}
+
+impl Eq for PublicKey {}
 
 impl fmt::Debug for PublicKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -68,7 +78,7 @@ impl SecretKey {
     /// The key that verifies this one's signatures.
     pub fn public(&self) -> PublicKey {
         let point = G2::mul_generator(&self.0.scalar);
-        PublicKey { point, encoded: point.encode() }
+        PublicKey { prepared: point.into(), encoded: point.encode() }
     }
 
     /// Signs in the open, to prepare notes for tests and benchmarks. Guardians only sign blind.

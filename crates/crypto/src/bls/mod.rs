@@ -9,14 +9,16 @@
 //!
 //! Every point from outside must be canonically encoded, on the curve and not infinity. Blinded
 //! messages and shares must also be in the prime-order subgroup. A finished signature is judged
-//! with its cofactor cleared instead, which a batch can do once for all. So adding a point of
+//! with its cofactor cleared instead, which costs a batch nothing. So adding a point of
 //! small order leaves it valid, and gains nothing: a note is spent by its serial.
 
 mod backend;
 mod batch;
 mod blind;
+mod column;
 mod combine;
 mod curve;
+mod defect;
 mod encoding;
 #[cfg_attr(not(target_arch = "x86_64"), path = "no_ifma.rs")]
 mod ifma;

@@ -1,11 +1,13 @@
 //! Stands in for `ifma` on other kinds of processor, where no `Ifma` can exist.
 
-use blst::blst_p1_affine as Point;
+use blst::{blst_fp12, blst_p1_affine as Point, blst_p2_affine};
 
 use super::recode::Digits;
 
 #[derive(Clone, Copy)]
 pub enum Ifma {}
+
+pub enum Lines {}
 
 impl Ifma {
     pub fn detect() -> Option<Self> {
@@ -25,6 +27,14 @@ impl Ifma {
     }
 
     pub fn vartime_row_sums(self, _: &[Point], _: &[i128]) -> Vec<Point> {
+        match self {}
+    }
+
+    pub fn lines(self, _: &blst_p2_affine) -> Option<Lines> {
+        match self {}
+    }
+
+    pub fn pair(self, _: &[(Point, &Lines)]) -> blst_fp12 {
         match self {}
     }
 

@@ -33,7 +33,8 @@ pub fn is_sharing(whole: &PublicKey, shares: &[PublicKey], t: usize) -> bool {
         return false;
     }
     // The points are consecutive, so taking differences lowers the degree by one each time.
-    let mut values: Vec<G2> = [whole].into_iter().chain(shares).map(|key| key.point).collect();
+    let mut values: Vec<G2> =
+        [whole].into_iter().chain(shares).map(|key| key.prepared.point).collect();
     for _ in 1..t {
         values = values.windows(2).map(|pair| pair[1].sub(&pair[0])).collect();
     }

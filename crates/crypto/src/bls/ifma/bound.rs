@@ -4,10 +4,13 @@
 //! The bounds follow from the formulas and not from the data. So a test that passes through a
 //! formula once shows that it cannot overflow or go negative on any input.
 
-/// Factors up to this keep a sum of two products below 2⁴¹⁶·p, as the reduction needs:
-/// 2·(2¹⁶·p)² = 2³³·p² < 2⁴¹⁴·p.
+/// This many products may share a reduction.
+pub const PRODUCTS_MAX: usize = 12;
+
+/// Factors up to this keep the sum of those products below 2⁴¹⁶·p, as the reduction needs:
+/// 12·(2¹⁵·p)² < 2³⁴·p² < 2⁴¹⁵·p.
 #[cfg(test)]
-const FACTOR_MAX: i64 = 1 << 16;
+const FACTOR_MAX: i64 = 1 << 15;
 
 /// The coefficients of one sum may add up to this. Its limbs then stay below 2⁶².
 #[cfg(test)]

@@ -9,7 +9,7 @@
 use std::arch::x86_64::*;
 
 use super::{
-    bound::Bound,
+    bound::{Bound, PRODUCTS_MAX},
     limbs::{Constant, MASK, MINUS_P_INVERSE, P},
 };
 
@@ -81,6 +81,19 @@ impl Fp {
         product.finish()
     }
 
+    /// `Σ a · b` over a few pairs, for the price of one reduction.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn dot<'a>(pairs: impl Iterator<Item = (&'a Self, &'a Self)>) -> Self {
+        let mut product = Product::new();
+        for (index, (a, b)) in pairs.enumerate() {
+            assert!(index < PRODUCTS_MAX);
+            unroll!(i => product.add_row(i, a.limbs[i], b));
+        }
+        unroll!(i => product.reduce(i));
+        product.finish()
+    }
+
     #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn square(&self) -> Self {
@@ -103,6 +116,22 @@ impl Fp {
         let mut limbs = self.limbs;
         unroll!(i => limbs[i] = _mm512_mask_blend_epi64(lanes, limbs[i], other.limbs[i]));
         Self { limbs, bound: self.bound.either(other.bound) }
+    }
+
+    /// Lane i takes the lane that `lanes[i]` names: 0 to 7 are of `self`, and 8 to 15 of `other`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn shuffle(&self, lanes: __m512i, other: &Self) -> Self {
+        let mut limbs = self.limbs;
+        unroll!(i => limbs[i] = _mm512_permutex2var_epi64(limbs[i], lanes, other.limbs[i]));
+        Self { limbs, bound: self.bound.either(other.bound) }
+    }
+
+    /// One lane's element in all of them.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn broadcast(&self, lane: u64) -> Self {
+        self.shuffle(splat(lane), self)
     }
 
     /// Negates the given lanes of a product or a constant.
@@ -198,7 +227,7 @@ impl Sum {
     }
 }
 
-/// The sixteen columns of a Montgomery product. Each takes at most 48 terms below 2⁵², and a carry.
+/// The sixteen columns of a Montgomery product. Each takes at most 208 terms below 2⁵², and a carry.
 struct Product([__m512i; 16]);
 
 impl Product {

@@ -1,8 +1,9 @@
-//! G1 arithmetic on eight points at once, with the 52-bit multiplier of AVX-512 IFMA.
+//! Curve arithmetic on eight field elements at once, with the 52-bit multiplier of AVX-512 IFMA.
 //!
 //! It takes and returns blst's affine points, and every result is the one that blst would give.
 //! Read `field.rs` first, then `jacobian.rs` and `projective.rs`, then the four algorithms:
-//! `subgroup.rs`, `multiply.rs`, `sums.rs` and `hash.rs`.
+//! `subgroup.rs`, `multiply.rs`, `sums.rs` and `hash.rs`. The pairing stands apart, in `fp12.rs`,
+//! `lines.rs` and `pairing.rs`.
 
 #![allow(unsafe_code)]
 
@@ -11,17 +12,21 @@ mod bound;
 mod constants;
 mod convert;
 mod field;
+mod fp12;
 mod hash;
 mod jacobian;
 mod limbs;
+mod lines;
 mod multiply;
+mod pairing;
 mod projective;
 mod subgroup;
 mod sums;
 #[cfg(test)]
 mod tests;
 
-use blst::blst_p1_affine;
+use blst::{blst_fp12, blst_p1_affine, blst_p2_affine};
+pub use lines::Lines;
 
 use super::recode::Digits;
 
@@ -75,5 +80,17 @@ impl Ifma {
     pub fn map(self, messages: &[&[u8; 32]]) -> Option<Vec<blst_p1_affine>> {
         // SAFETY: `self` exists.
         unsafe { hash::map(messages) }
+    }
+
+    /// What a member of G2 brings to every pairing. `None` means that blst must pair this one.
+    pub fn lines(self, key: &blst_p2_affine) -> Option<Lines> {
+        // SAFETY: `self` exists.
+        unsafe { Lines::new(key) }
+    }
+
+    /// The product of the pairings of any points on the curve, each with its key.
+    pub fn pair(self, pairs: &[(blst_p1_affine, &Lines)]) -> blst_fp12 {
+        // SAFETY: `self` exists.
+        unsafe { pairing::product(pairs) }
     }
 }

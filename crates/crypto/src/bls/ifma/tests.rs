@@ -16,8 +16,10 @@ use super::{
     hash,
 };
 use crate::bls::{
-    backend::{Backend, Checked, Column, Multiplier},
-    curve::{CurvePoint, G1, Scalar, Z},
+    backend::{Backend, Checked, Multiplier},
+    column::Column,
+    curve::{CurvePoint, G1, G2, Scalar, Z},
+    defect::{Defect, Prepared},
 };
 
 const BLST: Backend = Backend(None);
@@ -137,6 +139,8 @@ fn the_field_agrees_with_blst() {
             x.mul_add(&y, &y, &x).store(),
             each(blst_fp_mul).map(|p| binary(blst_fp_add, p, p))
         );
+        let twelve = Fp::dot([(&x, &y); 12].into_iter()).store();
+        assert_eq!(twelve, each(blst_fp_mul).map(|p| binary(blst_fp_mul, p, integer(&[12]))));
         assert_eq!(linear!(1 * x, -1 * Fp::load(b); + 2 p).store(), each(blst_fp_sub));
         assert_eq!(x.square().root().square().store(), x.square().store());
 
@@ -219,8 +223,9 @@ fn sums_of_awkward_points_agree_with_blst() {
             [&[0..0, 0..1, 1..10, 10..cut, cut..420][..], &[cut..cut + 3, 0..0], &[0..0, 5..5]]
         {
             let sums =
-                |backend: Backend| backend.points(points.clone()).vartime_sums(ranges, &weights);
-            assert!(sums(Backend(Some(ifma))) == sums(BLST));
+                |backend| Column::points(backend, points.clone()).vartime_sums(ranges, &weights);
+            let cleared = BLST.clear_cofactors(&sums(Backend(Some(ifma))));
+            assert!(cleared == Vec::from_iter(sums(BLST).into_iter().map(G1::trust)));
         }
         for coefficients in [&[1, 1][..], &[1, -1], &[5, -10, 10, -5, 1], &[0, 3, i128::MAX]] {
             let sums = |backend: Backend| -> Vec<_> {
@@ -239,7 +244,8 @@ fn sums_of_awkward_points_agree_with_blst() {
 fn hashes_agree_with_blst() {
     repeat(|ifma, rng| {
         let messages: Vec<[u8; 32]> = (0..260 + rng.next_u32() % 8).map(|_| bytes(rng)).collect();
-        let Column::Mapped(_, mapped) = Backend(Some(ifma)).hashes(&Vec::from_iter(&messages))
+        let Column::Mapped(_, mapped) =
+            Column::hashes(Backend(Some(ifma)), &Vec::from_iter(&messages))
         else {
             panic!("the work was left to blst");
         };
@@ -272,6 +278,39 @@ fn edge_elements_are_mapped_as_by_blst_or_not_at_all() {
         for _ in 0..200 {
             // SAFETY: `repeat` has found the instructions.
             unsafe { compare(element(rng), element(rng)) };
+        }
+    });
+}
+
+fn random_keys(rng: &mut ChaCha20Rng, len: usize) -> Vec<Prepared> {
+    (0..len).map(|_| G2::mul_generator(&Scalar::random(rng)).into()).collect()
+}
+
+#[test]
+fn pairings_of_awkward_points_agree_with_blst() {
+    repeat(|ifma, rng| {
+        let (points, keys) = (awkward_points(rng, 130), random_keys(rng, 9));
+        assert!(keys.iter().all(|key| ifma.lines(&key.point.0).is_some()), "left to blst");
+        let keys = keys.iter().chain([Prepared::base(), Prepared::base_for_mapped()]);
+        let pairs: Vec<_> = points.into_iter().zip(keys.cycle()).collect();
+        // The longest take more than one loop, and reach the bounds of each.
+        for pairs in pairs[..30].chunks(1).chain([0, 2, 21, 63, 64, 130].map(|len| &pairs[..len])) {
+            assert!(Defect::of(Backend(Some(ifma)), pairs) == Defect::of(BLST, pairs));
+        }
+    });
+}
+
+#[test]
+fn a_pairing_sees_only_the_part_in_g1() {
+    repeat(|ifma, rng| {
+        let key = &random_keys(rng, 1)[0];
+        let inverse = Scalar::reduce_nonzero(&(Z + 1).to_be_bytes()).invert();
+        let order_three = CurvePoint(blst_p1_affine { x: integer(&[0]), y: integer(&[2]) });
+        for point in awkward_points(rng, 100).into_iter().chain([order_three]) {
+            let part = BLST.clear_cofactors(&[point])[0].mul(&inverse).widen();
+            let expected = Defect::of(BLST, &[(part, key)]);
+            assert_eq!(expected.is_none(), part.is_infinity());
+            assert!(Defect::of(Backend(Some(ifma)), &[(point, key)]) == expected);
         }
     });
 }
