@@ -17,6 +17,8 @@ pub struct Config {
     pub calls_max: usize,
     /// How long a call waits before it ends as unknown.
     pub timeout: Duration,
+    /// How long a request waits for busy guardians, before its caller is told to try later.
+    pub hold: Duration,
     /// Sees all traffic.
     pub tap: Option<Tap>,
 }
@@ -43,6 +45,7 @@ impl Config {
             calls_max: 16_384,
             // Long enough for a handshake and an ordering in which every message takes 5 s.
             timeout: Duration::from_secs(90),
+            hold: Duration::ZERO,
             tap: None,
         }
     }

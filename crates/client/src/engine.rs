@@ -8,6 +8,7 @@ use std::{
 
 use commonware_macros::select;
 use commonware_runtime::telemetry::metrics::GaugeExt;
+use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
     Attested, Digest, Federation, GuardianId, Notice, Proof, Query, Rejection, Request, RequestId,
     Statement, Summary, verify_all,
@@ -44,6 +45,7 @@ pub struct Started {
     pub events: mpsc::UnboundedSender<Event>,
     pub connected: watch::Receiver<usize>,
     pub convictions: watch::Receiver<Vec<Conviction>>,
+    pub throttle: Arc<Mutex<Throttle>>,
 }
 
 pub enum Event {
@@ -85,7 +87,7 @@ struct Engine<E> {
     exchanges: BTreeMap<RequestId, Box<Exchange>>,
     polls: BTreeMap<Digest, Poll>,
     heads: Heads,
-    throttle: Throttle,
+    throttle: Arc<Mutex<Throttle>>,
     finishers: Vec<Caller<()>>,
     lingering_max: usize,
     sweep_at: SystemTime,
@@ -96,13 +98,15 @@ struct Engine<E> {
 pub fn start(context: impl Runtime, config: Config) -> Started {
     let (events, inbox) = mpsc::unbounded_channel();
     let (connected, convictions) = (watch::Sender::new(0), watch::Sender::new(Vec::new()));
+    let throttle = Arc::new(Mutex::new(Throttle::new(context.current())));
     let started = Started {
         events: events.clone(),
         connected: connected.subscribe(),
         convictions: convictions.subscribe(),
+        throttle: throttle.clone(),
     };
     context.spawn(move |mut context| {
-        let Config { federation, addresses, workers, calls_max, timeout, tap } = config;
+        let Config { federation, addresses, workers, calls_max, timeout, hold, tap } = config;
         for (guardian, public) in federation.guardian_ids().zip(&federation.charter().guardians) {
             let link = Link {
                 federation: federation.clone(),
@@ -120,6 +124,7 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
             federation,
             now,
             timeout,
+            hold,
             linger: LINGER,
             sessions: Sessions::new(n),
             pace: Pace::new(n, context.next_u32() as usize),
@@ -136,7 +141,7 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
             exchanges: BTreeMap::new(),
             polls: BTreeMap::new(),
             heads: Heads::new(n),
-            throttle: Throttle::new(),
+            throttle,
             finishers: Vec::new(),
             lingering_max: calls_max,
             sweep_at: now,
@@ -201,26 +206,17 @@ impl<E: Runtime> Engine<E> {
     fn call(&mut self, call: Call) {
         let world = &mut self.world;
         let busy = Error::Busy { retry_after: RETRY_AFTER };
-        let mut is_behind = || {
-            world.combinations.is_full()
-                || !self.throttle.admit(world.combinations.delay(world.now))
-        };
         match call {
             Call::Submit { caller, .. } | Call::Collect { caller, .. }
-                if !world.has_quorum() || is_behind() =>
+                if !world.has_quorum() || world.combinations.is_full() =>
             {
-                caller.tell(Err(busy));
-            }
-            // An honest guardian is among those, and every quorum has one of them. Asking again
-            // for each new call would only add to their work.
-            Call::Submit { caller, .. } if world.pace.resting(world.now) > world.federation.f() => {
                 caller.tell(Err(busy));
             }
             Call::Poll { caller, .. } if !world.has_quorum() => caller.tell(Err(busy)),
             Call::Accuse { caller, .. } if world.doubts.is_full() => caller.tell(Err(busy)),
 
             Call::Submit { id, summary, request, route, caller } => {
-                let errand = Errand::new(request, route, caller, world.now);
+                let errand = Errand::new(request, route, caller, world);
                 self.open(id, summary);
                 self.update(id, |exchange, _| exchange.add_errand(errand));
             }
@@ -312,7 +308,7 @@ impl<E: Runtime> Engine<E> {
 
     fn combined(&mut self, combinations: Vec<(RequestId, Combination)>, lies: Lies) {
         self.world.combinations.done();
-        self.throttle.finished(combinations.len());
+        self.throttle.lock().served(combinations.len());
         self.world.metrics.spoiled_batches.inc_by(u64::from(!lies.proofs.is_empty()));
         self.convict(lies.proofs);
         for (id, combination) in combinations {
@@ -382,10 +378,14 @@ impl<E: Runtime> Engine<E> {
 
         let connected = world.sessions.connected().len();
         self.connected.send_if_modified(|old| std::mem::replace(old, connected) != connected);
+        let waiting = self.exchanges.len() + self.polls.len() - lingering;
+        let mut throttle = self.throttle.lock();
+        throttle.observe(world.now, world.is_strained(), waiting);
         let metrics = &world.metrics;
+        let _ = metrics.limit.try_set(throttle.limit().unwrap_or(0));
         let _ = metrics.connected.try_set(connected);
         let _ = metrics.banned.try_set(world.banned().len());
-        let _ = metrics.waiting.try_set(self.exchanges.len() + self.polls.len() - lingering);
+        let _ = metrics.waiting.try_set(waiting);
         let _ = metrics.backlog_delay_ms.try_set(world.combinations.delay(world.now).as_millis());
     }
 

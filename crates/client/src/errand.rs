@@ -4,6 +4,7 @@
 //! has seen the request can make, ends alone and takes nothing from the sound one.
 
 use std::{
+    mem,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -13,7 +14,7 @@ use harbormint_protocol::{GuardianId, Query, Rejection, Request, RequestId};
 use crate::{
     Answer, Error, Route,
     caller::Caller,
-    limits::{PATIENCE_MAX, REST_MAX, RETRY_AFTER, SESSION_WAIT},
+    limits::{HOLD_RELEASE_SPEED, PATIENCE_MAX, REST_MAX, RETRY_AFTER, SESSION_WAIT},
     pace::since,
     sessions::Set,
     world::{Doubt, World},
@@ -26,6 +27,10 @@ pub struct Errand {
     /// The guardian that was last handed the request, unless it has dropped it.
     holder: Option<GuardianId>,
     handed_at: SystemTime,
+    /// Until then it waits for busy guardians, rather than being handed to them or given up.
+    held_until: SystemTime,
+    /// When it last found them all busy, unless it has gone to one since.
+    held_at: Option<SystemTime>,
     /// The first holder and when it began, unless it dropped the request.
     timed: Option<(GuardianId, SystemTime)>,
     tried: Set,
@@ -46,18 +51,15 @@ enum Soundness {
 }
 
 impl Errand {
-    pub fn new(
-        request: Arc<Request>,
-        route: Route,
-        caller: Caller<Answer>,
-        now: SystemTime,
-    ) -> Self {
+    pub fn new(request: Arc<Request>, route: Route, caller: Caller<Answer>, world: &World) -> Self {
         Self {
             request,
             caller,
             route,
             holder: None,
-            handed_at: now,
+            handed_at: world.now,
+            held_until: world.now + world.hold,
+            held_at: None,
             timed: None,
             tried: Set::default(),
             busy: Set::default(),
@@ -73,10 +75,22 @@ impl Errand {
             return Some(rejection.into());
         }
         // f+1 include an honest one. After a timeout, a slow guardian may yet come through.
-        if self.busy.len() > world.federation.f() && self.timeouts == 0 {
+        let is_put_off = self.busy.len() > world.federation.f() && self.timeouts == 0;
+        if world.now < self.held_until {
+            if is_put_off {
+                self.tried = self.tried.without(mem::take(&mut self.busy));
+            }
+        } else if is_put_off {
             return Some(Error::Busy { retry_after: self.retry_after });
+        } else if self.is_held() {
+            return Some(Error::Busy { retry_after: RETRY_AFTER });
         }
         self.caller.lost_hope(world)
+    }
+
+    /// Whether no guardian has the request, because all are busy.
+    pub fn is_held(&self) -> bool {
+        self.held_at.is_some()
     }
 
     /// Hands the request to another guardian if it is time to, and says to which.
@@ -85,6 +99,9 @@ impl Errand {
             return None;
         }
         let is_dropped = self.holder.is_none() && self.busy.len() <= world.federation.f();
+        if is_dropped && self.stays_held(world) {
+            return None;
+        }
         let mut next = if is_dropped { self.choose(world) } else { None };
         if next.is_none() && !self.tried.is_empty() && self.time_out(world) {
             next = self.choose(world);
@@ -162,7 +179,21 @@ impl Errand {
             Route::Prefer(guardian) => Some(guardian),
             Route::Any | Route::Exactly(_) => None,
         };
-        world.pace.choose(untried, preferred, world.now)
+        let rested = untried.without(world.pace.resting(world.now));
+        world.pace.choose(if rested.is_empty() { untried } else { rested }, preferred, world.now)
+    }
+
+    /// Held requests leave oldest first, and not all at once.
+    fn stays_held(&mut self, world: &World) -> bool {
+        if world.now < self.held_until {
+            let untried = world.sessions.connected().without(self.tried);
+            if !untried.is_empty() && untried.without(world.pace.resting(world.now)).is_empty() {
+                self.held_at = Some(world.now);
+            }
+        }
+        let pause = since(world.now, self.held_until) / HOLD_RELEASE_SPEED;
+        self.held_at.take_if(|at| since(*at, world.now) >= pause);
+        self.is_held()
     }
 
     fn awaits_session(&self, guardian: GuardianId, world: &World) -> bool {

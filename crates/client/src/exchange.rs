@@ -102,6 +102,10 @@ impl Exchange {
                     self.ask_at[holder.index()] = world.now + RENEWAL_INTERVAL;
                 }
             }
+            // There is nothing to watch for yet, and the guardians have enough to do.
+            if self.collectors.is_empty() && self.errands.iter().all(Errand::is_held) {
+                return true;
+            }
         }
         for guardian in self.tally.awaited(world.sessions.connected()).iter() {
             if world.now >= self.ask_at[guardian.index()] {

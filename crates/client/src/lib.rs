@@ -6,7 +6,8 @@
 //!
 //! Behind a `Quorum` is one task, the `engine`, with a `link` to each guardian. It follows each
 //! request in an `exchange` and each read in a `poll`, leaves the curve arithmetic of `shares` to
-//! other threads, and keeps the `evidence` against those who lie.
+//! other threads, and keeps the `evidence` against those who lie. A gateway asks the `throttle`
+//! before it makes a call.
 //!
 //! This crate holds no member's secrets and knows nothing of the ledger or of how it is ordered.
 
@@ -38,6 +39,6 @@ mod world;
 pub use answer::{Answer, Issued};
 pub use config::{Config, Direction, Tap};
 pub use error::Error;
-pub use mint::{Conviction, Mint};
+pub use mint::{Attempt, Conviction, Mint};
 pub use quorum::{Quorum, Route, Runtime};
 pub use readings::Readings;

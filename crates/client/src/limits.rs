@@ -63,6 +63,9 @@ pub const TRIAL_INTERVAL: Duration = ms(2_000);
 /// A busy guardian's hint is believed up to this.
 pub const REST_MAX: Duration = ms(1_000);
 
+/// Requests that were held for busy guardians leave this many times as fast as they came.
+pub const HOLD_RELEASE_SPEED: u32 = 6;
+
 /// An unanswered question is put again after this long, well before a guardian forgets it.
 pub const RENEWAL_INTERVAL: Duration = ms(WATCH_LIFE_MS / 2);
 
@@ -86,20 +89,46 @@ pub const BATCH_GAP: Duration = ms(20);
 /// A larger batch saves little more, and all its members wait for the last.
 pub const BATCH_OUTPUTS_MAX: usize = 768;
 
-/// While shares wait this long to be combined, new calls are let in only as old ones finish,
-pub const BACKLOG_DELAY_TOLERATED: Duration = ms(60);
-
-/// this many for each hundred,
-pub const ADMITTED_PERCENT: usize = 90;
-
-/// and this many at once.
-pub const ADMITTED_BURST_MAX: usize = 256;
-
-/// While shares wait this long, none is.
-pub const BACKLOG_DELAY_MAX: Duration = ms(1_000);
-
 /// Rejected requests and others' proofs that may wait to be checked.
 pub const DOUBTS_MAX: usize = 256;
+
+// Overload.
+
+/// Our own workers are strained while shares wait this long for them.
+pub const BACKLOG_DELAY_TOLERATED: Duration = ms(150);
+
+/// How often the limit on calls in flight is adjusted: about as long as a change takes to show.
+pub const THROTTLE_PERIOD: Duration = ms(400);
+
+/// A limit is lifted once it has turned nobody away for this many periods.
+pub const CALM_PERIODS: usize = 5;
+
+/// A new limit is what the mint serves in this time, which leaves room for a leader's death.
+pub const LIMIT_WORK_AT_FIRST: Duration = ms(1_200);
+
+/// It falls by this much in each period with strain,
+pub const LIMIT_CUT_PERCENT: usize = 12;
+
+/// but not below what the mint serves in this time,
+pub const LIMIT_WORK_MIN: Duration = ms(500);
+
+/// nor below this.
+pub const LIMIT_CALLS_MIN: usize = 64;
+
+/// The limit for later tries, as a part of that for first ones.
+pub const LATER_PERCENT: usize = 60;
+
+/// After this many first tries, a later one is let in whatever the limit.
+pub const FIRSTS_PER_LATER: usize = 32;
+
+/// The hint given with "try later" is this many times as long as the overload has lasted,
+pub const OVERLOAD_HINT_TIMES: u32 = 4;
+
+/// at least this,
+pub const OVERLOAD_HINT_MIN: Duration = ms(500);
+
+/// and at most this.
+pub const OVERLOAD_HINT_MAX: Duration = ms(10_000);
 
 // Catching liars.
 

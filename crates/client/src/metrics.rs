@@ -10,6 +10,7 @@ pub struct Metrics {
     pub banned: Gauge,
     pub waiting: Gauge,
     pub backlog_delay_ms: Gauge,
+    pub limit: Gauge,
     pub handed_on: Counter,
     pub batches: Counter,
     pub spoiled_batches: Counter,
@@ -25,6 +26,7 @@ impl Metrics {
             waiting: registry.gauge("waiting", "Requests and reads without an answer"),
             backlog_delay_ms: registry
                 .gauge("backlog_delay_ms", "How long shares wait for a worker"),
+            limit: registry.gauge("limit", "Requests that may be in flight, or 0 for no limit"),
             handed_on: registry.counter("handed_on", "Requests handed to a further guardian"),
             batches: registry.counter("batches", "Batches of shares combined"),
             spoiled_batches: registry.counter("spoiled_batches", "Batches that held a wrong share"),

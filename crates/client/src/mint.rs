@@ -15,6 +15,15 @@ pub trait Mint: Send + Sync {
     /// Has `request` ordered, unless it has been already, and waits for its outcome.
     fn submit(&self, request: Arc<Request>) -> impl Future<Output = Result<Answer, Error>> + Send;
 
+    /// [`Self::submit`], saying which try this is.
+    fn submit_as(
+        &self,
+        request: Arc<Request>,
+        _attempt: Attempt,
+    ) -> impl Future<Output = Result<Answer, Error>> + Send {
+        self.submit(request)
+    }
+
     /// Fetches the receipt and signatures of an accepted request. Any other ends as unknown.
     fn collect(&self, summary: Summary) -> impl Future<Output = Result<Issued, Error>> + Send;
 
@@ -40,6 +49,16 @@ pub trait Mint: Send + Sync {
 
     /// Passes `proof` on to the guardians, who do not answer.
     fn accuse(&self, proof: Proof) -> impl Future<Output = Result<(), Error>> + Send;
+}
+
+/// Which try a call is. An overloaded gateway serves first tries first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Attempt {
+    /// No other try is under way, and none was turned away.
+    #[default]
+    First,
+    /// Any other.
+    Later,
 }
 
 /// A proof that a client holds.

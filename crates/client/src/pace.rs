@@ -119,9 +119,10 @@ impl Pace {
         self.guardians[guardian.index()].busy_until = now + retry_after.min(REST_MAX);
     }
 
-    /// How many guardians have just said that they are busy.
-    pub fn resting(&self, now: SystemTime) -> usize {
-        self.guardians.iter().filter(|form| now < form.busy_until).count()
+    /// The guardians that have just said that they are busy.
+    pub fn resting(&self, now: SystemTime) -> Set {
+        let numbered = (0..).map(GuardianId).zip(&self.guardians);
+        numbered.filter(|(_, form)| now < form.busy_until).map(|(guardian, _)| guardian).collect()
     }
 
     /// From the median, which f guardians cannot move beyond what an honest one shows.

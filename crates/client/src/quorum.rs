@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner};
+use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
     Attested, Certificate, Deposit, Federation, GuardianId, Nonce, Proof, Query, Rejection,
     Request, Serial, Statement, Summary, Tag, TransferId,
@@ -12,10 +13,11 @@ use rand_core::CryptoRng;
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::{
-    Answer, Config, Conviction, Error, Issued, Mint, Readings,
+    Answer, Attempt, Config, Conviction, Error, Issued, Mint, Readings,
     caller::Caller,
     engine::{self, Call, Event},
     limits::RETRY_AFTER,
+    throttle::Throttle,
 };
 
 /// Asks the guardians, and returns only answers that it has verified.
@@ -44,6 +46,8 @@ impl<E: Spawner + Clock + Network + Resolver + Metrics + CryptoRng> Runtime for 
 struct Handle {
     federation: Arc<Federation>,
     events: mpsc::UnboundedSender<Event>,
+    throttle: Arc<Mutex<Throttle>>,
+    calls_max: usize,
     submits: Arc<Semaphore>,
     /// Apart from the others, because asking for what does not exist is free and takes longest.
     collects: Arc<Semaphore>,
@@ -60,10 +64,13 @@ impl Quorum {
         let mut nonce = Nonce([0; 32]);
         context.fill_bytes(&mut nonce.0);
         let (federation, calls_max) = (config.federation.clone(), config.calls_max);
-        let engine::Started { events, connected, convictions } = engine::start(context, config);
+        let engine::Started { events, connected, convictions, throttle } =
+            engine::start(context, config);
         Self(Arc::new(Handle {
             federation,
             events,
+            throttle,
+            calls_max,
             submits: Arc::new(Semaphore::new(calls_max)),
             collects: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
             other_calls: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
@@ -76,6 +83,14 @@ impl Quorum {
     /// Whose guardians these are.
     pub fn federation(&self) -> &Arc<Federation> {
         &self.0.federation
+    }
+
+    /// Whether the mint has room for one more request. It costs next to nothing.
+    ///
+    /// Whoever calls for many members asks this before each call that brings signatures.
+    pub fn admit(&self, attempt: Attempt) -> Result<(), Error> {
+        let in_flight = self.0.calls_max - self.0.submits.available_permits();
+        self.0.throttle.lock().admit(attempt, in_flight)
     }
 
     /// [`Mint::submit`], with a say in which guardian gets the request first.

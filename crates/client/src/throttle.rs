@@ -1,66 +1,279 @@
-//! Refuses the calls that the workers could not keep up with, and no others.
+//! Finds how many calls the mint can have in flight, and turns the others away.
 //!
-//! A call's shares come a few round trips after it is let in. To refuse all calls while there is a
-//! backlog would leave the workers idle that much later. So calls are then let in a little more
-//! slowly than they finish.
+//! A limit on calls in flight lets one in as another ends, so the mint is fed as fast as it works.
+//! There is no limit until the mint has been *strained* for a while: f+1 guardians say that they are
+//! busy, or our own workers are behind. Slowness alone sets none, since f cheats can cause that. The
+//! limit then falls in each period with strain, and rises ever faster in those without.
+//!
+//! Those who were turned away come back, and soon outnumber everyone else. So their later tries
+//! have a lower limit, and take only the room that first tries leave.
 
-use std::time::Duration;
+use std::{
+    collections::VecDeque,
+    mem,
+    time::{Duration, SystemTime},
+};
 
-use crate::limits::{
-    ADMITTED_BURST_MAX, ADMITTED_PERCENT, BACKLOG_DELAY_MAX, BACKLOG_DELAY_TOLERATED,
+use crate::{
+    Attempt, Error,
+    limits::{
+        CALM_PERIODS, FIRSTS_PER_LATER, LATER_PERCENT, LIMIT_CALLS_MIN, LIMIT_CUT_PERCENT,
+        LIMIT_WORK_AT_FIRST, LIMIT_WORK_MIN, OVERLOAD_HINT_MAX, OVERLOAD_HINT_MIN,
+        OVERLOAD_HINT_TIMES, THROTTLE_PERIOD,
+    },
+    pace::since,
 };
 
 pub struct Throttle {
-    /// In hundredths of a call.
-    allowance: usize,
+    first: Limit,
+    later: Limit,
+    /// First tries that were let in since a later one was.
+    firsts_in_a_row: usize,
+    period: Period,
+    /// Calls served in each of the last few periods.
+    served: VecDeque<usize>,
+    was_strained: bool,
+    /// How often the limit on first tries has risen since there was strain.
+    rises: usize,
+    /// How long calls have been turned away. The longer, the longer that is likely to go on.
+    overloaded_for: Duration,
 }
 
-const ALLOWANCE_MAX: usize = ADMITTED_BURST_MAX * 100;
+/// On the calls in flight, for letting in one kind of try.
+#[derive(Default)]
+struct Limit {
+    calls: Option<usize>,
+    /// In this period.
+    has_refused: bool,
+    periods_unused: usize,
+}
+
+struct Period {
+    began: SystemTime,
+    served: usize,
+    is_strained: bool,
+}
 
 impl Throttle {
-    pub fn new() -> Self {
-        Self { allowance: ALLOWANCE_MAX }
+    pub fn new(now: SystemTime) -> Self {
+        Self {
+            first: Limit::default(),
+            later: Limit::default(),
+            firsts_in_a_row: 0,
+            period: Period::new(now),
+            served: VecDeque::from([0; CALM_PERIODS]),
+            was_strained: false,
+            rises: 0,
+            overloaded_for: Duration::ZERO,
+        }
     }
 
-    /// Whether to let in a call, given how long the oldest shares have waited.
-    pub fn admit(&mut self, backlog_delay: Duration) -> bool {
-        if backlog_delay <= BACKLOG_DELAY_TOLERATED {
-            return true;
+    /// Lets a call in, or says when to try again.
+    pub fn admit(&mut self, attempt: Attempt, in_flight: usize) -> Result<(), Error> {
+        let limit = match attempt {
+            Attempt::First => &mut self.first,
+            // However long the overload lasts, every try has a chance.
+            Attempt::Later if self.firsts_in_a_row >= FIRSTS_PER_LATER => &mut Limit::default(),
+            Attempt::Later => &mut self.later,
+        };
+        if limit.calls.is_some_and(|calls| in_flight >= calls) {
+            limit.has_refused = true;
+            let guess = self.overloaded_for * OVERLOAD_HINT_TIMES;
+            let retry_after = guess.clamp(OVERLOAD_HINT_MIN, OVERLOAD_HINT_MAX);
+            return Err(Error::Busy { retry_after });
         }
-        let is_allowed = backlog_delay <= BACKLOG_DELAY_MAX && self.allowance >= 100;
-        if is_allowed {
-            self.allowance -= 100;
-        }
-        is_allowed
+        self.firsts_in_a_row = if attempt == Attempt::First { self.firsts_in_a_row + 1 } else { 0 };
+        Ok(())
     }
 
-    pub fn finished(&mut self, calls: usize) {
-        self.allowance = ALLOWANCE_MAX.min(self.allowance + calls * ADMITTED_PERCENT);
+    /// The limit on first tries, if there is one.
+    pub fn limit(&self) -> Option<usize> {
+        self.first.calls
     }
+
+    pub fn served(&mut self, calls: usize) {
+        self.period.served += calls;
+    }
+
+    /// To be called often, while any call is in flight.
+    pub fn observe(&mut self, now: SystemTime, is_strained: bool, in_flight: usize) {
+        let elapsed = since(self.period.began, now);
+        if now < self.period.began || elapsed > THROTTLE_PERIOD * CALM_PERIODS as u32 {
+            *self = Self::new(now);
+            return;
+        }
+        // Early in a period, strain may still be due to the limit before.
+        self.period.is_strained |= is_strained && elapsed >= THROTTLE_PERIOD / 3;
+        if elapsed >= THROTTLE_PERIOD {
+            let Period { served, is_strained, .. } =
+                mem::replace(&mut self.period, Period::new(now));
+            self.served.pop_front();
+            self.served.push_back(scale(served, THROTTLE_PERIOD, elapsed));
+            self.adjust(is_strained, served == 0, in_flight);
+        }
+    }
+
+    fn adjust(&mut self, is_strained: bool, is_stalled: bool, in_flight: usize) {
+        let (refused_first, refused_later) = (self.first.end_period(), self.later.end_period());
+        let was_strained = mem::replace(&mut self.was_strained, is_strained);
+        // A stall says nothing of how much the mint can do.
+        let cut = |calls| if is_stalled { calls } else { calls - calls * LIMIT_CUT_PERCENT / 100 };
+        let was_unlimited = self.first.calls.is_none();
+        self.rises = if is_strained { 0 } else { self.rises + usize::from(refused_first) };
+
+        let first = match self.first.calls {
+            None if is_strained && was_strained => {
+                Some(self.calls_in(LIMIT_WORK_AT_FIRST).max(in_flight / 2))
+            }
+            Some(calls) if refused_first && is_strained => Some(cut(calls)),
+            Some(calls) if refused_first => Some(calls + calls * self.rises / 100),
+            unchanged => unchanged,
+        };
+        let least = self.calls_in(LIMIT_WORK_MIN);
+        self.first.calls = first.map(|calls| calls.max(least));
+
+        if refused_first || (was_unlimited && first.is_some()) {
+            self.later.calls = self.first.calls.map(|calls| calls * LATER_PERCENT / 100);
+            self.later.periods_unused = 0;
+        } else if refused_later && is_strained {
+            self.later.calls =
+                self.later.calls.map(|calls| cut(calls).max(least * LATER_PERCENT / 100));
+        }
+        self.overloaded_for = match self.later.calls {
+            Some(_) => self.overloaded_for + THROTTLE_PERIOD,
+            None => Duration::ZERO,
+        };
+    }
+
+    /// What the mint serves in `time`, at its best of late.
+    fn calls_in(&self, time: Duration) -> usize {
+        let best = self.served.iter().copied().max().unwrap_or(0);
+        scale(best, time, THROTTLE_PERIOD).max(LIMIT_CALLS_MIN)
+    }
+}
+
+impl Limit {
+    /// Lifts a limit that is not needed. Returns whether it turned anyone away in this period.
+    fn end_period(&mut self) -> bool {
+        let has_refused = mem::take(&mut self.has_refused);
+        self.periods_unused = if has_refused { 0 } else { self.periods_unused + 1 };
+        if self.calls.is_none() || self.periods_unused >= CALM_PERIODS {
+            *self = Self::default();
+        }
+        has_refused
+    }
+}
+
+impl Period {
+    fn new(began: SystemTime) -> Self {
+        Self { began, served: 0, is_strained: false }
+    }
+}
+
+fn scale(calls: usize, times: Duration, over: Duration) -> usize {
+    (calls as u128 * times.as_millis() / over.as_millis()) as usize
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::VecDeque;
+    use std::ops::Range;
 
     use super::*;
 
-    #[test]
-    fn twice_the_load_keeps_the_workers_busy_and_the_backlog_short() {
-        const CAPACITY_PER_MS: usize = 4;
-        const ORDERING_MS: u64 = 250;
-        let (mut throttle, mut shares_at) = (Throttle::new(), VecDeque::new());
-        for now in 0..20_000_u64 {
-            let delay = now.saturating_sub(*shares_at.front().unwrap_or(&now));
-            let calls =
-                (0..2 * CAPACITY_PER_MS).filter(|_| throttle.admit(Duration::from_millis(delay)));
-            shares_at.extend(calls.map(|_| now + ORDERING_MS));
+    const CAPACITY_PER_MS: usize = 18;
+    const NETWORK_MS: u64 = 250;
+    const STRAIN_MS: u64 = 200;
 
-            let finish = |_: &usize| shares_at.pop_front_if(|at| *at <= now).is_some();
-            let finished = (0..CAPACITY_PER_MS).filter(finish).count();
-            throttle.finished(finished);
-            assert!(finished == CAPACITY_PER_MS || now < ORDERING_MS, "idle at {now}");
-            assert!(delay < 2 * ORDERING_MS, "{delay} ms behind at {now}");
+    /// A mint that is one queue behind a fixed delay, and is strained while that queue is long.
+    struct Model {
+        throttle: Throttle,
+        now_ms: u64,
+        /// When each call in flight was let in.
+        in_flight: VecDeque<u64>,
+        delay_ms: u64,
+    }
+
+    #[derive(Default)]
+    struct Seen {
+        served: usize,
+        firsts_refused: usize,
+        laters_admitted: usize,
+        slowest_ms: u64,
+    }
+
+    impl Model {
+        fn warm() -> Self {
+            let (throttle, in_flight) = (Throttle::new(SystemTime::UNIX_EPOCH), VecDeque::new());
+            let mut model = Self { throttle, now_ms: 0, in_flight, delay_ms: NETWORK_MS };
+            model.run(5_000, 15, 0, 0..0);
+            model
         }
+
+        /// Offers so many first and later tries in each millisecond. Serves none during `stall`.
+        fn run(&mut self, ms: u64, firsts: usize, laters: usize, stall: Range<u64>) -> Seen {
+            let mut seen = Seen::default();
+            for tick in 0..ms {
+                self.now_ms += 1;
+                for (attempt, count) in [(Attempt::Later, laters), (Attempt::First, firsts)] {
+                    for _ in 0..count {
+                        let is_in = self.throttle.admit(attempt, self.in_flight.len()).is_ok();
+                        self.in_flight.extend(is_in.then_some(self.now_ms));
+                        seen.firsts_refused += usize::from(!is_in && attempt == Attempt::First);
+                        seen.laters_admitted += usize::from(is_in && attempt == Attempt::Later);
+                    }
+                }
+                let age_ms = self.in_flight.front().map_or(0, |at| self.now_ms - at);
+                seen.slowest_ms = seen.slowest_ms.max(age_ms);
+                let is_due = |at: &mut u64| *at + self.delay_ms <= self.now_ms;
+                let capacity = if stall.contains(&tick) { 0 } else { CAPACITY_PER_MS };
+                let served = (0..capacity).filter_map(|_| self.in_flight.pop_front_if(is_due));
+                let served = served.count();
+                seen.served += served;
+                self.throttle.served(served);
+                let now = SystemTime::UNIX_EPOCH + Duration::from_millis(self.now_ms);
+                let is_strained = age_ms > self.delay_ms + STRAIN_MS;
+                self.throttle.observe(now, is_strained, self.in_flight.len());
+            }
+            seen
+        }
+    }
+
+    #[test]
+    fn a_burst_keeps_the_mint_busy_and_quick_and_its_retries_take_only_spare_room() {
+        let mut model = Model::warm();
+        assert!(model.run(5_000, 36, 36, 0..0).served >= 4_700 * CAPACITY_PER_MS);
+        let burst = model.run(25_000, 36, 36, 0..0);
+        assert_eq!(burst.served, 25_000 * CAPACITY_PER_MS);
+        assert!(burst.slowest_ms < 1_000, "{}", burst.slowest_ms);
+        assert!(burst.laters_admitted > burst.served / (2 * FIRSTS_PER_LATER));
+
+        model.run(1_000, 15, 36, 0..0);
+        let after = model.run(20_000, 15, 36, 0..0);
+        assert_eq!(after.firsts_refused, 0);
+        assert!(after.slowest_ms < 500, "{}", after.slowest_ms);
+        assert!(after.laters_admitted > 20_000 * 2, "{}", after.laters_admitted);
+
+        model.run(5_000, 15, 0, 0..0);
+        assert_eq!((model.throttle.first.calls, model.throttle.later.calls), (None, None));
+    }
+
+    #[test]
+    fn a_short_stall_turns_nobody_away() {
+        for start in (0..500).step_by(50) {
+            assert_eq!(Model::warm().run(10_000, 15, 0, start..start + 600).firsts_refused, 0);
+        }
+    }
+
+    #[test]
+    fn slowness_without_strain_sets_no_limit_and_outgrows_an_old_one() {
+        let mut model = Model::warm();
+        model.delay_ms = 2_000;
+        assert_eq!(model.run(20_000, 15, 0, 0..0).firsts_refused, 0);
+
+        let mut model = Model::warm();
+        model.run(10_000, 36, 0, 0..0);
+        model.delay_ms = 2_000;
+        model.run(10_000, 15, 0, 0..0);
+        assert_eq!(model.run(10_000, 15, 0, 0..0).firsts_refused, 0);
     }
 }

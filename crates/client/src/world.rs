@@ -13,6 +13,7 @@ use crate::{
     backlog::Backlog,
     caller::Caller,
     evidence::Evidence,
+    limits::BACKLOG_DELAY_TOLERATED,
     metrics::Metrics,
     pace::Pace,
     receipts::Receipts,
@@ -25,6 +26,8 @@ pub struct World {
     pub now: SystemTime,
     /// How long a caller waits.
     pub timeout: Duration,
+    /// How long a request waits for busy guardians.
+    pub hold: Duration,
     /// How long after an answer the remaining guardians are waited for.
     pub linger: Duration,
     pub sessions: Sessions,
@@ -49,6 +52,16 @@ pub enum Doubt {
 impl World {
     pub fn has_quorum(&self) -> bool {
         self.sessions.reachable().len() >= self.federation.t()
+    }
+
+    /// Whether more calls would only wait. f guardians cannot make it so.
+    pub fn is_strained(&self) -> bool {
+        // Every quorum then has a busy guardian in it.
+        let free = self.sessions.connected().without(self.pace.resting(self.now));
+        let backlog_delay = self.combinations.delay(self.now).max(self.audits.delay(self.now));
+        let t = self.federation.t();
+        (self.sessions.connected().len() >= t && free.len() < t)
+            || backlog_delay > BACKLOG_DELAY_TOLERATED
     }
 
     pub fn banned(&self) -> Set {

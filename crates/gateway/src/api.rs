@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use harbormint_client::{Conviction, Error};
+use harbormint_client::{Attempt, Conviction, Error};
 use harbormint_protocol::{GuardianId, Proof, Rejection, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,18 @@ use crate::limits::{MESSAGE_CHARS_MAX, RETRY_AFTER, RETRY_AFTER_MAX};
 
 /// On [`Endpoint::Submit`], the number of the guardian to try first. It is only a hint.
 pub const GUARDIAN_HEADER: &str = "harbormint-guardian";
+
+/// Present on an [`Attempt::Later`], with any value.
+pub const RETRY_HEADER: &str = "harbormint-retry";
+
+/// What a call says in its headers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Hints {
+    /// See [`GUARDIAN_HEADER`].
+    pub first: Option<GuardianId>,
+    /// See [`RETRY_HEADER`].
+    pub attempt: Attempt,
+}
 
 /// The calls that take and return Borsh. Each is a `POST`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

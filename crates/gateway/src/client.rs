@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Bytes, BytesMut};
-use harbormint_client::{Answer, Error, Issued, Mint, Readings};
+use harbormint_client::{Answer, Attempt, Error, Issued, Mint, Readings};
 use harbormint_protocol::{
-    Certificate, Deposit, Federation, GuardianId, Nonce, Proof, Request, Serial, Summary, Tag,
-    TransferId, decode, encode,
+    Certificate, Deposit, Federation, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
+    decode, encode,
 };
 use reqwest::{Client, ClientBuilder, RequestBuilder, header::CONTENT_TYPE, redirect};
 use serde::de::DeserializeOwned;
 
 use crate::{
-    Endpoint, GUARDIAN_HEADER, Problem, PublishedProof,
+    Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER,
     limits::{CALL_TIMEOUT, CONNECT_TIMEOUT, POOL_TIMEOUT, RESPONSE_BYTES_MAX},
 };
 
@@ -46,18 +46,21 @@ impl Gateway {
         Self::build(url, Client::builder().http2_prior_knowledge())
     }
 
-    /// Makes one call with any bytes as its body. `first` is a hint for [`Endpoint::Submit`].
+    /// Makes one call with any bytes as its body.
     ///
     /// It fails only if no whole response came.
     pub async fn post(
         &self,
         endpoint: Endpoint,
         body: Bytes,
-        first: Option<GuardianId>,
+        Hints { first, attempt }: Hints,
     ) -> Result<Response, Error> {
         let mut request = self.http.post(format!("{}{}", self.url, endpoint.path()));
         if let Some(guardian) = first {
             request = request.header(GUARDIAN_HEADER, u16::from(guardian.0));
+        }
+        if attempt == Attempt::Later {
+            request = request.header(RETRY_HEADER, 1);
         }
         send(request.header(CONTENT_TYPE, "application/octet-stream").body(body)).await
     }
@@ -97,13 +100,18 @@ impl Gateway {
         endpoint: Endpoint,
         question: impl BorshSerialize,
     ) -> Result<T, Error> {
-        self.post(endpoint, encode(&question).into(), None).await?.decode()
+        self.post(endpoint, encode(&question).into(), Hints::default()).await?.decode()
     }
 }
 
 impl Mint for Gateway {
     async fn submit(&self, request: Arc<Request>) -> Result<Answer, Error> {
-        self.call(Endpoint::Submit, request).await
+        self.submit_as(request, Attempt::First).await
+    }
+
+    async fn submit_as(&self, request: Arc<Request>, attempt: Attempt) -> Result<Answer, Error> {
+        let hints = Hints { first: None, attempt };
+        self.post(Endpoint::Submit, encode(&request).into(), hints).await?.decode()
     }
 
     async fn collect(&self, summary: Summary) -> Result<Issued, Error> {

@@ -13,7 +13,7 @@ mod routes;
 mod screen;
 mod server;
 
-pub use api::{Endpoint, GUARDIAN_HEADER, Problem, PublishedProof};
+pub use api::{Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER};
 pub use client::{Gateway, Response};
 pub use config::{Config, GuardianAddress};
 pub use server::{serve, serve_on, serve_with_tap};

@@ -20,6 +20,9 @@ pub const SCREENED_MAX: usize = 4_096;
 /// How long a request is followed after its member has hung up, to learn whether it was forged.
 pub const VERDICT_PATIENCE: Duration = Duration::from_secs(2);
 
+/// How long a request that was let in waits for busy guardians. It outlasts a leader's death.
+pub const HOLD: Duration = Duration::from_secs(1);
+
 /// The hint given when the gateway itself is full.
 pub const RETRY_AFTER: Duration = Duration::from_millis(500);
 

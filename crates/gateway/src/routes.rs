@@ -20,7 +20,7 @@ use commonware_runtime::{
     telemetry::metrics::{CounterFamily, Histogram, MetricsExt},
 };
 use futures::StreamExt;
-use harbormint_client::{Error, Mint, Quorum, Route};
+use harbormint_client::{Attempt, Error, Mint, Quorum, Route};
 use harbormint_protocol::{
     GuardianId, Rejection, decode, encode,
     limits::{FRAME_BYTES_MAX, REQUEST_BYTES_MAX},
@@ -29,7 +29,7 @@ use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    Endpoint, GUARDIAN_HEADER, Problem, PublishedProof,
+    Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER,
     limits::{self, BODY_TIMEOUT},
     screen::{Screen, Visitor},
 };
@@ -104,56 +104,64 @@ impl Desk {
         visitor: &Visitor,
         request: Request,
     ) -> Result<Vec<u8>, Error> {
-        let (quorum, route, body) = (&self.quorum, route(request.headers()), request.into_body());
+        let (quorum, Hints { first, attempt }) = (&self.quorum, hints(request.headers()));
+        let bytes_max =
+            if endpoint == Endpoint::Accuse { FRAME_BYTES_MAX } else { REQUEST_BYTES_MAX };
+        // Also of a call that is turned away, so that its connection can carry the next.
+        let body = read(request.into_body(), bytes_max).await?;
         match endpoint {
             Endpoint::Submit => {
-                let request = self.read(body, REQUEST_BYTES_MAX).await?;
+                quorum.admit(attempt)?;
+                let (request, route) = (parse(body)?, first.map_or(Route::Any, Route::Prefer));
                 encoded(self.screen.submit(quorum, visitor, request, route).await)
             }
             Endpoint::Collect => {
-                encoded(quorum.collect(self.read(body, REQUEST_BYTES_MAX).await?).await)
+                quorum.admit(attempt)?;
+                encoded(quorum.collect(parse(body)?).await)
             }
             Endpoint::Check => {
-                let (nonce, serials) = self.read(body, REQUEST_BYTES_MAX).await?;
+                let (nonce, serials) = parse(body)?;
                 encoded(quorum.check(nonce, serials).await)
             }
             Endpoint::Find => {
-                let (nonce, tags) = self.read(body, REQUEST_BYTES_MAX).await?;
+                let (nonce, tags) = parse(body)?;
                 encoded(quorum.find(nonce, tags).await)
             }
-            Endpoint::AttestDeposit => {
-                encoded(quorum.attest_deposit(self.read(body, REQUEST_BYTES_MAX).await?).await)
-            }
-            Endpoint::Accuse => {
-                encoded(quorum.accuse(self.read(body, FRAME_BYTES_MAX).await?).await)
-            }
+            Endpoint::AttestDeposit => encoded(quorum.attest_deposit(parse(body)?).await),
+            Endpoint::Accuse => encoded(quorum.accuse(parse(body)?).await),
         }
-    }
-
-    async fn read<T: BorshDeserialize>(&self, body: Body, bytes_max: usize) -> Result<T, Error> {
-        // A slow or broken connection says nothing about the bytes that it was to carry.
-        let incomplete = || Error::Unknown("the body did not arrive in time".into());
-        let read = async {
-            let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
-            while let Some(chunk) = chunks.next().await {
-                let chunk = chunk.map_err(|_| incomplete())?;
-                if bytes.len() + chunk.len() > bytes_max {
-                    // Hanging up on a member who is still sending would lose the answer.
-                    drop(bytes);
-                    while let Some(Ok(_)) = chunks.next().await {}
-                    return Err(Rejection::TooLarge.into());
-                }
-                bytes.extend_from_slice(&chunk);
-            }
-            Ok(decode(&bytes)?)
-        };
-        timeout(BODY_TIMEOUT, read).await.map_err(|_| incomplete())?
     }
 }
 
-fn route(headers: &HeaderMap) -> Route {
-    let hint = headers.get(GUARDIAN_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-    hint.map_or(Route::Any, |number| Route::Prefer(GuardianId(number)))
+async fn read(body: Body, bytes_max: usize) -> Result<Vec<u8>, Error> {
+    // A slow or broken connection says nothing about the bytes that it was to carry.
+    let incomplete = || Error::Unknown("the body did not arrive in time".into());
+    let read = async {
+        let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|_| incomplete())?;
+            if bytes.len() + chunk.len() > bytes_max {
+                // Hanging up on a member who is still sending would lose the answer.
+                drop(bytes);
+                while let Some(Ok(_)) = chunks.next().await {}
+                return Err(Rejection::TooLarge.into());
+            }
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(bytes)
+    };
+    timeout(BODY_TIMEOUT, read).await.map_err(|_| incomplete())?
+}
+
+/// Takes the body, so that it is not kept while the call waits.
+fn parse<T: BorshDeserialize>(body: Vec<u8>) -> Result<T, Rejection> {
+    decode(&body)
+}
+
+fn hints(headers: &HeaderMap) -> Hints {
+    let first = headers.get(GUARDIAN_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+    let attempt = if headers.contains_key(RETRY_HEADER) { Attempt::Later } else { Attempt::First };
+    Hints { first: first.map(GuardianId), attempt }
 }
 
 fn encoded(result: Result<impl BorshSerialize, Error>) -> Result<Vec<u8>, Error> {

@@ -10,7 +10,7 @@ use tokio::net::TcpListener;
 
 use crate::{
     Config,
-    limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, SPARE_DESCRIPTORS},
+    limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, HOLD, SPARE_DESCRIPTORS},
     routes,
     screen::{Screen, Visitor},
 };
@@ -45,8 +45,9 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
 pub async fn serve_on(
     context: impl Runtime,
     listener: TcpListener,
-    client: harbormint_client::Config,
+    mut client: harbormint_client::Config,
 ) -> io::Result<()> {
+    client.hold = HOLD;
     tracing::info!(address = %listener.local_addr()?, "gateway listening");
     let screen = Screen::new(client.federation.clone(), client.workers);
     let quorum = Quorum::start(context.child("quorum"), client);

@@ -13,7 +13,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
 use futures::future::join_all;
 use harbormint_client::{Answer, Error, Mint};
-use harbormint_gateway::{Endpoint, Gateway, Problem, Response, serve_on};
+use harbormint_gateway::{Endpoint, Gateway, Hints, Problem, Response, serve_on};
 use harbormint_protocol::{GuardianId, Nonce, Rejection, Request, encode};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
@@ -112,7 +112,8 @@ fn bad_input_gets_its_number() {
             (encode(&keys::spend(0, 0, &[1], &[2])), 400, Rejection::Unbalanced),
             (encode(&damaged(&request(0))), 400, Rejection::BadWitness),
         ] {
-            let response = gateway.post(Endpoint::Submit, body.into(), None).await.unwrap();
+            let response =
+                gateway.post(Endpoint::Submit, body.into(), Hints::default()).await.unwrap();
             let problem: Problem = serde_json::from_slice(&response.body).unwrap();
             assert_eq!((response.status, problem.code), (status, rejection.code()));
             assert_eq!(response.decode::<Answer>(), Err(rejection.into()));
@@ -161,7 +162,8 @@ fn the_hint_picks_the_first_guardian_and_a_senseless_one_is_ignored() {
     for hint in [5, 200] {
         run(async |Scene { gateway, fakes, .. }| {
             let (body, first) = (encode(&request(0)).into(), Some(GuardianId(hint)));
-            assert_eq!(gateway.post(Endpoint::Submit, body, first).await.unwrap().status, 200);
+            let hints = Hints { first, ..Hints::default() };
+            assert_eq!(gateway.post(Endpoint::Submit, body, hints).await.unwrap().status, 200);
             assert!(hint == 200 || fakes.submits()[0] == 5);
         });
     }

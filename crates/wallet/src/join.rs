@@ -5,11 +5,7 @@ use std::time::Duration;
 use harbormint_protocol::{Digest, Federation, Invite};
 use reqwest::Client;
 
-use crate::{
-    Error, Party,
-    limits::FEDERATION_BYTES_MAX,
-    network::{Miss, Routes},
-};
+use crate::{Error, Miss, Party, Routes, limits::FEDERATION_BYTES_MAX};
 
 /// Fetches the file from the first place that has the right one. None of them is trusted.
 pub async fn fetch_federation(invite: &Invite, timeout: Duration) -> Result<Federation, Error> {
@@ -24,13 +20,13 @@ async fn fetch(http: &Client, url: &str, fingerprint: Digest) -> Result<Federati
     let mut file = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if file.len() + chunk.len() > FEDERATION_BYTES_MAX {
-            return Err(Miss("the federation file is too large".into()));
+            return Err(Miss::new("the federation file is too large"));
         }
         file.extend_from_slice(&chunk);
     }
     let federation: Federation = serde_json::from_slice(&file)?;
     if federation.fingerprint() != fingerprint {
-        return Err(Miss("the federation file is not the one that the invite names".into()));
+        return Err(Miss::new("the federation file is not the one that the invite names"));
     }
     Ok(federation)
 }

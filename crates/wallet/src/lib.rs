@@ -16,6 +16,7 @@ mod join;
 pub mod limits;
 mod network;
 mod operation;
+mod retries;
 mod route;
 mod seed;
 mod store;
@@ -23,8 +24,9 @@ mod wallet;
 
 pub use error::{Error, Party};
 pub use join::fetch_federation;
-pub use network::{Miss, Network, Routes};
+pub use network::Network;
 pub use operation::{Kind, Operation, Status};
+pub use retries::{Miss, Routes};
 pub use route::Route;
 pub use seed::{Keys, Seed};
 pub use wallet::{Balance, Wallet};

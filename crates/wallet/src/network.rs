@@ -1,27 +1,15 @@
 //! Asking the mint and the reserve. Only answers that verify get past this file.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
 use harbormint_client::{Answer, Mint};
 use harbormint_protocol::{
     Address, Amount, Certificate, Deposit, Federation, Nonce, Note, Receipt, Request, Serial,
     limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{self as reserve, Accounts, Refusal, Reserve, SignedTransfer, Transfer};
-use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{
-    Error, Party,
-    limits::{RETRY_DELAY_MS, ROUTE_PATIENCE_MS},
-};
+use crate::{Error, Miss, Party, Routes};
 
 /// A wallet's ways to the mint and the reserve. It needs a Tokio runtime.
 ///
@@ -33,17 +21,6 @@ pub struct Network<M, R> {
     /// How long each question is asked for before the wallet gives up for now.
     pub timeout: Duration,
 }
-
-/// Ways to one party, and the rules for trying them.
-pub struct Routes<T> {
-    party: Party,
-    routes: Vec<T>,
-    /// The route that answered last, which is tried first.
-    best: AtomicUsize,
-}
-
-/// Why one try failed, in words for the member.
-pub struct Miss(pub String);
 
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// `routes` to the mint are tried in the order given.
@@ -59,7 +36,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     }
 
     pub(crate) fn routes(&self) -> &[M] {
-        &self.mint.routes
+        self.mint.all()
     }
 
     /// The transfer's final verdict: `None` if it is made.
@@ -78,7 +55,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     pub(crate) async fn deliver(&self, receipt: &Receipt) -> Result<(), Error> {
         let paid = self.reserve.ask(self.timeout, |at| async move {
             let paid = at.endorse(vec![receipt.clone()]).await?;
-            paid.first().map(drop).ok_or_else(|| Miss("it has not paid yet".into()))
+            paid.first().map(drop).ok_or_else(|| Miss::new("it has not paid yet"))
         });
         paid.await
     }
@@ -95,8 +72,8 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
 
     pub(crate) async fn submit(&self, request: &Request) -> Result<Answer, Error> {
         let (summary, request) = (&request.summary(), &Arc::new(request.clone()));
-        let answer = self.mint.ask(self.timeout, |mint| async move {
-            let answer = mint.submit(request.clone()).await?;
+        let answer = self.mint.ask_counting(self.timeout, |mint, attempt| async move {
+            let answer = mint.submit_as(request.clone(), attempt).await?;
             let genuine = answer.verify(&self.federation, summary, &mut rand::rng());
             genuine.then_some(answer).ok_or_else(forged)
         });
@@ -121,7 +98,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         let spent = self.mint.ask(self.timeout, |mint| async move {
             // A refusal takes only f+1 guardians, so a read may come from others that are behind.
             let spent = Some(self.read(mint, serials).await?).filter(|spent| spent.contains(&true));
-            spent.ok_or_else(|| Miss("some guardians are behind".into()))
+            spent.ok_or_else(|| Miss::new("some guardians are behind"))
         });
         spent.await
     }
@@ -133,64 +110,6 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     }
 }
 
-impl<T> Routes<T> {
-    /// They are tried in the order given.
-    pub fn new(party: Party, routes: Vec<T>) -> Self {
-        Self { party, routes, best: AtomicUsize::new(0) }
-    }
-
-    /// Asks by one route, and by the next as well whenever one fails or is slow, until `timeout`.
-    ///
-    /// A slow route is not given up, since the mint itself may be what is slow.
-    pub async fn ask<'a, A, F: Future<Output = Result<A, Miss>>>(
-        &'a self,
-        timeout: Duration,
-        question: impl Fn(&'a T) -> F,
-    ) -> Result<A, Error> {
-        let deadline = Instant::now() + timeout;
-        let mut idle: VecDeque<_> = (0..self.routes.len()).map(|index| (index, 0)).collect();
-        idle.rotate_left(self.best.load(Relaxed));
-        let (mut asking, mut cause) = (FuturesUnordered::new(), "time ran out".to_string());
-        loop {
-            if let Some((index, delay_ms)) = idle.pop_front() {
-                let answer = question(&self.routes[index]);
-                asking.push(async move {
-                    sleep(Duration::from_millis(delay_ms)).await;
-                    (index, answer.await)
-                });
-            }
-            tokio::select! {
-                Some((index, answer)) = asking.next() => match answer {
-                    Ok(answer) => {
-                        self.best.store(index, Relaxed);
-                        return Ok(answer);
-                    }
-                    Err(Miss(why)) => {
-                        tracing::debug!(party = %self.party, route = index, why, "no answer");
-                        idle.push_back((index, RETRY_DELAY_MS));
-                        cause = why;
-                    }
-                },
-                () = sleep(Duration::from_millis(ROUTE_PATIENCE_MS)) => {}
-                () = sleep_until(deadline) => {
-                    return Err(Error::NoAnswer { party: self.party, cause });
-                }
-            }
-        }
-    }
-}
-
-impl<E: std::error::Error> From<E> for Miss {
-    /// The words may be a gateway's, and they end up on the member's terminal.
-    fn from(error: E) -> Self {
-        let mut cause: &dyn std::error::Error = &error;
-        while let Some(deeper) = cause.source() {
-            cause = deeper;
-        }
-        Self(cause.to_string().chars().filter(|c| !c.is_control()).take(160).collect())
-    }
-}
-
 fn forged() -> Miss {
-    Miss("an answer did not verify".into())
+    Miss::new("an answer did not verify")
 }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use harbormint_client::{Answer, Config, Error, Issued, Mint, Quorum, Readings};
+use harbormint_client::{Answer, Attempt, Config, Error, Issued, Mint, Quorum, Readings};
 use harbormint_gateway::Gateway;
 use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
@@ -106,6 +106,10 @@ macro_rules! by_way {
 impl Mint for Route {
     async fn submit(&self, request: Arc<Request>) -> Result<Answer, Error> {
         by_way!(self, submit(request))
+    }
+
+    async fn submit_as(&self, request: Arc<Request>, attempt: Attempt) -> Result<Answer, Error> {
+        by_way!(self, submit_as(request, attempt))
     }
 
     async fn collect(&self, summary: Summary) -> Result<Issued, Error> {

@@ -4,7 +4,7 @@ use futures::{future::join_all, join};
 use harbormint_client::{Error, Route};
 use harbormint_protocol::GuardianId;
 
-use crate::{exactly, fakes::Conduct, keys::request, ms, simulate};
+use crate::{exactly, fakes::Conduct, keys::request, ms, simulate, simulate_with};
 
 #[test]
 fn a_guardian_that_disconnects_loses_its_requests_at_once() {
@@ -84,6 +84,42 @@ fn a_busy_mint_is_tried_at_three_guardians_and_its_hint_passed_on() {
         assert_eq!(answer, Err(Error::Busy { retry_after: ms(250) }));
         assert_eq!(scene.fakes.submits().len(), 3);
     });
+}
+
+#[test]
+fn a_gateway_holds_requests_while_the_guardians_are_busy_but_not_for_long() {
+    simulate_with(
+        |config| config.hold = ms(1_000),
+        async |scene| {
+            let set_all = |conduct| (0..7).for_each(|guardian| scene.fakes.set(guardian, conduct));
+            set_all(Conduct::Busy);
+            let recover = async {
+                scene.sleep(500).await;
+                set_all(Conduct::Honest);
+            };
+            join!(scene.load(0..100, 5), recover);
+            assert!(scene.fakes.submits().len() < 200, "{}", scene.fakes.submits().len());
+
+            set_all(Conduct::Busy);
+            let answer = scene.submit(request(100), Route::Any).await;
+            assert!(matches!(answer, Err(Error::Busy { .. })));
+        },
+    );
+}
+
+#[test]
+fn two_guardians_that_claim_to_be_busy_cannot_set_a_limit_and_three_can() {
+    for busy in [2, 3] {
+        simulate(async |scene| {
+            (0..busy).for_each(|guardian| scene.fakes.set(guardian, Conduct::Busy));
+            let load = join_all((0..300).map(async |number| {
+                scene.sleep(u64::from(number) * 10).await;
+                let _ = scene.submit(request(number), Route::Any).await;
+                scene.metric("quorum_limit")
+            }));
+            assert_eq!(load.await.iter().any(|limit| *limit > 0), busy == 3);
+        });
+    }
 }
 
 #[test]

@@ -170,7 +170,8 @@ pub async fn assert_rejected(member: &Member, request: &Request, rejection: Reje
 
 async fn assert_problem(member: &Member, endpoint: Endpoint, body: Vec<u8>, rejection: Rejection) {
     let post = async || {
-        let response = member.gateway.post(endpoint, body.clone().into(), None).await?;
+        let response =
+            member.gateway.post(endpoint, body.clone().into(), Default::default()).await?;
         match response.decode::<()>() {
             Err(unsettled @ Error::Busy { .. }) => Err(unsettled),
             _ => Ok(response),

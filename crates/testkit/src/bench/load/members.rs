@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use harbormint_client::{Answer, Error, Quorum, Readings, Route};
-use harbormint_gateway::Endpoint;
+use harbormint_gateway::{Endpoint, Hints};
 use harbormint_protocol::{
     Certificate, Deposit, Federation, GuardianId, Nonce, Request, Serial, Terms, encode,
     limits::READ_ITEMS_MAX,
@@ -212,9 +212,11 @@ impl Members {
     async fn post(&self, visit: Visit<'_>, bytes: Vec<u8>, suspect: bool) -> Result<Answer, Miss> {
         let body = Bytes::copy_from_slice(&bytes);
         self.diary.note(Event::Sent { bytes, suspect });
-        let post =
-            async |at: &Wire| at.post(Endpoint::Submit, body.clone(), Some(visit.entry)).await;
-        self.patience.insist(visit.ticket, &self.gateways.of(visit.member), post).await
+        let post = async |at: &Wire, attempt| {
+            let hints = Hints { first: Some(visit.entry), attempt };
+            at.post(Endpoint::Submit, body.clone(), hints).await
+        };
+        self.patience.insist_counting(visit.ticket, &self.gateways.of(visit.member), post).await
     }
 
     fn record(&self, request: &Request, answer: Result<Answer, Miss>) -> Result<Answer, Miss> {

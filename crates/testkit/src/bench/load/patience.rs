@@ -6,7 +6,7 @@ use std::{
 };
 
 use commonware_utils::sync::Mutex;
-use harbormint_client::Error;
+use harbormint_client::{Attempt, Error};
 use harbormint_protocol::Rejection;
 use harbormint_wallet::{Party, Routes};
 use tokio::{
@@ -70,11 +70,23 @@ impl Patience {
         routes: &[&'a R],
         question: impl Fn(&'a R) -> F,
     ) -> Result<A, Miss> {
+        self.insist_counting(ticket, routes, |route, _| question(route)).await
+    }
+
+    /// [`Self::insist`], for a question that says which try it is.
+    pub async fn insist_counting<'a, R, A, F: Future<Output = Result<A, Error>>>(
+        &self,
+        ticket: &Ticket,
+        routes: &[&'a R],
+        question: impl Fn(&'a R, Attempt) -> F,
+    ) -> Result<A, Miss> {
         let routes = Routes::new(Party::Mint, routes.to_vec());
-        let ask = |route: &&'a R| {
-            let (asked_at, answer) = (SystemTime::now(), question(route));
+        let ask = |route: &&'a R, attempt| {
+            let (asked_at, answer) = (SystemTime::now(), question(route, attempt));
             async move {
-                match answer.await {
+                let answer = answer.await;
+                self.scores.tried(self.clock.at(asked_at), answer.as_ref().err());
+                match answer {
                     Ok(answer) => Ok(Ok(answer)),
                     Err(Error::Rejected(rejection)) => Ok(Err(Miss::Rejected(rejection))),
                     Err(error) => {
@@ -85,7 +97,7 @@ impl Patience {
             }
         };
         let try_once = async || {
-            let answer = routes.ask(MEMBER_TIMEOUT, &ask).await.ok();
+            let answer = routes.ask_counting(MEMBER_TIMEOUT, &ask).await.ok();
             answer.inspect(|_| *self.last_answer_s.lock() = self.clock.now_s())
         };
         if let Some(answer) = try_once().await {

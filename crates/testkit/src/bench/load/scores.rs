@@ -6,6 +6,7 @@ use std::{
 };
 
 use commonware_utils::sync::Mutex;
+use harbormint_client::Error;
 
 use super::{Arrival, Ending, Tally, patience::Miss};
 use crate::bench::{
@@ -43,6 +44,16 @@ impl Scores {
     pub fn sending(&self, ticket: &Ticket) {
         let lag_s = self.clock.now_s() - ticket.arrival.at_s;
         self.results.lock().tally.lag.end(lag_s);
+    }
+
+    /// Times one try, which has just ended.
+    pub fn tried(&self, asked_s: f64, error: Option<&Error>) {
+        let took_s = (self.clock.now_s() - asked_s).max(0.0);
+        if asked_s < self.setup.workload.seconds()
+            && matches!(error, None | Some(Error::Busy { .. }))
+        {
+            self.results.lock().tally.tried(asked_s, took_s, error.is_some());
+        }
     }
 
     /// Without an ending, or after the end of the run, the request stays infinitely slow.

@@ -52,6 +52,10 @@ pub struct Second {
     pub reissued: u64,
     /// Of the reissues that were due in it.
     pub waits: Waits,
+    /// Of the tries that were made in it and answered,
+    pub answers: Waits,
+    /// and of those that were told to try later.
+    pub turned_away: Waits,
 }
 
 /// What a tally needs to know of a request.
@@ -102,6 +106,13 @@ impl Tally {
         }
     }
 
+    pub fn tried(&mut self, asked_s: f64, took_s: f64, is_turned_away: bool) {
+        let Second { answers, turned_away, .. } = self.second(asked_s);
+        let waits = if is_turned_away { turned_away } else { answers };
+        waits.begin();
+        waits.end(took_s);
+    }
+
     pub fn merge(&mut self, other: &Self) {
         for (kind, theirs) in &other.kinds {
             let ours = self.kinds.entry(*kind).or_default();
@@ -117,6 +128,8 @@ impl Tally {
             ours.sent += theirs.sent;
             ours.reissued += theirs.reissued;
             ours.waits.merge(&theirs.waits);
+            ours.answers.merge(&theirs.answers);
+            ours.turned_away.merge(&theirs.turned_away);
         }
         for (index, bits) in other.pulse.iter().enumerate() {
             *grown(&mut self.pulse, index, u8::default) |= bits;
@@ -152,7 +165,13 @@ impl Tally {
     }
 
     fn second(&mut self, at_s: f64) -> &mut Second {
-        let empty = || Second { sent: 0, reissued: 0, waits: Waits::coarse() };
+        let empty = || Second {
+            sent: 0,
+            reissued: 0,
+            waits: Waits::coarse(),
+            answers: Waits::coarse(),
+            turned_away: Waits::coarse(),
+        };
         grown(&mut self.seconds, at_s as usize, empty)
     }
 }

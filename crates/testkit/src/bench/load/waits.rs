@@ -44,9 +44,14 @@ impl Waits {
         other.counts().for_each(|(us, count)| self.add(us, count));
     }
 
+    /// How many waits have begun, and were not excused.
+    pub fn count(&self) -> u64 {
+        self.ended_us.len() + self.open
+    }
+
     /// The time within which this fraction ended. It may be infinite, and is `None` of no waits.
     pub fn quantile_ms(&self, fraction: f64) -> Option<f64> {
-        let all = self.ended_us.len() + self.open;
+        let all = self.count();
         let mut missing = ((fraction * all as f64).ceil() as u64).max(1);
         let reached = self.counts().find(|(_, count)| {
             missing = missing.saturating_sub(*count);

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use harbormint_client::Error;
-use harbormint_gateway::{Endpoint, Gateway};
-use harbormint_protocol::{GuardianId, encode};
+use harbormint_gateway::{Endpoint, Gateway, Hints};
+use harbormint_protocol::encode;
 
 use super::diary::Diary;
 use crate::history::Event;
@@ -29,7 +29,7 @@ impl Wire {
         endpoint: Endpoint,
         question: impl BorshSerialize,
     ) -> Result<T, Error> {
-        self.post(endpoint, encode(&question).into(), None).await
+        self.post(endpoint, encode(&question).into(), Hints::default()).await
     }
 
     /// The caller records a submission and its answer. Twice, they would double the record.
@@ -37,7 +37,7 @@ impl Wire {
         &self,
         endpoint: Endpoint,
         body: Bytes,
-        first: Option<GuardianId>,
+        hints: Hints,
     ) -> Result<T, Error> {
         let (number, is_submission) = (CALLS.fetch_add(1, Relaxed), endpoint == Endpoint::Submit);
         let url = format!("{}{}", self.url, endpoint.path());
@@ -45,7 +45,7 @@ impl Wire {
             if is_submission { blake3::hash(&body).as_bytes().into() } else { body.to_vec() };
         self.diary.note(Event::Call { number, url, body: kept });
 
-        let response = self.gateway.post(endpoint, body, first).await.inspect_err(|_| {
+        let response = self.gateway.post(endpoint, body, hints).await.inspect_err(|_| {
             self.diary.note(Event::Response { number, status: None, body: Vec::new() });
         })?;
         let answer = response.decode();

@@ -1,0 +1,171 @@
+//! When a question is asked again, and by which route.
+
+use std::{
+    collections::VecDeque,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use harbormint_client::Attempt;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{
+    Error, Party,
+    limits::{BUSY_PAUSE_GROWTH, BUSY_PAUSE_MS_MAX, RETRY_DELAY_MS, ROUTE_PATIENCE_MS},
+};
+
+/// Ways to one party, and the rules for trying them.
+pub struct Routes<T> {
+    party: Party,
+    routes: Vec<T>,
+    /// The route that answered last, which is tried first.
+    best: AtomicUsize,
+}
+
+/// Why one try failed.
+pub struct Miss {
+    /// In words for the member.
+    why: String,
+    /// If the route said that the mint is busy.
+    retry_after: Option<Duration>,
+}
+
+const ROUTE_PATIENCE: Duration = Duration::from_millis(ROUTE_PATIENCE_MS);
+
+impl<T> Routes<T> {
+    /// They are tried in the order given.
+    pub fn new(party: Party, routes: Vec<T>) -> Self {
+        Self { party, routes, best: AtomicUsize::new(0) }
+    }
+
+    /// Asks by one route, and by the next as well whenever one fails or is slow, until `timeout`.
+    ///
+    /// A slow route is not given up, since the mint itself may be what is slow. After "try later"
+    /// no route is tried for a while, since they all lead to the same mint.
+    pub async fn ask<'a, A, F: Future<Output = Result<A, Miss>>>(
+        &'a self,
+        timeout: Duration,
+        question: impl Fn(&'a T) -> F,
+    ) -> Result<A, Error> {
+        self.ask_counting(timeout, |route, _| question(route)).await
+    }
+
+    /// [`Self::ask`], for a question that says which try it is.
+    pub async fn ask_counting<'a, A, F: Future<Output = Result<A, Miss>>>(
+        &'a self,
+        timeout: Duration,
+        question: impl Fn(&'a T, Attempt) -> F,
+    ) -> Result<A, Error> {
+        let mut next_at = Instant::now();
+        let deadline = next_at + timeout;
+        // Each with the time before which it is left alone.
+        let mut idle: VecDeque<_> = (0..self.routes.len()).map(|index| (index, next_at)).collect();
+        idle.rotate_left(self.best.load(Relaxed));
+        let (mut asking, mut cause, mut times_busy) = (FuturesUnordered::new(), None, 0);
+        loop {
+            let now = Instant::now();
+            if let Some((index, _)) = idle.pop_front_if(|(_, at)| now >= next_at.max(*at)) {
+                let is_first = times_busy == 0 && asking.is_empty();
+                let attempt = if is_first { Attempt::First } else { Attempt::Later };
+                let answer = question(&self.routes[index], attempt);
+                asking.push(async move { (index, answer.await) });
+                next_at = now + ROUTE_PATIENCE;
+            }
+            let wake_at = idle.front().map_or(deadline, |(_, at)| next_at.max(*at).min(deadline));
+            tokio::select! {
+                biased;
+                Some((index, answer)) = asking.next() => match answer {
+                    Ok(answer) => {
+                        self.best.store(index, Relaxed);
+                        return Ok(answer);
+                    }
+                    Err(Miss { why, retry_after }) => {
+                        tracing::debug!(party = %self.party, route = index, why, "no answer");
+                        let now = Instant::now();
+                        idle.push_back((index, now + Duration::from_millis(RETRY_DELAY_MS)));
+                        next_at = now + retry_after.map_or(Duration::ZERO, |h| pause(h, times_busy));
+                        times_busy += u32::from(retry_after.is_some());
+                        cause = Some(why);
+                    }
+                },
+                () = sleep_until(wake_at) => {
+                    if wake_at == deadline {
+                        let cause = cause.unwrap_or_else(|| "time ran out".into());
+                        return Err(Error::NoAnswer { party: self.party, cause });
+                    }
+                }
+            }
+        }
+    }
+
+    pub(crate) fn all(&self) -> &[T] {
+        &self.routes
+    }
+}
+
+impl Miss {
+    pub(crate) fn new(why: &str) -> Self {
+        Self { why: why.into(), retry_after: None }
+    }
+}
+
+impl<E: std::error::Error + 'static> From<E> for Miss {
+    /// The words may be a gateway's, and they end up on the member's terminal.
+    fn from(error: E) -> Self {
+        let mut cause: &dyn std::error::Error = &error;
+        let retry_after = match cause.downcast_ref() {
+            Some(harbormint_client::Error::Busy { retry_after }) => Some(*retry_after),
+            _ => None,
+        };
+        while let Some(deeper) = cause.source() {
+            cause = deeper;
+        }
+        let why = cause.to_string().chars().filter(|c| !c.is_control()).take(160).collect();
+        Self { why, retry_after }
+    }
+}
+
+/// Promise 7: the hint may be a lie, so at first it is worth no more time than silence would be.
+fn pause(hint: Duration, times_busy: u32) -> Duration {
+    let believed = ROUTE_PATIENCE.saturating_mul(BUSY_PAUSE_GROWTH.saturating_pow(times_busy));
+    let pause = hint.min(believed).min(Duration::from_millis(BUSY_PAUSE_MS_MAX));
+    // Those who were turned away together must not come back together.
+    pause.mul_f64(rand::random_range(0.5..1.5))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    /// When each try was made, in seconds, if all of three routes fail with `error`.
+    async fn tries(error: harbormint_client::Error) -> Vec<(f64, Attempt)> {
+        let (began, tries) = (Instant::now(), RefCell::new(Vec::new()));
+        let fail = |_: &(), attempt| {
+            tries.borrow_mut().push((began.elapsed().as_secs_f64(), attempt));
+            std::future::ready(Err::<(), _>(error.clone().into()))
+        };
+        let routes = Routes::new(Party::Mint, vec![(); 3]);
+        assert!(routes.ask_counting(Duration::from_secs(30), fail).await.is_err());
+        tries.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_mint_is_asked_rarely_and_told_that_it_is_not_the_first_try() {
+        let busy = harbormint_client::Error::Busy { retry_after: Duration::MAX };
+        let (one, other) = (tries(busy.clone()).await, tries(busy).await);
+        assert!((3..=8).contains(&one.len()) && one[1].0 < 3.01, "{one:?}");
+        assert_eq!(one[0], (0.0, Attempt::First));
+        assert!(one[1..].iter().all(|(_, attempt)| *attempt == Attempt::Later));
+        assert_ne!(one, other);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_broken_route_costs_neither_time_nor_rank() {
+        let tries = tries(harbormint_client::Error::Unknown(String::new())).await;
+        assert_eq!(tries[..3], [(0.0, Attempt::First); 3]);
+        assert!(tries[3].0 >= 0.5);
+    }
+}
