@@ -16,6 +16,7 @@ impl Report {
         let rate = self.chart(&[
             ("requests sent", "#999", |moment| Some(moment.sent as f64)),
             ("reissues completed", "#1f6fb2", |moment| Some(moment.reissued as f64)),
+            ("tries turned away", "#d1600a", |moment| Some(moment.turned_away as f64)),
         ]);
         let latency = self.chart(&[
             ("worst", "#bbb", |moment| moment.max_ms),

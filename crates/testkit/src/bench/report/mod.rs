@@ -1,5 +1,6 @@
 //! The figures of a run, and the verdict on it.
 
+mod burst;
 mod html;
 mod table;
 mod verdict;
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 use harbormint_protocol::GuardianId;
 use serde::Serialize;
 
+use self::burst::Burst;
 use super::{
     Part, Results,
     limits::{CALM_BEFORE_REJOIN_S, SLOWDOWN_GRACE_MS},
@@ -43,6 +45,8 @@ pub struct Report {
     pub blame_s: Option<f64>,
     pub rejoin_s: Option<f64>,
     pub rejoin_slowdown: Option<f64>,
+    #[serde(flatten)]
+    pub burst: Burst,
     pub guardian_cpu_us_per_request: Option<f64>,
     pub stage_cpu_us_per_request: BTreeMap<String, f64>,
     pub guardian_rss_mb: Option<f64>,
@@ -67,6 +71,9 @@ struct Moment {
     p50_ms: Option<f64>,
     p99_ms: Option<f64>,
     max_ms: Option<f64>,
+    turned_away: u64,
+    refusal_p99_ms: Option<f64>,
+    answer_p99_ms: Option<f64>,
 }
 
 impl Report {
@@ -112,6 +119,7 @@ impl Report {
             blame_s: worst(blames.values().flatten().copied()),
             rejoin_s: worst(servers.rejoins.iter().map(rejoin_s)),
             rejoin_slowdown: worst(servers.rejoins.iter().filter_map(|r| slowdown(results, r))),
+            burst: Burst::of(results),
             guardian_cpu_us_per_request: busiest.and_then(|usage| us_per_request(usage.cpu_s)),
             stage_cpu_us_per_request: stages
                 .filter_map(|(stage, cpu_s)| Some((stage.clone(), us_per_request(*cpu_s)?)))
@@ -145,6 +153,9 @@ fn timeline(Results { setup, clients, .. }: &Results) -> Vec<Moment> {
         p50_ms: quantile_ms(&counts.waits, 0.5),
         p99_ms: quantile_ms(&counts.waits, 0.99),
         max_ms: quantile_ms(&counts.waits, 1.0),
+        turned_away: counts.turned_away.count(),
+        refusal_p99_ms: quantile_ms(&counts.turned_away, 0.99),
+        answer_p99_ms: quantile_ms(&counts.answers, 0.99),
     });
     moments.collect()
 }

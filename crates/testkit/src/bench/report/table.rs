@@ -25,6 +25,12 @@ impl fmt::Display for Report {
         row("from lie to proof", self.blame_s, 2, "s")?;
         row("from restart to service", self.rejoin_s, 2, "s")?;
         row("slowdown meanwhile", self.rejoin_slowdown, 2, "times")?;
+        let burst = &self.burst;
+        row("in the burst: completed", burst.burst_reissues_per_s, 1, "a second")?;
+        row("  of those due", burst.burst_served.map(|part| part * 100.0), 1, "%")?;
+        row("  to an answer, p99", burst.burst_answer_p99_ms, 1, "ms")?;
+        row("  to \"try later\", p99", burst.burst_refusal_p99_ms, 1, "ms")?;
+        row("p99 is back after", burst.recovery_s, 0, "s")?;
         row("busiest guardian's CPU", self.guardian_cpu_us_per_request, 0, "µs a request")?;
         for (stage, us) in &self.stage_cpu_us_per_request {
             row(&format!("  {stage}"), Some(*us), 0, "µs a request")?;

@@ -59,6 +59,29 @@ fn a_lost_request_is_infinitely_slow() {
 }
 
 #[test]
+fn a_burst_is_judged_by_what_is_served_how_soon_the_rest_is_told_and_the_recovery() {
+    let with = |expect: &str, slow_until_s: f64| {
+        let mut results = run("", |at_s| match at_s {
+            10.0..12.0 => None,
+            12.0.. if at_s < slow_until_s => Some(0.5),
+            _ => Some(0.001),
+        });
+        let phase =
+            |more| format!("[[phase]]\nseconds = 5\nrate = 100\nmeasured = false\n{more}\n");
+        let more = [phase("burst = true"), phase(""), format!("[expect]\np99_ms = 100\n{expect}")];
+        results.setup.workload = minimal(&more.concat()).unwrap();
+        results.clients.tally.tried(11.0, 0.05, true);
+        results
+    };
+    let met = "burst_served = 0.5\nburst_refusal_p99_ms = 51\nrecovery_s = 2";
+    assert_eq!(Report::of(&with(met, 17.0)).failures, [""; 0]);
+    fails_with(&with("burst_served = 0.51", 17.0), "burst_served is 0.50");
+    fails_with(&with("burst_refusal_p99_ms = 49", 17.0), "burst_refusal_p99_ms is 50");
+    fails_with(&with(met, 17.1), "recovery_s is 3");
+    fails_with(&with("recovery_s = 99", 20.0), "recovery_s is infinite");
+}
+
+#[test]
 fn a_phase_without_requests_is_no_stall() {
     let with_last_phase = |rate| {
         let mut results = run("", |at_s| (at_s < 10.0).then_some(0.1));

@@ -26,15 +26,20 @@ pub fn failures(results: &Results, report: &Report) -> Vec<String> {
         ("blame_s", report.blame_s, expect.blame_s),
         ("rejoin_s", report.rejoin_s, expect.rejoin_s),
         ("rejoin_slowdown", report.rejoin_slowdown, expect.rejoin_slowdown),
+        ("burst_refusal_p99_ms", report.burst.burst_refusal_p99_ms, expect.burst_refusal_p99_ms),
+        ("recovery_s", report.burst.recovery_s, expect.recovery_s),
     ] {
         if let Some(limit) = limit.filter(|limit| found.is_some_and(|found| found > *limit)) {
             failures.push(format!("{name} is {}, and may be {limit}", figure(found, 2)));
         }
     }
-    if let (Some(found), Some(least)) = (report.completed, expect.completed)
-        && found < least
-    {
-        failures.push(format!("completed is {found:.6}, and must be {least}"));
+    for (name, found, least) in [
+        ("completed", report.completed, expect.completed),
+        ("burst_served", report.burst.burst_served, expect.burst_served),
+    ] {
+        if let Some((found, least)) = found.zip(least).filter(|(found, least)| found < least) {
+            failures.push(format!("{name} is {found:.6}, and must be {least}"));
+        }
     }
     if let Some(mut expected) = expect.liars.clone() {
         expected.sort();

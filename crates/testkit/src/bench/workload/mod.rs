@@ -56,6 +56,8 @@ pub struct Phase {
     pub end_rate: Option<f64>,
     #[serde(default = "default_measured")]
     pub measured: bool,
+    #[serde(default)]
+    pub burst: bool,
 }
 
 /// How many notes a request hands in and asks for.
@@ -105,6 +107,9 @@ pub struct Expect {
     pub blame_s: Option<f64>,
     pub rejoin_s: Option<f64>,
     pub rejoin_slowdown: Option<f64>,
+    pub burst_served: Option<f64>,
+    pub burst_refusal_p99_ms: Option<f64>,
+    pub recovery_s: Option<f64>,
 }
 
 impl Workload {
@@ -154,6 +159,11 @@ impl Workload {
     /// Those of them in which requests are sent. Only there is silence a stall.
     pub(crate) fn measured_under_load(&self) -> Vec<Range<f64>> {
         self.stretches(|phase| phase.measured && phase.peak_rate() > 0.0)
+    }
+
+    /// The stretches that offer more than the mint can do.
+    pub(crate) fn bursts(&self) -> Vec<Range<f64>> {
+        self.stretches(|phase| phase.burst)
     }
 
     fn stretches(&self, counts: impl Fn(&Phase) -> bool) -> Vec<Range<f64>> {
@@ -215,6 +225,12 @@ impl Workload {
         } = self.expect;
         let limits = [p99_ms, completed, longest_stall_ms, blame_s, rejoin_s, rejoin_slowdown];
         check_numbers("[expect]", limits.into_iter().flatten())?;
+        let Expect { burst_served, burst_refusal_p99_ms, recovery_s, .. } = self.expect;
+        for limit in [burst_served, burst_refusal_p99_ms, recovery_s].into_iter().flatten() {
+            check_numbers("[expect]", [limit])?;
+            ensure!(self.bursts().len() == 1, "this [expect] needs one `burst`");
+        }
+        ensure!(recovery_s.is_none() || p99_ms.is_some(), "`recovery_s` needs `p99_ms`");
         self.check_guardians(self.expect.liars.as_deref().unwrap_or_default())
     }
 
