@@ -5,14 +5,15 @@
 //! formula once shows that it cannot overflow or go negative on any input.
 
 /// This many products may share a reduction.
-pub const PRODUCTS_MAX: usize = 12;
+#[cfg(test)]
+const PRODUCTS_MAX: i64 = 12;
 
 /// Factors up to this keep the sum of those products below 2⁴¹⁶·p, as the reduction needs:
 /// 12·(2¹⁵·p)² < 2³⁴·p² < 2⁴¹⁵·p.
 #[cfg(test)]
 const FACTOR_MAX: i64 = 1 << 15;
 
-/// The coefficients of one sum may add up to this. Its limbs then stay below 2⁶².
+/// A sum's weight bounds its limbs, in multiples of 2⁵². Up to this, they stay within 2⁶².
 #[cfg(test)]
 const WEIGHT_MAX: i64 = 1 << 10;
 
@@ -29,7 +30,13 @@ pub struct Bound {
 #[cfg(test)]
 impl Bound {
     pub fn at_most(high: i64) -> Self {
-        Self { low: 0, high, weight: 0 }
+        Self { low: 0, high, weight: 1 }
+    }
+
+    /// A column takes at most 15 terms from each product, 15 from the reduction, and a carry.
+    pub fn reduced(products: i64) -> Self {
+        assert!(products <= PRODUCTS_MAX, "too many products share this reduction");
+        Self { low: 0, high: 2, weight: 16 * (products + 1) }
     }
 
     pub fn exactly(multiple: i64) -> Self {
@@ -40,7 +47,7 @@ impl Bound {
         Self {
             low: self.low + coefficient.min(0) * term.high,
             high: self.high + coefficient.max(0) * term.high,
-            weight: self.weight + coefficient.abs(),
+            weight: self.weight + coefficient.abs() * term.weight,
         }
     }
 
@@ -58,6 +65,10 @@ impl Bound {
 #[cfg(not(test))]
 impl Bound {
     pub fn at_most(_: i64) -> Self {
+        Self {}
+    }
+
+    pub fn reduced(_: i64) -> Self {
         Self {}
     }
 

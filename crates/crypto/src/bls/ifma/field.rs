@@ -9,7 +9,7 @@
 use std::arch::x86_64::*;
 
 use super::{
-    bound::{Bound, PRODUCTS_MAX},
+    bound::Bound,
     limbs::{Constant, MASK, MINUS_P_INVERSE, P},
 };
 
@@ -27,9 +27,14 @@ pub struct Fp {
 #[derive(Clone, Copy)]
 pub struct Sum(Fp);
 
+/// What [`linear!`] adds up: an element, or a product that is not yet carried.
+pub trait Term {
+    fn parts(&self) -> (&[__m512i; 8], Bound);
+}
+
 /// A sum of small multiples: `linear!(3 * a, -2 * b; + 4 p)`, where 4p keeps it from being negative.
 macro_rules! linear {
-    ($($coefficient:literal * $term:expr),+ $(; + $offset:literal p)?) => {
+    ($($coefficient:literal * $term:expr),+ $(; + $offset:tt p)?) => {
         super::field::Sum::multiple_of_p::<{ 0 $(+ $offset)? }>()
             $(.add::<$coefficient>(&$term))+
             .carry()
@@ -57,15 +62,37 @@ impl Fp {
         Self { limbs, bound: Bound::at_most(1) }
     }
 
-    #[inline(never)]
+    #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn mul(&self, other: &Self) -> Self {
+        self.mul_lazy(other).carry()
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn square(&self) -> Self {
+        self.square_lazy().carry()
+    }
+
+    /// A product that is not yet carried, since [`linear!`] will do that.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn mul_lazy(&self, other: &Self) -> Sum {
         let mut product = Product::new();
         unroll!(i => {
             product.add_row(i, self.limbs[i], other);
             product.reduce(i);
         });
-        product.finish()
+        product.finish(1)
+    }
+
+    /// See [`Self::mul_lazy`].
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn square_lazy(&self) -> Sum {
+        let mut product = Product::square::<0>(self);
+        unroll!(i => product.reduce(i));
+        product.finish(1)
     }
 
     /// `self · a + b · c`, for the price of one reduction.
@@ -78,35 +105,32 @@ impl Fp {
             product.add_row(i, b.limbs[i], c);
             product.reduce(i);
         });
-        product.finish()
+        product.finish(2).carry()
     }
 
-    /// `Σ a · b` over a few pairs, for the price of one reduction.
+    /// `self · a + 8·b²`, likewise.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn dot<'a>(pairs: impl Iterator<Item = (&'a Self, &'a Self)>) -> Self {
-        let mut product = Product::new();
-        for (index, (a, b)) in pairs.enumerate() {
-            assert!(index < PRODUCTS_MAX);
+    pub fn mul_add_eight_squares(&self, a: &Self, b: &Self) -> Self {
+        let mut product = Product::square::<3>(b);
+        unroll!(i => {
+            product.add_row(i, self.limbs[i], a);
+            product.reduce(i);
+        });
+        product.finish(9).carry()
+    }
+
+    /// `Σ a · b` over a few pairs, likewise.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn dot<'a>(pairs: impl Iterator<Item = (&'a Self, &'a Self)>) -> Sum {
+        let (mut product, mut count) = (Product::new(), 0);
+        for (a, b) in pairs {
             unroll!(i => product.add_row(i, a.limbs[i], b));
+            count += 1;
         }
         unroll!(i => product.reduce(i));
-        product.finish()
-    }
-
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn square(&self) -> Self {
-        let (mut product, a) = (Product::new(), &self.limbs);
-        unroll!(i => {
-            // Rows up to this one have now put all their cross terms in columns 2i and 2i + 1.
-            unroll!(j => if j > i { product.add(i + j, a[i], a[j]) });
-            product.double(2 * i);
-            product.double(2 * i + 1);
-            product.add(2 * i, a[i], a[i]);
-        });
-        unroll!(i => product.reduce(i));
-        product.finish()
+        product.finish(count)
     }
 
     /// `other` in the given lanes, and `self` in the rest.
@@ -167,18 +191,23 @@ impl Fp {
         less.select(negative, &product).limbs
     }
 
-    /// A square root of the element, or else of its negative: the power (p + 1)/4.
+    /// A square root of each element, or else of its negative: the power (p + 1)/4.
+    ///
+    /// Each squaring waits for the one before, so two chains take little longer than one.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn root(&self) -> Self {
+    pub fn roots(elements: &[Self; 2]) -> [Self; 2] {
         const WINDOW: usize = 5;
         // The lowest limb of p is not all ones, so adding one carries nothing.
         let bit = |n: usize| (P[(n + 2) / 52] + u64::from(n + 2 < 52)) >> ((n + 2) % 52) & 1;
-        let (square, mut odd_powers) = (self.square(), [*self; 1 << (WINDOW - 1)]);
-        for i in 1..odd_powers.len() {
-            odd_powers[i] = odd_powers[i - 1].mul(&square);
-        }
+        let odd_powers = elements.each_ref().map(|element| {
+            let (square, mut odd_powers) = (element.square(), [*element; 1 << (WINDOW - 1)]);
+            for i in 1..odd_powers.len() {
+                odd_powers[i] = odd_powers[i - 1].mul(&square);
+            }
+            odd_powers
+        });
 
-        let (mut power, mut left) = (*self, 378);
+        let ([mut a, mut b], mut left) = (*elements, 378);
         while left > 0 {
             // The longest window that starts and ends with a one, or else a single zero.
             let longest = (1..=WINDOW.min(left)).rev().find(|len| bit(left - len) == 1);
@@ -187,13 +216,15 @@ impl Fp {
             for _ in 0..len {
                 left -= 1;
                 window = 2 * window + bit(left);
-                power = power.square();
+                a = a.square();
+                b = b.square();
             }
             if window > 0 {
-                power = power.mul(&odd_powers[window as usize / 2]);
+                a = a.mul(&odd_powers[0][window as usize / 2]);
+                b = b.mul(&odd_powers[1][window as usize / 2]);
             }
         }
-        power
+        [a, b]
     }
 }
 
@@ -208,14 +239,14 @@ impl Sum {
 
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn add<const TIMES: i64>(self, term: &Fp) -> Self {
-        let Self(Fp { mut limbs, bound }) = self;
+    pub fn add<const TIMES: i64>(self, term: &impl Term) -> Self {
+        let (Self(Fp { mut limbs, bound }), (term, term_bound)) = (self, term.parts());
         unroll!(i => {
             // The compiler turns a product with a small constant into shifts and additions.
-            let multiple = _mm512_mullo_epi64(term.limbs[i], _mm512_set1_epi64(TIMES));
+            let multiple = _mm512_mullo_epi64(term[i], _mm512_set1_epi64(TIMES));
             limbs[i] = _mm512_add_epi64(limbs[i], multiple);
         });
-        Self(Fp { limbs, bound: bound.add(TIMES, term.bound) })
+        Self(Fp { limbs, bound: bound.add(TIMES, term_bound) })
     }
 
     #[inline]
@@ -227,14 +258,63 @@ impl Sum {
     }
 }
 
-/// The sixteen columns of a Montgomery product. Each takes at most 208 terms below 2⁵², and a carry.
+impl Term for Fp {
+    #[inline]
+    fn parts(&self) -> (&[__m512i; 8], Bound) {
+        (&self.limbs, self.bound)
+    }
+}
+
+impl Term for Sum {
+    #[inline]
+    fn parts(&self) -> (&[__m512i; 8], Bound) {
+        self.0.parts()
+    }
+}
+
+impl<T: Term> Term for &T {
+    #[inline]
+    fn parts(&self) -> (&[__m512i; 8], Bound) {
+        T::parts(self)
+    }
+}
+
+/// The sixteen columns of a Montgomery product.
+///
+/// They hold 2⁴¹⁶ − 1 more than the product, and the reduction fills the lower eight with ones
+/// where the textbook's leaves zeros. The upper eight come out the same. But a column can be filled
+/// with ones without a carry, so the multiple of p's lowest limb that does it is never computed.
 struct Product([__m512i; 16]);
 
 impl Product {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn new() -> Self {
-        Self([_mm512_setzero_si512(); 16])
+        Self([_mm512_setzero_si512(); 16]).with_ones()
+    }
+
+    /// `a²`, shifted left by `SHIFT` bits.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn square<const SHIFT: u32>(Fp { limbs: a, .. }: &Fp) -> Self {
+        let mut square = Self([_mm512_setzero_si512(); 16]);
+        unroll!(i => {
+            // Rows up to this one have now put all their cross terms in columns 2i and 2i + 1.
+            unroll!(j => if j > i { square.add(i + j, a[i], a[j]) });
+            square.shift::<1>(2 * i);
+            square.add(2 * i, a[i], a[i]);
+            square.shift::<SHIFT>(2 * i);
+        });
+        square.with_ones()
+    }
+
+    /// Adds 2⁴¹⁶ − 1.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn with_ones(mut self) -> Self {
+        self.0[0] = _mm512_sub_epi64(self.0[0], splat(1));
+        self.0[8] = _mm512_add_epi64(self.0[8], splat(1));
+        self
     }
 
     #[inline]
@@ -250,32 +330,33 @@ impl Product {
         unroll!(j => self.add(column + j, a, b.limbs[j]));
     }
 
+    /// Shifts `column` and the one above it.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn double(&mut self, column: usize) {
-        self.0[column] = _mm512_add_epi64(self.0[column], self.0[column]);
+    fn shift<const BITS: u32>(&mut self, column: usize) {
+        self.0[column] = _mm512_slli_epi64::<BITS>(self.0[column]);
+        self.0[column + 1] = _mm512_slli_epi64::<BITS>(self.0[column + 1]);
     }
 
-    /// Adds the multiple of p that makes `column` a multiple of 2⁵², and carries it away.
+    /// Adds the multiple of p that sets the lower 52 bits of `column`, and carries the rest away.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     fn reduce(&mut self, column: usize) {
-        let low = self.0[column];
-        let factor = _mm512_madd52lo_epu64(_mm512_setzero_si512(), low, splat(MINUS_P_INVERSE));
-        // That multiple's lowest limb rounds the column up, so it need not be computed.
-        let carry = _mm512_srli_epi64::<52>(_mm512_add_epi64(low, splat(MASK)));
-        let high = _mm512_madd52hi_epu64(carry, factor, splat(P[0]));
+        let (low, inverse) = (self.0[column], splat(MINUS_P_INVERSE));
+        // (low + 1) · −1/p. It may have a 53rd bit, which the multiplier ignores.
+        let factor = _mm512_madd52lo_epu64(inverse, low, inverse);
+        let high = _mm512_madd52hi_epu64(_mm512_srai_epi64::<52>(low), factor, splat(P[0]));
         unroll!(j => if j > 0 { self.add(column + j, factor, splat(P[j])) });
         self.0[column + 1] = _mm512_add_epi64(self.0[column + 1], high);
     }
 
+    /// The upper columns, once the lower ones of a sum of `products` products are reduced.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn finish(&self) -> Fp {
+    fn finish(&self, products: i64) -> Sum {
         let mut limbs = [_mm512_setzero_si512(); 8];
         unroll!(i => limbs[i] = self.0[8 + i]);
-        carry(&mut limbs);
-        Fp { limbs, bound: Bound::at_most(2) }
+        Sum(Fp { limbs, bound: Bound::reduced(products) })
     }
 }
 

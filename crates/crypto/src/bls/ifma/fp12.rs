@@ -11,7 +11,7 @@ use blst::blst_fp12;
 use super::{
     constants::ONE,
     convert::vector,
-    field::{Fp, Lanes, linear},
+    field::{Fp, Lanes, Sum, linear},
 };
 
 /// The lanes of the odd powers of w.
@@ -64,15 +64,17 @@ impl Fp12 {
             im: other.im.broadcast(k),
             minus_im: minus_im.broadcast(k),
         });
-        Self::dot(&shifted, &coefficients, None)
+        let [re, im] = Self::dot(&shifted, &coefficients, None);
+        Self { re: re.carry(), im: im.carry() }
     }
 
     /// Multiplies by 1 + a·w² + b·w³, given `[a, b]`. The bound of each part grows by 2p.
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn mul_line(&self, line: &[Factor; 2]) -> Self {
         let wrapped = self.times_xi();
-        let rest = Self::dot(&[self.times_w(2, &wrapped), self.times_w(3, &wrapped)], line, None);
-        Self { re: linear!(1 * self.re, 1 * rest.re), im: linear!(1 * self.im, 1 * rest.im) }
+        let [re, im] =
+            Self::dot(&[self.times_w(2, &wrapped), self.times_w(3, &wrapped)], line, None);
+        Self { re: linear!(1 * self.re, 1 * re), im: linear!(1 * self.im, 1 * im) }
     }
 
     /// The square of an element whose order divides p⁴ − p² + 1 (Granger and Scott, 2010).
@@ -93,7 +95,9 @@ impl Fp12 {
             Factor { re: pick(&re), im: pick(&im), minus_im: pick(&minus_im) }
         });
         let twos = linear!(2 * Fp::splat(&ONE)).negate(!ODD);
-        Self::dot(&LEFT.map(|lanes| self.shuffle(lanes, &wrapped)), &right, Some((self, &twos)))
+        let left = LEFT.map(|lanes| self.shuffle(lanes, &wrapped));
+        let [re, im] = Self::dot(&left, &right, Some((self, &twos)));
+        Self { re: re.carry(), im: im.carry() }
     }
 
     /// Negates w in a product. That inverts an element whose order divides p⁶ + 1.
@@ -105,14 +109,14 @@ impl Fp12 {
     /// `Σ left · right` lane by lane, and one more term whose second factor is real.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn dot(left: &[Self], right: &[Factor], real: Option<(&Self, &Fp)>) -> Self {
+    fn dot(left: &[Self], right: &[Factor], real: Option<(&Self, &Fp)>) -> [Sum; 2] {
         let terms = || left.iter().zip(right);
         let re = terms().flat_map(|(a, b)| [(&a.re, &b.re), (&a.im, &b.minus_im)]);
         let im = terms().flat_map(|(a, b)| [(&a.re, &b.im), (&a.im, &b.re)]);
-        Self {
-            re: Fp::dot(re.chain(real.map(|(a, b)| (&a.re, b)))),
-            im: Fp::dot(im.chain(real.map(|(a, b)| (&a.im, b)))),
-        }
+        [
+            Fp::dot(re.chain(real.map(|(a, b)| (&a.re, b)))),
+            Fp::dot(im.chain(real.map(|(a, b)| (&a.im, b)))),
+        ]
     }
 
     #[inline]

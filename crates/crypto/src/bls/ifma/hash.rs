@@ -63,19 +63,23 @@ fn hash_to_field(message: &[u8; 32]) -> [blst_fp; 2] {
 fn simplified_swu(elements: &[Fp]) -> Option<Vec<Affine>> {
     let scaled: Vec<_> = elements.iter().map(|u| linear!(11 * u.square())).collect();
     let inverses = invert(scaled.iter().map(|s| linear!(1 * s.square(), 1 * s)))?;
-    let map = |((u, scaled), inverse): ((&Fp, &Fp), &Fp)| {
+    let candidate = |inverse: &Fp| {
         let x = linear!(1 * inverse, 1 * Fp::splat(&ONE)).mul(&Fp::splat(&MINUS_B_OVER_A));
-        let cubic = linear!(1 * x.square(), 1 * Fp::splat(&A)).mul(&x);
-        let yy = linear!(1 * cubic, 1 * Fp::splat(&B));
-        let y = yy.root();
+        let cubic = linear!(1 * x.square_lazy(), 1 * Fp::splat(&A)).mul_lazy(&x);
+        (x, linear!(1 * cubic, 1 * Fp::splat(&B)))
+    };
+    let (xs, yys): (Vec<_>, Vec<_>) = inverses.iter().map(candidate).unzip();
+    let roots = yys.as_chunks().0.iter().flat_map(|pair| Fp::roots(pair));
+    let map = |(index, y): (usize, Fp)| {
+        let (u, x) = (&elements[index], xs[index]);
         // If that is no square, y² is its negative, and the other candidate's is (11·u²)³ times it.
-        let is_square = linear!(1 * y.square(), -1 * yy; + 3 p).is_zero();
+        let is_square = linear!(1 * y.square_lazy(), -1 * yys[index]; + 3 p).is_zero();
         let other_y = y.mul(&u.square().mul(u)).mul(&Fp::splat(&ROOT_OF_MINUS_11_CUBED));
         let Affine { x, y } =
-            Affine { x: x.mul(scaled), y: other_y }.select(is_square, &Affine { x, y });
+            Affine { x: x.mul(&scaled[index]), y: other_y }.select(is_square, &Affine { x, y });
         Affine { x, y: y.negate(u.is_odd() ^ y.is_odd()) }
     };
-    Some(elements.iter().zip(&scaled).zip(&inverses).map(map).collect())
+    Some(roots.enumerate().map(map).collect())
 }
 
 /// The isogeny respects addition, so it need only be applied to the sum.
@@ -108,7 +112,7 @@ fn evaluate(polynomial: &[Constant], x: &Fp) -> Fp {
     let (leading, rest) = polynomial.split_last().expect("a polynomial has a term");
     let mut value = Fp::splat(leading);
     for coefficient in rest.iter().rev() {
-        value = linear!(1 * value.mul(x), 1 * Fp::splat(coefficient));
+        value = linear!(1 * value.mul_lazy(x), 1 * Fp::splat(coefficient));
     }
     value
 }

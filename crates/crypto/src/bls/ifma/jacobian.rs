@@ -28,11 +28,12 @@ impl Jacobian {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn double(&self) -> Self {
         let yy = self.y.square();
-        let slope = linear!(3 * self.x.square());
-        let xyy = self.x.mul(&yy);
-        let z = linear!(2 * self.y.mul(&self.z));
-        let x = linear!(1 * slope.square(), -8 * xyy; + 16 p);
-        let y = slope.mul_add(&linear!(4 * xyy, -1 * x; + 18 p), &yy, &linear!(-8 * yy; + 16 p));
+        let slope = linear!(3 * self.x.square_lazy());
+        let xyy = self.x.mul_lazy(&yy);
+        let x = linear!(1 * slope.square_lazy(), -8 * xyy; + 16 p);
+        // Y and Z are both the textbook's negated. That is the same point, and Y is then a sum.
+        let z = linear!(-2 * self.y.mul_lazy(&self.z); + 4 p);
+        let y = slope.mul_add_eight_squares(&linear!(1 * x, -4 * xyy; + 8 p), &yy);
         Self { x, y, z }
     }
 
@@ -40,17 +41,15 @@ impl Jacobian {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn add(&self, other: &Affine) -> Self {
         let zz = self.z.square();
-        let run = linear!(1 * other.x.mul(&zz), -1 * self.x; + 18 p);
-        let rise = linear!(1 * other.y.mul(&zz.mul(&self.z)), -1 * self.y; + 2 p);
+        let run = linear!(1 * other.x.mul_lazy(&zz), -1 * self.x; + 18 p);
+        let rise = linear!(1 * other.y.mul_lazy(&zz.mul(&self.z)), -1 * self.y; + 2 p);
         let run2 = run.square();
-        let (run3, scaled_x) = (run2.mul(&run), run2.mul(&self.x));
-        let x = linear!(1 * rise.square(), -1 * run3, -2 * scaled_x; + 6 p);
-        let y = rise.mul_add(
-            &linear!(1 * scaled_x, -1 * x; + 8 p),
-            &self.y,
-            &linear!(-1 * run3; + 2 p),
-        );
-        Self { x, y, z: self.z.mul(&run) }
+        let (run3, scaled_x) = (run2.mul(&run), run2.mul_lazy(&self.x));
+        let x = linear!(1 * rise.square_lazy(), -1 * run3, -2 * scaled_x; + 6 p);
+        // Negated as in `double`.
+        let z = linear!(-1 * self.z.mul_lazy(&run); + 2 p);
+        let y = rise.mul_add(&linear!(1 * x, -1 * scaled_x; + 2 p), &self.y, &run3);
+        Self { x, y, z }
     }
 
     /// Multiplies by the curve's parameter, which is public.

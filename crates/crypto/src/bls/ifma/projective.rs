@@ -33,12 +33,12 @@ impl Projective {
 
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn double(&self) -> Self {
-        let (yy, zz) = (self.y.square(), self.z.square());
+        let (yy, zz) = (self.y.square_lazy(), self.z.square());
         let less = linear!(1 * yy, -36 * zz; + 72 p);
         let yy8 = linear!(8 * yy);
         let zz12 = linear!(12 * zz);
         Self {
-            x: less.mul(&linear!(2 * self.x.mul(&self.y))),
+            x: less.mul(&linear!(2 * self.x.mul_lazy(&self.y))),
             y: less.mul_add(&linear!(1 * yy, 1 * zz12), &yy8, &zz12),
             z: yy8.mul(&self.y.mul(&self.z)),
         }
@@ -47,11 +47,11 @@ impl Projective {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn add(&self, other: &Self) -> Self {
         let (a, b) = (self, other);
-        let (xx, yy, zz) = (a.x.mul(&b.x), a.y.mul(&b.y), a.z.mul(&b.z));
+        let (xx, yy, zz) = (a.x.mul_lazy(&b.x), a.y.mul_lazy(&b.y), a.z.mul(&b.z));
         // Each of these is a cross term, such as a.x·b.y + a.y·b.x.
-        let xy = linear!(1 * a.x, 1 * a.y).mul(&linear!(1 * b.x, 1 * b.y));
-        let yz = linear!(1 * a.y, 1 * a.z).mul(&linear!(1 * b.y, 1 * b.z));
-        let xz = linear!(1 * a.x, 1 * a.z).mul(&linear!(1 * b.x, 1 * b.z));
+        let xy = linear!(1 * a.x, 1 * a.y).mul_lazy(&linear!(1 * b.x, 1 * b.y));
+        let yz = linear!(1 * a.y, 1 * a.z).mul_lazy(&linear!(1 * b.y, 1 * b.z));
+        let xz = linear!(1 * a.x, 1 * a.z).mul_lazy(&linear!(1 * b.x, 1 * b.z));
         let xy = linear!(1 * xy, -1 * xx, -1 * yy; + 4 p);
         let yz = linear!(1 * yz, -1 * yy, -1 * zz; + 4 p);
         let xz12 = linear!(12 * xz, -12 * xx, -12 * zz; + 48 p);

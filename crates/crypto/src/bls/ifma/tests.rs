@@ -139,10 +139,18 @@ fn the_field_agrees_with_blst() {
             x.mul_add(&y, &y, &x).store(),
             each(blst_fp_mul).map(|p| binary(blst_fp_add, p, p))
         );
-        let twelve = Fp::dot([(&x, &y); 12].into_iter()).store();
+        let twelve = Fp::dot([(&x, &y); 12].into_iter()).carry().store();
         assert_eq!(twelve, each(blst_fp_mul).map(|p| binary(blst_fp_mul, p, integer(&[12]))));
         assert_eq!(linear!(1 * x, -1 * Fp::load(b); + 2 p).store(), each(blst_fp_sub));
-        assert_eq!(x.square().root().square().store(), x.square().store());
+        let squares = [x.square(), y.square()];
+        assert_eq!(
+            Fp::roots(&squares).map(|root| root.square().store()),
+            squares.map(|s| s.store())
+        );
+        let sum = linear!(1 * x.mul_lazy(&y), 8 * y.square_lazy());
+        assert_eq!(x.mul_add_eight_squares(&y, &y).store(), sum.store());
+        // Zero itself, and no multiple of p, takes the lower columns below zero.
+        assert_eq!(linear!(0 * x).mul(&y).store(), [blst_fp::default(); 8]);
 
         let mut inverses = [x, y];
         let zeros = invert_all(&mut inverses);
