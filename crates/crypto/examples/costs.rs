@@ -14,6 +14,9 @@ const DENOMINATIONS: usize = 20;
 const FORGED_COUNTS: [usize; 5] = [0, 1, 10, 100, ITEMS];
 const BATCH_SIZES: [usize; 5] = [20, 50, 100, 250, 500];
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() {
     let mut rng = ChaCha20Rng::seed_from_u64(0);
     let messages: Vec<[u8; 32]> =

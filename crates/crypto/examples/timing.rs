@@ -13,6 +13,9 @@ use rand_core::{Rng, SeedableRng};
 
 const SAMPLES: usize = 100_000;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() {
     let mut rng = ChaCha20Rng::seed_from_u64(std::process::id().into());
     let blinded =

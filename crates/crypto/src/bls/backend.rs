@@ -23,7 +23,7 @@ pub struct Backend(pub Option<Ifma>);
 #[derive(Clone, Copy)]
 pub struct Checked {
     pub point: G1,
-    times_z: Option<blst_p1_affine>,
+    multiples: Option<[blst_p1_affine; 3]>,
 }
 
 /// A secret scalar, in the forms that both back ends need.
@@ -54,20 +54,23 @@ impl Backend {
     }
 
     /// Each point, if it is there, in G1 and not infinity.
+    pub fn members(self, points: &[Option<CurvePoint>]) -> Vec<Option<G1>> {
+        let Some(ifma) = self.0 else {
+            return points.iter().map(|point| point.and_then(CurvePoint::check)).collect();
+        };
+        let member = |(point, passed): (&Option<_>, bool)| point.filter(|_| passed).map(G1::trust);
+        points.iter().zip(ifma.check(&or_infinity(points))).map(member).collect()
+    }
+
+    /// [`Self::members`], for points that are to be multiplied.
     pub fn check(self, points: &[Option<CurvePoint>]) -> Vec<Option<Checked>> {
         let Some(ifma) = self.0 else {
-            return points
-                .iter()
-                .map(|point| point.and_then(CurvePoint::check).map(Checked::from))
-                .collect();
+            return self.members(points).iter().map(|point| point.map(Checked::from)).collect();
         };
-        let points: Vec<_> =
-            points.iter().map(|point| point.map(|p| p.0).unwrap_or_default()).collect();
-        let checked = |(point, times_z): (&blst_p1_affine, blst_p1_affine)| {
-            let passed = !CurvePoint(times_z).is_infinity();
-            passed.then(|| Checked { point: G1::trust(CurvePoint(*point)), times_z: Some(times_z) })
+        let checked = |(point, multiples): (&Option<_>, Option<_>)| {
+            Some(Checked { multiples: Some(multiples?), point: G1::trust((*point)?) })
         };
-        points.iter().zip(ifma.check(&points)).map(checked).collect()
+        points.iter().zip(ifma.multiples(&or_infinity(points))).map(checked).collect()
     }
 
     /// Multiplies in constant time.
@@ -76,15 +79,13 @@ impl Backend {
             |(multiplier, checked): &(&Multiplier, &Checked)| checked.point.mul(&multiplier.scalar);
         let Some(ifma) = self.0 else { return items.iter().map(by_blst).collect() };
 
-        let lacking = items.iter().filter(|(_, checked)| checked.times_z.is_none());
+        let lacking = items.iter().filter(|(_, checked)| checked.multiples.is_none());
         let lacking: Vec<_> = lacking.map(|(_, checked)| checked.point.widen().0).collect();
-        let mut made =
-            if lacking.is_empty() { Vec::new() } else { ifma.check(&lacking) }.into_iter();
-        let mut work = Vec::new();
-        for (multiplier, Checked { point, times_z }) in items {
-            let times_z =
-                times_z.or_else(|| made.next()).expect("one was made for each that lacks it");
-            work.push((point.widen().0, times_z, &multiplier.digits));
+        let mut made = ifma.multiples(&lacking).into_iter();
+        let mut work = Vec::with_capacity(items.len());
+        for (multiplier, Checked { point, multiples }) in items {
+            let [a, b, c] = multiples.or_else(|| made.next()?).expect("the point is in G1");
+            work.push(([point.widen().0, a, b, c], &multiplier.digits));
         }
         let product = |(item, product)| match CurvePoint(product) {
             exceptional if exceptional.is_infinity() => by_blst(item),
@@ -111,7 +112,7 @@ impl Backend {
 
 impl From<G1> for Checked {
     fn from(point: G1) -> Self {
-        Self { point, times_z: None }
+        Self { point, multiples: None }
     }
 }
 
@@ -119,4 +120,8 @@ impl From<Scalar> for Multiplier {
     fn from(scalar: Scalar) -> Self {
         Self { digits: Digits::new(&scalar), scalar }
     }
+}
+
+fn or_infinity(points: &[Option<CurvePoint>]) -> Vec<blst_p1_affine> {
+    points.iter().map(|point| point.map(|point| point.0).unwrap_or_default()).collect()
 }

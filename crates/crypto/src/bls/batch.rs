@@ -111,7 +111,7 @@ impl Message for BlindedMessage {
     type Signature = G1;
 
     fn screen(backend: Backend, points: Vec<Option<CurvePoint>>) -> Vec<Option<G1>> {
-        backend.check(&points).into_iter().map(|checked| Some(checked?.point)).collect()
+        backend.members(&points)
     }
 
     fn columns(backend: Backend, messages: &[&Self], signatures: Vec<G1>) -> [Column; 2] {

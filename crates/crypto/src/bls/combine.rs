@@ -77,10 +77,10 @@ impl Combiner {
 
         // One subgroup check serves for all shares: a part of small order has either vanished
         // from the sum, doing no harm, or fails here.
-        let sums = backend.check(&sums);
         let Some(inverse) = &self.inverse_denominator else {
-            return sums.iter().map(|sum| sum.map(|sum| Combined(sum.point))).collect();
+            return backend.members(&sums).into_iter().map(|sum| sum.map(Combined)).collect();
         };
+        let sums = backend.check(&sums);
         let work: Vec<_> = sums.iter().flatten().map(|sum| (inverse, sum)).collect();
         let mut products = backend.multiply(&work).into_iter();
         sums.iter().map(|sum| sum.and_then(|_| products.next().map(Combined))).collect()

@@ -14,11 +14,15 @@ impl Ifma {
         None
     }
 
-    pub fn check(self, _: &[Point]) -> Vec<Point> {
+    pub fn check(self, _: &[Point]) -> Vec<bool> {
         match self {}
     }
 
-    pub fn multiply(self, _: &[(Point, Point, &Digits)]) -> Vec<Point> {
+    pub fn multiples(self, _: &[Point]) -> Vec<Option<[Point; 3]>> {
+        match self {}
+    }
+
+    pub fn multiply(self, _: &[([Point; 4], &Digits)]) -> Vec<Point> {
         match self {}
     }
 

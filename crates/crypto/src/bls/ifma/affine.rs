@@ -30,6 +30,18 @@ impl Affine {
         array::from_fn(|lane| blst_p1_affine { x: x[lane], y: y[lane] })
     }
 
+    /// The sum, given the inverse of `other.x − self.x`.
+    ///
+    /// If no coordinate is above `bound` times p, none of the sum's is above `2·bound + 2` times.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn add(&self, other: &Self, inverse_run: &Fp, bound: u64) -> Self {
+        let slope = linear!(1 * other.y, -1 * self.y; + bound p).mul(inverse_run);
+        let x = linear!(1 * slope.square_lazy(), -1 * self.x, -1 * other.x; + (2 * bound) p);
+        let back = linear!(1 * self.x, -1 * x; + (2 * bound + 2) p);
+        Self { x, y: linear!(1 * slope.mul_lazy(&back), -1 * self.y; + bound p) }
+    }
+
     /// Z² times a member of G1.
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn times_z_squared(&self) -> Self {

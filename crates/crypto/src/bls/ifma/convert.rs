@@ -39,24 +39,34 @@ impl Fp {
     }
 }
 
-/// Inverts every element for three products each, and one inversion in all.
-///
-/// Returns the lanes of each that were zero. They are left as one.
+/// Each element's inverse, for three products each and one inversion in all. `None` if any is zero.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn invert_all(elements: &mut [Fp]) -> Vec<Lanes> {
-    let one = Fp::splat(&ONE);
-    let (mut zeros, mut before, mut product) = (Vec::new(), Vec::new(), one);
-    for element in elements.iter_mut() {
-        let zero = element.is_zero();
-        *element = element.select(zero, &one);
-        zeros.push(zero);
-        before.push(product);
-        product = product.mul(element);
+pub fn inverses(elements: impl DoubleEndedIterator<Item = Fp>) -> Option<impl Iterator<Item = Fp>> {
+    let (mut stack, mut product) = (Vec::with_capacity(elements.size_hint().0), Fp::splat(&ONE));
+    for element in elements.rev() {
+        stack.push((element, product));
+        product = product.mul(&element);
+    }
+    if product.is_zero() != 0 {
+        return None;
     }
     let mut inverse = Fp::load(invert_lanes(product.store()));
-    for (element, before) in elements.iter_mut().zip(&before).rev() {
-        (*element, inverse) = (inverse.mul(before), inverse.mul(element));
-    }
+    Some((0..stack.len()).rev().map(move |index| {
+        let (element, others) = &stack[index];
+        let own = inverse.mul(others);
+        inverse = inverse.mul(element);
+        own
+    }))
+}
+
+/// Inverts in place, and returns the lanes of each element that were zero. They are left as one.
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn invert_all(elements: &mut [Fp]) -> Vec<Lanes> {
+    let zeros: Vec<_> = elements.iter().map(|element| element.is_zero()).collect();
+    let nonzero = |index: usize| elements[index].select(zeros[index], &Fp::splat(&ONE));
+    let nonzero: Vec<_> = (0..elements.len()).map(nonzero).collect();
+    let inverses = inverses(nonzero.into_iter()).expect("no zero is left");
+    elements.iter_mut().zip(inverses).for_each(|(element, inverse)| *element = inverse);
     zeros
 }
 

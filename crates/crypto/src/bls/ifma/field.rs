@@ -6,11 +6,11 @@
 //!
 //! Nothing here branches on an element or uses one as an address.
 
-use std::arch::x86_64::*;
+use std::{arch::x86_64::*, hint::black_box};
 
 use super::{
     bound::Bound,
-    limbs::{Constant, MASK, MINUS_P_INVERSE, P},
+    limbs::{Constant, MASK, P},
 };
 
 /// One bit for each lane.
@@ -25,7 +25,7 @@ pub struct Fp {
 
 /// A sum whose limbs are signed and not yet carried. Use [`linear!`].
 #[derive(Clone, Copy)]
-pub struct Sum(Fp);
+pub struct Sum(pub(super) Fp);
 
 /// What [`linear!`] adds up: an element, or a product that is not yet carried.
 pub trait Term {
@@ -35,7 +35,7 @@ pub trait Term {
 /// A sum of small multiples: `linear!(3 * a, -2 * b; + 4 p)`, where 4p keeps it from being negative.
 macro_rules! linear {
     ($($coefficient:literal * $term:expr),+ $(; + $offset:tt p)?) => {
-        super::field::Sum::multiple_of_p::<{ 0 $(+ $offset)? }>()
+        super::field::Sum::multiple_of_p(0 $(+ $offset)?)
             $(.add::<$coefficient>(&$term))+
             .carry()
     };
@@ -51,6 +51,7 @@ macro_rules! unroll {
         $({ let $i: usize = $n; $body; })*
     };
 }
+pub(super) use unroll;
 
 impl Fp {
     /// The same constant in every lane.
@@ -62,77 +63,6 @@ impl Fp {
         Self { limbs, bound: Bound::at_most(1) }
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn mul(&self, other: &Self) -> Self {
-        self.mul_lazy(other).carry()
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn square(&self) -> Self {
-        self.square_lazy().carry()
-    }
-
-    /// A product that is not yet carried, since [`linear!`] will do that.
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn mul_lazy(&self, other: &Self) -> Sum {
-        let mut product = Product::new();
-        unroll!(i => {
-            product.add_row(i, self.limbs[i], other);
-            product.reduce(i);
-        });
-        product.finish(1)
-    }
-
-    /// See [`Self::mul_lazy`].
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn square_lazy(&self) -> Sum {
-        let mut product = Product::square::<0>(self);
-        unroll!(i => product.reduce(i));
-        product.finish(1)
-    }
-
-    /// `self · a + b · c`, for the price of one reduction.
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn mul_add(&self, a: &Self, b: &Self, c: &Self) -> Self {
-        let mut product = Product::new();
-        unroll!(i => {
-            product.add_row(i, self.limbs[i], a);
-            product.add_row(i, b.limbs[i], c);
-            product.reduce(i);
-        });
-        product.finish(2).carry()
-    }
-
-    /// `self · a + 8·b²`, likewise.
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn mul_add_eight_squares(&self, a: &Self, b: &Self) -> Self {
-        let mut product = Product::square::<3>(b);
-        unroll!(i => {
-            product.add_row(i, self.limbs[i], a);
-            product.reduce(i);
-        });
-        product.finish(9).carry()
-    }
-
-    /// `Σ a · b` over a few pairs, likewise.
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn dot<'a>(pairs: impl Iterator<Item = (&'a Self, &'a Self)>) -> Sum {
-        let (mut product, mut count) = (Product::new(), 0);
-        for (a, b) in pairs {
-            unroll!(i => product.add_row(i, a.limbs[i], b));
-            count += 1;
-        }
-        unroll!(i => product.reduce(i));
-        product.finish(count)
-    }
-
     /// `other` in the given lanes, and `self` in the rest.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
@@ -140,6 +70,25 @@ impl Fp {
         let mut limbs = self.limbs;
         unroll!(i => limbs[i] = _mm512_mask_blend_epi64(lanes, limbs[i], other.limbs[i]));
         Self { limbs, bound: self.bound.either(other.bound) }
+    }
+
+    /// In each lane, the candidate that the three lowest bits of `indices` name. All are read.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn look_up(candidates: [&Self; 8], indices: __m512i) -> Self {
+        let bit = |bit: u32| _mm512_movm_epi64(_mm512_test_epi64_mask(indices, splat(1 << bit)));
+        // A compiler that knew these for masks would put them on the loads, which might then skip.
+        let [ones, twos, fours] = black_box([bit(0), bit(1), bit(2)]);
+        let blend = |mask, clear, set| _mm512_ternarylogic_epi64::<0xca>(mask, set, clear);
+        let (mut limbs, mut bound) = ([_mm512_setzero_si512(); 8], candidates[0].bound);
+        unroll!(i => {
+            let limb = |n: usize| candidates[n].limbs[i];
+            let of_two = |n: usize| blend(ones, limb(n), limb(n + 1));
+            let of_four = |n: usize| blend(twos, of_two(n), of_two(n + 2));
+            limbs[i] = blend(fours, of_four(0), of_four(4));
+        });
+        unroll!(n => bound = bound.either(candidates[n].bound));
+        Self { limbs, bound }
     }
 
     /// Lane i takes the lane that `lanes[i]` names: 0 to 7 are of `self`, and 8 to 15 of `other`.
@@ -231,10 +180,10 @@ impl Fp {
 impl Sum {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn multiple_of_p<const TIMES: u64>() -> Self {
+    pub fn multiple_of_p(times: u64) -> Self {
         let mut limbs = [_mm512_setzero_si512(); 8];
-        unroll!(i => limbs[i] = splat(TIMES * P[i]));
-        Self(Fp { limbs, bound: Bound::exactly(TIMES as i64) })
+        unroll!(i => limbs[i] = splat(times.wrapping_mul(P[i])));
+        Self(Fp { limbs, bound: Bound::exactly(times as i64) })
     }
 
     #[inline]
@@ -276,87 +225,6 @@ impl<T: Term> Term for &T {
     #[inline]
     fn parts(&self) -> (&[__m512i; 8], Bound) {
         T::parts(self)
-    }
-}
-
-/// The sixteen columns of a Montgomery product.
-///
-/// They hold 2⁴¹⁶ − 1 more than the product, and the reduction fills the lower eight with ones
-/// where the textbook's leaves zeros. The upper eight come out the same. But a column can be filled
-/// with ones without a carry, so the multiple of p's lowest limb that does it is never computed.
-struct Product([__m512i; 16]);
-
-impl Product {
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn new() -> Self {
-        Self([_mm512_setzero_si512(); 16]).with_ones()
-    }
-
-    /// `a²`, shifted left by `SHIFT` bits.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn square<const SHIFT: u32>(Fp { limbs: a, .. }: &Fp) -> Self {
-        let mut square = Self([_mm512_setzero_si512(); 16]);
-        unroll!(i => {
-            // Rows up to this one have now put all their cross terms in columns 2i and 2i + 1.
-            unroll!(j => if j > i { square.add(i + j, a[i], a[j]) });
-            square.shift::<1>(2 * i);
-            square.add(2 * i, a[i], a[i]);
-            square.shift::<SHIFT>(2 * i);
-        });
-        square.with_ones()
-    }
-
-    /// Adds 2⁴¹⁶ − 1.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn with_ones(mut self) -> Self {
-        self.0[0] = _mm512_sub_epi64(self.0[0], splat(1));
-        self.0[8] = _mm512_add_epi64(self.0[8], splat(1));
-        self
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn add(&mut self, column: usize, a: __m512i, b: __m512i) {
-        self.0[column] = _mm512_madd52lo_epu64(self.0[column], a, b);
-        self.0[column + 1] = _mm512_madd52hi_epu64(self.0[column + 1], a, b);
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn add_row(&mut self, column: usize, a: __m512i, b: &Fp) {
-        unroll!(j => self.add(column + j, a, b.limbs[j]));
-    }
-
-    /// Shifts `column` and the one above it.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn shift<const BITS: u32>(&mut self, column: usize) {
-        self.0[column] = _mm512_slli_epi64::<BITS>(self.0[column]);
-        self.0[column + 1] = _mm512_slli_epi64::<BITS>(self.0[column + 1]);
-    }
-
-    /// Adds the multiple of p that sets the lower 52 bits of `column`, and carries the rest away.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn reduce(&mut self, column: usize) {
-        let (low, inverse) = (self.0[column], splat(MINUS_P_INVERSE));
-        // (low + 1) · −1/p. It may have a 53rd bit, which the multiplier ignores.
-        let factor = _mm512_madd52lo_epu64(inverse, low, inverse);
-        let high = _mm512_madd52hi_epu64(_mm512_srai_epi64::<52>(low), factor, splat(P[0]));
-        unroll!(j => if j > 0 { self.add(column + j, factor, splat(P[j])) });
-        self.0[column + 1] = _mm512_add_epi64(self.0[column + 1], high);
-    }
-
-    /// The upper columns, once the lower ones of a sum of `products` products are reduced.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn finish(&self, products: i64) -> Sum {
-        let mut limbs = [_mm512_setzero_si512(); 8];
-        unroll!(i => limbs[i] = self.0[8 + i]);
-        Sum(Fp { limbs, bound: Bound::reduced(products) })
     }
 }
 

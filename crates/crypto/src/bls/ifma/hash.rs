@@ -9,7 +9,7 @@ use blst::{blst_expand_message_xmd, blst_fp, blst_fp_from_be_bytes, blst_p1_affi
 use super::{
     affine::{Affine, store_all},
     constants::*,
-    convert::invert_all,
+    convert::inverses,
     field::{Fp, linear},
     limbs::Constant,
 };
@@ -62,13 +62,13 @@ fn hash_to_field(message: &[u8; 32]) -> [blst_fp; 2] {
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn simplified_swu(elements: &[Fp]) -> Option<Vec<Affine>> {
     let scaled: Vec<_> = elements.iter().map(|u| linear!(11 * u.square())).collect();
-    let inverses = invert(scaled.iter().map(|s| linear!(1 * s.square(), 1 * s)))?;
-    let candidate = |inverse: &Fp| {
+    let inverses = inverses(scaled.iter().map(|s| linear!(1 * s.square_lazy(), 1 * s)))?;
+    let candidate = |inverse: Fp| {
         let x = linear!(1 * inverse, 1 * Fp::splat(&ONE)).mul(&Fp::splat(&MINUS_B_OVER_A));
         let cubic = linear!(1 * x.square_lazy(), 1 * Fp::splat(&A)).mul_lazy(&x);
         (x, linear!(1 * cubic, 1 * Fp::splat(&B)))
     };
-    let (xs, yys): (Vec<_>, Vec<_>) = inverses.iter().map(candidate).unzip();
+    let (xs, yys): (Vec<_>, Vec<_>) = inverses.map(candidate).unzip();
     let roots = yys.as_chunks().0.iter().flat_map(|pair| Fp::roots(pair));
     let map = |(index, y): (usize, Fp)| {
         let (u, x) = (&elements[index], xs[index]);
@@ -86,20 +86,15 @@ fn simplified_swu(elements: &[Fp]) -> Option<Vec<Affine>> {
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn add_pairs(points: &[Affine]) -> Option<Vec<Affine>> {
     let (pairs, _) = points.as_chunks::<2>();
-    let inverses = invert(pairs.iter().map(|[a, b]| linear!(1 * b.x, -1 * a.x; + 2 p)))?;
-    let add = |([a, b], inverse): (&[Affine; 2], &Fp)| {
-        let slope = linear!(1 * b.y, -1 * a.y; + 2 p).mul(inverse);
-        let x = linear!(1 * slope.square(), -1 * a.x, -1 * b.x; + 4 p);
-        Affine { x, y: linear!(1 * slope.mul(&linear!(1 * a.x, -1 * x; + 6 p)), -1 * a.y; + 2 p) }
-    };
-    Some(pairs.iter().zip(&inverses).map(add).collect())
+    let inverses = inverses(pairs.iter().map(|[a, b]| linear!(1 * b.x, -1 * a.x; + 2 p)))?;
+    Some(pairs.iter().zip(inverses).map(|([a, b], inverse)| a.add(b, &inverse, 2)).collect())
 }
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn isogeny(points: &[Affine]) -> Option<Vec<Affine>> {
     let denominators =
         |point: &Affine| [X_DENOMINATOR, Y_DENOMINATOR].map(|p| evaluate(p, &point.x));
-    let inverses = invert(points.iter().flat_map(denominators))?;
+    let inverses: Vec<_> = inverses(points.iter().flat_map(denominators))?.collect();
     let image = |(point, inverses): (&Affine, &[Fp])| Affine {
         x: evaluate(X_NUMERATOR, &point.x).mul(&inverses[0]),
         y: evaluate(Y_NUMERATOR, &point.x).mul(&inverses[1]).mul(&point.y),
@@ -115,10 +110,4 @@ fn evaluate(polynomial: &[Constant], x: &Fp) -> Fp {
         value = linear!(1 * value.mul_lazy(x), 1 * Fp::splat(coefficient));
     }
     value
-}
-
-#[target_feature(enable = "avx512ifma,avx512dq")]
-fn invert(elements: impl Iterator<Item = Fp>) -> Option<Vec<Fp>> {
-    let mut elements: Vec<_> = elements.collect();
-    invert_all(&mut elements).iter().all(|zero| *zero == 0).then_some(elements)
 }

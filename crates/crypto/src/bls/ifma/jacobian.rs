@@ -2,6 +2,8 @@
 //!
 //! The addition is incomplete. Given equal or opposite points it makes Z zero, and Z then stays
 //! zero through every later step. So a result is either right or comes out as infinity.
+//!
+//! The products are in an order in which few wait for the one just before.
 
 use super::{
     affine::Affine,
@@ -9,9 +11,9 @@ use super::{
     convert::invert_all,
     field::{Fp, linear},
 };
-use crate::bls::curve::Z;
+use crate::bls::{curve::Z, recode::A};
 
-/// X is at most 18p, Y at most 2p and Z at most 4p.
+/// After any step X is at most 18p, Y at most 2p and Z at most 4p.
 #[derive(Clone, Copy)]
 pub struct Jacobian {
     pub x: Fp,
@@ -27,44 +29,48 @@ impl Jacobian {
 
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn double(&self) -> Self {
-        let yy = self.y.square();
-        let slope = linear!(3 * self.x.square_lazy());
-        let xyy = self.x.mul_lazy(&yy);
-        let x = linear!(1 * slope.square_lazy(), -8 * xyy; + 16 p);
+        let (xx, yy) = (self.x.square_lazy(), self.y.square_lazy());
+        let slope = linear!(3 * xx);
+        let (slope2, yy) = (slope.square_lazy(), yy.carry());
+        let (xyy, yz) = (self.x.mul_lazy(&yy), self.y.mul_lazy(&self.z));
+        let x = linear!(1 * slope2, -8 * xyy; + 16 p);
         // Y and Z are both the textbook's negated. That is the same point, and Y is then a sum.
-        let z = linear!(-2 * self.y.mul_lazy(&self.z); + 4 p);
         let y = slope.mul_add_eight_squares(&linear!(1 * x, -4 * xyy; + 8 p), &yy);
+        let z = linear!(-2 * yz; + 4 p);
         Self { x, y, z }
     }
 
     /// `other` must not be infinity in a lane whose result matters: (0, 0) would pass for a point.
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn add(&self, other: &Affine) -> Self {
-        let zz = self.z.square();
+        let (zz, yz) = (self.z.square(), other.y.mul(&self.z));
         let run = linear!(1 * other.x.mul_lazy(&zz), -1 * self.x; + 18 p);
-        let rise = linear!(1 * other.y.mul_lazy(&zz.mul(&self.z)), -1 * self.y; + 2 p);
-        let run2 = run.square();
+        let rise = linear!(1 * yz.mul_lazy(&zz), -1 * self.y; + 2 p);
+        let (run2, rise2) = (run.square(), rise.square_lazy());
         let (run3, scaled_x) = (run2.mul(&run), run2.mul_lazy(&self.x));
-        let x = linear!(1 * rise.square_lazy(), -1 * run3, -2 * scaled_x; + 6 p);
         // Negated as in `double`.
         let z = linear!(-1 * self.z.mul_lazy(&run); + 2 p);
+        let x = linear!(1 * rise2, -1 * run3, -2 * scaled_x; + 6 p);
         let y = rise.mul_add(&linear!(1 * x, -1 * scaled_x; + 2 p), &self.y, &run3);
         Self { x, y, z }
     }
 
-    /// Multiplies by the curve's parameter, which is public.
+    /// Z times the point, and A times it, which is on the way there. Both are public.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn times_z(&self) -> Self {
+    pub fn times_a_and_z(&self) -> [Self; 2] {
         // (X, Y) is a point of the curve y² = x³ + 4·Z⁶, and the formulas never use that constant.
         let base = Affine { x: self.x, y: self.y };
-        let mut multiple = Self::new(&base);
+        let (mut multiple, mut times_a) = (Self::new(&base), *self);
         for bit in (0..Z.ilog2()).rev() {
             multiple = multiple.double();
             if Z >> bit & 1 == 1 {
                 multiple = multiple.add(&base);
             }
+            if Z >> bit == A {
+                times_a = multiple;
+            }
         }
-        Self { z: multiple.z.mul(&self.z), ..multiple }
+        [times_a, multiple].map(|multiple| Self { z: multiple.z.mul(&self.z), ..multiple })
     }
 }
 

@@ -1,9 +1,9 @@
 //! Curve arithmetic on eight field elements at once, with the 52-bit multiplier of AVX-512 IFMA.
 //!
 //! It takes and returns blst's affine points, and every result is the one that blst would give.
-//! Read `field.rs` first, then `jacobian.rs` and `projective.rs`, then the four algorithms:
-//! `subgroup.rs`, `multiply.rs`, `sums.rs` and `hash.rs`. The pairing stands apart, in `fp12.rs`,
-//! `lines.rs` and `pairing.rs`.
+//! Read `field.rs` and `product.rs` first, then `jacobian.rs` and `projective.rs`, then the four
+//! algorithms: `subgroup.rs`, `multiply.rs`, `sums.rs` and `hash.rs`. The pairing stands apart, in
+//! `fp12.rs`, `lines.rs` and `pairing.rs`.
 
 #![allow(unsafe_code)]
 
@@ -19,6 +19,7 @@ mod limbs;
 mod lines;
 mod multiply;
 mod pairing;
+mod product;
 mod projective;
 mod subgroup;
 mod sums;
@@ -41,18 +42,21 @@ impl Ifma {
         present.then_some(Self(()))
     }
 
-    /// Z times each point that is in G1, and infinity for each that is not.
-    pub fn check(self, points: &[blst_p1_affine]) -> Vec<blst_p1_affine> {
+    /// Whether each point is in G1 and is not infinity.
+    pub fn check(self, points: &[blst_p1_affine]) -> Vec<bool> {
         // SAFETY: `self` exists.
         unsafe { subgroup::check(points) }
     }
 
-    /// Multiplies in constant time, given each point of G1 and what `check` returned for it.
+    /// For each point that passes that check, three multiples that were made on the way.
+    pub fn multiples(self, points: &[blst_p1_affine]) -> Vec<Option<[blst_p1_affine; 3]>> {
+        // SAFETY: `self` exists.
+        unsafe { subgroup::multiples(points) }
+    }
+
+    /// Multiplies in constant time, given each point of G1 followed by its `multiples`.
     /// Infinity means that this product must be made some other way.
-    pub fn multiply(
-        self,
-        items: &[(blst_p1_affine, blst_p1_affine, &Digits)],
-    ) -> Vec<blst_p1_affine> {
+    pub fn multiply(self, items: &[([blst_p1_affine; 4], &Digits)]) -> Vec<blst_p1_affine> {
         // SAFETY: `self` exists.
         unsafe { multiply::multiply(items) }
     }

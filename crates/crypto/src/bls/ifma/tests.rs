@@ -20,6 +20,7 @@ use crate::bls::{
     column::Column,
     curve::{CurvePoint, G1, G2, Scalar, Z},
     defect::{Defect, Prepared},
+    recode::{A, Digits},
 };
 
 const BLST: Backend = Backend(None);
@@ -171,13 +172,14 @@ fn the_field_agrees_with_blst() {
 #[test]
 fn the_subgroup_check_agrees_with_blst() {
     repeat(|ifma, rng| {
-        let len = 200 + rng.next_u32() as usize % 8;
+        let len = 260 + rng.next_u32() as usize % 8;
         let points: Vec<_> = awkward_points(rng, len).into_iter().map(Some).chain([None]).collect();
         let verdicts = |backend: Backend| -> Vec<_> {
             backend.check(&points).iter().map(|checked| checked.map(|c| c.point.encode())).collect()
         };
         assert_eq!(verdicts(Backend(Some(ifma))), verdicts(BLST));
-        assert!((50..170).contains(&verdicts(BLST).iter().flatten().count()));
+        assert!(Backend(Some(ifma)).members(&points) == BLST.members(&points));
+        assert!((70..220).contains(&verdicts(BLST).iter().flatten().count()));
     });
 }
 
@@ -187,10 +189,13 @@ fn products_agree_with_blst_for_edge_and_random_keys() {
         let number = |n: u64| Scalar::reduce_nonzero(&n.to_be_bytes());
         let mut scalars: Vec<_> = (0..100).map(|_| Scalar::random(rng)).collect();
         // In base Z, with each part at an edge.
-        for _ in 0..60 {
-            let mut part = || [1, 2, 3, 1 << 63, Z - 2, Z - 1, Z][rng.next_u32() as usize % 7];
-            let parts = (0..part() % 4).map(|_| number(part()));
-            let scalar = parts.fold(number(1), |sum, part| sum.mul_add(&number(Z), &part));
+        let edges = [1, 2, 3, A / 2 - 1, A / 2, A - 1, A, A + 1, 2 * A - 1, 1 << 63];
+        let edges = [&edges[..], &[(A << 32) - A / 2, (A << 32) + 1, Z - 2, Z - 1, Z]].concat();
+        for _ in 0..400 {
+            let mut part = || edges[rng.next_u32() as usize % edges.len()];
+            let parts = [(); 4].map(|()| number(part()));
+            let parts = parts[rng.next_u32() as usize % 4..].iter().cloned();
+            let scalar = parts.reduce(|sum, part| sum.mul_add(&number(Z), &part)).unwrap();
             scalars.extend([scalar.negate(), scalar]);
         }
         let multipliers: Vec<Multiplier> = scalars.into_iter().map(Into::into).collect();
@@ -209,10 +214,9 @@ fn products_agree_with_blst_for_edge_and_random_keys() {
 fn random_keys_meet_no_exceptional_addition() {
     repeat(|ifma, rng| {
         let point = G1::hash(&bytes(rng)).widen().0;
-        let times_z = ifma.check(&[point])[0];
-        let digits: Vec<_> =
-            (0..200).map(|_| crate::bls::recode::Digits::new(&Scalar::random(rng))).collect();
-        let items: Vec<_> = digits.iter().map(|digits| (point, times_z, digits)).collect();
+        let [a, b, c] = ifma.multiples(&[point])[0].unwrap();
+        let digits: Vec<_> = (0..200).map(|_| Digits::new(&Scalar::random(rng))).collect();
+        let items: Vec<_> = digits.iter().map(|digits| ([point, a, b, c], digits)).collect();
         assert!(
             ifma.multiply(&items).into_iter().all(|product| !CurvePoint(product).is_infinity())
         );
