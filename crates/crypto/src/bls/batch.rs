@@ -205,7 +205,9 @@ impl<'a> Batch<'a> {
         let [messages, signatures] = M::columns(backend, &messages, signatures);
         // The caller's generator may cost a system call for each draw.
         let mut rng = ChaCha20Rng::from_rng(rng);
-        let weights: Vec<_> = indices.iter().map(|_| rng.next_u64().max(1)).collect();
+        // All zeros mean nothing to blst, and all ones to IFMA.
+        let weights: Vec<_> =
+            indices.iter().map(|_| rng.next_u64().clamp(1, u64::MAX - 1)).collect();
 
         let mut ranges: Vec<Range<usize>> = Vec::new();
         for same_key in indices.chunk_by(|a, b| key_of(a) == key_of(b)) {

@@ -57,7 +57,8 @@ impl Column {
 
     /// `Σ weight · point` over each range of rows. `weights` has one for every row.
     ///
-    /// On blst every sum is Z + 1 times that, on both sides alike, which changes no verdict.
+    /// Each back end has its own way to turn 64 bits into one of 2⁶⁴ multipliers, and blst's are all
+    /// times Z + 1. That is the same on both sides of a batch, so it changes no verdict.
     pub fn vartime_sums(&self, ranges: &[Range<usize>], weights: &[u64]) -> Vec<CurvePoint> {
         let by_blst = |points: &[G1]| -> Vec<CurvePoint> {
             let sum = |rows: &Range<usize>| {

@@ -1,9 +1,9 @@
 //! Curve arithmetic on eight field elements at once, with the 52-bit multiplier of AVX-512 IFMA.
 //!
-//! It takes and returns blst's affine points, and every result is the one that blst would give.
-//! Read `field.rs` and `product.rs` first, then `jacobian.rs` and `projective.rs`, then the four
-//! algorithms: `subgroup.rs`, `multiply.rs`, `sums.rs` and `hash.rs`. The pairing stands apart, in
-//! `fp12.rs`, `lines.rs` and `pairing.rs`.
+//! It takes and returns blst's affine points, and every verdict is the one that blst would give.
+//! Read `field.rs` and `product.rs` first, then `jacobian.rs` and `projective.rs`, then the
+//! algorithms: `subgroup.rs`, `multiply.rs`, `sums.rs`, `weighted.rs` and `hash.rs`. The pairing
+//! stands apart, in `fp12.rs`, `lines.rs` and `pairing.rs`.
 
 #![allow(unsafe_code)]
 
@@ -25,6 +25,7 @@ mod subgroup;
 mod sums;
 #[cfg(test)]
 mod tests;
+mod weighted;
 
 use blst::{blst_fp12, blst_p1_affine, blst_p2_affine};
 pub use lines::Lines;
@@ -61,13 +62,13 @@ impl Ifma {
         unsafe { multiply::multiply(items) }
     }
 
-    /// `Σ weight · point` for each strand.
+    /// `Σ weight · point` for each strand, where each `u64` stands for a weight of its own.
     pub fn vartime_weighted_sums(
         self,
         strands: &[(&[blst_p1_affine], &[u64])],
     ) -> Vec<blst_p1_affine> {
         // SAFETY: `self` exists.
-        unsafe { sums::weighted(strands) }
+        unsafe { weighted::sums(strands) }
     }
 
     /// `Σ coefficient · point` for each row of `coefficients.len()` points.

@@ -5,17 +5,17 @@
 
 use super::{
     affine::Affine,
-    constants::ONE,
+    constants::{BETA, ONE},
     convert::invert_all,
     field::{Fp, Lanes, linear},
 };
 
-/// Each coordinate is at most 2p.
+/// X is at most 4p, and Y and Z at most 2p.
 #[derive(Clone, Copy)]
 pub struct Projective {
-    x: Fp,
-    y: Fp,
-    z: Fp,
+    pub x: Fp,
+    pub y: Fp,
+    pub z: Fp,
 }
 
 impl Projective {
@@ -63,6 +63,14 @@ impl Projective {
             y: more.mul_add(&less, &xx3, &xz12),
             z: yz.mul_add(&more, &xx3, &xy),
         }
+    }
+
+    /// β·X and β²·X, which with Y and Z make ω and ω² times the point.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn turned_x(&self) -> [Fp; 2] {
+        let once = self.x.mul(&Fp::splat(&BETA));
+        [once, linear!(-1 * once, -1 * self.x; + 4 p)]
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 //!
 //! `HARBORMINT_FUZZ_ROUNDS=N` makes the random ones run N times as long, from a new seed.
 
-use std::{array, env};
+use std::{array, collections::BTreeSet, env, ops::Range};
 
 use blst::*;
 use rand_chacha::ChaCha20Rng;
@@ -223,23 +223,47 @@ fn random_keys_meet_no_exceptional_addition() {
     });
 }
 
+/// The a and b of each digit a + b·ω of `weighted.rs`.
+#[rustfmt::skip]
+const WEIGHT_DIGITS: [[i128; 2]; 16] = [
+    [1, 0], [0, 1], [-1, -1], [1, -1], [1, 2], [-2, -1], [2, 0], [0, 2], [-2, -2],
+    [-1, 0], [0, -1], [1, 1], [-1, 1], [-1, -2], [2, 1], [0, 0],
+];
+
+/// In G1, ω is −Z².
+fn times_weight(member: CurvePoint, weight: u64) -> CurvePoint {
+    let digit = |place: u64| WEIGHT_DIGITS[(weight >> (4 * place) & 15) as usize];
+    let parts = [0, 1].map(|part| (0..16).map(|place| digit(place)[part] << (2 * place)).sum());
+    CurvePoint::vartime_sum(&[member, times(times(member, Z.into()), -i128::from(Z))], &parts)
+}
+
+#[test]
+fn no_two_digits_of_a_weight_are_equal_modulo_four() {
+    assert_eq!(BTreeSet::from(WEIGHT_DIGITS.map(|digit| digit.map(|part| part & 3))).len(), 16);
+}
+
 #[test]
 fn sums_of_awkward_points_agree_with_blst() {
     repeat(|ifma, rng| {
         let points = awkward_points(rng, 420);
-        let edges = [0, 1, 7, 8, u64::MAX, 0x8888_8888_8888_8888, 0x7777_7777_7777_7778];
+        let edges = [0, 1, 7, 8, u64::MAX, 0x8888_8888_8888_8888, 0xfedc_ba98_7654_3210];
         let weight = |_| *edges.get(rng.next_u32() as usize % 14).unwrap_or(&rng.next_u64());
         let weights: Vec<_> = (0..points.len()).map(weight).collect();
+        let weighted: Vec<_> = (BLST.clear_cofactors(&points).iter().zip(&weights))
+            .map(|(point, weight)| times_weight(point.widen(), *weight))
+            .collect();
         let cut = 10 + rng.next_u32() as usize % 400;
         for ranges in
             [&[0..0, 0..1, 1..10, 10..cut, cut..420][..], &[cut..cut + 3, 0..0], &[0..0, 5..5]]
         {
-            let sums =
-                |backend| Column::points(backend, points.clone()).vartime_sums(ranges, &weights);
-            let cleared = BLST.clear_cofactors(&sums(Backend(Some(ifma))));
-            assert!(cleared == Vec::from_iter(sums(BLST).into_iter().map(G1::trust)));
+            let sums = Column::Points(ifma, points.clone()).vartime_sums(ranges, &weights);
+            let expected = |rows: &Range<usize>| CurvePoint::sum(weighted[rows.clone()].to_vec());
+            let expected: Vec<_> = ranges.iter().map(expected).map(G1::trust).collect();
+            assert!(BLST.clear_cofactors(&sums) == expected);
         }
-        for coefficients in [&[1, 1][..], &[1, -1], &[5, -10, 10, -5, 1], &[0, 3, i128::MAX]] {
+        for coefficients in
+            [&[1, 1][..], &[1, -1], &[5, -10, 10, -5, 1], &[0, 3, i128::MAX], &[0, 0]]
+        {
             let sums = |backend: Backend| -> Vec<_> {
                 backend
                     .vartime_row_sums(&points[..90], coefficients)
