@@ -231,12 +231,7 @@ impl<E: Runtime> Files<E> {
         let mut outline = Outline::default();
         outline.extend(&bytes);
         let reference = outline.reference();
-        let file = self.file(reference.hash);
-        {
-            let mut unclaimed = self.0.unclaimed.lock();
-            unclaimed.retain(|hash| *hash != file.hash);
-            unclaimed.push(file.hash);
-        }
+        let file = self.spare(reference.hash);
 
         // A sound copy must stay: a checkpoint may name it, and we may crash while replacing it.
         let mut disk = file.disk.lock().await;
@@ -252,6 +247,11 @@ impl<E: Runtime> Files<E> {
         Ok(reference)
     }
 
+    /// Whether a file that was written before is still sound. If so, it counts as written again.
+    pub(crate) fn reuse(&self, hash: Hash) -> bool {
+        self.is_sound(&self.spare(hash))
+    }
+
     /// Records damage, and returns the error that tells of it.
     pub(crate) fn report_damage(&self, reference: SegmentRef) -> Error {
         let files = self.0.files.lock();
@@ -264,6 +264,15 @@ impl<E: Runtime> Files<E> {
             is_news
         });
         Error::Damaged(vec![reference])
+    }
+
+    /// Keeps [`Files::retain`] from a file until it is told of this one or a later one.
+    fn spare(&self, hash: Hash) -> Arc<File<E::Blob>> {
+        let file = self.file(hash);
+        let mut unclaimed = self.0.unclaimed.lock();
+        unclaimed.retain(|other| *other != hash);
+        unclaimed.push(hash);
+        file
     }
 
     async fn check_locked(

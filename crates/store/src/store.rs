@@ -22,6 +22,8 @@ pub struct Store<E: Runtime> {
     files: Files<E>,
     salt: RandomState,
     tail: Tail,
+    /// How many of the tail's entries the newest snapshot has.
+    saved_entries: u64,
     sealed: Arc<Mutex<Sealed<E::Blob>>>,
     /// The newest snapshot. Each waits for the one before, so only one at a time alters `sealed`.
     snapshot: Shared<BoxFuture<'static, Result<Manifest, Error>>>,
@@ -51,6 +53,7 @@ impl<E: Runtime> Store<E> {
         let mut store = Self {
             files,
             tail: Tail::new(&salt),
+            saved_entries: 0,
             salt,
             sealed: Arc::new(Mutex::new(sealed)),
             snapshot: future::ok(Manifest::default()).boxed().shared(),
@@ -85,6 +88,7 @@ impl<E: Runtime> Store<E> {
         let mut sealed = self.sealed.lock();
         sealed.index = index;
         sealed.segments.extend(new_files);
+        self.saved_entries = tail.entries();
         self.tail = tail;
         self.snapshot = future::ok(manifest.clone()).boxed().shared();
         Ok(())
@@ -145,13 +149,19 @@ impl<E: Runtime> Store<E> {
         seal: bool,
     ) -> impl Future<Output = Result<Manifest, Error>> + Send + use<E> {
         let frozen = self.tail.freeze();
+        let is_unchanged = !seal && self.tail.entries() == self.saved_entries;
         if seal && !frozen.is_empty() {
             let tail = mem::replace(&mut self.tail, Tail::new(&self.salt));
             self.sealed.lock().sealing.push_back(tail);
         }
+        self.saved_entries = self.tail.entries();
         let (previous, sealed) = (self.snapshot.clone(), self.sealed.clone());
         let snapshot = self.files.offload(move |files| async move {
-            let mut segments = previous.await?.segments;
+            let Manifest { mut segments, tail } = previous.await?;
+            // Whoever ends epochs with requests that change nothing must not cost us the disk's time.
+            if is_unchanged && tail.is_some_and(|tail| files.reuse(tail.hash)) {
+                return Ok(Manifest { segments, tail });
+            }
             if frozen.is_empty() {
                 return Ok(Manifest { segments, tail: None });
             }

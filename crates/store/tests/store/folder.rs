@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Runner as _, Storage, Supervisor};
+use commonware_utils::probability;
 use harbormint_store::{Error, Files, Manifest, PARTITION, SegmentRef};
 
 use crate::{assert_holds, build, insert, key, open};
@@ -66,6 +67,22 @@ fn retain_removes_old_tails_but_no_segment_in_use_or_snapshot_on_its_way() {
         files.retain(&[]).await.unwrap();
         assert_folder(&context, &[segment]).await;
         assert_holds(&store, 40).await;
+    });
+}
+
+#[test]
+fn a_tail_that_has_not_changed_costs_no_write_or_sync() {
+    Runner::default().start(|context| async move {
+        let files = Files::open(context.child("files")).await.unwrap();
+        let mut store = open(&context, &files, &Manifest::default()).await.unwrap();
+        insert(&mut store, 0..10);
+        let manifest = store.snapshot(false).await.unwrap();
+
+        context.storage_fault_config().write().sync_rate = Some(probability!(1.0));
+        insert(&mut store, 0..10);
+        assert_eq!(store.snapshot(false).await.unwrap(), manifest);
+        insert(&mut store, 10..11);
+        assert!(store.snapshot(false).await.is_err());
     });
 }
 
