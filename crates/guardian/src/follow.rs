@@ -33,6 +33,8 @@ struct Follower<E: Runtime, S: Sender> {
     voting_from: Option<u64>,
     /// Since when a certified checkpoint has been ahead, and no block has come.
     stuck_since: Option<SystemTime>,
+    /// The height of a checkpoint that was several epochs ahead, and when the blocks must reach it.
+    chase: Option<(u64, SystemTime)>,
 }
 
 /// How far the state goes. All of it follows from the blocks, so epochs end alike everywhere.
@@ -59,6 +61,7 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
         replayed: false,
         voting_from: None,
         stuck_since: None,
+        chase: None,
     };
     let mut tick = pin!(guardian.context.sleep(FOLLOW_INTERVAL));
     loop {
@@ -147,9 +150,14 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         };
         let position = self.guardian.monitor.read(|status| status.mark.position);
         let now = self.guardian.context.current();
+        self.chase.take_if(|(height, _)| *height <= self.place.height);
+        // Epochs may be so short that a jump itself takes several, so they alone are no reason.
+        if newest.epoch >= self.place.epoch + JUMP_EPOCHS_MIN {
+            self.chase.get_or_insert((newest.height, now + JUMP_PATIENCE));
+        }
         self.ordering.borrow().needs_jump
             || newest.position.0.saturating_sub(position.0) >= JUMP_POSITIONS_MIN
-            || newest.epoch >= self.place.epoch + JUMP_EPOCHS_MIN
+            || self.chase.is_some_and(|(_, deadline)| now >= deadline)
             || now >= *self.stuck_since.get_or_insert(now) + JUMP_PATIENCE
     }
 

@@ -129,20 +129,30 @@ pub const UNPAID_MAX: usize = 10_000;
 pub const NEWS_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a guardian asks itself whether it is behind.
 pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
-/// Recent checkpoints of which votes and endorsements are remembered.
+/// Recent checkpoints of which votes are remembered.
 pub const CHECKPOINTS_REMEMBERED_MAX: usize = 4;
+/// Endorsements that are remembered, for a guardian that reaches their epochs late.
+pub const ENDORSEMENTS_REMEMBERED_MAX: usize = 256;
 /// Certified checkpoints kept on disk, with their files and the blocks after them.
 pub const CHECKPOINTS_KEPT: usize = 2;
+/// What lies ahead of a peer is kept too, until it has been silent for this long,
+pub const HOLD_PATIENCE: Duration = Duration::from_secs(2);
+/// or until all blocks and older tails come to this much, which is looked at once an epoch,
+pub const HELD_DISK_BYTES_MAX: u64 = 2 << 30;
+/// or until there are this many blocks, since each takes memory.
+pub const HELD_BLOCKS_MAX: u64 = 1 << 16;
+/// The checkpoints themselves are kept in memory. Beyond this, the oldest makes way.
+pub const HELD_MEMORY_BYTES_MAX: usize = 64 << 20;
 /// A checkpoint travels in parts of this size.
 pub const CHECKPOINT_PART_BYTES: usize = 256 << 10;
 /// A checkpoint this many changes ahead is fetched,
 pub const JUMP_POSITIONS_MIN: u64 = 50_000;
-/// or this many epochs, since blocks of repeated requests take time and change nothing.
-pub const JUMP_EPOCHS_MIN: u64 = 4;
-/// A nearer one is reached through the blocks, unless no block comes for this long.
+/// A nearer one is reached through the blocks, unless no block comes for this long,
 pub const JUMP_PATIENCE: Duration = Duration::from_secs(2);
-/// How long a fetch goes on once a newer checkpoint is known.
-pub const SUPERSEDED_PATIENCE: Duration = Duration::from_secs(10);
+/// or it is this many epochs ahead and not reached in that time. Repeated requests change nothing.
+pub const JUMP_EPOCHS_MIN: u64 = 4;
+/// How long a fetch goes on once a newer checkpoint is known. It doubles each time that it runs out.
+pub const SUPERSEDED_PATIENCE: Duration = Duration::from_secs(1);
 /// A guardian goes live when it is at most this many blocks behind its peers.
 pub const LIVE_LAG_BLOCKS_MAX: u64 = 8;
 /// How fast segments are read back to find rot: 300 million notes in about an hour.

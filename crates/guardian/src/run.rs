@@ -29,6 +29,7 @@ use crate::{
     checkpoint::{
         catch_up::{self, CatchUp},
         notary,
+        offers::Offers,
         shelf::{self, Shelf},
         wire,
     },
@@ -182,8 +183,9 @@ pub async fn run_on<E: Runtime>(
     let config = transfer::Config { peers, donate_bytes_per_s: setup.donate_bytes_per_s };
     let fetcher =
         transfer::start(context.child("transfer"), files.clone(), config, channels.transfer);
-    let shelf =
-        Arc::new(AsyncMutex::new(Shelf { kept, files: files.clone(), ordering: ordering.clone() }));
+    let offers = Arc::new(Mutex::new(Offers::new(federation.n(), &kept)));
+    let shelf = Shelf { kept, files: files.clone(), ordering: ordering.clone(), offers };
+    let shelf = Arc::new(AsyncMutex::new(shelf));
     let (desk, notary) =
         notary::open(guardian.clone(), roster, shelf.clone(), channels.checkpoints).await;
     let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };

@@ -61,6 +61,17 @@ pub struct Status {
     pub finalized_height: u64,
     /// Peers no longer hold the next block that we need. Only [`Handle::jump`] helps.
     pub needs_jump: bool,
+    /// The blocks that have not been pruned.
+    pub kept: Extent,
+}
+
+/// The size of a run of blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Extent {
+    /// How many there are.
+    pub blocks: u64,
+    /// How much of the log they span.
+    pub bytes: u64,
 }
 
 /// Whether a guardian can trust its disk to remember its votes.

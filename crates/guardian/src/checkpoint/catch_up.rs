@@ -19,7 +19,7 @@ use super::{Certified, Checkpoint, notary::Desk, shelf::Shelf};
 use crate::{
     Error, Phase, Runtime,
     guardian::Guardian,
-    limits::{CHECKPOINTS_KEPT, NEWS_INTERVAL, SUPERSEDED_PATIENCE},
+    limits::{NEWS_INTERVAL, SUPERSEDED_PATIENCE},
 };
 
 pub(crate) struct CatchUp<E: Runtime, S: Sender> {
@@ -47,6 +47,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
     /// Moves to `target`, or else to the newest certified checkpoint.
     pub async fn run(&self, mut target: Option<Certified>) -> Result<Checkpoint, Error> {
         let mut shelf = self.shelf.lock().await;
+        let mut patience = SUPERSEDED_PATIENCE;
         let certified = loop {
             let endorsement = match &target {
                 Some(target) => target.endorsement.clone(),
@@ -62,7 +63,11 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
             };
             let certified = select! {
                 certified = fetch => certified?,
-                () = self.superseded(epoch) => continue,
+                () = self.superseded(epoch, patience) => {
+                    tracing::debug!(epoch, "giving up on a checkpoint for a newer one");
+                    patience *= 2;
+                    continue;
+                },
             };
             if self.install(&certified.checkpoint).await? {
                 break certified;
@@ -118,20 +123,16 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         Ok(())
     }
 
-    /// Returns when the peers may have dropped the tail of `epoch`. What has been fetched by then
-    /// is not lost, since every later checkpoint has the same segments and more.
-    async fn superseded(&self, epoch: u64) {
-        let mut waited = Duration::ZERO;
-        loop {
-            let ahead = self.desk.newest().map_or(0, |n| n.heading.epoch.saturating_sub(epoch));
-            if ahead >= CHECKPOINTS_KEPT as u64 || waited >= SUPERSEDED_PATIENCE {
-                return;
-            }
+    /// Returns once a later checkpoint has been known for `patience`, since the peers may have
+    /// dropped this one before they heard from us. Fetched segments are in every later one too.
+    ///
+    /// Only time counts here, and never how many epochs have ended: a cheat can hurry those. Starting
+    /// over forgets which donors have failed, so each try must be allowed longer than the last.
+    async fn superseded(&self, epoch: u64, patience: Duration) {
+        while self.desk.newest().is_none_or(|newest| newest.heading.epoch <= epoch) {
             self.guardian.context.sleep(NEWS_INTERVAL).await;
-            if ahead > 0 {
-                waited += NEWS_INTERVAL;
-            }
         }
+        self.guardian.context.sleep(patience).await;
     }
 }
 

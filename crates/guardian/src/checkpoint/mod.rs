@@ -1,11 +1,13 @@
 //! Checkpoints: the whole state at the end of an epoch, named by hash and signed by t guardians.
 //!
-//! `notary.rs` gathers the signatures, `shelf.rs` keeps the result and prunes behind it, and
-//! `catch_up.rs` turns another guardian's checkpoint into this one's state.
+//! `notary.rs` gathers the signatures, `shelf.rs` keeps the result and prunes behind it,
+//! `offers.rs` holds back what peers still need, and `catch_up.rs` turns another guardian's
+//! checkpoint into this one's state.
 
 pub(crate) mod catch_up;
 mod download;
 pub(crate) mod notary;
+pub(crate) mod offers;
 pub(crate) mod shelf;
 pub mod wire;
 

@@ -7,23 +7,28 @@ use std::{collections::VecDeque, convert::Infallible, pin::pin, sync::Arc};
 use commonware_macros::select;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_utils::sync::Mutex;
-use futures::{StreamExt, future::BoxFuture, stream};
+use futures::{
+    StreamExt,
+    future::{self, BoxFuture},
+    stream,
+};
 use harbormint_crypto::ed25519::Signature;
 use harbormint_ordering::Role;
-use harbormint_protocol::{Digest, GuardianId, decode, encode};
+use harbormint_protocol::{GuardianId, decode};
 use harbormint_transport::keys::PeerKey;
 use tokio::sync::{Mutex as AsyncMutex, mpsc, watch};
 
 use super::{
     Certified, Checkpoint, Endorsement, Heading,
     download::Download,
+    offers::Offers,
     shelf::Shelf,
     wire::{Message, News},
 };
 use crate::{
     Error, Runtime,
     guardian::Guardian,
-    limits::{CHECKPOINT_PART_BYTES, CHECKPOINTS_REMEMBERED_MAX, NEWS_INTERVAL},
+    limits::{CHECKPOINTS_REMEMBERED_MAX, ENDORSEMENTS_REMEMBERED_MAX, NEWS_INTERVAL},
 };
 
 /// A checkpoint of our own, ready once its files are fsynced.
@@ -40,15 +45,15 @@ pub(crate) struct Notary<E: Runtime, S> {
     guardian: Arc<Guardian<E>>,
     roster: Vec<PeerKey>,
     sender: S,
-    shelf: Arc<AsyncMutex<Shelf<E>>>,
+    /// The newest of our own checkpoints that is endorsed, on its way to the shelf.
+    endorsed: watch::Sender<Option<Certified>>,
     ordering: watch::Receiver<harbormint_ordering::Status>,
     hearsay: Arc<Mutex<Hearsay>>,
-    /// Our own checkpoints that are not on the shelf yet, oldest first.
+    /// Our own checkpoints that are not endorsed yet, oldest first.
     own: VecDeque<(Heading, Checkpoint)>,
     /// Each guardian's latest good signatures, ours too.
     votes: Vec<Vec<(Heading, Signature)>>,
-    /// The bytes of the checkpoints on the shelf, ours or fetched, for peers that are catching up.
-    offered: Vec<(Digest, Vec<u8>)>,
+    offers: Arc<Mutex<Offers>>,
     download: Option<Download>,
 }
 
@@ -88,30 +93,45 @@ pub(crate) async fn open<E: Runtime, S: Sender<PublicKey = PeerKey>>(
     shelf: Arc<AsyncMutex<Shelf<E>>>,
     (sender, receiver): (S, impl Receiver<PublicKey = PeerKey>),
 ) -> (Desk, impl Future<Output = Result<Infallible, Error>>) {
-    let (kept, ordering) = {
+    let (kept, ordering, offers) = {
         let shelf = shelf.lock().await;
-        (shelf.kept.clone(), shelf.ordering.status())
+        (shelf.kept.clone(), shelf.ordering.status(), shelf.offers.clone())
     };
     let endorsements = kept.iter().map(|kept| kept.endorsement.clone()).collect();
     let hearsay = Arc::new(Mutex::new(Hearsay { heights: vec![None; roster.len()], endorsements }));
     let (snapshots, snapshots_queued) = mpsc::channel(CHECKPOINTS_REMEMBERED_MAX);
     let (downloads, downloads_queued) = mpsc::channel(1);
+    let (endorsed, to_shelve) = watch::channel(None);
     let notary = Notary {
-        guardian,
+        guardian: guardian.clone(),
         votes: vec![Vec::new(); roster.len()],
         roster,
         sender,
-        shelf,
+        endorsed,
         ordering,
         hearsay: hearsay.clone(),
         own: VecDeque::new(),
-        offered: offer(&kept),
+        offers,
         download: None,
     };
-    (
-        Desk { snapshots, downloads, hearsay },
-        notary.run(receiver, snapshots_queued, downloads_queued),
-    )
+    let notary = notary.run(receiver, snapshots_queued, downloads_queued);
+    let task = async { Ok(future::try_join(notary, shelve(guardian, shelf, to_shelve)).await?.0) };
+    (Desk { snapshots, downloads, hearsay }, task)
+}
+
+/// A slow disk skips checkpoints here, and holds up neither the notary nor the blocks.
+async fn shelve<E: Runtime>(
+    guardian: Arc<Guardian<E>>,
+    shelf: Arc<AsyncMutex<Shelf<E>>>,
+    mut endorsed: watch::Receiver<Option<Certified>>,
+) -> Result<Infallible, Error> {
+    loop {
+        endorsed.changed().await.map_err(|_| Error::Stopped)?;
+        // A catch-up holds the shelf, so that the files which it fetches are not swept away.
+        let mut shelf = shelf.lock().await;
+        let newest = endorsed.borrow_and_update().clone().expect("only checkpoints are sent");
+        shelf.keep(&guardian, newest).await?;
+    }
 }
 
 impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
@@ -143,14 +163,14 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
                     }
                 },
             }
-            self.shelve().await?;
-            self.renew_offer();
+            self.pass_on()?;
         }
     }
 
     fn add_own(&mut self, checkpoint: Checkpoint) {
         let heading = checkpoint.heading();
-        remember(&mut self.own, (heading, checkpoint));
+        self.offers.lock().add(&checkpoint);
+        remember(&mut self.own, (heading, checkpoint), CHECKPOINTS_REMEMBERED_MAX);
         self.tell();
     }
 
@@ -181,7 +201,8 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
         match message {
             Message::News(news) => self.hear(peer, news),
             Message::Ask { digest, offset } => {
-                if let Some(bytes) = self.part(digest, offset) {
+                let part = self.offers.lock().part(digest, offset);
+                if let Some(bytes) = part {
                     let to = Recipients::One(self.roster[peer].clone());
                     Message::Part { digest, offset, bytes }.send(&mut self.sender, to);
                 }
@@ -194,21 +215,16 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
         }
     }
 
-    fn part(&self, digest: Digest, offset: u64) -> Option<Vec<u8>> {
-        let (_, bytes) = self.offered.iter().find(|(known, _)| *known == digest)?;
-        let rest = bytes.get(usize::try_from(offset).ok()?..)?;
-        Some(rest.chunks(CHECKPOINT_PART_BYTES).next()?.to_vec())
-    }
-
     fn hear(&mut self, peer: usize, News { height, newest, mut votes }: News) {
         let federation = &self.guardian.federation;
         if let Some(newest) = newest
             && newest.heading.epoch > self.newest_epoch()
             && newest.verify(federation)
         {
-            remember(&mut self.hearsay.lock().endorsements, newest);
+            self.note(newest);
         }
         self.hearsay.lock().heights[peer] = Some(height);
+        self.offers.lock().hear(peer, height, self.guardian.context.current());
 
         votes.truncate(CHECKPOINTS_REMEMBERED_MAX);
         votes.retain(|vote @ (heading, signature)| {
@@ -232,16 +248,17 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
             let signatures: Vec<_> =
                 federation.guardian_ids().zip(&self.votes).filter_map(vote).collect();
             if signatures.len() >= federation.t() && heading.epoch > self.newest_epoch() {
-                remember(
-                    &mut self.hearsay.lock().endorsements,
-                    Endorsement { heading: *heading, signatures },
-                );
+                self.note(Endorsement { heading: *heading, signatures });
             }
         }
     }
 
-    /// Puts the newest of our own checkpoints that is endorsed on the shelf.
-    async fn shelve(&mut self) -> Result<(), Error> {
+    fn note(&self, newest: Endorsement) {
+        remember(&mut self.hearsay.lock().endorsements, newest, ENDORSEMENTS_REMEMBERED_MAX);
+    }
+
+    /// Sends the newest of our own checkpoints that is endorsed to the shelf.
+    fn pass_on(&mut self) -> Result<(), Error> {
         let endorsed = self.own.iter().enumerate().rev().find_map(|(index, (heading, _))| {
             let hearsay = self.hearsay.lock();
             Some((
@@ -254,19 +271,9 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
         if endorsement.heading != self.own[index].0 {
             return Err(Error::Diverged(endorsement.heading.epoch));
         }
-        // A catch-up holds the shelf, so that the files which it fetches are not swept away.
-        let Ok(mut shelf) = self.shelf.try_lock() else { return Ok(()) };
         let (_, checkpoint) = self.own.drain(..=index).next_back().expect("the range is not empty");
-        shelf.keep(&self.guardian, Certified { endorsement, checkpoint }).await
-    }
-
-    fn renew_offer(&mut self) {
-        if let Ok(shelf) = self.shelf.try_lock()
-            && shelf.kept.back().map(|newest| newest.endorsement.heading.digest)
-                != self.offered.last().map(|(digest, _)| *digest)
-        {
-            self.offered = offer(&shelf.kept);
-        }
+        self.endorsed.send_replace(Some(Certified { endorsement, checkpoint }));
+        Ok(())
     }
 
     fn newest_epoch(&self) -> u64 {
@@ -274,12 +281,8 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
     }
 }
 
-fn offer(kept: &VecDeque<Certified>) -> Vec<(Digest, Vec<u8>)> {
-    kept.iter().map(|kept| (kept.endorsement.heading.digest, encode(&kept.checkpoint))).collect()
-}
-
-fn remember<T>(recent: &mut VecDeque<T>, item: T) {
-    if recent.len() >= CHECKPOINTS_REMEMBERED_MAX {
+fn remember<T>(recent: &mut VecDeque<T>, item: T, len_max: usize) {
+    if recent.len() >= len_max {
         recent.pop_front();
     }
     recent.push_back(item);

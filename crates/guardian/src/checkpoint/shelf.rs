@@ -1,13 +1,14 @@
 //! The certified checkpoints on this guardian's disk, and the pruning that they allow.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use commonware_runtime::Storage;
+use commonware_utils::sync::Mutex;
 use harbormint_ordering::Handle;
 use harbormint_protocol::{Federation, decode, encode};
-use harbormint_store::Files;
+use harbormint_store::{Files, Manifest};
 
-use super::Certified;
+use super::{Certified, offers::Offers};
 use crate::{
     Error, Runtime, folder, guardian::Guardian, limits::CHECKPOINTS_KEPT, metrics::show,
     validate::Checked,
@@ -21,6 +22,7 @@ pub(crate) struct Shelf<E: Runtime> {
     pub kept: VecDeque<Certified>,
     pub files: Files<E>,
     pub ordering: Handle<Checked>,
+    pub offers: Arc<Mutex<Offers>>,
 }
 
 /// Reads the checkpoints that are whole, oldest first, and removes what a crash left half written.
@@ -50,7 +52,7 @@ impl<E: Runtime> Shelf<E> {
 
     /// Adds a checkpoint *whose files are on disk*, and drops what is no longer needed.
     ///
-    /// The one before stays, with its files and blocks, for peers that are a little behind.
+    /// The one before stays with its files and blocks, and so does what [`Offers`] holds for peers.
     pub async fn keep(
         &mut self,
         guardian: &Guardian<E>,
@@ -66,11 +68,14 @@ impl<E: Runtime> Shelf<E> {
             folder::remove(&guardian.context, PARTITION, &name(&self.kept[0])).await?;
             self.kept.pop_front();
         }
+        let log = self.ordering.status().borrow().kept;
+        let hold = self.offers.lock().renew(&self.kept, log, guardian.context.current());
         if self.kept.len() == CHECKPOINTS_KEPT {
-            self.ordering.prune(self.kept[0].checkpoint.anchor.height());
+            self.ordering.prune(self.kept[0].checkpoint.anchor.height().min(hold.height));
         }
-        let manifests: Vec<_> =
-            self.kept.iter().map(|kept| kept.checkpoint.manifest.clone()).collect();
+        let held = Manifest { segments: hold.tails, tail: None };
+        let kept = self.kept.iter().map(|kept| kept.checkpoint.manifest.clone());
+        let manifests: Vec<_> = kept.chain([held]).collect();
         Ok(self.files.retain(&manifests).await?)
     }
 

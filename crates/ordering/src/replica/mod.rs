@@ -30,7 +30,7 @@ use tokio::sync::mpsc;
 use tracing::warn;
 
 use crate::{
-    Anchor, Digest, Evidence, LaneName, SignedBatch, Timing, Tip, Validator, Vouchers,
+    Anchor, Digest, Evidence, Extent, LaneName, SignedBatch, Timing, Tip, Validator, Vouchers,
     limits::{LANE_HELD_BYTES_MAX, LEAD_BLOCKS_MAX, faults},
     log::Log,
     metrics::Metrics,
@@ -98,6 +98,14 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
 
     pub fn needs_jump(&self) -> bool {
         self.peers.vouched(|report| report.pruned_height) > self.head().height
+    }
+
+    pub fn kept(&self) -> Extent {
+        let start = self.archive.blocks().next().map(|oldest| oldest.first_offset());
+        Extent {
+            blocks: self.archive.height() - self.archive.pruned_height(),
+            bytes: start.map_or(0, |start| self.log.end() - start),
+        }
     }
 
     pub fn is_caught_up(&self) -> bool {

@@ -334,6 +334,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             delivered_height: self.replica.delivered_height(),
             finalized_height: self.replica.finalized_height(),
             needs_jump: self.replica.needs_jump(),
+            kept: self.replica.kept(),
         };
         self.status.send_if_modified(|old| std::mem::replace(old, status.clone()) != status);
     }

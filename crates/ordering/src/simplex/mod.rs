@@ -129,6 +129,7 @@ where
         delivered_height: height,
         finalized_height: height,
         needs_jump: false,
+        kept: replica.kept(),
     });
     let driver = Driver {
         federation,
