@@ -1,10 +1,13 @@
 //! The simulator itself. `cargo xtask test` also runs a sweep of seeds.
 
-use harbormint_testkit::simulator::simulate;
+use std::{ops::Range, thread};
+
+use commonware_utils::NZUsize;
+use harbormint_testkit::simulator::{Ordeal, simulate, sweep};
 
 #[test]
 fn one_seed_gives_one_trace() {
-    let run = |seed| std::thread::spawn(move || simulate(seed, None));
+    let run = |seed| thread::spawn(move || simulate(Ordeal::Mixed, seed, None));
     let runs: Vec<_> = (0..8).map(|seed| [run(seed), run(seed)]).collect();
     let mut traces = Vec::new();
     for (seed, runs) in runs.into_iter().enumerate() {
@@ -14,4 +17,37 @@ fn one_seed_gives_one_trace() {
         assert!(first.tally.accepted > 0 && !traces.contains(&first.trace), "seed {seed}");
         traces.push(first.trace);
     }
+}
+
+#[test]
+fn a_catch_up_gets_past_a_bad_donor_that_hurries_epochs() {
+    // About one seed in six has it miss just one segment.
+    endure(Ordeal::BadDonor, 0..24, "a donor gave wrong bytes");
+}
+
+#[test]
+fn a_tail_and_its_blocks_are_fetched_though_epochs_end_faster_than_a_round_trip() {
+    endure(Ordeal::FleetingTail, 0..2, "caught up to a checkpoint");
+}
+
+#[test]
+fn a_disk_that_is_slower_than_the_epochs_still_serves() {
+    endure(Ordeal::SlowDisk, 0..4, "attack: Replay replayed_batch");
+}
+
+#[test]
+fn two_twins_and_a_partition_cannot_fork_the_ledger() {
+    endure(Ordeal::SplitBrain, 0..2, "fault: SplitBrain");
+}
+
+#[test]
+fn nobody_is_answered_during_a_slow_replay() {
+    endure(Ordeal::SlowReplay, 0..4, "fault: CrashOne");
+}
+
+/// Asserts that the seeds pass, and that `line` was logged, without which they would show nothing.
+fn endure(ordeal: Ordeal, seeds: Range<u64>, line: &str) {
+    let sweep = sweep(ordeal, seeds, NZUsize!(2), |_, _| ());
+    assert!(sweep.failures.is_empty(), "{:#?}\n{sweep}", sweep.failures);
+    assert!(sweep.reached.keys().any(|(_, reached)| reached == line), "{sweep}");
 }

@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, ops::Range, process::ExitCode, thread};
 
 use clap::Parser;
-use harbormint_testkit::simulator::{Scenario, simulate, sweep};
+use harbormint_testkit::simulator::{Ordeal, simulate, sweep};
 use tracing::Level;
 
 /// Run federations in the deterministic simulator, and check every promise.
@@ -12,6 +12,10 @@ struct Options {
     /// The seeds from A up to B, which is left out.
     #[arg(long, value_name = "A..B", default_value = "0..100", value_parser = range)]
     seeds: Range<u64>,
+
+    /// The family of scenarios that seeds are drawn from.
+    #[arg(long, value_enum, default_value_t)]
+    ordeal: Ordeal,
 
     /// How many seeds to run at once. By default, one for each core.
     #[arg(long)]
@@ -27,26 +31,26 @@ struct Options {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, threads, replay, log } = Options::parse();
+    let Options { seeds, ordeal, threads, replay, log } = Options::parse();
     let passed = match replay {
-        Some(seed) => one(seed, log),
-        None => many(seeds, threads.or(thread::available_parallelism().ok())),
+        Some(seed) => one(ordeal, seed, log),
+        None => many(ordeal, seeds, threads.or(thread::available_parallelism().ok())),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn one(seed: u64, log: Level) -> bool {
-    println!("{:?}", Scenario::draw(seed));
-    let report = simulate(seed, Some(log));
+fn one(ordeal: Ordeal, seed: u64, log: Level) -> bool {
+    println!("{:?}", ordeal.draw(seed));
+    let report = simulate(ordeal, seed, Some(log));
     println!("trace {}\n{}", report.trace, report.failure.as_deref().unwrap_or("passed"));
     report.failure.is_none()
 }
 
-fn many(seeds: Range<u64>, threads: Option<NonZeroUsize>) -> bool {
+fn many(ordeal: Ordeal, seeds: Range<u64>, threads: Option<NonZeroUsize>) -> bool {
     let (total, mut done) = (seeds.end - seeds.start, 0);
-    let sweep = sweep(seeds, threads.unwrap_or(NonZeroUsize::MIN), |seed, report| {
+    let sweep = sweep(ordeal, seeds, threads.unwrap_or(NonZeroUsize::MIN), |seed, report| {
         if let Some(why) = &report.failure {
-            println!("seed {seed} failed: {why}\ncargo xtask simulate --replay {seed}\n");
+            println!("seed {seed} failed: {why}\n{}\n", ordeal.command(seed));
         }
         done += 1;
         if done % 500 == 0 {

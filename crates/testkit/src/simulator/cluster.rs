@@ -82,8 +82,10 @@ impl Cluster {
 
         let mut rng = runtime.child("disks");
         for machine in &machines {
-            let sync_time_max = Duration::from_millis(1 << rng.random_range(0..8));
-            machine.disk.make_erratic(sync_time_max);
+            let drawn = Duration::from_millis(1 << rng.random_range(0..8));
+            let given = scenario.sync_times_max.get(usize::from(machine.id));
+            machine.disk.make_erratic(given.copied().unwrap_or(drawn));
+            machine.disk.delay_reads(scenario.read_delay);
         }
 
         for machine in &mut machines[..n] {
@@ -145,9 +147,14 @@ impl Cluster {
         self.machines[..self.setups.len()].iter().filter(|m| m.is_on()).map(|machine| machine.id)
     }
 
+    /// Every machine, also those that stand by.
+    pub fn machines(&self) -> impl Iterator<Item = MachineId> + use<> {
+        0..self.machines.len() as MachineId
+    }
+
     /// Every machine that is in use, clients included.
     pub fn everyone(&self) -> impl Iterator<Item = MachineId> {
-        (0..self.machines.len() as MachineId).filter(|&machine| self.is_in_use(machine))
+        self.machines().filter(|&machine| self.is_in_use(machine))
     }
 
     /// The guardians that must keep every promise.
@@ -201,7 +208,7 @@ impl Cluster {
 
     /// Restarts guardians that a failing disk stopped. Any other exit fails the run.
     pub fn supervise(&mut self) -> Result<(), String> {
-        for id in 0..self.machines.len() as MachineId {
+        for id in self.machines() {
             self.observe(id);
             if self.is_wrongly_recovering(GuardianId(id)) {
                 return Err(format!("guardian {id} took its intact disk for an old one"));
@@ -252,16 +259,14 @@ impl Cluster {
         is_done
     }
 
-    /// Gives `guardian` a twin with a copy of its disk, or deals the others anew between the two.
-    pub fn split(&mut self, guardian: GuardianId, rng: &mut impl Rng) -> MachineId {
+    /// Gives `guardian` a twin with a copy of its disk, unless it has one. The machines in `side`
+    /// reach the twin from now on, and the others the original.
+    pub fn split(&mut self, guardian: GuardianId, side: BTreeSet<MachineId>) -> MachineId {
         let twin = self.twin_of(guardian);
         if !self.twins.contains_key(&guardian) {
             self.machine(twin).disk.restore(&self.machine(guardian.0).disk.image());
             self.mark(guardian, Faultiness::Cheat);
         }
-        // A twin votes only once most of its peers have answered it.
-        let side =
-            (0..self.machines.len() as MachineId).filter(|_| rng.random_bool(0.65)).collect();
         self.twins.insert(guardian, side);
         // A peer takes a new connection only when the old one is gone.
         let cuts: BTreeSet<_> = self.twin_cuts().collect();
@@ -272,7 +277,7 @@ impl Cluster {
     /// The links that keep each machine away from one of two twins.
     pub fn twin_cuts(&self) -> impl Iterator<Item = (MachineId, MachineId)> {
         self.twins.iter().flat_map(move |(&guardian, side)| {
-            (0..self.machines.len() as MachineId).flat_map(move |other| {
+            self.machines().flat_map(move |other| {
                 let hidden =
                     if side.contains(&other) { guardian.0 } else { self.twin_of(guardian) };
                 [(other, hidden), (hidden, other)]
@@ -350,7 +355,7 @@ impl Cluster {
         (usize::from(id) < self.setups.len()).then(|| GuardianId(id % self.federation.n() as u8))
     }
 
-    fn twin_of(&self, guardian: GuardianId) -> MachineId {
+    pub fn twin_of(&self, guardian: GuardianId) -> MachineId {
         guardian.0 + self.federation.n() as MachineId
     }
 

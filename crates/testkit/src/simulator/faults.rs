@@ -6,7 +6,10 @@ use std::{
 };
 
 use harbormint_protocol::GuardianId;
-use rand::{RngExt, seq::IteratorRandom};
+use rand::{
+    RngExt,
+    seq::{IteratorRandom, SliceRandom},
+};
 use rand_chacha::ChaCha8Rng;
 use tracing::info;
 
@@ -64,6 +67,9 @@ pub enum Fault {
     OldDisk,
     /// One key runs on two machines, each of which reaches some of the others.
     Twin,
+    /// f keys run twice, and the rest are split for good: t machines on one side, and all others
+    /// on the other. With any quorum short of t, both sides can go on. It needs all f to itself.
+    SplitBrain,
 }
 
 /// Causes faults, and remembers how to undo them.
@@ -88,7 +94,7 @@ enum Step {
 }
 
 impl Fault {
-    /// Every kind.
+    /// Every kind that can be mixed with the others.
     pub const ALL: [Self; 22] = [
         Self::CrashOne,
         Self::CrashLeader,
@@ -166,7 +172,9 @@ impl<'a> Storm<'a> {
     /// Returns a machine that was hit, or `None` if the fault could not be caused now.
     fn cause(&mut self, cluster: &mut Cluster, fault: Fault) -> Option<MachineId> {
         let rng = &mut self.rng;
-        let mut victim = cluster.running().choose(rng)?;
+        let is_target =
+            |machine: &MachineId| self.scenario.victim.is_none_or(|id| id.0 == *machine);
+        let mut victim = cluster.running().filter(is_target).choose(rng)?;
         let how = pick(rng, &[Stop::Kill, Stop::PowerCut, Stop::PowerCut]);
         let lasting = Duration::from_millis(pick(rng, &[100, 600, 2_000, 4_000]));
         let lasting = rng.random_range(lasting / 4..lasting);
@@ -268,8 +276,27 @@ impl<'a> Storm<'a> {
                 victim = guardian.0;
                 self.harm(cluster, fault, guardian, lasting)?;
             }
+            Fault::SplitBrain => self.split_brain(cluster)?,
         }
         Some(victim)
+    }
+
+    fn split_brain(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let mut ids: Vec<_> = cluster.federation.guardian_ids().collect();
+        (cluster.honest().count() == ids.len()).then_some(())?;
+        ids.shuffle(&mut self.rng);
+        let (f, t) = (cluster.federation.f(), cluster.federation.t());
+        let (doubled, many, few) = (&ids[..f], &ids[f..t], &ids[t..]);
+        // The twins go with the many, since they vote only once t-1 peers have answered them.
+        let twins: Vec<_> = doubled.iter().map(|&guardian| cluster.twin_of(guardian)).collect();
+        let client = cluster.machines().last();
+        let side: BTreeSet<_> =
+            many.iter().map(|id| id.0).chain(twins.clone()).chain(client).collect();
+        doubled.iter().for_each(|&guardian| _ = cluster.split(guardian, side.clone()));
+        let links = many.iter().flat_map(|a| few.iter().flat_map(|b| [(a.0, b.0), (b.0, a.0)]));
+        self.cut(cluster, links, self.scenario.storm);
+        twins.into_iter().for_each(|twin| cluster.start(twin));
+        Some(())
     }
 
     fn harm(
@@ -282,7 +309,9 @@ impl<'a> Storm<'a> {
         match fault {
             Fault::RottenSegment => cluster.rot(guardian).then_some(())?,
             Fault::Twin => {
-                let twin = cluster.split(guardian, &mut self.rng);
+                // A twin votes only once most of its peers have answered it.
+                let side = cluster.machines().filter(|_| self.rng.random_bool(0.65)).collect();
+                let twin = cluster.split(guardian, side);
                 self.recut(cluster);
                 cluster.start(twin);
             }

@@ -9,6 +9,7 @@ mod cluster;
 mod coverage;
 mod faults;
 mod members;
+mod ordeal;
 mod prober;
 mod reserve;
 mod run;
@@ -29,6 +30,7 @@ use tracing::Level;
 pub use self::{
     coverage::Coverage,
     faults::Fault,
+    ordeal::Ordeal,
     scenario::Scenario,
     sweep::{Sweep, sweep},
 };
@@ -51,9 +53,9 @@ pub struct Report {
 }
 
 /// Simulates `seed` on this thread. With `print`, all log lines up to that level are shown.
-pub fn simulate(seed: u64, print: Option<Level>) -> Report {
+pub fn simulate(ordeal: Ordeal, seed: u64, print: Option<Level>) -> Report {
     hush_simulated_panics();
-    let scenario = Scenario::draw(seed);
+    let scenario = ordeal.draw(seed);
     let dealt = scenario.keys();
     let mark = harbormint_ledger::Books::new(dealt.federation.id()).mark();
     let opening = Opening { part: 0, parts: 1, mark, outstanding: Amount::ZERO };

@@ -69,8 +69,11 @@ impl Run {
         }
         self.finish_errands().await?;
         self.cluster.end_attacks();
-        self.wait("every honest guardian to be live, level and without debts", Self::is_settled)
-            .await?;
+        let epoch = self.end_an_epoch(scenario).await?;
+        self.wait("every honest guardian to be live, level and without debts", |run| {
+            run.is_settled(epoch)
+        })
+        .await?;
         self.wait("every honest guardian to answer a read", Self::close).await
     }
 
@@ -129,11 +132,32 @@ impl Run {
         self.wait("every errand to end", have_ended).await
     }
 
-    fn is_settled(&mut self) -> bool {
-        let statuses: Vec<_> = self.cluster.honest().map(|id| self.cluster.status(id)).collect();
+    /// Makes blocks until one more epoch must have ended, and returns its number. Without this,
+    /// guardians whose epochs had stopped ending would seem to have certified them all.
+    async fn end_an_epoch(&mut self, scenario: &Scenario) -> Result<u64, String> {
+        let latest = |run: &Self| run.statuses().flatten().map(|status| status.epoch).max();
+        let next = latest(self).unwrap_or_default() + 1;
+        for _ in 0..scenario.epochs.blocks_max {
+            if latest(self) >= Some(next) {
+                break;
+            }
+            self.begin(Errand::Deposit);
+            self.finish_errands().await?;
+        }
+        Ok(next)
+    }
+
+    /// That of each honest guardian, unless it is off.
+    fn statuses(&self) -> impl Iterator<Item = Option<Status>> {
+        self.cluster.honest().map(|id| self.cluster.status(id))
+    }
+
+    fn is_settled(&self, epoch_min: u64) -> bool {
+        let statuses: Vec<_> = self.statuses().collect();
         let mark = statuses[0].as_ref().map(|status| status.mark);
         let is_settled = |status: &Status| {
-            let has_checkpoint = status.certified_epoch == status.epoch;
+            let has_checkpoint =
+                status.certified_epoch == status.epoch && status.epoch >= epoch_min;
             status.phase == Phase::Live
                 && Some(status.mark) == mark
                 && status.unpaid == 0

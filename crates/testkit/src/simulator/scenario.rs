@@ -7,7 +7,7 @@ use std::{
 };
 
 use harbormint_ordering::Timing;
-use harbormint_protocol::{Dealt, EpochRules, GuardianId};
+use harbormint_protocol::{Dealt, EpochRules, GuardianId, encode};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -25,6 +25,10 @@ pub struct Scenario {
     pub timing: Timing,
     /// The network between faults.
     pub weather: Weather,
+    /// How long a sync takes on each guardian's disk. If there are none, chance decides.
+    pub sync_times_max: Vec<Duration>,
+    /// What each read of a disk takes on top of the usual.
+    pub read_delay: Duration,
     /// Whether faults wait until members have notes. If not, they hit the very first blocks.
     pub starts_calm: bool,
     /// How long faults go on.
@@ -33,6 +37,8 @@ pub struct Scenario {
     pub fault_gap: Duration,
     /// Leaving kinds out lets the rest reach states that a mix of all would keep disturbing.
     pub faults: Vec<Fault>,
+    /// The guardian that is hit by faults which pick one at random, if it is always the same.
+    pub victim: Option<GuardianId>,
     /// How many things members do during the storm.
     pub errands: u32,
     /// The guardians that cheat, at most f. They go on until every errand has ended.
@@ -66,10 +72,13 @@ impl Scenario {
                 jitter: delay * pick(rng, &[0, 1, 4]) / 4,
                 loss: pick(rng, &[0.0, 0.0, 0.002]),
             },
+            sync_times_max: Vec::new(),
+            read_delay: Duration::ZERO,
             starts_calm: rng.random_bool(0.9),
             storm: ms(rng.random_range(4_000..12_000)),
             fault_gap: ms(pick(rng, &[400, 1_000, 1_000, 2_000])),
             faults,
+            victim: None,
             errands: rng.random_range(15..35),
             cheats: draw_cheats(rng, n),
         }
@@ -77,7 +86,7 @@ impl Scenario {
 
     /// The federation's keys. Dealing takes longer than many a run, so runs share them.
     pub fn keys(&self) -> Arc<Dealt> {
-        static DEALT: Mutex<BTreeMap<(usize, u64), Arc<Dealt>>> = Mutex::new(BTreeMap::new());
+        static DEALT: Mutex<BTreeMap<Vec<u8>, Arc<Dealt>>> = Mutex::new(BTreeMap::new());
         let deal = || {
             let dealt = Dealt::new(self.n, &mut ChaCha8Rng::seed_from_u64(0), |charter| {
                 charter.epochs = self.epochs;
@@ -89,7 +98,7 @@ impl Scenario {
             Arc::new(dealt.expect("the size is allowed"))
         };
         let mut known = DEALT.lock().unwrap_or_else(PoisonError::into_inner);
-        known.entry((self.n, self.epochs.blocks_max)).or_insert_with(deal).clone()
+        known.entry(encode(&(self.n, self.epochs))).or_insert_with(deal).clone()
     }
 }
 

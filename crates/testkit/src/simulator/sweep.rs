@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use super::{Report, simulate};
+use super::{Ordeal, Report, simulate};
 
 /// What a range of seeds came to. It prints as a report.
 #[derive(Debug, Default)]
@@ -21,6 +21,7 @@ pub struct Sweep {
     pub failures: BTreeMap<u64, String>,
     /// For each log line, in how many seeds it was reached, and how often in all.
     pub reached: BTreeMap<(&'static str, String), (u64, u64)>,
+    ordeal: Ordeal,
     simulated: Duration,
     accepted: u64,
     refused: u64,
@@ -29,16 +30,17 @@ pub struct Sweep {
 
 /// Simulates `seeds` on `threads` threads, and tells `ended` of each as it ends.
 pub fn sweep(
+    ordeal: Ordeal,
     seeds: Range<u64>,
     threads: NonZeroUsize,
     mut ended: impl FnMut(u64, &Report),
 ) -> Sweep {
-    let (seeds, mut sweep) = (Mutex::new(seeds), Sweep::default());
+    let (seeds, mut sweep) = (Mutex::new(seeds), Sweep { ordeal, ..Sweep::default() });
     let next_seed = || seeds.lock().unwrap_or_else(PoisonError::into_inner).next();
     let (sender, reports) = mpsc::sync_channel(threads.get());
     thread::scope(|scope| {
         for sender in vec![sender; threads.get()] {
-            let send = move |seed| sender.send((seed, simulate(seed, None))).is_ok();
+            let send = move |seed| sender.send((seed, simulate(ordeal, seed, None))).is_ok();
             scope.spawn(move || std::iter::from_fn(next_seed).all(send));
         }
         for (seed, report) in reports {
@@ -77,8 +79,6 @@ impl fmt::Display for Sweep {
             "\n{accepted} requests accepted, {refused} refused, {readings} answers to reads."
         )?;
         writeln!(f, "{seeds} seeds simulated {seconds} s, and {failed} failed.")?;
-        self.failures
-            .keys()
-            .try_for_each(|seed| writeln!(f, "cargo xtask simulate --replay {seed}"))
+        self.failures.keys().try_for_each(|&seed| writeln!(f, "{}", self.ordeal.command(seed)))
     }
 }

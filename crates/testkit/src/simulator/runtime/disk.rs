@@ -56,6 +56,7 @@ struct State {
     partitions: Partitions<Arc<Mutex<File>>>,
     sync_time_max: Duration,
     is_erratic: bool,
+    read_delay: Duration,
     hung_partition: Option<String>,
     fault: Option<DiskFault>,
     has_failed: bool,
@@ -90,6 +91,7 @@ impl Disk {
             partitions: BTreeMap::new(),
             sync_time_max,
             is_erratic: false,
+            read_delay: Duration::ZERO,
             hung_partition: None,
             fault: None,
             has_failed: false,
@@ -102,6 +104,11 @@ impl Disk {
     pub fn make_erratic(&self, sync_time_max: Duration) {
         let state = &mut *self.state.lock();
         (state.sync_time_max, state.is_erratic) = (sync_time_max, true);
+    }
+
+    /// Has each read take `delay` longer.
+    pub fn delay_reads(&self, delay: Duration) {
+        self.state.lock().read_delay = delay;
     }
 
     /// The partitions that it holds.
@@ -351,7 +358,8 @@ impl commonware_runtime::Blob for Blob {
     }
 
     async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
-        self.disk.clock.sleep(self.disk.sync_time() / 16).await;
+        let delay = self.disk.state.lock().read_delay;
+        self.disk.clock.sleep(self.disk.sync_time() / 16 + delay).await;
         let file = self.file.lock();
         let bytes = file.cached.get(offset as usize..).and_then(|rest| rest.get(..len));
         let mut buffer = IoBufMut::with_capacity(len);

@@ -1,0 +1,96 @@
+//! Scenarios that chance alone draws too seldom. Each once hid a bug, or a planted one.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use clap::ValueEnum;
+use harbormint_protocol::{EpochRules, GuardianId};
+
+use super::{Fault, Scenario, runtime::Weather};
+use crate::attackers::Attack;
+
+/// A family of scenarios. A seed still decides all that the family leaves open.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum Ordeal {
+    /// Anything.
+    #[default]
+    Mixed,
+    /// A guardian must fetch a segment while a cheat ends epochs, spoils chunks and signs badly.
+    BadDonor,
+    /// It must fetch a tail and blocks from afar, and epochs end faster than a round trip.
+    FleetingTail,
+    /// Epochs end faster than its disk syncs, and its shares are needed.
+    SlowDisk,
+    /// Two of seven guardians run twice, one of each on either side of a partition.
+    SplitBrain,
+    /// Guardians restart with many blocks to read back from a slow disk, and clients are near.
+    SlowReplay,
+}
+
+impl Ordeal {
+    /// The scenario of `seed` in this family.
+    pub fn draw(self, seed: u64) -> Scenario {
+        let ms = Duration::from_millis;
+        match self {
+            Self::Mixed => Scenario::draw(seed),
+            // If it has missed just one segment, the cheat is the first to be asked for it.
+            Self::BadDonor => Scenario { errands: 2, ..hurried(seed) },
+            Self::FleetingTail => {
+                let mut scenario = hurried(seed);
+                scenario.epochs.segment_entries_min = 1 << 20;
+                scenario.weather.delay = ms(40);
+                scenario
+            }
+            Self::SlowDisk => {
+                let mut scenario = hurried(seed);
+                scenario.epochs.segment_entries_min = 8;
+                scenario.sync_times_max[3] = ms(128 << (seed % 3));
+                scenario.faults = vec![Fault::CrashOne, Fault::Freeze];
+                scenario
+            }
+            Self::SplitBrain => Scenario { n: 7, faults: vec![Fault::SplitBrain], ..plain(seed) },
+            Self::SlowReplay => Scenario {
+                epochs: EpochRules {
+                    blocks_max: 32,
+                    batch_bytes_max: 1 << 20,
+                    segment_entries_min: 8,
+                },
+                weather: Weather { delay: ms(1), ..Weather::default() },
+                read_delay: ms(60),
+                fault_gap: ms(2_000),
+                faults: vec![Fault::CrashOne, Fault::CrashOne, Fault::CrashAll],
+                ..plain(seed)
+            },
+        }
+    }
+
+    /// The command that replays `seed`.
+    pub fn command(self, seed: u64) -> String {
+        let value = self.to_possible_value().expect("none is hidden");
+        format!("cargo xtask simulate --ordeal {} --replay {seed}", value.get_name())
+    }
+}
+
+/// Four honest guardians, whose faults begin once members have notes.
+fn plain(seed: u64) -> Scenario {
+    Scenario { n: 4, starts_calm: true, cheats: BTreeMap::new(), ..Scenario::draw(seed) }
+}
+
+/// Guardian 0 ends an epoch with nearly every block, and no note is issued without guardian 3.
+fn hurried(seed: u64) -> Scenario {
+    let ms = Duration::from_millis;
+    let orders =
+        [(Attack::CancellingShares, 1.0), (Attack::BadSegments, 1.0), (Attack::Replay, 0.002)];
+    let mut scenario = Scenario {
+        epochs: EpochRules { blocks_max: 2, batch_bytes_max: 1 << 10, segment_entries_min: 1 },
+        weather: Weather { delay: ms(10), ..Weather::default() },
+        sync_times_max: vec![ms(4); 4],
+        storm: ms(6_000),
+        fault_gap: ms(500),
+        faults: vec![Fault::LongAbsence],
+        victim: Some(GuardianId(3)),
+        cheats: [(GuardianId(0), orders.into())].into(),
+        ..plain(seed)
+    };
+    scenario.timing.block_gap = ms(20);
+    scenario
+}
