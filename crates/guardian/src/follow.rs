@@ -1,7 +1,13 @@
 //! The one task that changes the state. It applies blocks, ends epochs, catches up when it is far
 //! behind, and decides when the guardian may answer.
 
-use std::{convert::Infallible, mem::discriminant, pin::pin, sync::Arc, time::SystemTime};
+use std::{
+    convert::Infallible,
+    mem::discriminant,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use commonware_macros::select;
 use commonware_p2p::Sender;
@@ -35,6 +41,10 @@ struct Follower<E: Runtime, S: Sender> {
     stuck_since: Option<SystemTime>,
     /// The height of a checkpoint that was several epochs ahead, and when the blocks must reach it.
     chase: Option<(u64, SystemTime)>,
+    /// How long they get. It doubles while jumps leave us behind again, as on a slow disk.
+    chase_patience: Duration,
+    /// The height that would have made us live a while ago, and how far behind it we were then.
+    goal: Option<(u64, u64)>,
 }
 
 /// How far the state goes. All of it follows from the blocks, so epochs end alike everywhere.
@@ -62,6 +72,8 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
         voting_from: None,
         stuck_since: None,
         chase: None,
+        chase_patience: JUMP_PATIENCE,
+        goal: None,
     };
     let mut tick = pin!(guardian.context.sleep(FOLLOW_INTERVAL));
     loop {
@@ -134,7 +146,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         if self.is_far_behind() {
             self.enter(Phase::CatchingUp { done_bytes: 0, total_bytes: 0, seconds_left: None });
             self.place = Place::after(&self.catch_up.run(None).await?);
-            self.stuck_since = None;
+            (self.stuck_since, self.goal) = (None, None);
             self.show();
         }
         let phase = self.phase();
@@ -146,6 +158,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
     fn is_far_behind(&mut self) -> bool {
         let newest = self.catch_up.desk.newest().map(|newest| newest.heading);
         let Some(newest) = newest.filter(|newest| newest.height > self.place.height) else {
+            self.chase_patience = JUMP_PATIENCE;
             return false;
         };
         let position = self.guardian.monitor.read(|status| status.mark.position);
@@ -153,11 +166,14 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         self.chase.take_if(|(height, _)| *height <= self.place.height);
         // Epochs may be so short that a jump itself takes several, so they alone are no reason.
         if newest.epoch >= self.place.epoch + JUMP_EPOCHS_MIN {
-            self.chase.get_or_insert((newest.height, now + JUMP_PATIENCE));
+            self.chase.get_or_insert((newest.height, now + self.chase_patience));
+        }
+        if self.chase.take_if(|(_, deadline)| now >= *deadline).is_some() {
+            self.chase_patience *= 2;
+            return true;
         }
         self.ordering.borrow().needs_jump
             || newest.position.0.saturating_sub(position.0) >= JUMP_POSITIONS_MIN
-            || self.chase.is_some_and(|(_, deadline)| now >= deadline)
             || now >= *self.stuck_since.get_or_insert(now) + JUMP_PATIENCE
     }
 
@@ -165,13 +181,14 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
     ///
     /// With an intact disk, that is the end of the replay. With a lost one, it is what was final
     /// when ordering let it vote again. Being close to the peers as well only spares clients a wait.
+    /// So a guardian that keeps pace but comes no closer answers too: its shares may be needed.
     fn phase(&mut self) -> Phase {
         let ordering = self.ordering.borrow().clone();
         let voting_from = match ordering.role {
             Role::Voting => *self.voting_from.get_or_insert(ordering.finalized_height),
             Role::Probing => return Phase::Probing,
             Role::Recovering => {
-                self.voting_from = None;
+                (self.voting_from, self.goal) = (None, None);
                 return Phase::Recovering;
             }
         };
@@ -187,10 +204,15 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
         };
         let certified = desk.newest().map_or(0, |newest| newest.heading.height);
         let needed = voting_from.max(certified).max(peers.saturating_sub(LIVE_LAG_BLOCKS_MAX));
-        match needed.saturating_sub(self.place.height) {
-            0 => Phase::Live,
-            blocks_behind => Phase::Following { blocks_behind },
+        let blocks_behind = needed.saturating_sub(self.place.height);
+        let reached = self.goal.take_if(|(height, _)| *height <= self.place.height);
+        if blocks_behind == 0
+            || reached.is_some_and(|(_, behind_then)| blocks_behind >= behind_then)
+        {
+            return Phase::Live;
         }
+        self.goal.get_or_insert((needed, blocks_behind));
+        Phase::Following { blocks_behind }
     }
 
     fn enter(&self, phase: Phase) {
