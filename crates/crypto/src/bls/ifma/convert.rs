@@ -41,22 +41,24 @@ impl Fp {
 
 /// Each element's inverse, for three products each and one inversion in all. `None` if any is zero.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn inverses(elements: impl DoubleEndedIterator<Item = Fp>) -> Option<impl Iterator<Item = Fp>> {
-    let (mut stack, mut product) = (Vec::with_capacity(elements.size_hint().0), Fp::splat(&ONE));
-    for element in elements.rev() {
-        stack.push((element, product));
-        product = product.mul(&element);
+pub fn inverses(elements: impl Iterator<Item = Fp>) -> Option<Vec<Fp>> {
+    let mut elements: Vec<_> = elements.collect();
+    let mut products = Vec::with_capacity(elements.len() + 1);
+    products.push(Fp::splat(&ONE));
+    for (index, element) in elements.iter().enumerate() {
+        products.push(products[index].mul(element));
     }
+    let product = &products[elements.len()];
     if product.is_zero() != 0 {
         return None;
     }
     let mut inverse = Fp::load(invert_lanes(product.store()));
-    Some((0..stack.len()).rev().map(move |index| {
-        let (element, others) = &stack[index];
-        let own = inverse.mul(others);
-        inverse = inverse.mul(element);
-        own
-    }))
+    for (element, before) in elements.iter_mut().zip(&products).rev() {
+        let (rest, own) = (inverse.mul_lazy(element), inverse.mul_lazy(before));
+        inverse = rest.carry();
+        *element = own.carry();
+    }
+    Some(elements)
 }
 
 /// Inverts in place, and returns the lanes of each element that were zero. They are left as one.
@@ -64,9 +66,8 @@ pub fn inverses(elements: impl DoubleEndedIterator<Item = Fp>) -> Option<impl It
 pub fn invert_all(elements: &mut [Fp]) -> Vec<Lanes> {
     let zeros: Vec<_> = elements.iter().map(|element| element.is_zero()).collect();
     let nonzero = |index: usize| elements[index].select(zeros[index], &Fp::splat(&ONE));
-    let nonzero: Vec<_> = (0..elements.len()).map(nonzero).collect();
-    let inverses = inverses(nonzero.into_iter()).expect("no zero is left");
-    elements.iter_mut().zip(inverses).for_each(|(element, inverse)| *element = inverse);
+    let inverses = inverses((0..elements.len()).map(nonzero)).expect("no zero is left");
+    elements.copy_from_slice(&inverses);
     zeros
 }
 

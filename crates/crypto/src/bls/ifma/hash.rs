@@ -63,12 +63,12 @@ fn hash_to_field(message: &[u8; 32]) -> [blst_fp; 2] {
 fn simplified_swu(elements: &[Fp]) -> Option<Vec<Affine>> {
     let scaled: Vec<_> = elements.iter().map(|u| linear!(11 * u.square())).collect();
     let inverses = inverses(scaled.iter().map(|s| linear!(1 * s.square_lazy(), 1 * s)))?;
-    let candidate = |inverse: Fp| {
+    let candidate = |inverse: &Fp| {
         let x = linear!(1 * inverse, 1 * Fp::splat(&ONE)).mul(&Fp::splat(&MINUS_B_OVER_A));
         let cubic = linear!(1 * x.square_lazy(), 1 * Fp::splat(&A)).mul_lazy(&x);
         (x, linear!(1 * cubic, 1 * Fp::splat(&B)))
     };
-    let (xs, yys): (Vec<_>, Vec<_>) = inverses.map(candidate).unzip();
+    let (xs, yys): (Vec<_>, Vec<_>) = inverses.iter().map(candidate).unzip();
     let roots = yys.as_chunks().0.iter().flat_map(|pair| Fp::roots(pair));
     let map = |(index, y): (usize, Fp)| {
         let (u, x) = (&elements[index], xs[index]);
@@ -87,14 +87,14 @@ fn simplified_swu(elements: &[Fp]) -> Option<Vec<Affine>> {
 fn add_pairs(points: &[Affine]) -> Option<Vec<Affine>> {
     let (pairs, _) = points.as_chunks::<2>();
     let inverses = inverses(pairs.iter().map(|[a, b]| linear!(1 * b.x, -1 * a.x; + 2 p)))?;
-    Some(pairs.iter().zip(inverses).map(|([a, b], inverse)| a.add(b, &inverse, 2)).collect())
+    Some(pairs.iter().zip(&inverses).map(|([a, b], inverse)| a.add(b, inverse, 2)).collect())
 }
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn isogeny(points: &[Affine]) -> Option<Vec<Affine>> {
     let denominators =
         |point: &Affine| [X_DENOMINATOR, Y_DENOMINATOR].map(|p| evaluate(p, &point.x));
-    let inverses: Vec<_> = inverses(points.iter().flat_map(denominators))?.collect();
+    let inverses = inverses(points.iter().flat_map(denominators))?;
     let image = |(point, inverses): (&Affine, &[Fp])| Affine {
         x: evaluate(X_NUMERATOR, &point.x).mul(&inverses[0]),
         y: evaluate(Y_NUMERATOR, &point.x).mul(&inverses[1]).mul(&point.y),

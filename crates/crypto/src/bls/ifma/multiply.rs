@@ -63,11 +63,10 @@ fn tables(groups: &[[&Item; 8]]) -> Vec<Table> {
             let (from, to) = (&tables[table][entry], &powers[table][bit]);
             linear!(1 * to.x, -1 * from.x; + bound p)
         };
-        let inverses =
-            Vec::from_iter(inverses(sums.clone().map(run)).expect("the points are in G1"));
-        for ((table, entry), inverse) in sums.zip(inverses) {
+        let inverses = inverses(sums.clone().map(run)).expect("the points are in G1");
+        for ((table, entry), inverse) in sums.zip(&inverses) {
             tables[table][known + entry] =
-                tables[table][entry].add(&powers[table][bit], &inverse, bound);
+                tables[table][entry].add(&powers[table][bit], inverse, bound);
         }
     }
     tables
@@ -88,10 +87,10 @@ fn ladders(groups: &[[&Item; 8]], tables: &[[Table; 2]], products: &mut Vec<Jaco
     };
     let inverses = inverses(steps.clone().map(run)).expect("the points are in G1");
 
-    for ((group, place), inverse) in steps.zip(inverses) {
+    for ((group, place), inverse) in steps.zip(&inverses) {
         let low = signed_entry(&tables[group][0], digits(group, 0, place));
         let high = signed_entry(&tables[group][1], digits(group, 1, place));
-        let sum = low.add(&high, &inverse, TABLE_BOUND);
+        let sum = low.add(&high, inverse, TABLE_BOUND);
         match products.last_mut() {
             Some(product) if place < PLACES - 1 => *product = product.double().add(&sum),
             _ => products.push(Jacobian::new(&sum)),
