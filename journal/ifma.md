@@ -8,7 +8,9 @@ arrangement of blst calls closes that gap: signing the eight outputs alone takes
 that already existed. It is picked at run time. G2, encodings and single operations stay with blst,
 and so does everything on a processor without the instructions. [Pairings](pairings.md) came later.
 
-## What it costs
+## What it cost at first
+
+[A second pass](#a-second-pass) has the later figures.
 
 µs an item in batches of 1,000 over 20 keys, on one core of a busy Emerald Rapids Xeon, best of five:
 `cargo run --release -p harbormint-crypto --example costs`. `HARBORMINT_CURVE=blst` gives the other back end.
@@ -69,6 +71,68 @@ Xeon. These are its largest |t|, where 4.5 suggests a leak:
 | a planted leak | 15.1 | 156.6 |
 
 It times whole batches, so it says nothing of what a neighbour on the same core could see.
+
+## A second pass
+
+At 15,000 requests a second guardians had little processor to spare, and most of it went here.
+µs an item from `--example costs`, old and new run in turn, the better of two runs each:
+
+| | before | after |
+|---|---:|---:|
+| check a blinded message | 7.0 | 6.9 |
+| sign it | 9.8 | 8.1 |
+| check a note, in a batch of 1,000 | 18.1 | 13.0 |
+| the same, in a batch of 100 | 58 | 24.5 |
+| combine five shares | 10.6 to 21.1 | 9.0 to 17.8 |
+
+The new example runs on mimalloc, as guardians do. The machine was busy, and the same program
+varied by more than half from one run to the next. So each step was judged by the least of some
+thousands of jobs of 256 outputs, or some hundreds of batches of 200 notes, over 20 keys:
+
+| step | check | sign | note |
+|---|---:|---:|---:|
+| before | 6.85 | 9.13 | 34.1 |
+| [pairings on IFMA](pairings.md) | | | 21.0 |
+| fewer carries, a cheaper doubling, two roots side by side | 6.35 | 8.72 | 20.0 |
+| half the doublings, and half the additions affine | 6.52 | 6.93 | |
+| weights with 18 additions | | | 16.9 |
+
+**What limits it.** This Xeon issues two 512-bit instructions a cycle, 0.15 ns each, whether they
+multiply or add. So every carry costs as much as a multiplication, and we counted instructions. A
+product has 256 multiplications and about 40 others. By that count a check should take 5.5 µs and a
+signature 5.1, so there is not much left in the code as it stands.
+
+**Signing starts from what the check passed through.** On its way to Z·P and Z²·P the check has
+32-bit multiples of P and of Z·P. Keeping them splits the key into eight parts, and halves the
+doublings. A checked message grows from 200 bytes to 400, and is kept only until it is signed.
+
+**Affine additions where nothing waits.** The tables, and the sum of each place's two entries, share
+inversions among 64 outputs. Sharing among 32 or 128 made under 5% of difference. A lone group of
+eight outputs still gains, from 10.3 µs each to 9.2.
+
+**Weights need only be many.** A batch needs 2⁶⁴ distinct weights, not the integers up to 2⁶⁴.
+Digits built from the curve's cube root of one need a table of three points where there were eight.
+A gateway's check of a combined signature fell from 5.9 µs to 4.9.
+
+**Table entries are blended, not loaded under a mask.** The compiler had put the secret masks on the
+loads. We saw no leak from it, but nothing promises that such a load takes constant time.
+
+The comparison with blst passed 100 rounds. The timing test's largest |t| was 1.5 for a sparse key,
+1.4 for a dense one and 45 for the planted leak. No second reader has seen this pass, and none of
+it has been timed on Zen 5.
+
+Dropped, by counting instructions and not by building them:
+
+- *Co-Z double-and-add*, and a wholly affine ladder: neither takes fewer than what we had.
+- *Karatsuba*, and special treatment of the short eighth limb: the additions cost what they save.
+- *One subgroup check for a whole batch.* Parts of order 3 force 41 rounds, or 81 without secret
+  randomness, and signing would lose its head start. It might halve a gateway's 7 µs for combining.
+
+Wrong guesses of this pass:
+
+- That ordering the products so that few wait for each other would help. It changed nothing.
+- That the new signing would be faster at once. It was 13% slower, until we saw that the C library
+  gave its scratch space back to the kernel after every job, which mimalloc does not.
 
 ## Not done
 

@@ -14,6 +14,9 @@ worked out when a batch first meets it, and no cofactor cleared at all.
 |---|---:|---:|---:|---:|---:|---:|---:|
 | before | 234 | 101 | 55 | 31 | 22 | 18.4 | 32.3 |
 | after | 76 | 40 | 27 | 20 | 16 | 15.3 | 20.2 |
+| with [cheaper sums](ifma.md#a-second-pass) too | 68 | 35 | 25 | 18 | 15 | 13.0 | 17.1 |
+
+So a batch now pays about 1.1 ms, and finding one forged note about 4 ms where it took 14.
 
 ## Decisions
 

@@ -57,8 +57,8 @@ impl Column {
 
     /// `Σ weight · point` over each range of rows. `weights` has one for every row.
     ///
-    /// Each back end has its own way to turn 64 bits into one of 2⁶⁴ multipliers, and blst's are all
-    /// times Z + 1. That is the same on both sides of a batch, so it changes no verdict.
+    /// Each back end has its own way to turn 64 bits into one of 2⁶⁴ multipliers, and blst's are
+    /// all times Z + 1. That is the same on both sides of a batch, so it changes no verdict.
     pub fn vartime_sums(&self, ranges: &[Range<usize>], weights: &[u64]) -> Vec<CurvePoint> {
         let by_blst = |points: &[G1]| -> Vec<CurvePoint> {
             let sum = |rows: &Range<usize>| {
@@ -98,7 +98,7 @@ fn strand_sums(
     ranges.iter().map(join).collect()
 }
 
-/// The cheapest length to cut to. Long strands share their doublings, and short ones fill the lanes.
+/// The cheapest length to cut to. Long strands share doublings, and short ones fill the lanes.
 fn strand_len(ranges: &[Range<usize>]) -> usize {
     /// Any longer, and their tables would not fit in the cache.
     const POINTS_MAX: usize = 32;
