@@ -9,7 +9,7 @@ use std::{
 };
 
 use crate::{
-    limits::{BATCH_GAP, BATCH_OUTPUTS_MAX, BATCH_OUTPUTS_MIN},
+    limits::{BATCH_OUTPUTS_MAX, BATCH_OUTPUTS_MIN},
     pace::since,
 };
 
@@ -19,6 +19,8 @@ pub struct Backlog<T> {
     outputs: usize,
     running: usize,
     workers: usize,
+    /// Between two batches that are not full.
+    gap: Duration,
     last_start: SystemTime,
 }
 
@@ -29,13 +31,14 @@ struct Waiting<T> {
 }
 
 impl<T> Backlog<T> {
-    pub fn new(items_max: usize, workers: usize) -> Self {
+    pub fn new(items_max: usize, workers: usize, gap: Duration) -> Self {
         Self {
             waiting: VecDeque::new(),
             items_max,
             outputs: 0,
             running: 0,
             workers,
+            gap,
             last_start: SystemTime::UNIX_EPOCH,
         }
     }
@@ -65,7 +68,7 @@ impl<T> Backlog<T> {
     pub fn due(&self) -> Option<SystemTime> {
         let oldest = self.waiting.front().filter(|_| self.running < self.workers)?;
         // The earlier of the two, in case the clock was set back.
-        Some(self.last_start.min(oldest.since) + BATCH_GAP)
+        Some(self.last_start.min(oldest.since) + self.gap)
     }
 
     /// The next batch, if it is time for one. It occupies a worker until [`Self::done`].
@@ -96,10 +99,12 @@ impl<T> Backlog<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::limits::BATCH_GAP;
 
     #[test]
     fn the_first_item_and_a_full_batch_do_not_wait_and_the_rest_do() {
-        let (mut backlog, now) = (Backlog::new(9, 9), SystemTime::UNIX_EPOCH + BATCH_GAP);
+        let (mut backlog, now) =
+            (Backlog::new(9, 9, BATCH_GAP), SystemTime::UNIX_EPOCH + BATCH_GAP);
         backlog.push(0, 1, now);
         assert_eq!(backlog.take(now), Some(vec![0]));
         backlog.done();

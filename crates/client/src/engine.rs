@@ -11,7 +11,7 @@ use commonware_runtime::telemetry::metrics::GaugeExt;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
     Attested, Digest, Federation, GuardianId, Notice, Proof, Query, Rejection, Request, RequestId,
-    Statement, Summary, verify_all,
+    Summary, verify_all,
 };
 use tokio::sync::{mpsc, watch};
 use tracing::debug;
@@ -22,11 +22,11 @@ use crate::{
     caller::{Caller, tell_all},
     errand::Errand,
     evidence::{Evidence, Said},
-    exchange::Exchange,
+    exchanges::Exchanges,
     heads::Heads,
     limits::{
-        AUDIT_DELAY, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER, RETRY_AFTER, SWEEP_INTERVAL,
-        WRITE_QUERIES_MAX,
+        AUDIT_DELAY, AUDIT_GAP, BATCH_GAP, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER, RETRY_AFTER,
+        SWEEP_INTERVAL, WRITE_QUERIES_MAX,
     },
     link::{Link, News},
     metrics::Metrics,
@@ -84,7 +84,7 @@ pub enum Call {
 struct Engine<E> {
     context: E,
     world: World,
-    exchanges: BTreeMap<RequestId, Box<Exchange>>,
+    exchanges: Exchanges,
     polls: BTreeMap<Digest, Poll>,
     heads: Heads,
     throttle: Arc<Mutex<Throttle>>,
@@ -130,15 +130,15 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
             pace: Pace::new(n, context.next_u32() as usize),
             evidence: Evidence::new(n, convictions),
             receipts: Receipts::default(),
-            combinations: Backlog::new(calls_max, workers),
-            audits: Backlog::new(calls_max, workers.div_ceil(2)),
-            doubts: Backlog::new(DOUBTS_MAX, workers.div_ceil(4)),
+            combinations: Backlog::new(calls_max, workers, BATCH_GAP),
+            audits: Backlog::new(calls_max, workers.div_ceil(2), AUDIT_GAP),
+            doubts: Backlog::new(DOUBTS_MAX, workers.div_ceil(4), BATCH_GAP),
             metrics: Metrics::new(&context),
         };
         let engine = Engine {
             context,
             world,
-            exchanges: BTreeMap::new(),
+            exchanges: Exchanges::default(),
             polls: BTreeMap::new(),
             heads: Heads::new(n),
             throttle,
@@ -217,12 +217,10 @@ impl<E: Runtime> Engine<E> {
 
             Call::Submit { id, summary, request, route, caller } => {
                 let errand = Errand::new(request, route, caller, world);
-                self.open(id, summary);
-                self.update(id, |exchange, _| exchange.add_errand(errand));
+                self.exchanges.open(id, summary, world, |exchange| exchange.add_errand(errand));
             }
             Call::Collect { id, summary, caller } => {
-                self.open(id, summary);
-                self.update(id, |exchange, _| exchange.add_collector(caller));
+                self.exchanges.open(id, summary, world, |exchange| exchange.add_collector(caller));
             }
             Call::Poll { query, caller } => {
                 let key = poll::key(&query);
@@ -238,16 +236,6 @@ impl<E: Runtime> Engine<E> {
         }
     }
 
-    /// Makes sure of an unanswered exchange. An answer is never reused: guardians are asked anew.
-    fn open(&mut self, id: RequestId, summary: Summary) {
-        if self.exchanges.get(&id).is_none_or(|exchange| exchange.is_answered()) {
-            let fresh = Box::new(Exchange::new(id, summary, &self.world));
-            if let Some(mut answered) = self.exchanges.insert(id, fresh) {
-                answered.audit(&mut self.world);
-            }
-        }
-    }
-
     fn news(&mut self, guardian: GuardianId, news: News) {
         let world = &mut self.world;
         match news {
@@ -257,19 +245,25 @@ impl<E: Runtime> Engine<E> {
                 for proof in world.evidence.proofs() {
                     world.sessions.send(guardian, Query::Accuse(Box::new(proof)));
                 }
+                self.exchanges.wake_all(|_| ());
                 self.sweep_at = world.now;
             }
             News::Disconnected => {
                 world.sessions.set(guardian, State::Dialling);
-                self.exchanges.values_mut().for_each(|e| e.lost_session(guardian, world.now));
+                self.exchanges.wake_all(|e| e.lost_session(guardian, world.now));
                 self.polls.values_mut().for_each(|poll| poll.lost_session(guardian));
                 self.sweep_at = world.now;
             }
-            News::Unreachable => world.sessions.set(guardian, State::Unreachable),
+            News::Unreachable => {
+                world.sessions.set(guardian, State::Unreachable);
+                if !world.has_quorum() {
+                    self.exchanges.wake_all(|_| ());
+                }
+            }
             News::Statements(statements, _permit) => {
                 let proofs = self.heads.note(&statements, world.now, world.federation.f());
                 self.convict(proofs);
-                statements.into_iter().for_each(|attested| self.hear(attested));
+                self.hear(statements);
             }
             News::Notices(notices, _permit) => {
                 notices.into_iter().for_each(|notice| self.notice(guardian, notice));
@@ -277,26 +271,30 @@ impl<E: Runtime> Engine<E> {
         }
     }
 
-    fn hear(&mut self, attested: Attested) {
-        let said = Said { attested, at: self.world.now };
-        let id = match said.statement() {
-            Statement::Accepted(acceptance) => acceptance.id,
-            Statement::Refused(refusal) => refusal.id,
-            Statement::Shares(shares) => shares.id,
-            other => {
-                if let Some(key) = poll::key_of(other) {
-                    self.update_poll(key, |poll, world| poll.hear(said, world));
-                }
-                return;
+    fn hear(&mut self, statements: Vec<Attested>) {
+        let at = self.world.now;
+        let mut rest = statements.into_iter().map(|attested| Said { attested, at }).peekable();
+        while let Some(said) = rest.next() {
+            if let Some(id) = said.request() {
+                // An acceptance comes with its shares.
+                self.exchanges.update(id, &mut self.world, |exchange, world| {
+                    exchange.hear(said, world);
+                    if let Some(said) = rest.next_if(|next| next.request() == Some(id)) {
+                        exchange.hear(said, world);
+                    }
+                });
+            } else if let Some(key) = poll::key_of(said.statement()) {
+                self.update_poll(key, |poll, world| poll.hear(said, world));
             }
-        };
-        self.update(id, |exchange, world| exchange.hear(said, world));
+        }
     }
 
     fn notice(&mut self, guardian: GuardianId, notice: Notice) {
         match notice {
             Notice::Rejected { id, .. } | Notice::Busy { id, .. } | Notice::Known(id) => {
-                self.update(id, |exchange, world| exchange.notice(guardian, notice, world));
+                self.exchanges.update(id, &mut self.world, |exchange, world| {
+                    exchange.notice(guardian, notice, world)
+                });
             }
             Notice::NoSuchDeposit(transfer) => {
                 let key = poll::key(&Query::AttestDeposit(transfer));
@@ -312,7 +310,7 @@ impl<E: Runtime> Engine<E> {
         self.world.metrics.spoiled_batches.inc_by(u64::from(!lies.proofs.is_empty()));
         self.convict(lies.proofs);
         for (id, combination) in combinations {
-            self.update(id, |exchange, world| {
+            self.exchanges.update(id, &mut self.world, |exchange, world| {
                 exchange.combined(combination, lies.liars, world.now)
             });
         }
@@ -323,7 +321,9 @@ impl<E: Runtime> Engine<E> {
         for (doubt, verdict) in verdicts {
             match doubt {
                 Doubt::Request(id, request) => {
-                    self.update(id, |exchange, world| exchange.verified(&request, verdict, world));
+                    self.exchanges.update(id, &mut self.world, |exchange, world| {
+                        exchange.verified(&request, verdict, world)
+                    });
                 }
                 Doubt::Proof(proof, caller) => {
                     // No ban: the proof may be old, and anyone could show it again and again.
@@ -340,15 +340,6 @@ impl<E: Runtime> Engine<E> {
         proofs.into_iter().for_each(|(proof, lied_at)| self.world.convict(proof, lied_at));
     }
 
-    fn update(&mut self, id: RequestId, change: impl FnOnce(&mut Exchange, &mut World)) {
-        if let Entry::Occupied(mut entry) = self.exchanges.entry(id) {
-            change(entry.get_mut(), &mut self.world);
-            if !entry.get_mut().advance(&mut self.world) {
-                entry.remove();
-            }
-        }
-    }
-
     fn update_poll(&mut self, key: Digest, change: impl FnOnce(&mut Poll, &mut World)) {
         if let Entry::Occupied(mut entry) = self.polls.entry(key) {
             change(entry.get_mut(), &mut self.world);
@@ -362,12 +353,7 @@ impl<E: Runtime> Engine<E> {
     fn sweep(&mut self) {
         let world = &mut self.world;
         self.sweep_at = world.now + SWEEP_INTERVAL;
-        let mut lingering = 0;
-        self.exchanges.retain(|_, exchange| {
-            let goes_on = exchange.advance(world);
-            lingering += usize::from(goes_on && exchange.is_answered());
-            goes_on
-        });
+        let mut lingering = self.exchanges.sweep(world);
         self.polls.retain(|_, poll| {
             let goes_on = poll.advance(world);
             lingering += usize::from(goes_on && poll.is_answered());
@@ -393,7 +379,7 @@ impl<E: Runtime> Engine<E> {
     fn dispatch(&mut self) {
         let (now, banned) = (self.world.now, self.world.banned());
         while let Some(ids) = self.world.combinations.take(now) {
-            let gathered = |id| self.exchanges.get_mut(id)?.gathered(&self.world);
+            let gathered = |id| self.exchanges.gathered(id, &self.world);
             let batch: Vec<_> = ids.iter().filter_map(gathered).collect();
             self.world.metrics.batches.inc();
             self.world.metrics.combined.inc_by(batch.len() as u64);

@@ -93,6 +93,11 @@ impl Errand {
         self.held_at.is_some()
     }
 
+    /// The request is not handed on before this, unless its holder drops it.
+    pub fn due(&self, world: &World) -> SystemTime {
+        if self.holder.is_some() { self.handed_at + world.pace.patience() } else { world.now }
+    }
+
     /// Hands the request to another guardian if it is time to, and says to which.
     pub fn hand_on(&mut self, world: &mut World) -> Option<GuardianId> {
         if matches!(self.soundness, Soundness::Doubted(_)) {

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use harbormint_protocol::{Attested, GuardianId, Proof, Statement};
+use harbormint_protocol::{Attested, GuardianId, Proof, RequestId, Statement};
 use tokio::sync::watch;
 
 use crate::{Conviction, limits::BAN_DURATION, sessions::Set};
@@ -27,6 +27,16 @@ impl Said {
 
     pub fn statement(&self) -> &Statement {
         &self.attested.statement
+    }
+
+    /// The request that it is about, if any.
+    pub fn request(&self) -> Option<RequestId> {
+        match self.statement() {
+            Statement::Accepted(acceptance) => Some(acceptance.id),
+            Statement::Refused(refusal) => Some(refusal.id),
+            Statement::Shares(shares) => Some(shares.id),
+            _ => None,
+        }
     }
 }
 

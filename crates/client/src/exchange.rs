@@ -121,6 +121,21 @@ impl Exchange {
         true
     }
 
+    /// When [`Self::advance`] next has something to do, if nothing is heard until then.
+    pub fn due(&self, world: &World) -> Option<SystemTime> {
+        let asks = self.tally.awaited(world.sessions.connected()).iter();
+        let asks = asks.map(|guardian| self.ask_at[guardian.index()]);
+        match self.stage {
+            Stage::Asking => asks.chain(self.errands.iter().map(|errand| errand.due(world))).min(),
+            Stage::Gathering(_) => Some(world.now),
+            Stage::Combining(_) => asks.min(),
+            Stage::Answered(at) => {
+                let audit = self.unaudited_since.map(|since| since + AUDIT_DELAY);
+                audit.into_iter().chain([at + world.linger]).min()
+            }
+        }
+    }
+
     /// A session has ended, and the guardian's memory of our questions with it.
     pub fn lost_session(&mut self, guardian: GuardianId, now: SystemTime) {
         self.ask_at[guardian.index()] = now;

@@ -20,6 +20,7 @@ mod errand;
 mod error;
 mod evidence;
 mod exchange;
+mod exchanges;
 mod heads;
 mod limits;
 mod link;

@@ -11,6 +11,12 @@ const fn ms(milliseconds: u64) -> Duration {
 /// How often the engine looks at what is waiting. It sleeps while nothing is.
 pub const SWEEP_INTERVAL: Duration = ms(25);
 
+/// With more requests than this, it looks only at those that have something due,
+pub const SWEEP_ALL_MAX: usize = 128;
+
+/// and at each of the others this often, in case its caller has left.
+pub const SWEEP_INTERVAL_MAX: Duration = ms(400);
+
 /// Events that the engine takes in before it looks at the clock and at its backlogs.
 pub const EVENTS_PER_TURN_MAX: usize = 256;
 
@@ -33,6 +39,9 @@ pub const SILENCE_TIMEOUT: Duration = ms(20_000);
 
 /// Queries that are put into frames at one go.
 pub const WRITE_QUERIES_MAX: usize = 256;
+
+/// The least time between two frames to one guardian, unless that many queries are waiting.
+pub const WRITE_GAP: Duration = ms(2);
 
 /// Frames from one guardian that may wait for the engine.
 pub const UNREAD_FRAMES_MAX: usize = 8;
@@ -84,10 +93,13 @@ pub const REREAD_DELAY_MAX: Duration = ms(2_000);
 pub const BATCH_OUTPUTS_MIN: usize = 384;
 
 /// or this long after the one before.
-pub const BATCH_GAP: Duration = ms(20);
+pub const BATCH_GAP: Duration = ms(10);
+
+/// Nobody waits for an audit, so those are further apart.
+pub const AUDIT_GAP: Duration = ms(40);
 
 /// A larger batch saves little more, and all its members wait for the last.
-pub const BATCH_OUTPUTS_MAX: usize = 768;
+pub const BATCH_OUTPUTS_MAX: usize = 640;
 
 /// Rejected requests and others' proofs that may wait to be checked.
 pub const DOUBTS_MAX: usize = 256;

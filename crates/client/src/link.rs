@@ -17,7 +17,7 @@ use crate::{
     engine::Event,
     limits::{
         PING_INTERVAL, REDIAL_DELAY_MAX, REDIAL_DELAY_MIN, SILENCE_TIMEOUT, UNREAD_FRAMES_MAX,
-        WRITE_QUERIES_MAX,
+        WRITE_GAP, WRITE_QUERIES_MAX,
     },
 };
 
@@ -135,6 +135,10 @@ impl Link {
             for frame in frames {
                 self.show(Direction::Sent, &frame);
                 sender.send(frame).await?;
+            }
+            // Each frame costs a system call and a wake-up, here and at the guardian.
+            if queue.len() < WRITE_QUERIES_MAX {
+                context.sleep(WRITE_GAP).await;
             }
         }
     }

@@ -11,9 +11,17 @@ use crate::limits::RECEIPT_KEYS_MAX;
 
 #[derive(Default)]
 pub struct Receipts {
-    /// Never iterated, so its order is never seen.
-    by_key: HashMap<Key, Arc<(Arc<Request>, Receipt)>>,
-    oldest_first: VecDeque<Key>,
+    oldest_first: VecDeque<Arc<Kept>>,
+    keys: usize,
+    /// Of the oldest `indexed`. The others wait for a read, since most requests never meet one.
+    /// It is never iterated, so its order is never seen.
+    by_key: HashMap<Key, Arc<Kept>>,
+    indexed: usize,
+}
+
+struct Kept {
+    request: Arc<Request>,
+    receipt: Receipt,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -24,20 +32,25 @@ enum Key {
 
 impl Receipts {
     pub fn insert(&mut self, request: &Arc<Request>, receipt: &Receipt) {
-        let entry = Arc::new((request.clone(), receipt.clone()));
-        let serials = request.inputs.notes().iter().map(|note| Key::Serial(note.serial));
-        for key in serials.chain([Key::Tag(request.terms.tag)]) {
-            if self.by_key.insert(key, entry.clone()).is_none() {
-                self.oldest_first.push_back(key);
+        let kept = Kept { request: request.clone(), receipt: receipt.clone() };
+        self.keys += kept.keys().count();
+        self.oldest_first.push_back(Arc::new(kept));
+        while let Some(oldest) = self.oldest_first.pop_front_if(|_| self.keys > RECEIPT_KEYS_MAX) {
+            self.keys -= oldest.keys().count();
+            if self.indexed > 0 {
+                self.indexed -= 1;
+                for key in oldest.keys() {
+                    // A request that was sent again has a newer entry.
+                    if self.by_key.get(&key).is_some_and(|kept| Arc::ptr_eq(kept, &oldest)) {
+                        self.by_key.remove(&key);
+                    }
+                }
             }
-        }
-        for key in self.oldest_first.drain(..self.by_key.len().saturating_sub(RECEIPT_KEYS_MAX)) {
-            self.by_key.remove(&key);
         }
     }
 
     /// A proof against `read`, if it lacks something that the ledger held by its own position.
-    pub fn refute(&self, read: &Attested) -> Option<Proof> {
+    pub fn refute(&mut self, read: &Attested) -> Option<Proof> {
         let (position, absent): (_, Vec<_>) = match &read.statement {
             Statement::Checked(reading) => {
                 let unspent = reading.items.iter().filter(|(_, spent)| !spent);
@@ -49,9 +62,20 @@ impl Receipts {
             }
             _ => return None,
         };
-        let mut known = absent.iter().filter_map(|key| self.by_key.get(key)).map(Arc::as_ref);
-        let (request, receipt) = known.find(|(_, receipt)| receipt.fact.position <= position)?;
-        let (request, receipt) = (request.clone(), receipt.clone());
+        for kept in self.oldest_first.range(self.indexed..) {
+            self.by_key.extend(kept.keys().map(|key| (key, kept.clone())));
+        }
+        self.indexed = self.oldest_first.len();
+        let mut known = absent.iter().filter_map(|key| self.by_key.get(key));
+        let kept = known.find(|kept| kept.receipt.fact.position <= position)?;
+        let (request, receipt) = (kept.request.clone(), kept.receipt.clone());
         Some(Proof::FalseAbsence { lie: read.clone(), request, receipt })
+    }
+}
+
+impl Kept {
+    fn keys(&self) -> impl Iterator<Item = Key> {
+        let serials = self.request.inputs.notes().iter().map(|note| Key::Serial(note.serial));
+        serials.chain([Key::Tag(self.request.terms.tag)])
     }
 }

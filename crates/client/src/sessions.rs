@@ -4,7 +4,11 @@ use harbormint_protocol::{GuardianId, Query};
 
 use crate::link::Session;
 
-pub struct Sessions(Vec<State>);
+pub struct Sessions {
+    states: Vec<State>,
+    connected: Set,
+    reachable: Set,
+}
 
 pub enum State {
     /// There is no session, and no dial has failed since there was one.
@@ -19,32 +23,36 @@ pub struct Set(u32);
 
 impl Sessions {
     pub fn new(n: usize) -> Self {
-        Self((0..n).map(|_| State::Dialling).collect())
+        let states = (0..n).map(|_| State::Dialling).collect();
+        let reachable = (0..).map(GuardianId).take(n).collect();
+        Self { states, connected: Set::default(), reachable }
     }
 
     pub fn set(&mut self, guardian: GuardianId, state: State) {
-        self.0[guardian.index()] = state;
+        self.states[guardian.index()] = state;
+        self.connected = self.those(|state| matches!(state, State::Connected(_)));
+        self.reachable = self.those(|state| !matches!(state, State::Unreachable));
     }
 
     /// Queues `query`, if there is a session. All that is pending is asked again in the next one.
     pub fn send(&mut self, guardian: GuardianId, query: Query) {
-        let state = &mut self.0[guardian.index()];
+        let state = &self.states[guardian.index()];
         if matches!(state, State::Connected(session) if session.queries.try_send(query).is_err()) {
-            *state = State::Dialling;
+            self.set(guardian, State::Dialling);
         }
     }
 
     pub fn connected(&self) -> Set {
-        self.those(|state| matches!(state, State::Connected(_)))
+        self.connected
     }
 
     /// Those that are connected or may soon be.
     pub fn reachable(&self) -> Set {
-        self.those(|state| !matches!(state, State::Unreachable))
+        self.reachable
     }
 
     fn those(&self, holds: impl Fn(&State) -> bool) -> Set {
-        let numbered = (0..).map(GuardianId).zip(&self.0);
+        let numbered = (0..).map(GuardianId).zip(&self.states);
         numbered.filter(|(_, state)| holds(state)).map(|(guardian, _)| guardian).collect()
     }
 }

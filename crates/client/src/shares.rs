@@ -98,7 +98,7 @@ pub fn audit(federation: &Federation, batch: &[Gathered], banned: Set) -> Lies {
             let offers = gathered.offers_without(lies.liars);
             let Some(parity) = parity(&signers(&offers)) else { break };
             let bad_output = match by_output(&offers) {
-                Ok(shares) => parity.first_failure(&shares),
+                Ok(shares) => parity.first_failure(&shares.collect::<Vec<_>>()),
                 Err(output) => Some(output),
             };
             if !bad_output.is_some_and(|output| lies.blame(federation, gathered, output)) {
@@ -128,8 +128,13 @@ impl Offer {
     /// The shares, or the index of one that is not on the curve.
     fn decoded(&self) -> Result<&[Share], usize> {
         let decode = || {
-            let numbered = Share::decode_all(self.encoded()).into_iter().enumerate();
-            numbered.map(|(index, share)| share.ok_or(index)).collect()
+            let shares = Share::decode_all(self.encoded());
+            match shares.iter().position(Option::is_none) {
+                Some(index) => Err(index),
+                None => {
+                    Ok(shares.into_iter().map(|share| share.expect("none is missing")).collect())
+                }
+            }
         };
         self.decoded.get_or_init(decode).as_deref().map_err(|index| *index)
     }
@@ -271,18 +276,19 @@ fn by_signers<'a>(
     let mut groups = BTreeMap::<_, Group>::new();
     for gathered in batch {
         let offers = choose(gathered);
-        let (signers, shares) =
-            by_output(&offers).map(|shares| (signers(&offers), shares)).unwrap_or_default();
+        let shares = by_output(&offers).ok();
+        let signers = if shares.is_some() { signers(&offers) } else { Vec::new() };
         let group = groups.entry(signers).or_default();
         group.requests.push(gathered);
-        group.shares.extend(shares);
+        group.shares.extend(shares.into_iter().flatten());
     }
     groups
 }
 
 /// The signature on each output, or the index of an output whose shares make no valid point.
 fn interpolate(offers: &[&Offer], n: usize) -> Result<Vec<Combined>, usize> {
-    let numbered = combine_rows(&signers(offers), &by_output(offers)?, n).into_iter().enumerate();
+    let shares: Vec<_> = by_output(offers)?.collect();
+    let numbered = combine_rows(&signers(offers), &shares, n).into_iter().enumerate();
     numbered.map(|(index, signature)| signature.ok_or(index)).collect()
 }
 
@@ -296,10 +302,11 @@ fn signers(offers: &[&Offer]) -> Vec<u8> {
 }
 
 /// All shares of the first output, then of the second, and so on. Or an output with a malformed one.
-fn by_output(offers: &[&Offer]) -> Result<Vec<Share>, usize> {
+fn by_output<'a>(offers: &[&'a Offer]) -> Result<impl Iterator<Item = Share> + use<'a>, usize> {
     let columns: Vec<_> = offers.iter().map(|offer| offer.decoded()).collect::<Result<_, _>>()?;
     let outputs = columns.first().map_or(0, |column| column.len());
-    Ok((0..outputs).flat_map(|output| columns.iter().map(move |column| column[output])).collect())
+    let width = columns.len();
+    Ok((0..outputs * width).map(move |index| columns[index % width][index / width]))
 }
 
 /// The draft and the output of one signature that does not verify, if there is any.

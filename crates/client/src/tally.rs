@@ -51,8 +51,8 @@ impl Tally {
 
     /// Those of `guardians` that have not yet both accepted and given their shares.
     pub fn awaited(&self, guardians: Set) -> Set {
-        let is_done = |g| self.accepted_by.contains(g) && self.offered_by.contains(g);
-        guardians.iter().filter(|guardian| !is_done(*guardian)).collect()
+        let done = self.accepted_by.without(self.accepted_by.without(self.offered_by));
+        guardians.without(done)
     }
 
     /// Forgets the shares of `liars`.
@@ -71,14 +71,16 @@ impl Tally {
         if self.outcome.is_some() {
             return;
         }
+        self.claims.reserve_exact(world.federation.t().saturating_sub(self.claims.len()));
         self.claims.push(said);
         let statement = fact.statement();
         let agrees = |said: &Said| *said.statement() == statement;
         if self.claims.iter().filter(|said| agrees(said)).count() < F::quorum(&world.federation) {
             return;
         }
-        let (quorum, others): (Vec<_>, Vec<_>) = self.claims.drain(..).partition(agrees);
-        let attestations = quorum.into_iter().map(|said| said.attested.attestation).collect();
+        let mut others = std::mem::take(&mut self.claims);
+        let quorum = others.extract_if(.., |said| agrees(said));
+        let attestations = quorum.map(|said| said.attested.attestation).collect();
         let outcome = outcome(Certificate::new(fact, attestations));
         for said in others.iter().chain(self.offers.iter().map(|offer| &offer.said)) {
             judge(said, &outcome, world);
