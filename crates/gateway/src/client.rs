@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::http::{self, HeaderMap, HeaderValue, Method, header::CONTENT_TYPE};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Bytes, BytesMut};
 use harbormint_client::{Answer, Attempt, Error, Issued, Mint, Readings};
@@ -9,21 +10,26 @@ use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
     decode, encode,
 };
-use reqwest::{Client, ClientBuilder, RequestBuilder, header::CONTENT_TYPE, redirect};
+use reqwest::{Client, RequestBuilder, redirect};
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
 use crate::{
     Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER,
     limits::{CALL_TIMEOUT, CONNECT_TIMEOUT, POOL_TIMEOUT, RESPONSE_BYTES_MAX},
+    line::{Failure, Line},
 };
 
 /// Calls one gateway, on a Tokio runtime. It verifies nothing: the caller must.
 ///
 /// Clones share their connections.
 #[derive(Clone, Debug)]
-pub struct Gateway {
-    http: Client,
-    url: Arc<str>,
+pub struct Gateway(Way);
+
+#[derive(Clone, Debug)]
+enum Way {
+    Http1 { pool: Client, url: Arc<str> },
+    Http2(Arc<Line>),
 }
 
 /// What a gateway sent back, byte for byte.
@@ -38,12 +44,20 @@ pub struct Response {
 impl Gateway {
     /// Uses HTTP/1.1, with a connection for each call under way. `url` is like `http://host:port`.
     pub fn new(url: &str) -> Result<Self, Error> {
-        Self::build(url, Client::builder())
+        let pool = Client::builder()
+            .no_proxy()
+            .redirect(redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(POOL_TIMEOUT)
+            .build()
+            .map_err(|error| unreachable(error.into()))?;
+        Ok(Self(Way::Http1 { pool, url: url.trim_end_matches('/').into() }))
     }
 
     /// Uses HTTP/2, with one connection for up to 1,024 calls under way.
     pub fn multiplexed(url: &str) -> Result<Self, Error> {
-        Self::build(url, Client::builder().http2_prior_knowledge())
+        let line = Line::new(url.trim_end_matches('/')).map_err(unreachable)?;
+        Ok(Self(Way::Http2(Arc::new(line))))
     }
 
     /// Makes one call with any bytes as its body.
@@ -55,14 +69,15 @@ impl Gateway {
         body: Bytes,
         Hints { first, attempt }: Hints,
     ) -> Result<Response, Error> {
-        let mut request = self.http.post(format!("{}{}", self.url, endpoint.path()));
+        let mut headers = HeaderMap::new();
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
         if let Some(guardian) = first {
-            request = request.header(GUARDIAN_HEADER, u16::from(guardian.0));
+            headers.insert(GUARDIAN_HEADER, u16::from(guardian.0).into());
         }
         if attempt == Attempt::Later {
-            request = request.header(RETRY_HEADER, 1);
+            headers.insert(RETRY_HEADER, HeaderValue::from_static("1"));
         }
-        send(request.header(CONTENT_TYPE, "application/octet-stream").body(body)).await
+        self.send(Method::POST, endpoint.path(), headers, body).await
     }
 
     /// The federation file, to be held against the fingerprint in an invite code.
@@ -80,19 +95,34 @@ impl Gateway {
         self.get("/ready").await?.success().map(drop)
     }
 
-    fn build(url: &str, builder: ClientBuilder) -> Result<Self, Error> {
-        let http = builder
-            .no_proxy()
-            .redirect(redirect::Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            .timeout(CALL_TIMEOUT)
-            .pool_idle_timeout(POOL_TIMEOUT)
-            .build();
-        Ok(Self { http: http.map_err(unreachable)?, url: url.trim_end_matches('/').into() })
+    async fn get(&self, path: &'static str) -> Result<Response, Error> {
+        self.send(Method::GET, path, HeaderMap::new(), Bytes::new()).await
     }
 
-    async fn get(&self, path: &str) -> Result<Response, Error> {
-        send(self.http.get(format!("{}{path}", self.url))).await
+    async fn send(
+        &self,
+        method: Method,
+        path: &'static str,
+        headers: HeaderMap,
+        body: Bytes,
+    ) -> Result<Response, Error> {
+        let response = async {
+            match &self.0 {
+                Way::Http1 { pool, url } => {
+                    let request = pool.request(method, format!("{url}{path}"));
+                    // It is large, and would take up room in every multiplexed call too.
+                    Box::pin(fetch(request.headers(headers).body(body))).await
+                }
+                Way::Http2(line) => {
+                    let mut head = http::Request::new(());
+                    (*head.method_mut(), *head.uri_mut()) = (method, line.uri(path));
+                    *head.headers_mut() = headers;
+                    line.call(head, body).await
+                }
+            }
+        };
+        let response = timeout(CALL_TIMEOUT, response).await;
+        response.unwrap_or_else(|late| Err(late.into())).map_err(unreachable)
     }
 
     async fn call<T: BorshDeserialize>(
@@ -158,21 +188,21 @@ impl Response {
     }
 }
 
-async fn send(request: RequestBuilder) -> Result<Response, Error> {
-    let mut response = request.send().await.map_err(unreachable)?;
+async fn fetch(request: RequestBuilder) -> Result<Response, Failure> {
+    let mut response = request.send().await?;
     let mut body = BytesMut::new();
-    while let Some(chunk) = response.chunk().await.map_err(unreachable)? {
+    while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > RESPONSE_BYTES_MAX {
-            return Err(Error::Unknown("the gateway's response is too large".into()));
+            return Err("its response is too large".into());
         }
         body.extend_from_slice(&chunk);
     }
     Ok(Response { status: response.status().as_u16(), body: body.freeze() })
 }
 
-fn unreachable(error: reqwest::Error) -> Error {
+fn unreachable(failure: Failure) -> Error {
     // Only the innermost error says what went wrong.
-    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |e| e.source());
+    let causes = std::iter::successors(Some(&*failure as &dyn std::error::Error), |e| e.source());
     let cause = causes.last().map(ToString::to_string).unwrap_or_default();
     Error::Unknown(format!("cannot reach the gateway: {cause}"))
 }

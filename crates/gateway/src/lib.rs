@@ -9,6 +9,7 @@ mod api;
 mod client;
 mod config;
 mod limits;
+mod line;
 mod routes;
 mod screen;
 mod server;

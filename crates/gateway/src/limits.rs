@@ -38,6 +38,12 @@ pub const POOL_TIMEOUT: Duration = Duration::from_secs(20);
 /// What a client reads of one answer. 31 guardians' readings of 256 records fit twice.
 pub const RESPONSE_BYTES_MAX: usize = 8 << 20;
 
+/// What a gateway may send ahead of a client's reading, on one HTTP/2 connection.
+pub const WINDOW_BYTES: u32 = 4 << 20;
+
+/// Calls that a client begins on such a connection before the gateway has said how many it takes.
+pub const STREAMS_AT_FIRST: usize = 100;
+
 /// A gateway's retry hint is believed up to this.
 pub const RETRY_AFTER_MAX: Duration = Duration::from_secs(10);
 

@@ -17,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::{
     Metrics,
-    telemetry::metrics::{CounterFamily, Histogram, MetricsExt},
+    telemetry::metrics::{CounterFamily, EncodeLabelSet, Histogram, MetricsExt},
 };
 use futures::StreamExt;
 use harbormint_client::{Attempt, Error, Mint, Quorum, Route};
@@ -40,8 +40,14 @@ const LATENCY_BUCKETS_S: [f64; 12] =
 struct Desk {
     quorum: Quorum,
     screen: Screen,
-    calls: CounterFamily<[(&'static str, String); 2]>,
+    calls: CounterFamily<Call>,
     submit_seconds: Histogram,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct Call {
+    path: &'static str,
+    code: u16,
 }
 
 pub fn router(registry: impl Metrics, quorum: Quorum, screen: Screen) -> io::Result<Router> {
@@ -71,7 +77,7 @@ pub fn router(registry: impl Metrics, quorum: Quorum, screen: Screen) -> io::Res
         router = router.route(endpoint.path(), post(handler));
     }
     // Nothing here depends on who asks, so any web page may.
-    Ok(router.layer(CorsLayer::permissive()).with_state(Arc::new(desk)))
+    Ok(router.layer(CorsLayer::permissive().vary([])).with_state(Arc::new(desk)))
 }
 
 async fn proofs(State(desk): State<Arc<Desk>>) -> Json<Vec<PublishedProof>> {
@@ -90,8 +96,7 @@ impl Desk {
         let began = Instant::now();
         let result = self.call(endpoint, visitor, request).await;
         let code = result.as_ref().map_or_else(Error::code, |_| 0);
-        let labels = [("path", endpoint.path().into()), ("code", code.to_string())];
-        self.calls.get_or_create(&labels).inc();
+        self.calls.get_or_create(&Call { path: endpoint.path(), code }).inc();
         if endpoint == Endpoint::Submit && result.is_ok() {
             self.submit_seconds.observe(began.elapsed().as_secs_f64());
         }

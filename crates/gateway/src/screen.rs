@@ -12,15 +12,11 @@ use std::{
 };
 
 use commonware_utils::sync::Mutex;
-use futures::FutureExt;
+use futures::future::BoxFuture;
 use harbormint_client::{Answer, Error, Quorum, Route};
 use harbormint_protocol::{Federation, Request, verify_all};
 use harbormint_transport::Suspects;
-use tokio::{
-    sync::{Semaphore, oneshot},
-    task::spawn_blocking,
-    time::sleep,
-};
+use tokio::{runtime::Handle, sync::Semaphore, task::spawn_blocking, time::timeout};
 
 use crate::limits::{RETRY_AFTER, SCREENED_MAX, VERDICT_PATIENCE};
 
@@ -37,6 +33,10 @@ pub struct Visitor {
     address: IpAddr,
     turn: Arc<Semaphore>,
 }
+
+/// A forger would hang up before the verdict. But so does an honest member who has been answered
+/// elsewhere, so hanging up is no offence: the call goes on for a moment without them.
+struct Followed(Option<BoxFuture<'static, Result<Answer, Error>>>);
 
 impl Screen {
     pub fn new(federation: Arc<Federation>, cores: NonZeroUsize) -> Self {
@@ -61,22 +61,20 @@ impl Screen {
             self.verify(visitor, request.clone()).await?;
         }
 
-        // A forger would hang up before the verdict. But so does an honest member who has been
-        // answered elsewhere, so hanging up is no offence: the call goes on for a moment without them.
-        let (quorum, (mut member, answered)) = (quorum.clone(), oneshot::channel());
-        tokio::spawn(async move {
-            let answer = tokio::select! {
-                answer = quorum.submit_via(request, route) => answer,
-                () = member.closed().then(|()| sleep(VERDICT_PATIENCE)) => return,
-            };
+        let quorum = quorum.clone();
+        let call = async move {
+            let answer = quorum.submit_via(request, route).await;
             match answer {
                 Ok(Answer::Issued(_)) => suspects.lock().credit(address, SystemTime::now()),
                 Err(Error::Rejected(_)) => suspects.lock().blame(address, SystemTime::now()),
                 Ok(Answer::Refused(_)) | Err(Error::Busy { .. } | Error::Unknown(_)) => {}
             }
-            let _ = member.send(answer);
-        });
-        answered.await.map_err(|_| Error::Unknown("the gateway is stopping".into()))?
+            answer
+        };
+        let mut followed = Followed(None);
+        let answer = followed.0.insert(Box::pin(call)).await;
+        followed.0 = None;
+        answer
     }
 
     async fn verify(&self, visitor: &Visitor, request: Arc<Request>) -> Result<(), Error> {
@@ -92,6 +90,14 @@ impl Screen {
             verdict.inspect_err(|_| suspects.lock().blame(address, SystemTime::now()))
         });
         Ok(verdict.await.map_err(|_| busy())??)
+    }
+}
+
+impl Drop for Followed {
+    fn drop(&mut self) {
+        if let (Some(call), Ok(runtime)) = (self.0.take(), Handle::try_current()) {
+            runtime.spawn(async { timeout(VERDICT_PATIENCE, call).await });
+        }
     }
 }
 

@@ -64,9 +64,10 @@ fn read_federation(config: &Config) -> io::Result<Federation> {
     })
 }
 
-/// Sockets and bookkeeping take nearly as much time as shares do.
+/// Sockets and bookkeeping take nearly as much time as shares do. But idle threads are woken to look
+/// for work, so more of them make each call dearer.
 fn network_threads(workers: NonZeroUsize) -> usize {
-    workers.get().div_ceil(2).clamp(2, 8)
+    workers.get().div_ceil(2).clamp(2, 4)
 }
 
 fn connections_max() -> usize {
