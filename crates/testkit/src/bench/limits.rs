@@ -26,6 +26,12 @@ pub const JOBS_PREPARED_AT_ONCE: usize = 8192;
 /// Jobs in memory before they are due.
 pub const JOBS_READ_AHEAD: usize = 32_768;
 
+/// Jobs that are read at one go.
+pub const JOBS_READ_AT_ONCE: usize = 256;
+
+/// A generator sleeps at least this long, rather than wake for each job. The delay counts as latency.
+pub const SEND_TICK: Duration = Duration::from_millis(1);
+
 /// Jobs without a final answer, at up to 30 KB each. One more is not sent, and counts as lost.
 pub const JOBS_OPEN_MAX: usize = 250_000;
 
@@ -34,6 +40,9 @@ pub const CALLS_REPEATED_MAX: usize = 1024;
 
 /// Threads that send requests and take in answers. Verifying has threads of its own.
 pub const MEMBER_THREADS_MAX: usize = 8;
+
+/// There is one for each this many requests a second, and at least two. Idle ones cost wake-ups.
+pub const RATE_PER_MEMBER_THREAD: f64 = 2_500.0;
 
 /// A connection to a gateway carries 1,024 calls at once. With one for each this many requests a
 /// second, no call waits for a connection unless the mint stalls for five seconds.
@@ -58,7 +67,10 @@ pub const SEGMENTS_BUILT_AT_ONCE: usize = 16;
 pub const BATCH_ANSWERS_MAX: usize = 64;
 
 /// and smaller batches are this far apart, since each pays for a pairing with every key.
-pub const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+pub const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+
+/// How often a batch that is not full looks for more.
+pub const BATCH_TICK: Duration = Duration::from_millis(2);
 
 /// Checked bulletin signatures that are remembered. When it is full, all are forgotten.
 pub const KNOWN_BULLETINS_MAX: usize = 1 << 16;

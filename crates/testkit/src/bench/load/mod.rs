@@ -14,12 +14,7 @@ mod verifier;
 mod waits;
 mod wire;
 
-use std::{
-    io,
-    sync::{Arc, mpsc},
-    thread,
-    time::Duration,
-};
+use std::{sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use harbormint_protocol::{Amount, Federation};
@@ -42,8 +37,8 @@ use super::{
     Machine, Part, Setup,
     clock::Clock,
     folder::Folder,
-    limits::{JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL},
-    prepare::{self, Job, Outputs, tape},
+    limits::{JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL, RATE_PER_MEMBER_THREAD, SEND_TICK},
+    prepare::{self, Outputs, tape},
     progress::{Progress, say},
     results::ClientResults,
     watch::Watch,
@@ -64,7 +59,7 @@ pub struct Surroundings<'a> {
 /// A generator whose threads are running, and which waits for the start.
 pub struct Generator<'a> {
     around: &'a Surroundings<'a>,
-    jobs: mpsc::Receiver<io::Result<Job>>,
+    jobs: tape::Jobs,
     diary: Diary,
     gateways: Gateways,
     direct: Direct,
@@ -88,7 +83,10 @@ impl<'a> Generator<'a> {
         diary.note(Event::SpentBefore(prepare::preloaded_serials(setup).collect()));
 
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let threads = thread::available_parallelism()?.get().min(MEMBER_THREADS_MAX);
+        let rate = setup.workload.peak_rate() / f64::from(setup.generators);
+        let threads =
+            ((rate / RATE_PER_MEMBER_THREAD).ceil() as usize).clamp(2, MEMBER_THREADS_MAX);
+        let threads = threads.min(thread::available_parallelism()?.get());
         Ok(Self {
             around,
             jobs: tape::read(&folder.tape(number))?,
@@ -123,7 +121,10 @@ impl<'a> Generator<'a> {
         let shown = runtime.spawn(show_progress(scores.clone(), clock, setup.workload.seconds()));
         for job in jobs {
             let job = job.context("cannot read the prepared requests")?;
-            thread::sleep(clock.until(job.at_s));
+            let early = clock.until(job.at_s);
+            if !early.is_zero() {
+                thread::sleep(early.max(SEND_TICK));
+            }
             let ticket = scores.open(Arrival { kind: job.kind, at_s: job.at_s });
             let Ok(place) = places.clone().try_acquire_owned() else {
                 scores.sending(&ticket);

@@ -18,7 +18,7 @@ use harbormint_protocol::Federation;
 use tokio::sync::oneshot;
 
 use crate::bench::{
-    limits::{BATCH_ANSWERS_MAX, BATCH_INTERVAL, KNOWN_BULLETINS_MAX},
+    limits::{BATCH_ANSWERS_MAX, BATCH_INTERVAL, BATCH_TICK, KNOWN_BULLETINS_MAX},
     prepare::Prepared,
 };
 
@@ -67,9 +67,15 @@ impl Shared {
     fn next_batch(&self) -> Option<Vec<Case>> {
         let (cases, last) = &mut *self.queue.lock();
         let mut batch = vec![cases.recv().ok()?];
-        let patience = || BATCH_INTERVAL.saturating_sub(last.elapsed());
-        let more = std::iter::from_fn(|| cases.recv_timeout(patience()).ok());
-        batch.extend(more.take(BATCH_ANSWERS_MAX - 1));
+        loop {
+            batch.extend(cases.try_iter().take(BATCH_ANSWERS_MAX - batch.len()));
+            let patience = BATCH_INTERVAL.saturating_sub(last.elapsed());
+            if batch.len() == BATCH_ANSWERS_MAX || patience.is_zero() {
+                break;
+            }
+            // To wait on the channel would mean a wake-up for each answer.
+            thread::sleep(patience.min(BATCH_TICK));
+        }
         *last = Instant::now();
         Some(batch)
     }

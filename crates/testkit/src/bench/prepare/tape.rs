@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, BufRead, BufReader, BufWriter, Write},
+    iter::{self, Flatten},
     path::Path,
     sync::mpsc,
     thread,
@@ -14,9 +15,12 @@ use rayon::prelude::*;
 
 use super::{Job, Workshop};
 use crate::bench::{
-    limits::{JOBS_PREPARED_AT_ONCE, JOBS_READ_AHEAD},
+    limits::{JOBS_PREPARED_AT_ONCE, JOBS_READ_AHEAD, JOBS_READ_AT_ONCE},
     progress::Progress,
 };
+
+/// What [`read`] returns.
+pub type Jobs = Flatten<mpsc::IntoIter<Vec<io::Result<Job>>>>;
 
 /// Prepares every job of `workshop` on all cores. The file appears only when it is whole.
 pub fn write(path: &Path, workshop: &Workshop) -> io::Result<()> {
@@ -40,17 +44,21 @@ pub fn write(path: &Path, workshop: &Workshop) -> io::Result<()> {
 }
 
 /// The jobs in order. A thread reads ahead, so that a busy disk does not make them late.
-pub fn read(path: &Path) -> io::Result<mpsc::Receiver<io::Result<Job>>> {
+pub fn read(path: &Path) -> io::Result<Jobs> {
     let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
-    let (sender, jobs) = mpsc::sync_channel(JOBS_READ_AHEAD);
+    let (sender, jobs) = mpsc::sync_channel(JOBS_READ_AHEAD / JOBS_READ_AT_ONCE);
     thread::Builder::new().name("tape".into()).spawn(move || {
-        while !file.fill_buf().is_ok_and(<[u8]>::is_empty) {
-            let job = Job::deserialize_reader(&mut file);
-            let failed = job.is_err();
-            if sender.send(job).is_err() || failed {
+        let mut next = || {
+            let has_ended = file.fill_buf().is_ok_and(<[u8]>::is_empty);
+            (!has_ended).then(|| Job::deserialize_reader(&mut file))
+        };
+        loop {
+            let some: Vec<_> = iter::from_fn(&mut next).take(JOBS_READ_AT_ONCE).collect();
+            let is_last = some.is_empty() || some.iter().any(Result::is_err);
+            if sender.send(some).is_err() || is_last {
                 break;
             }
         }
     })?;
-    Ok(jobs)
+    Ok(jobs.into_iter().flatten())
 }

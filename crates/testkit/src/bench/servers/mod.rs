@@ -42,7 +42,9 @@ pub struct Servers<'a> {
     joined_s: f64,
     seen: ServerResults,
     /// For the proxies alone, so that a busy generator does not delay the guardians' packets.
-    runtime: Runtime,
+    ///
+    /// Each has one thread. Threads that share their work wake each other for every packet.
+    runtimes: Vec<Runtime>,
     /// Where guardians listen for clients when a proxy has taken their place.
     spare_ports: Ports,
 }
@@ -58,7 +60,9 @@ impl<'a> Servers<'a> {
     ) -> Result<Self> {
         let network = if *adds_delay { setup.workload.network } else { Network::default() };
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let workers = parts.iter().filter_map(Part::guardian).count().div_ceil(2).max(2);
+        runtime.worker_threads(1).thread_name("links").enable_all();
+        let guardians = parts.iter().filter_map(Part::guardian).count();
+        let runtimes = (0..guardians.div_ceil(3).max(2)).map(|_| runtime.build());
         let mut servers = Self {
             setup,
             folder,
@@ -68,7 +72,7 @@ impl<'a> Servers<'a> {
             active: BTreeSet::new(),
             joined_s: 0.0,
             seen: ServerResults::default(),
-            runtime: runtime.worker_threads(workers).thread_name("links").enable_all().build()?,
+            runtimes: runtimes.collect::<Result<_, _>>()?,
             spare_ports: Ports::any()?,
         };
         let has = |kind| setup.workload.faults.iter().any(|fault| fault.kind == kind);
@@ -101,7 +105,7 @@ impl<'a> Servers<'a> {
         local.wait_until_ready(Node::Reserve)?;
         let reserve = HttpReserve::new(local.federation(), None);
         let transfers = prepare::backing(self.setup.seed, local.federation(), outstanding);
-        self.runtime.block_on(async {
+        self.runtimes[0].block_on(async {
             for transfer in transfers {
                 reserve.transfer(transfer).await?;
             }
@@ -210,7 +214,7 @@ impl<'a> Servers<'a> {
         let roster = self.processes.local.federation().charter().guardians.clone();
         let mut proxies = Vec::new();
         for (peer, entry) in (0..).map(GuardianId).zip(roster) {
-            let listener = self.runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
+            let listener = self.runtime(peer).block_on(TcpListener::bind("127.0.0.1:0"))?;
             proxies.push(listener.local_addr()?.to_string());
             self.proxy(listener, Some(guardian), peer, entry.peer_address);
         }
@@ -228,12 +232,17 @@ impl<'a> Servers<'a> {
                 *argument = hidden.clone().into();
             }
         }
-        let listener = self.runtime.block_on(TcpListener::bind(public))?;
+        let listener = self.runtime(guardian).block_on(TcpListener::bind(public))?;
         self.proxy(listener, None, guardian, hidden);
         Ok(())
     }
 
     fn proxy(&self, listener: TcpListener, dialer: End, target: GuardianId, address: String) {
-        self.runtime.spawn(self.links.clone().proxy(listener, dialer, Some(target), address));
+        let proxy = self.links.clone().proxy(listener, dialer, Some(target), address);
+        self.runtime(target).spawn(proxy);
+    }
+
+    fn runtime(&self, target: GuardianId) -> &Runtime {
+        &self.runtimes[target.index() % self.runtimes.len()]
     }
 }
