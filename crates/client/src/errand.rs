@@ -184,8 +184,12 @@ impl Errand {
             Route::Prefer(guardian) => Some(guardian),
             Route::Any | Route::Exactly(_) => None,
         };
-        let rested = untried.without(world.pace.resting(world.now));
-        world.pace.choose(if rested.is_empty() { untried } else { rested }, preferred, world.now)
+        let mut candidates = untried.narrowed(untried.without(world.pace.resting(world.now)));
+        // One silent guardian has cost it time already, and there may be more that are not known yet.
+        if self.timeouts > 0 {
+            candidates = candidates.narrowed(world.pace.prompt(world.now));
+        }
+        world.pace.choose(candidates, preferred, world.now)
     }
 
     /// Held requests leave oldest first, and not all at once.

@@ -33,13 +33,16 @@ struct Form {
     latency: Duration,
     next_trial: SystemTime,
     busy_until: SystemTime,
+    /// When it last had a request accepted in good time.
+    prompt_at: SystemTime,
 }
 
 impl Pace {
     /// `turn` should be random, or every wallet would start with the same guardian.
     pub fn new(n: usize, turn: usize) -> Self {
         let never = SystemTime::UNIX_EPOCH;
-        let form = Form { latency: LATENCY_GUESS, next_trial: never, busy_until: never };
+        let form =
+            Form { latency: LATENCY_GUESS, next_trial: never, busy_until: never, prompt_at: never };
         Self {
             guardians: vec![form; n],
             patience: patience(LATENCY_GUESS),
@@ -103,7 +106,7 @@ impl Pace {
         // One prompt answer shows that a stall is over, however long it was.
         form.latency = ((form.latency * 3 + took) / 4).min(took * 2);
         if took <= self.patience {
-            form.next_trial = now;
+            (form.next_trial, form.prompt_at) = (now, now);
         }
         self.update_patience();
     }
@@ -121,8 +124,17 @@ impl Pace {
 
     /// The guardians that have just said that they are busy.
     pub fn resting(&self, now: SystemTime) -> Set {
+        self.those(|form| now < form.busy_until)
+    }
+
+    /// The guardians that have just had a request accepted in good time.
+    pub fn prompt(&self, now: SystemTime) -> Set {
+        self.those(|form| now < form.prompt_at + self.patience)
+    }
+
+    fn those(&self, holds: impl Fn(&Form) -> bool) -> Set {
         let numbered = (0..).map(GuardianId).zip(&self.guardians);
-        numbered.filter(|(_, form)| now < form.busy_until).map(|(guardian, _)| guardian).collect()
+        numbered.filter(|(_, form)| holds(form)).map(|(guardian, _)| guardian).collect()
     }
 
     /// From the median, which f guardians cannot move beyond what an honest one shows.

@@ -78,6 +78,11 @@ impl Set {
         Self(self.0 & !others.0)
     }
 
+    /// Those that are also among `better`, or all if none is.
+    pub fn narrowed(self, better: Self) -> Self {
+        Some(Self(self.0 & better.0)).filter(|both| !both.is_empty()).unwrap_or(self)
+    }
+
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
