@@ -8,11 +8,12 @@ use harbormint_protocol::{Statement, VerifiedEntry};
 
 use crate::{
     Error, Runtime,
+    checked::Checked,
     guardian::Guardian,
     limits::FOLLOW_INTERVAL,
     metrics::{Stage, show},
     sign::{self, Awaited},
-    validate::{self, Checked},
+    validate,
 };
 
 pub(crate) async fn block<E: Runtime>(
@@ -29,8 +30,9 @@ pub(crate) async fn block<E: Runtime>(
             }
             None => guardian
                 .metrics
-                .charge(Stage::Apply, || validate::finalized(&guardian.federation, payload))
-                .ok_or(Error::InvalidBlock(block.anchor.height()))?,
+                .charge(Stage::Apply, || validate::vouched(&guardian.federation, payload))
+                .ok_or(Error::InvalidBlock(block.anchor.height()))?
+                .into(),
         };
         let decisions = batch(guardian, &entries).await?;
         awaited.extend(announce(guardian, decisions));

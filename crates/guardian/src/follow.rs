@@ -18,13 +18,13 @@ use tokio::sync::watch;
 
 use crate::{
     Checkpoint, Error, Misconduct, Phase, Runtime, apply,
+    checked::Checked,
     checkpoint::catch_up::CatchUp,
     guardian::Guardian,
     limits::{
         FOLLOW_INTERVAL, JUMP_EPOCHS_MIN, JUMP_PATIENCE, JUMP_POSITIONS_MIN, LIVE_LAG_BLOCKS_MAX,
     },
     metrics::show,
-    validate::Checked,
 };
 
 struct Follower<E: Runtime, S: Sender> {

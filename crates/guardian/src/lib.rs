@@ -8,7 +8,7 @@
 //! | `intake.rs` | Requests that the ledger has already decided are answered. |
 //! | `admit.rs` | The rest are verified. Garbage stops here. |
 //! | `spread.rs` | They go into this guardian's lane. |
-//! | `validate.rs` | Every other guardian verifies them before it votes. |
+//! | `validate.rs` | Other guardians verify them, and nobody votes for them before that. |
 //! | `apply.rs` | Finalized blocks go through the ledger. |
 //! | `sign.rs` | Accepted requests get their shares. |
 //! | `reply.rs` | Statements go out, many under one signature. |
@@ -21,6 +21,7 @@
 mod admit;
 mod apply;
 mod batches;
+mod checked;
 pub mod checkpoint;
 mod chores;
 mod docket;

@@ -93,14 +93,12 @@ pub const VERIFY_GAP: Duration = Duration::from_millis(20);
 pub const VERIFY_NOTES_TARGET: usize = 2048;
 /// Batches from peers that wait to be verified. Ordering has a tighter bound of its own.
 pub const VALIDATE_QUEUE_BATCHES_MAX: usize = 1024;
-/// Verification batches that are under way for each core, counting those that wait for vouchers.
-pub const VALIDATE_BATCHES_PER_CORE: usize = 4;
-/// While signing waits longer than this for a core, the lanes that others verify first are put off,
-pub const SIGN_WAIT_DEFERS_SOME: Duration = Duration::from_millis(25);
-/// and beyond this, all lanes are.
-pub const SIGN_WAIT_DEFERS_ALL: Duration = Duration::from_millis(120);
-/// For how long: enough for a peer to verify a batch and for its report to arrive.
-pub const VOUCHER_PATIENCE: Duration = Duration::from_millis(130);
+/// Verification batches that are under way for each core.
+pub const VALIDATE_BATCHES_PER_CORE: usize = 2;
+/// Between two waves: enough for a peer to verify a batch and for its report to arrive.
+pub const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
+/// While signing waits longer than this for a core, a guardian verifies one wave later.
+pub const SIGN_WAIT_DEFERS: Duration = Duration::from_millis(100);
 /// Admitted entries that wait for a place in the lane.
 pub const LANE_QUEUE_ENTRIES_MAX: usize = 2048;
 /// The least time between two batches in this guardian's lane.

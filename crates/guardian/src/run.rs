@@ -175,7 +175,8 @@ pub async fn run_on<E: Runtime>(
         anchor: newest.unwrap_or_else(|| Checkpoint::genesis(&federation).anchor),
         timing: setup.timing,
     };
-    let (validator, unvalidated) = Validator::new(federation.n(), setup.cores.get());
+    let (queue, unvalidated) = validate::Queue::new(federation.n(), setup.cores.get());
+    let validator = Validator { guardian: guardian.clone(), queue: Arc::new(queue) };
     let (ordering, events) =
         ordering::start(context.child("ordering"), config, validator, channels.ordering).await?;
 

@@ -10,9 +10,9 @@ use tokio::sync::mpsc;
 use crate::{
     Error, Runtime,
     batches::batches,
+    checked::{Checked, Waiting},
     guardian::Guardian,
     limits::{LANE_BATCH_BYTES_TARGET, LANE_GAP},
-    validate::{Checked, Waiting},
 };
 
 /// An entry that has been verified here. One bad entry in our lane would be proof against us.

@@ -1,4 +1,7 @@
-//! Verifies the batches in other guardians' lanes, before this one votes for them.
+//! Finds out whether a batch in another guardian's lane is valid, before this one votes for it.
+//!
+//! The word of f+1 guardians settles that, so each lane is verified by its author and f others.
+//! The rest verify it only if that word is late.
 //!
 //! A cheat can fill its lane with valid requests far faster than anyone can verify them, and that
 //! proves nothing. So no lane gets more than half of the cores, and one that is crowded gets one.
@@ -9,15 +12,14 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::SystemTime,
 };
 
 use bytes::Bytes;
+use commonware_macros::select;
 use futures::StreamExt;
-use harbormint_ordering::Vouchers;
-use harbormint_ordering::limits::LANE_CROWDED_BYTES;
+use harbormint_ordering::{Vouchers, limits::LANE_CROWDED_BYTES};
 use harbormint_protocol::{
-    Entry, Federation, GuardianId, Request, Verified, VerifiedEntry, decode, verify_all,
+    Entry, Federation, Request, Verified, VerifiedEntry, decode, verify_all,
 };
 use rand_core::CryptoRng;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -25,19 +27,25 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use crate::{
     Error, Runtime,
     batches::batches,
+    checked::{Checked, Waiting},
     guardian::Guardian,
     limits::{
-        SIGN_WAIT_DEFERS_ALL, SIGN_WAIT_DEFERS_SOME, VALIDATE_BATCHES_PER_CORE,
-        VALIDATE_QUEUE_BATCHES_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET, VOUCHER_PATIENCE,
+        SIGN_WAIT_DEFERS, VALIDATE_BATCHES_PER_CORE, VALIDATE_QUEUE_BATCHES_MAX, VERIFY_GAP,
+        VERIFY_NOTES_TARGET, VOUCHER_PATIENCE,
     },
-    metrics::{Queued, Stage},
+    metrics::Stage,
 };
 
-/// What ordering calls. Batches from all lanes are pooled, since a forged one convicts its author.
-#[derive(Clone)]
-pub(crate) struct Validator {
+/// What ordering calls.
+pub(crate) struct Validator<E: Runtime> {
+    pub guardian: Arc<Guardian<E>>,
+    pub queue: Arc<Queue>,
+}
+
+/// The way to the cores. Batches from all lanes are pooled, since a forged one convicts its author.
+pub(crate) struct Queue {
     jobs: mpsc::Sender<Job>,
-    lanes: Arc<[LaneGate]>,
+    lanes: Vec<LaneGate>,
     /// How many notes of one lane may be queued or with a core.
     lane_notes_max: u32,
 }
@@ -49,29 +57,56 @@ struct LaneGate {
     notes: Mutex<Arc<Semaphore>>,
 }
 
-/// Counts towards a backlog until it is dropped. Ordering may lose interest at any moment.
-pub(crate) struct Waiting(Arc<AtomicUsize>, usize);
-
 /// A batch, or one piece of a large one.
 pub(crate) struct Job {
-    author: u8,
     entries: Vec<Entry>,
-    vouchers: Vouchers,
     turn: OwnedSemaphorePermit,
-    verdict: oneshot::Sender<Option<Checked>>,
+    verdict: oneshot::Sender<Verdict>,
 }
 
-/// A valid batch, kept until its block comes.
-#[derive(Clone)]
-pub(crate) struct Checked {
-    pub entries: Arc<[VerifiedEntry]>,
-    pub since: SystemTime,
-    _queued: Arc<Queued>,
-    /// For a batch of our own: its bytes, counted until it is applied or lost.
-    pub unapplied: Option<Arc<Waiting>>,
+/// The entries, if all are valid.
+type Verdict = Option<Vec<VerifiedEntry>>;
+
+impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
+    type Checked = Checked;
+
+    fn validate(
+        &self,
+        author: u8,
+        payload: Bytes,
+        vouchers: Vouchers,
+    ) -> impl Future<Output = Option<Checked>> + Send + 'static {
+        let Self { guardian, queue } = self.clone();
+        // Shares are needed from t guardians. So one that is short of cores lets the next wave
+        // verify in its place.
+        let wave = vouchers.wave() + u32::from(guardian.pool.signing_wait() > SIGN_WAIT_DEFERS);
+        async move {
+            let own_verdict = async {
+                if wave > 0 {
+                    guardian.context.sleep(VOUCHER_PATIENCE * wave).await;
+                }
+                queue.verify(author, &payload).await
+            };
+            let entries = select! {
+                () = vouchers.enough() => {
+                    let (federation, payload) = (guardian.federation.clone(), payload.clone());
+                    let adopt = move |_: &mut _| vouched(&federation, &payload);
+                    guardian.pool.run(Stage::Validate, adopt).await
+                },
+                verdict = own_verdict => verdict,
+            };
+            Some(Checked::new(&guardian, entries?))
+        }
+    }
 }
 
-impl Validator {
+impl<E: Runtime> Clone for Validator<E> {
+    fn clone(&self) -> Self {
+        Self { guardian: self.guardian.clone(), queue: self.queue.clone() }
+    }
+}
+
+impl Queue {
     pub fn new(guardians: usize, cores: usize) -> (Self, mpsc::Receiver<Job>) {
         let (jobs, receiver) = mpsc::channel(VALIDATE_QUEUE_BATCHES_MAX);
         let notes = VERIFY_NOTES_TARGET * cores.div_ceil(2);
@@ -83,16 +118,19 @@ impl Validator {
         (Self { jobs, lanes, lane_notes_max: notes as u32 }, receiver)
     }
 
-    /// The verdict, unless it was not needed or the guardian is stopping.
-    async fn check(
-        &self,
-        author: u8,
-        bytes: usize,
-        entries: Vec<Entry>,
-        vouchers: Vouchers,
-    ) -> Option<Option<Checked>> {
+    async fn verify(&self, author: u8, payload: &[u8]) -> Verdict {
+        let entries = decode(payload).ok()?;
         let gate = &self.lanes[usize::from(author)];
-        let _waiting = Waiting::new(&gate.backlog, bytes);
+        let _waiting = Waiting::new(&gate.backlog, payload.len());
+        let Some(verdicts) = self.verify_pieces(gate, entries).await else {
+            // To answer `None` here would be an accusation.
+            return std::future::pending().await;
+        };
+        Some(verdicts.into_iter().collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    /// `None` if the guardian is stopping.
+    async fn verify_pieces(&self, gate: &LaneGate, entries: Vec<Entry>) -> Option<Vec<Verdict>> {
         let mut answers = Vec::new();
         let notes = gate.notes.lock().await;
         for entries in pieces(entries) {
@@ -101,65 +139,11 @@ impl Validator {
             let turn =
                 notes.clone().acquire_many_owned(cost.min(self.lane_notes_max)).await.ok()?;
             let (verdict, answer) = oneshot::channel();
-            self.jobs
-                .send(Job { author, entries, vouchers: vouchers.clone(), turn, verdict })
-                .await
-                .ok()?;
+            self.jobs.send(Job { entries, turn, verdict }).await.ok()?;
             answers.push(answer);
         }
         drop(notes);
-        let verdicts = futures::future::try_join_all(answers).await.ok()?;
-        Some(verdicts.into_iter().collect::<Option<_>>().map(Checked::join))
-    }
-}
-
-impl harbormint_ordering::Validator for Validator {
-    type Checked = Checked;
-
-    fn validate(
-        &self,
-        author: u8,
-        payload: Bytes,
-        vouchers: Vouchers,
-    ) -> impl Future<Output = Option<Checked>> + Send + 'static {
-        let validator = self.clone();
-        async move {
-            match validator.check(author, payload.len(), decode(&payload).ok()?, vouchers).await {
-                Some(verdict) => verdict,
-                // To answer `None` here would be an accusation.
-                None => std::future::pending().await,
-            }
-        }
-    }
-}
-
-impl Waiting {
-    pub fn new(backlog: &Arc<AtomicUsize>, bytes: usize) -> Self {
-        backlog.fetch_add(bytes, Relaxed);
-        Self(backlog.clone(), bytes)
-    }
-}
-
-impl Drop for Waiting {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
-    }
-}
-
-impl Checked {
-    pub fn new<E: Runtime>(guardian: &Guardian<E>, entries: Vec<VerifiedEntry>) -> Self {
-        let _queued = Arc::new(guardian.metrics.enqueue(Stage::Order));
-        Self {
-            entries: entries.into(),
-            since: guardian.context.current(),
-            _queued,
-            unapplied: None,
-        }
-    }
-
-    fn join(pieces: Vec<Self>) -> Self {
-        let entries = pieces.iter().flat_map(|piece| piece.entries.iter().cloned()).collect();
-        Self { entries, ..pieces.into_iter().last().expect("a batch has a piece") }
+        futures::future::try_join_all(answers).await.ok()
     }
 }
 
@@ -167,54 +151,25 @@ pub(crate) async fn run<E: Runtime>(
     guardian: Arc<Guardian<E>>,
     jobs: mpsc::Receiver<Job>,
 ) -> Result<Infallible, Error> {
-    let guardian = &*guardian;
     let weigh = |job: &Job| weigh(&job.entries);
     let batches = batches(&guardian.context, jobs, VERIFY_GAP, || VERIFY_NOTES_TARGET, weigh);
-    let each = |jobs: Vec<Job>| async move {
-        // Shares are needed from t guardians, but verdicts only from f+1. So one that is short of
-        // cores gives the others time to vouch.
-        let signing_wait = guardian.pool.signing_wait();
-        let (now, later): (Vec<_>, _) = jobs.into_iter().partition(|job| {
-            let is_our_turn = is_among_first(&guardian.federation, guardian.me, job.author);
-            signing_wait <= if is_our_turn { SIGN_WAIT_DEFERS_ALL } else { SIGN_WAIT_DEFERS_SOME }
-        });
-        let deferred = async {
-            if !later.is_empty() {
-                guardian.context.sleep(VOUCHER_PATIENCE).await;
-                verify(guardian, later).await;
+    let each = |mut jobs: Vec<Job>| {
+        let federation = guardian.federation.clone();
+        guardian.pool.run(Stage::Validate, move |rng| {
+            // Others may have settled a batch meanwhile. Skipping it is how a guardian that has
+            // fallen behind gets back.
+            jobs.retain(|job| !job.verdict.is_closed());
+            let (entries, senders, _turns): (Vec<_>, Vec<_>, Vec<_>) =
+                jobs.into_iter().map(|job| (job.entries, job.verdict, job.turn)).collect();
+            for (sender, verdict) in
+                senders.into_iter().zip(verify_batches(&federation, &entries, rng))
+            {
+                let _ = sender.send(verdict);
             }
-        };
-        futures::join!(verify(guardian, now), deferred);
+        })
     };
     batches.for_each_concurrent(VALIDATE_BATCHES_PER_CORE * guardian.pool.size(), each).await;
     Err(Error::Stopped)
-}
-
-/// The f+1 guardians after a lane's author verify it first. With the author, that is one to spare.
-fn is_among_first(federation: &Federation, me: GuardianId, author: u8) -> bool {
-    (me.index() + federation.n() - usize::from(author)) % federation.n() <= federation.f() + 1
-}
-
-async fn verify<E: Runtime>(guardian: &Guardian<E>, mut jobs: Vec<Job>) {
-    // Others may settle a batch before it gets a core. Skipping it is how a guardian that has
-    // fallen behind gets back.
-    let is_open = |job: &Job| !job.verdict.is_closed() && !job.vouchers.are_enough();
-    jobs.retain(is_open);
-    if jobs.is_empty() {
-        return;
-    }
-    let federation = guardian.federation.clone();
-    let verify = move |rng: &mut _| {
-        let (entries, verdicts, _turns): (Vec<_>, Vec<_>, Vec<_>) = jobs
-            .into_iter()
-            .filter(is_open)
-            .map(|job| (job.entries, job.verdict, job.turn))
-            .collect();
-        verdicts.into_iter().zip(verify_batches(&federation, &entries, rng))
-    };
-    for (verdict, verified) in guardian.pool.run(Stage::Validate, verify).await {
-        let _ = verdict.send(verified.map(|entries| Checked::new(guardian, entries)));
-    }
 }
 
 /// The one rule for batches: a batch is valid if every entry in it is.
@@ -222,7 +177,7 @@ pub(crate) fn verify_batches(
     federation: &Federation,
     batches: &[Vec<Entry>],
     rng: &mut impl CryptoRng,
-) -> Vec<Option<Vec<VerifiedEntry>>> {
+) -> Vec<Verdict> {
     let all = batches.iter().flat_map(|entries| requests(entries)).cloned();
     let mut verdicts = verify_all(federation, all, rng).into_iter();
     let mut verify = |entry: &Entry| match entry {
@@ -237,8 +192,9 @@ pub(crate) fn verify_batches(
     batches.iter().map(verify_batch).collect()
 }
 
-/// The entries of a batch in a finalized block. An honest guardian has verified them.
-pub(crate) fn finalized(federation: &Federation, payload: &[u8]) -> Option<Arc<[VerifiedEntry]>> {
+/// The entries of a batch that has enough vouchers, or is in a finalized block. Either way an
+/// honest guardian has verified them.
+pub(crate) fn vouched(federation: &Federation, payload: &[u8]) -> Verdict {
     let verified = |entry| match entry {
         Entry::Request(request) => {
             VerifiedEntry::Request(Arc::new(Verified::by_quorum(federation, request)))
@@ -287,7 +243,6 @@ fn requests(entries: &[Entry]) -> impl Iterator<Item = &Arc<Request>> {
 mod tests {
     use futures::FutureExt;
     use harbormint_crypto::ed25519::Signature;
-    use harbormint_ordering::Validator as _;
     use harbormint_protocol::{Paid, RequestId, encode};
 
     use super::*;
@@ -296,13 +251,10 @@ mod tests {
     fn a_lane_gets_half_of_the_cores_and_a_crowded_one_gets_one() {
         let paid = Entry::Paid(Paid { request: RequestId([0; 32]), signature: Signature([0; 64]) });
         let payload = Bytes::from(encode(&vec![paid; 8 * VERIFY_NOTES_TARGET]));
-        let (validator, mut jobs) = Validator::new(4, 8);
+        let (queue, mut jobs) = Queue::new(4, 8);
         let mut waiting = Vec::new();
         let mut push = |author, batches| {
-            waiting
-                .extend((0..batches).map(|_| {
-                    validator.validate(author, payload.clone(), Vouchers::new(1)).boxed()
-                }));
+            waiting.extend((0..batches).map(|_| queue.verify(author, &payload).boxed()));
             waiting.iter_mut().for_each(|verdict| assert!(verdict.now_or_never().is_none()));
             std::iter::from_fn(|| jobs.try_recv().ok()).collect::<Vec<_>>()
         };

@@ -1,5 +1,7 @@
 //! Every size and count that this crate bounds.
 
+use std::time::Duration;
+
 /// The fewest guardians that tolerate a fault.
 pub const GUARDIANS_MIN: usize = 4;
 /// The most guardians in a federation.
@@ -66,6 +68,9 @@ pub(crate) const UNSYNCED_BYTES_MAX: u64 = 64 << 20;
 pub(crate) const UNDELIVERED_BYTES_MAX: usize = 128 << 20;
 /// Events that wait for the reader, and as many again that wait for the disk.
 pub(crate) const EVENTS_MAX: usize = 16;
+
+/// The least time between two reports of batches that we have checked.
+pub(crate) const NEWS_GAP: Duration = Duration::from_millis(2);
 
 /// How often timeouts may double.
 pub(crate) const TIMEOUT_DOUBLINGS_MAX: u32 = 7;

@@ -43,10 +43,10 @@ pub fn verify_all(
 type Verdict = Result<Verified, Rejection>;
 
 impl Verified {
-    /// Takes a request from a *finalized* block as verified.
+    /// Takes a request as verified because more than f guardians say that it is.
     ///
-    /// A quorum voted for that block, so an honest guardian has verified each thing in it. This is
-    /// what lets a guardian replay and catch up without any curve arithmetic.
+    /// One of those is honest. This is what lets a guardian leave most lanes to others, and replay
+    /// finalized blocks without any curve arithmetic.
     pub fn by_quorum(federation: &Federation, request: Arc<Request>) -> Self {
         Self::unchecked(federation, request)
     }

@@ -10,8 +10,8 @@ use harbormint_store::{Files, Manifest};
 
 use super::{Certified, offers::Offers};
 use crate::{
-    Error, Runtime, folder, guardian::Guardian, limits::CHECKPOINTS_KEPT, metrics::show,
-    validate::Checked,
+    Error, Runtime, checked::Checked, folder, guardian::Guardian, limits::CHECKPOINTS_KEPT,
+    metrics::show,
 };
 
 const PARTITION: &str = "checkpoints";

@@ -53,6 +53,7 @@ pub(crate) struct Replica<V: Validator, S> {
     lanes: Vec<Lane<V::Checked>>,
     validator: V,
     validations: AbortablePool<'static, (u8, Tip, Option<V::Checked>)>,
+    has_news: bool,
     convicted: Vec<(u8, Discriminant<Evidence>)>,
 
     chain: chain::Chain,
@@ -168,8 +169,14 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         self.lanes.iter().zip(&self.head().tips).map(|(lane, tip)| lane.reach(tip, None)).collect()
     }
 
+    /// Whether we have checked a batch since our last report. Peers are waiting to hear of it.
+    pub fn has_news(&self) -> bool {
+        self.has_news
+    }
+
     /// Tells every peer where we stand.
     pub fn report(&mut self, voting: bool, complaint: Option<u64>) {
+        self.has_news = false;
         let report = Report {
             pruned_height: self.archive.pruned_height(),
             committed_height: self.head().height,
@@ -262,19 +269,35 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             Origin::Vouched(checked) => Validity::Valid(checked),
             _ if batch.payload.is_empty() => Validity::Valid(None),
             Origin::Pushed | Origin::Asked => {
-                let vouchers = Vouchers::new(faults(self.federation.size()));
+                let vouchers = self.vouchers(author, arrived);
                 let verdict =
                     self.validator.validate(author, batch.payload.clone(), vouchers.clone());
                 let _task = self.validations.push(async move { (author, tip, verdict.await) });
                 Validity::Pending { _task, vouchers }
             }
         };
-        lane.insert(tip, Held { batch, validity, wanted, logged: None, arrived });
+        self.lanes[index].insert(tip, Held { batch, validity, wanted, logged: None, arrived });
+    }
+
+    /// A lane is checked by the guardians that follow its author in the roster and keep up.
+    fn vouchers(&self, author: u8, now: Option<SystemTime>) -> Vouchers {
+        let keeps_up = |peer: &u8| {
+            let report =
+                now.and_then(|now| self.peers.recent(*peer, self.timing.leader_timeout, now));
+            report.is_some_and(|it| {
+                it.committed_height >= self.head().height.saturating_sub(LEAD_BLOCKS_MAX)
+            })
+        };
+        let size = self.federation.size() as u8;
+        let line = (1..size).map(|step| (author + step) % size);
+        let ahead = line.take_while(|peer| *peer != self.federation.me).filter(keeps_up).count();
+        Vouchers::new(author, faults(self.federation.size()), ahead)
     }
 
     fn validated(&mut self, author: u8, tip: &Tip, checked: Option<V::Checked>) {
         let Some(held) = self.lanes[usize::from(author)].get_mut(tip) else { return };
         if checked.is_some() {
+            self.has_news |= !held.validity.is_valid();
             held.validity = Validity::Valid(checked);
         } else {
             held.validity = Validity::Invalid;

@@ -72,6 +72,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             fetcher: Fetcher::new(guardians),
             repairs: vec![None; guardians],
             validations: AbortablePool::default(),
+            has_news: false,
             convicted: Vec::new(),
             timing: config.timing,
             federation,

@@ -31,6 +31,7 @@ use super::{
 use crate::{
     Digest, Error, Evidence, LaneName, Role, Runtime, Status, Timing, Validator, Verdict, elapsed,
     handle::Wishes,
+    limits::NEWS_GAP,
     metrics::Metrics,
     network::{Federation, Inbox},
     replica::{Replica, Task},
@@ -57,6 +58,7 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
     pub dial: Arc<Dial<E>>,
     pub absentees: Absentees,
     pub last_tick: SystemTime,
+    pub last_beat: SystemTime,
     pub last_report: SystemTime,
 }
 
@@ -88,7 +90,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     ) -> Result<(), Error> {
         let tick = self.timing.heartbeat / 4;
         let proposal = self.questions.deadline(context.current());
-        let wake = proposal.into_iter().fold(self.last_tick + tick, SystemTime::min);
+        let deadlines = proposal.into_iter().chain(self.news_due());
+        let wake = deadlines.fold(self.last_tick + tick, SystemTime::min);
         let has_room = self.replica.has_room();
         let mut fetched = false;
         select! {
@@ -138,9 +141,16 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             self.review_standing(now).await?;
             self.review_leader(passed, now);
         }
+        if self.news_due().is_some_and(|due| due <= now) {
+            self.report(now);
+        }
         self.replica.flush();
         self.publish();
         Ok(())
+    }
+
+    fn news_due(&self) -> Option<SystemTime> {
+        self.replica.has_news().then(|| self.last_report + NEWS_GAP)
     }
 
     fn follow(&mut self, progress: Progress, now: SystemTime) {
@@ -294,10 +304,9 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             );
         }
 
-        let is_due =
-            !(self.last_report..self.last_report + self.timing.heartbeat / 2).contains(&now);
+        let is_due = !(self.last_beat..self.last_beat + self.timing.heartbeat / 2).contains(&now);
         if is_due || self.complaints.is_complaining() != before.0 {
-            self.report(now);
+            self.beat(now);
         }
     }
 
@@ -305,6 +314,12 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.last_report = now;
         let complaint = self.complaints.is_complaining().then_some(self.progress.term);
         self.replica.report(self.standing.role() == Role::Voting, complaint);
+    }
+
+    /// What is said twice in each heartbeat, whether or not there is news.
+    fn beat(&mut self, now: SystemTime) {
+        self.last_beat = now;
+        self.report(now);
         for peer in self.federation.guardians().filter(|peer| *peer != self.federation.me) {
             if let Some(nonce) = self.standing.probe_for(peer) {
                 self.replica.send(Some(peer), &Control::Probe(nonce));

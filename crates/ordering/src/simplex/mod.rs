@@ -148,6 +148,7 @@ where
         dial,
         absentees,
         last_tick: SystemTime::UNIX_EPOCH,
+        last_beat: SystemTime::UNIX_EPOCH,
         last_report: SystemTime::UNIX_EPOCH,
     };
     driver.publish();
