@@ -12,7 +12,7 @@ use crate::{
     guardian::Guardian,
     limits::FOLLOW_INTERVAL,
     metrics::{Stage, show},
-    sign::{self, Awaited},
+    sign::{self, Awaited, Drafts},
     validate,
 };
 
@@ -23,19 +23,19 @@ pub(crate) async fn block<E: Runtime>(
     let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Apply));
     let mut awaited = Vec::new();
     for Batch { payload, checked, .. } in &block.batches {
-        let entries = match checked {
+        let (entries, drafts) = match checked {
             Some(checked) => {
                 guardian.metrics.observe(Stage::Order, checked.since, since);
-                checked.entries.clone()
+                (checked.entries.clone(), checked.drafts.clone())
             }
-            None => guardian
-                .metrics
-                .charge(Stage::Apply, || validate::vouched(&guardian.federation, payload))
-                .ok_or(Error::InvalidBlock(block.anchor.height()))?
-                .into(),
+            None => {
+                let decode = || validate::vouched(&guardian.federation, payload);
+                let entries = guardian.metrics.charge(Stage::Apply, decode);
+                (entries.ok_or(Error::InvalidBlock(block.anchor.height()))?.into(), Arc::default())
+            }
         };
         let decisions = batch(guardian, &entries).await?;
-        awaited.extend(announce(guardian, decisions));
+        awaited.extend(announce(guardian, decisions, &drafts));
     }
     guardian.metrics.observe(Stage::Apply, since, guardian.context.current());
     sign::release(guardian, awaited).await;
@@ -77,7 +77,11 @@ async fn view<E: Runtime>(
 }
 
 /// Sends the refusals, and returns what is to be signed. Nothing is signed that nobody waits for.
-fn announce<E: Runtime>(guardian: &Guardian<E>, decisions: Vec<Decision>) -> Vec<Awaited> {
+fn announce<E: Runtime>(
+    guardian: &Guardian<E>,
+    decisions: Vec<Decision>,
+    drafts: &Drafts,
+) -> Vec<Awaited> {
     let refused = decisions.iter().filter(|d| matches!(d, Decision::Refused(_))).count();
     guardian.metrics.count("refused", refused);
     guardian.metrics.count("accepted", decisions.len() - refused);
@@ -88,7 +92,7 @@ fn announce<E: Runtime>(guardian: &Guardian<E>, decisions: Vec<Decision>) -> Vec
         let watchers = watches.take(decision.id());
         match decision {
             Decision::Accepted(_) if watchers.is_empty() => {}
-            Decision::Accepted(accepted) => awaited.push(Awaited { accepted, watchers }),
+            Decision::Accepted(accepted) => awaited.push(Awaited::new(accepted, watchers, drafts)),
             Decision::Refused(refusal) => {
                 watchers
                     .iter()

@@ -14,11 +14,13 @@ use crate::{
     Runtime,
     guardian::Guardian,
     metrics::{Queued, Stage},
+    sign::Drafts,
 };
 
 #[derive(Clone)]
 pub(crate) struct Checked {
     pub entries: Arc<[VerifiedEntry]>,
+    pub drafts: Arc<Drafts>,
     pub since: SystemTime,
     _queued: Arc<Queued>,
     /// For a batch of our own: its bytes, counted until it is applied or lost.
@@ -31,6 +33,7 @@ pub(crate) struct Waiting(Arc<AtomicUsize>, usize);
 impl Checked {
     pub fn new<E: Runtime>(guardian: &Arc<Guardian<E>>, entries: Vec<VerifiedEntry>) -> Self {
         Self {
+            drafts: Arc::new(Drafts::start(guardian, &entries)),
             entries: entries.into(),
             since: guardian.context.current(),
             _queued: Arc::new(guardian.metrics.enqueue(Stage::Order)),

@@ -29,6 +29,7 @@ pub(crate) struct Guardian<E: Runtime> {
     pub pool: Pool<E>,
     pub gates: Gates,
     pub shared_batches: mpsc::Sender<Staked>,
+    pub draft_jobs: Arc<Semaphore>,
     pub sign_jobs: Arc<Semaphore>,
     pub lane: mpsc::Sender<Admitted>,
     pub unapplied_bytes: Arc<AtomicUsize>,

@@ -47,7 +47,7 @@ pub(crate) async fn answer<E: Runtime>(
     };
     guardian.metrics.charge(Stage::Intake, || {
         let accepted = questions.into_iter().filter_map(|q| decide(guardian, session, &view, q));
-        for job in sign::jobs(accepted, |accepted| accepted) {
+        for job in sign::jobs(accepted.collect(), Accepted::terms) {
             let ids: Vec<_> = job.iter().map(|accepted| accepted.acceptance().id).collect();
             if !session.chores.offer(Chore::Shares(job)) {
                 ids.into_iter().for_each(|id| session.outbox.busy(id));

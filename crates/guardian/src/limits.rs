@@ -105,8 +105,10 @@ pub const LANE_QUEUE_ENTRIES_MAX: usize = 2048;
 pub const LANE_GAP: Duration = Duration::from_millis(5);
 /// Entries go into a lane batch until it is this long.
 pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
-/// Outputs go into a signing job until it has this many.
-pub const SIGN_OUTPUTS_TARGET: usize = 256;
+/// A signing job has up to twice this many outputs, and fewer only if there are no more.
+pub const SIGN_OUTPUTS_TARGET: usize = 192;
+/// Jobs that sign ahead of the decision and may wait or run, for each core.
+pub const DRAFT_JOBS_PER_CORE: usize = 48;
 /// Signing jobs that may wait or run before the next block has to wait.
 pub const SIGN_JOBS_MAX: usize = 1536;
 

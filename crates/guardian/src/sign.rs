@@ -1,39 +1,106 @@
-//! The only place where a key share is used. It takes nothing but an [`Accepted`].
+//! The only place where a key share is used. No share leaves this file without an [`Accepted`].
+//!
+//! Ordering leaves the cores idle for three network delays, so shares are *drafted* meanwhile. A
+//! draft stays sealed until the ledger has accepted the request with its id, which fixes the outputs.
 //!
 //! Shares are deterministic, so they are made again on request and never stored.
 
-use std::{borrow::Cow, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
-use harbormint_crypto::bls::{self, BlindedMessage};
+use commonware_utils::sync::Mutex;
+use harbormint_crypto::bls::{self, BlindedMessage, EncodedPoint};
 use harbormint_ledger::Accepted;
-use harbormint_protocol::{GuardianKeys, Shares, Statement, Verified};
+use harbormint_protocol::{
+    GuardianKeys, RequestId, Shares, Statement, Terms, Verified, VerifiedEntry,
+};
+use rand_chacha::ChaCha20Rng;
 use rand_core::Rng;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::{
-    Runtime, guardian::Guardian, limits::SIGN_OUTPUTS_TARGET, metrics::Stage, reply::Outbox,
+    Runtime, guardian::Guardian, limits::SIGN_OUTPUTS_TARGET, metrics::Stage, pool::holding,
+    reply::Outbox,
 };
+
+/// The shares of one batch's requests, made or in the making. Dropping them cancels the work.
+#[derive(Default)]
+pub(crate) struct Drafts(Mutex<BTreeMap<RequestId, Draft>>);
+
+type Draft = oneshot::Receiver<Vec<EncodedPoint>>;
 
 /// A request that has just been accepted, and who is waiting for it.
 pub(crate) struct Awaited {
-    pub accepted: Accepted,
-    pub watchers: Vec<Outbox>,
+    accepted: Accepted,
+    watchers: Vec<Outbox>,
+    draft: Option<Draft>,
 }
 
-/// Signs on all cores, in the background. Waits only if signing is far behind.
-pub(crate) async fn release<E: Runtime>(guardian: &Arc<Guardian<E>>, awaited: Vec<Awaited>) {
-    for job in jobs(awaited, |awaited| &awaited.accepted) {
-        let turn = guardian.sign_jobs.clone().acquire_owned().await;
-        let guardian = guardian.clone();
-        guardian.context.child("sign").spawn(|_| async move {
-            let keys = guardian.keys.clone();
-            let work = move |rng: &mut _| {
-                let answers = sign(&keys, job.iter().map(|awaited| &awaited.accepted), rng);
-                for (awaited, answer) in job.iter().zip(answers) {
-                    awaited.watchers.iter().for_each(|watcher| watcher.state(answer.clone()));
-                }
+impl Drafts {
+    /// Starts on the requests that someone waits for.
+    ///
+    /// They may yet be refused, so this is a bet that anyone can make us lose. Few are placed at a time.
+    pub fn start<E: Runtime>(guardian: &Arc<Guardian<E>>, entries: &[VerifiedEntry]) -> Self {
+        let mut watched: Vec<_> =
+            entries.iter().filter_map(VerifiedEntry::request).cloned().collect();
+        let watches = guardian.watches.lock();
+        watched.retain(|verified| watches.contains(verified.id()));
+        drop(watches);
+
+        let mut drafts = BTreeMap::new();
+        for job in jobs(watched, |verified| &verified.request().terms) {
+            let Ok(turn) = guardian.draft_jobs.clone().try_acquire_owned() else { break };
+            let place = |verified: Arc<Verified>| {
+                let (sender, draft) = oneshot::channel();
+                drafts.insert(verified.id(), draft);
+                (verified, sender)
             };
-            guardian.pool.run(Stage::Sign, work).await;
-            drop(turn);
+            let mut job: Vec<_> = job.into_iter().map(place).collect();
+            in_background(guardian, turn, move |keys, rng| {
+                job.retain(|(_, sender)| !sender.is_closed());
+                let requests = job.iter().map(|(it, _)| (&it.request().terms, it.blinded()));
+                let shares = shares(keys, requests, rng);
+                job.into_iter()
+                    .zip(shares)
+                    .for_each(|((_, sender), shares)| drop(sender.send(shares)));
+            });
+        }
+        Self(Mutex::new(drafts))
+    }
+}
+
+impl Awaited {
+    /// Claims the request's draft, if it has one among `drafts`.
+    pub fn new(accepted: Accepted, watchers: Vec<Outbox>, drafts: &Drafts) -> Self {
+        let draft = drafts.0.lock().remove(&accepted.acceptance().id);
+        Self { accepted, watchers, draft }
+    }
+
+    fn tell(&self, answer: Vec<Statement>) {
+        let Some((last, others)) = self.watchers.split_last() else { return };
+        others.iter().for_each(|watcher| watcher.state(answer.clone()));
+        last.state(answer);
+    }
+}
+
+/// Gives the watchers their shares, in the background. Waits only if signing is far behind.
+pub(crate) async fn release<E: Runtime>(guardian: &Arc<Guardian<E>>, awaited: Vec<Awaited>) {
+    let (drafted, undrafted): (Vec<_>, _) = awaited.into_iter().partition(|it| it.draft.is_some());
+    guardian.metrics.count("drafted", drafted.len());
+    if !drafted.is_empty() {
+        guardian.context.child("release").spawn(|_| async move {
+            for mut awaited in drafted {
+                let Some(draft) = awaited.draft.take() else { continue };
+                // Only a guardian that is stopping abandons a draft.
+                let Ok(shares) = draft.await else { return };
+                awaited.tell(answer(&awaited.accepted, shares));
+            }
+        });
+    }
+    for job in jobs(undrafted, |awaited| awaited.accepted.terms()) {
+        let turn = guardian.sign_jobs.clone().acquire_owned().await.expect("it is never closed");
+        in_background(guardian, turn, move |keys, rng| {
+            let answers = sign(keys, job.iter().map(|awaited| &awaited.accepted), rng);
+            job.iter().zip(answers).for_each(|(awaited, answer)| awaited.tell(answer));
         });
     }
 }
@@ -41,13 +108,61 @@ pub(crate) async fn release<E: Runtime>(guardian: &Arc<Guardian<E>>, awaited: Ve
 /// For each request, this guardian's part of its receipt and its shares.
 pub(crate) fn sign<'a>(
     keys: &GuardianKeys,
-    requests: impl Iterator<Item = &'a Accepted>,
+    requests: impl Iterator<Item = &'a Accepted> + Clone,
     rng: &mut impl Rng,
 ) -> Vec<Vec<Statement>> {
-    let requests: Vec<_> = requests.map(|accepted| (accepted, blinded(accepted))).collect();
+    let outputs =
+        requests.clone().map(|it| (it.terms(), it.verified().and_then(Verified::blinded)));
+    requests.zip(shares(keys, outputs, rng)).map(|(it, shares)| answer(it, shares)).collect()
+}
+
+/// Cuts `items` into jobs of about equal work.
+pub(crate) fn jobs<T>(items: Vec<T>, terms: fn(&T) -> &Terms) -> Vec<Vec<T>> {
+    let weigh = |item: &T| terms(item).outputs.len().max(1);
+    let total: usize = items.iter().map(weigh).sum();
+    let target = total.div_ceil((total / SIGN_OUTPUTS_TARGET).max(1));
+    let (mut jobs, mut outputs) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        let weight = weigh(&item);
+        match jobs.last_mut() {
+            Some(job) if outputs < target => job.push(item),
+            _ => {
+                jobs.push(vec![item]);
+                outputs = 0;
+            }
+        }
+        outputs += weight;
+    }
+    jobs
+}
+
+fn answer(accepted: &Accepted, shares: Vec<EncodedPoint>) -> Vec<Statement> {
+    let acceptance = accepted.acceptance();
+    vec![Statement::Accepted(acceptance), Statement::Shares(Shares { id: acceptance.id, shares })]
+}
+
+fn in_background<E: Runtime>(
+    guardian: &Arc<Guardian<E>>,
+    turn: OwnedSemaphorePermit,
+    job: impl FnOnce(&GuardianKeys, &mut ChaCha20Rng) + Send + 'static,
+) {
+    let (guardian, keys) = (guardian.clone(), guardian.keys.clone());
+    let job = holding(turn, move |rng| job(&keys, rng));
+    guardian
+        .context
+        .child("sign")
+        .spawn(|_| async move { guardian.pool.run(Stage::Sign, job).await });
+}
+
+/// Each request comes with its outputs as points, if this process has checked them already.
+fn shares<'a>(
+    keys: &GuardianKeys,
+    requests: impl Iterator<Item = (&'a Terms, Option<&'a [BlindedMessage]>)>,
+    rng: &mut impl Rng,
+) -> Vec<Vec<EncodedPoint>> {
+    let requests = check_outputs(requests.collect());
     let mut pairs = Vec::new();
-    for (accepted, blinded) in &requests {
-        let terms = accepted.terms();
+    for (terms, blinded) in &requests {
         let share =
             |denomination| keys.share(terms.keyset, denomination).expect("the keyset was verified");
         pairs.extend(terms.outputs.iter().map(|o| share(o.denomination)).zip(blinded.iter()));
@@ -61,45 +176,23 @@ pub(crate) fn sign<'a>(
             "this machine computes wrong shares"
         );
     }
-
     let mut shares = shares.into_iter();
-    let answer = |(accepted, blinded): &(&Accepted, Cow<_>)| {
-        let acceptance = accepted.acceptance();
-        let shares = shares.by_ref().take(<[_]>::len(blinded)).collect();
-        vec![
-            Statement::Accepted(acceptance),
-            Statement::Shares(Shares { id: acceptance.id, shares }),
-        ]
-    };
-    requests.iter().map(answer).collect()
-}
-
-/// Cuts `items` into jobs of about equal work.
-pub(crate) fn jobs<T>(
-    items: impl IntoIterator<Item = T>,
-    accepted: fn(&T) -> &Accepted,
-) -> Vec<Vec<T>> {
-    let (mut jobs, mut outputs) = (Vec::<Vec<T>>::new(), 0);
-    for item in items {
-        let weight = accepted(&item).terms().outputs.len().max(1);
-        match jobs.last_mut() {
-            Some(job) if outputs < SIGN_OUTPUTS_TARGET => job.push(item),
-            _ => {
-                jobs.push(vec![item]);
-                outputs = 0;
-            }
-        }
-        outputs += weight;
-    }
-    jobs
+    requests.iter().map(|(terms, _)| shares.by_ref().take(terms.outputs.len()).collect()).collect()
 }
 
 /// A key share never touches a point that this process has not checked itself.
-fn blinded(accepted: &Accepted) -> Cow<'_, [BlindedMessage]> {
-    if let Some(checked) = accepted.verified().and_then(Verified::blinded) {
-        return Cow::Borrowed(checked);
-    }
-    let points: Vec<_> = accepted.terms().outputs.iter().map(|output| output.blinded).collect();
+fn check_outputs<'a>(
+    requests: Vec<(&'a Terms, Option<&'a [BlindedMessage]>)>,
+) -> Vec<(&'a Terms, Cow<'a, [BlindedMessage]>)> {
+    let unchecked = requests.iter().filter(|(_, checked)| checked.is_none());
+    let points: Vec<_> =
+        unchecked.flat_map(|(terms, _)| &terms.outputs).map(|o| o.blinded).collect();
     let decoded = BlindedMessage::decode_all(&points).into_iter();
-    decoded.map(|point| point.expect("an honest guardian verified these outputs")).collect()
+    let mut decoded =
+        decoded.map(|point| point.expect("an honest guardian verified these outputs"));
+    let complete = |(terms, checked): (&'a Terms, Option<_>)| match checked {
+        Some(checked) => (terms, Cow::Borrowed(checked)),
+        None => (terms, decoded.by_ref().take(terms.outputs.len()).collect()),
+    };
+    requests.into_iter().map(complete).collect()
 }

@@ -62,6 +62,10 @@ impl Watches {
         watch.map(|watch| watch.watchers).unwrap_or_default()
     }
 
+    pub fn contains(&self, id: RequestId) -> bool {
+        self.young.contains_key(&id) || self.old.contains_key(&id)
+    }
+
     /// Whether the request is on its way through this guardian's lane, so that a copy adds nothing.
     pub fn is_admitted(&mut self, id: RequestId, now: SystemTime) -> bool {
         self.get(id).and_then(|watch| watch.admitted).is_some_and(|at| now < at + LIFE)

@@ -23,3 +23,13 @@ pub enum VerifiedEntry {
     /// The payout of this request has been made.
     Paid(RequestId),
 }
+
+impl VerifiedEntry {
+    /// The request, if it is one.
+    pub fn request(&self) -> Option<&Arc<Verified>> {
+        match self {
+            Self::Request(verified) => Some(verified),
+            Self::Paid(_) => None,
+        }
+    }
+}
