@@ -109,6 +109,8 @@ pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
 pub const SIGN_OUTPUTS_TARGET: usize = 192;
 /// Jobs that sign ahead of the decision and may wait or run, for each core.
 pub const DRAFT_JOBS_PER_CORE: usize = 48;
+/// Other jobs that may go ahead of a signing job which is first in its line.
+pub const SIGNING_OVERTAKEN_MAX: usize = 2;
 /// Signing jobs that may wait or run before the next block has to wait.
 pub const SIGN_JOBS_MAX: usize = 1536;
 

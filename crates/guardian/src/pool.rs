@@ -1,41 +1,66 @@
-//! The cores that do curve arithmetic, kept apart from the threads that vote and talk.
+//! The threads that do curve arithmetic, kept apart from those that vote and talk.
 
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    num::NonZeroUsize,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
-use commonware_runtime::Clock;
 use commonware_utils::sync::Mutex;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
     Runtime,
-    limits::POOL_WAIT_MAX,
+    limits::{POOL_WAIT_MAX, SIGNING_OVERTAKEN_MAX},
     metrics::{Metrics, Stage},
 };
 
-/// Runs jobs in the order that they come, as many at once as there are cores.
+/// Runs as many jobs at once as there are cores. Each caller bounds how many it has waiting.
 pub(crate) struct Pool<E> {
     context: E,
     metrics: Arc<Metrics>,
     size: usize,
-    cores: Line,
-    /// A large block brings hundreds of signing jobs at once. They join the line for the cores only
-    /// a few at a time: verifying must not wait behind them, or the votes come late, the leader is
-    /// blamed, and the next block is larger still.
-    signing: Line,
+    shared: Arc<Shared>,
 }
 
-struct Line {
-    turns: Arc<Semaphore>,
-    /// How long the job that got a turn last had waited for it.
-    wait: Mutex<Duration>,
+struct Shared {
+    lines: Mutex<Lines>,
+    /// A permit for each job that waits.
+    waiting: Semaphore,
+}
+
+#[derive(Default)]
+struct Lines {
+    signing: VecDeque<Job>,
+    others: VecDeque<Job>,
+    /// How many other jobs have gone first since the last signing job.
+    overtaken: usize,
+}
+
+struct Job {
+    since: SystemTime,
+    work: Box<dyn FnOnce(&mut ChaCha20Rng) + Send>,
 }
 
 impl<E: Runtime> Pool<E> {
     pub fn new(context: E, metrics: Arc<Metrics>, size: NonZeroUsize) -> Self {
-        let size = size.get();
-        Self { context, metrics, size, cores: Line::new(size), signing: Line::new(size) }
+        let shared = Arc::new(Shared { lines: Mutex::default(), waiting: Semaphore::new(0) });
+        for _ in 0..size.get() {
+            let shared = shared.clone();
+            context.child("worker").dedicated().spawn(|mut context| async move {
+                let _ = rustix::thread::set_name(c"curve"); // TEMP
+                let mut rng = ChaCha20Rng::from_rng(&mut context);
+                while let Ok(permit) = shared.waiting.acquire().await {
+                    permit.forget();
+                    let job = shared.lines.lock().next().expect("each permit has a job");
+                    (job.work)(&mut rng);
+                }
+            });
+        }
+        Self { context, metrics, size: size.get(), shared }
     }
 
     pub fn size(&self) -> usize {
@@ -44,52 +69,63 @@ impl<E: Runtime> Pool<E> {
 
     /// Whether more work would only make the admitted work late.
     pub fn is_overloaded(&self) -> bool {
-        self.cores.wait().max(self.signing.wait()) > POOL_WAIT_MAX
+        self.wait(|lines| &lines.others).max(self.signing_wait()) > POOL_WAIT_MAX
     }
 
     /// How far signing is behind.
     pub fn signing_wait(&self) -> Duration {
-        self.signing.wait()
+        self.wait(|lines| &lines.signing)
     }
 
-    /// Runs `job` with fresh, secret randomness. Never returns if the guardian is stopping.
+    /// Runs `job` with secret randomness. Never returns if the guardian is stopping.
     pub async fn run<T: Send + 'static>(
         &self,
         stage: Stage,
         job: impl FnOnce(&mut ChaCha20Rng) -> T + Send + 'static,
     ) -> T {
         let (since, _queued) = (self.context.current(), self.metrics.enqueue(stage));
-        let _turn = match stage {
-            Stage::Sign => Some(self.signing.turn(&self.context).await),
-            _ => None,
-        };
-        let core = self.cores.turn(&self.context).await;
-
-        let metrics = self.metrics.clone();
-        let task = self.context.child("job").shared(true).spawn(move |mut context| async move {
-            let _core = core;
-            metrics.charge(stage, || job(&mut ChaCha20Rng::from_rng(&mut context)))
+        let (metrics, (sender, result)) = (self.metrics.clone(), oneshot::channel());
+        let work = Box::new(move |rng: &mut _| {
+            if !sender.is_closed() {
+                let _ = sender.send(metrics.charge(stage, || job(rng)));
+            }
         });
-        let Ok(result) = task.await else { return std::future::pending().await };
+        self.shared.lines.lock().of(stage).push_back(Job { since, work });
+        self.shared.waiting.add_permits(1);
+
+        let Ok(result) = result.await else { return std::future::pending().await };
         self.metrics.observe(stage, since, self.context.current());
         result
     }
+
+    fn wait(&self, line: fn(&Lines) -> &VecDeque<Job>) -> Duration {
+        let oldest = line(&self.shared.lines.lock()).front().map(|job| job.since);
+        oldest
+            .and_then(|since| self.context.current().duration_since(since).ok())
+            .unwrap_or_default()
+    }
 }
 
-impl Line {
-    fn new(turns: usize) -> Self {
-        Self { turns: Arc::new(Semaphore::new(turns)), wait: Mutex::default() }
+impl Lines {
+    fn of(&mut self, stage: Stage) -> &mut VecDeque<Job> {
+        if matches!(stage, Stage::Sign) { &mut self.signing } else { &mut self.others }
     }
 
-    async fn turn(&self, clock: &impl Clock) -> OwnedSemaphorePermit {
-        let since = clock.current();
-        let turn = self.turns.clone().acquire_owned().await.expect("a line is never closed");
-        *self.wait.lock() = clock.current().duration_since(since).unwrap_or_default();
-        turn
-    }
-
-    fn wait(&self) -> Duration {
-        if self.turns.available_permits() == 0 { *self.wait.lock() } else { Duration::ZERO }
+    /// A large block brings hundreds of signing jobs at once. Verifying must not wait behind them,
+    /// or the votes come late, the leader is blamed, and the next block is larger still. But neither
+    /// must a flood of things to verify stop the signing.
+    fn next(&mut self) -> Option<Job> {
+        if self.signing.is_empty() {
+            return self.others.pop_front();
+        }
+        if self.overtaken < SIGNING_OVERTAKEN_MAX
+            && let Some(job) = self.others.pop_front()
+        {
+            self.overtaken += 1;
+            return Some(job);
+        }
+        self.overtaken = 0;
+        self.signing.pop_front()
     }
 }
 
