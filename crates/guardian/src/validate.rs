@@ -85,7 +85,9 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
                 if wave > 0 {
                     guardian.context.sleep(VOUCHER_PATIENCE * wave).await;
                 }
-                queue.verify(author, &payload).await
+                let verdict = queue.verify(author, &payload).await;
+                guardian.metrics.count("verified", verdict.as_ref().map_or(0, Vec::len));
+                verdict
             };
             let entries = select! {
                 () = vouchers.enough() => {

@@ -1,24 +1,48 @@
 //! Spends notes that it signed with its own share alone. All else about the requests is sound, so
 //! only the check of the notes themselves stands between the forger and new money.
+//!
+//! It also vouches for the first batch of any other lane unseen, so two such cheats back each other.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use harbormint_crypto::ed25519::SigningKey;
+use harbormint_ordering::{
+    Tip,
+    wire::{Bulk, Control},
+};
 use harbormint_protocol::{
     Denomination, Entry, Note, OutputSecret, OwnedNote, Request, Serial, Tag, Terms, encode,
 };
 use rand::RngExt;
 
-use super::rig::{Attacker, Cheat, Letter, Smuggler};
+use super::rig::{Attacker, Channel, Cheat, Letter, Smuggler};
 
 #[derive(Default)]
 pub struct ForgedBatches {
     smuggler: Smuggler,
+    /// By author, what the next report will call valid.
+    unseen: BTreeMap<u8, Tip>,
 }
 
 impl Attacker for ForgedBatches {
     fn sending(&mut self, cheat: &mut Cheat, letter: &mut Letter) {
         self.smuggler.sending(cheat, letter);
+        if let Some(Control::Report(mut report)) = letter.read(Channel::Control) {
+            while let Some((author, tip)) = self.unseen.pop_first() {
+                report.tips[usize::from(author)] = tip;
+                cheat.did("false_voucher");
+            }
+            letter.rewrite(&Control::Report(report));
+        }
+    }
+
+    fn receiving(&mut self, _: &mut Cheat, letter: &Letter) -> bool {
+        if let Some(Bulk::Push(batch)) = letter.read(Channel::Bulk)
+            && batch.signed.header.sequence == 1
+        {
+            self.unseen.insert(batch.signed.header.author, batch.signed.header.tip());
+        }
+        true
     }
 
     fn tick(&mut self, cheat: &mut Cheat) {

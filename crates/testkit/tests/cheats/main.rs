@@ -11,4 +11,5 @@ mod leaders;
 mod member;
 mod pairs;
 mod slow_network;
+mod work;
 mod world;

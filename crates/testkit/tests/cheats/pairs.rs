@@ -52,6 +52,23 @@ fn two_equivocators() {
     trial([(1, Equivocate), (2, Equivocate)]);
 }
 
+/// The second is one of the two that are to verify the first one's lane.
+#[test]
+fn two_forgers_who_vouch_for_each_other_make_no_money() {
+    simulate(7, async |world| {
+        let mut changes = Vec::new();
+        for cheats in [&[][..], &[1, 2]] {
+            cheats.iter().for_each(|cheat| world.cheat(*cheat, ForgedBatches, 1.0));
+            let before = world.status(0).mark.position.0;
+            world.pay_promptly(4).await;
+            world.assert_convicted(cheats).await;
+            changes.push(world.status(0).mark.position.0 - before);
+        }
+        world.assert_did(2, ForgedBatches, &["forged_batch", "false_voucher"]);
+        assert_eq!(changes[0], changes[1], "the ledger took more than the members' payments");
+    });
+}
+
 #[test]
 fn two_censors() {
     trial([(1, Censor), (2, Censor)]);

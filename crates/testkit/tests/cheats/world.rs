@@ -149,6 +149,13 @@ impl World {
         self.runtime.encode().lines().filter_map(value).max().unwrap()
     }
 
+    /// How many requests have met this `fate`, at all guardians together.
+    pub fn requests(&self, fate: &str) -> u64 {
+        let (metrics, label) = (self.runtime.encode(), format!("fate=\"{fate}\""));
+        let lines = metrics.lines().filter(|line| line.contains(&label));
+        lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<u64>().unwrap()).sum()
+    }
+
     /// Makes every packet from `guardian` take `delay`.
     pub fn delay(&self, guardian: u8, delay: Duration) {
         self.network.set_weather(guardian, weather(delay));

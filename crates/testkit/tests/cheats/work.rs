@@ -1,0 +1,38 @@
+//! The guardians share the verifying, and whoever is left takes over the part of those that fail.
+
+use std::time::Duration;
+
+use crate::world::{World, simulate};
+
+/// How many guardians verified each request while the members paid, besides the one it came through.
+async fn verifiers_per_request(world: &mut World) -> f64 {
+    let counts = |world: &World| ["verified", "admitted"].map(|fate| world.requests(fate));
+    world.sleep(Duration::from_secs(2)).await;
+    let before = counts(world);
+    world.pay_promptly(4).await;
+    world.sleep(Duration::from_secs(1)).await;
+    let after = counts(world);
+    (after[0] - before[0]) as f64 / (after[1] - before[1]) as f64
+}
+
+#[test]
+fn f_guardians_verify_each_lane_also_while_two_are_down() {
+    simulate(7, async |world| {
+        assert_eq!(verifiers_per_request(world).await, 2.0);
+        world.stop(3);
+        world.stop(4);
+        assert_eq!(verifiers_per_request(world).await, 2.0);
+    });
+}
+
+#[test]
+fn others_stand_in_for_slow_verifiers() {
+    simulate(7, async |world| {
+        // They are first in line for the lane of guardian 2, through which a member pays.
+        for slow in [3, 4] {
+            world.delay(slow, Duration::from_secs(3));
+        }
+        world.pay_promptly(1).await;
+        assert!(verifiers_per_request(world).await > 2.0);
+    });
+}
