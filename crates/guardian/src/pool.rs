@@ -51,7 +51,6 @@ impl<E: Runtime> Pool<E> {
         for _ in 0..size.get() {
             let shared = shared.clone();
             context.child("worker").dedicated().spawn(|mut context| async move {
-                let _ = rustix::thread::set_name(c"curve"); // TEMP
                 let mut rng = ChaCha20Rng::from_rng(&mut context);
                 while let Ok(permit) = shared.waiting.acquire().await {
                     permit.forget();

@@ -9,7 +9,7 @@ use commonware_p2p::Sender;
 use super::{
     Replica,
     archive::Archive,
-    lane::{Logged, NoPath, Validity},
+    lane::{Held, Lane, Logged, NoPath, Validity},
 };
 use crate::{
     Anchor, Batch, Cut, Digest, Error, Tip, Validator,
@@ -24,10 +24,13 @@ const LACK_MEMORY_TIMEOUTS: u32 = 16;
 impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     /// Makes a block of all that can be ordered after `parent`, if anything can, and sends it out.
     ///
-    /// A batch is proposed as soon as we hold it, since the others are about to. But an author that
-    /// sent its batches to us alone would have every block wait while they are fetched. So a lane
-    /// that peers have lacked lately goes only as far as a quorum reports. So does a crowded one,
-    /// which peers may take seconds longer to validate than we did.
+    /// A batch is proposed as soon as it has enough vouchers, since the others are hearing of them
+    /// too. Any sooner, and their votes on the whole block would wait for it. If vouchers do not
+    /// come, our own verdict does after a heartbeat.
+    ///
+    /// An author that sent its batches to a few would have every block wait while they are fetched.
+    /// So a lane that peers have lacked lately goes only as far as a quorum reports. So does a
+    /// crowded one, which peers may take seconds longer to validate than we did.
     pub fn propose(&mut self, parent: &Digest, now: SystemTime) -> Option<Digest> {
         let (height, ordered) = self.chain.position(parent)?;
         let lately = self.timing.leader_timeout * LACK_MEMORY_TIMEOUTS;
@@ -36,9 +39,15 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             let is_crowded = self.lanes[author].weight() >= LANE_CROWDED_BYTES;
             (is_crowded || self.peers.is_lacking(author, lately, now)).then(|| held[author])
         };
-        let lanes = self.lanes.iter().zip(ordered).enumerate();
-        let tips: Vec<_> =
-            lanes.map(|(author, (lane, tip))| lane.reach(tip, limit(author))).collect();
+        let is_ripe = |held: &Held<_>| {
+            held.vouchers.are_enough()
+                || !(held.since..held.since + self.timing.heartbeat).contains(&now)
+        };
+        let reach = |(author, (lane, from)): (usize, (&Lane<_>, _))| {
+            let limit = limit(author);
+            lane.reach(from, |tip, held| is_ripe(held) && limit.is_none_or(|it| tip.place() <= it))
+        };
+        let tips: Vec<_> = self.lanes.iter().zip(ordered).enumerate().map(reach).collect();
         if tips == ordered || height >= self.chain.head().height + LEAD_BLOCKS_MAX {
             return None;
         }
@@ -59,13 +68,13 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             return Some(false);
         }
         let Ok(batches) = self.batches_of(cut)? else { return Some(false) };
-        let validity = |(author, tip): &(u8, Tip)| {
-            self.lanes[usize::from(*author)].get(tip).map(|held| &held.validity)
+        let held = |(author, tip): &(u8, Tip)| {
+            self.lanes[usize::from(*author)].get(tip).expect("it is on a path")
         };
-        if batches.iter().any(|batch| matches!(validity(batch), Some(Validity::Invalid))) {
+        if batches.iter().any(|batch| matches!(held(batch).validity, Validity::Invalid)) {
             return Some(false);
         }
-        if !batches.iter().all(|batch| validity(batch).is_some_and(Validity::is_valid)) {
+        if !batches.iter().all(|batch| held(batch).is_valid()) {
             return None;
         }
         // Writing now hides the fsync behind the round of votes.
@@ -118,7 +127,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     }
 
     /// Goes on from an anchor that the guardian has the state for.
-    pub fn jump(&mut self, anchor: &Anchor) -> Result<(), Error> {
+    pub fn jump(&mut self, anchor: &Anchor, now: SystemTime) -> Result<(), Error> {
         if anchor.tips.len() != self.federation.size() {
             return Err(Error::Config("the anchor is for another number of guardians"));
         }
@@ -128,7 +137,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         self.delivery.skip_to(anchor.height);
         if anchor.height > self.chain.head().height {
             self.archive = Archive::after(anchor.height);
-            self.advance(anchor.clone());
+            self.advance(anchor.clone(), now);
         }
         Ok(())
     }
@@ -206,8 +215,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             let held = self.lanes[usize::from(author)].remove(&tip).expect("it is on a path");
             let metrics = &self.metrics.peers[usize::from(author)];
             metrics.ordered_batches.inc();
-            if let Some(arrived) = held.arrived {
-                metrics.wait_seconds.observe(crate::elapsed(arrived, now).as_secs_f64());
+            if author != self.federation.me {
+                metrics.wait_seconds.observe(crate::elapsed(held.since, now).as_secs_f64());
             }
             let checked = match held.validity {
                 Validity::Valid(checked) => checked,
@@ -220,17 +229,17 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         let location = self.log.append(&Record::Commit(commit.clone()), Bytes::new());
         self.archive.push(commit, location);
         self.delivery.remember(anchor.height, batches);
-        self.advance(anchor);
+        self.advance(anchor, now);
     }
 
-    fn advance(&mut self, head: Anchor) {
+    fn advance(&mut self, head: Anchor, now: SystemTime) {
         for (lane, tip) in self.lanes.iter_mut().zip(&head.tips) {
             lane.settle(tip, head.height);
         }
         let again = self.own.settle(&head.tips[usize::from(self.federation.me)]);
         self.chain.advance(head);
         for payload in again {
-            self.append(payload, None);
+            self.append(payload, None, now);
         }
     }
 }

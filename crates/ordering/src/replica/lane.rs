@@ -26,15 +26,14 @@ pub(super) struct Held<C> {
     /// We asked for it or wrote it, so its author cannot push it out with others.
     pub wanted: bool,
     pub logged: Option<Logged>,
-    /// When it came from a peer, if it did.
-    pub arrived: Option<SystemTime>,
+    pub vouchers: Vouchers,
+    pub since: SystemTime,
 }
 
 pub(super) enum Validity<C> {
     /// Dropping this cancels the validation.
     Pending {
         _task: Aborter,
-        vouchers: Vouchers,
     },
     /// With the validator's work, unless a quorum or our own log vouched for it.
     Valid(Option<C>),
@@ -57,12 +56,12 @@ pub(super) enum NoPath {
     Broken,
 }
 
-impl<C> Validity<C> {
+impl<C> Held<C> {
     pub fn is_valid(&self) -> bool {
-        match self {
-            Self::Pending { vouchers, .. } => vouchers.are_enough(),
-            Self::Valid(_) => true,
-            Self::Invalid => false,
+        match self.validity {
+            Validity::Pending { .. } => self.vouchers.are_enough(),
+            Validity::Valid(_) => true,
+            Validity::Invalid => false,
         }
     }
 }
@@ -99,8 +98,7 @@ impl<C> Lane<C> {
     /// second, and must not have us walk a whole lane each time.
     pub fn vouch(&self, peer: u8, mut tip: Tip) {
         while let Some(held) = self.get(&tip)
-            && let Validity::Pending { vouchers, .. } = &held.validity
-            && vouchers.add(peer)
+            && held.vouchers.add(peer)
         {
             let Some(sequence) = tip.sequence.checked_sub(1) else { return };
             tip = Tip { sequence, digest: held.batch.signed.header.parent, ..tip };
@@ -163,11 +161,9 @@ impl<C> Lane<C> {
         if tip == root { Ok(path) } else { Err(NoPath::Broken) }
     }
 
-    /// The furthest tip that a block could move this lane to from `from`, not beyond `limit`.
-    pub fn reach(&self, from: &Tip, limit: Option<Place>) -> Tip {
-        let next = |parent: &Tip| {
-            self.valid_child(parent).filter(|(child, _)| limit.is_none_or(|it| child.place() <= it))
-        };
+    /// The furthest tip that a block could move this lane to from `from`, by batches that `fit`.
+    pub fn reach(&self, from: &Tip, fit: impl Fn(&Tip, &Held<C>) -> bool) -> Tip {
+        let next = |parent: &Tip| self.valid_child(parent).filter(|(tip, held)| fit(tip, held));
         let later_lanes = self.batches.keys().rev().take_while(|tip| tip.lane > from.lane);
         let mut starts = later_lanes.filter(|tip| tip.sequence == 1).map(|tip| start_of(tip.lane));
         let mut tip = starts.find(|start| next(start).is_some()).unwrap_or(*from);
@@ -183,9 +179,8 @@ impl<C> Lane<C> {
     }
 
     fn valid_child(&self, parent: &Tip) -> Option<(&Tip, &Held<C>)> {
-        self.at((parent.lane, parent.sequence.checked_add(1)?)).find(|(_, held)| {
-            held.batch.signed.header.parent == parent.digest && held.validity.is_valid()
-        })
+        self.at((parent.lane, parent.sequence.checked_add(1)?))
+            .find(|(_, held)| held.batch.signed.header.parent == parent.digest && held.is_valid())
     }
 
     fn at(&self, (lane, sequence): Place) -> impl Iterator<Item = (&Tip, &Held<C>)> {

@@ -127,15 +127,15 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     }
 
     /// Puts a valid payload in our lane.
-    pub fn append(&mut self, payload: Bytes, checked: Option<V::Checked>) {
+    pub fn append(&mut self, payload: Bytes, checked: Option<V::Checked>, now: SystemTime) {
         let batch = self.own.sign(&self.federation, payload);
         self.outbox.send_bulk(None, &Bulk::Push(batch.clone()));
-        self.hold(batch, Origin::Vouched(checked), None);
+        self.hold(batch, Origin::Vouched(checked), now);
     }
 
     pub fn receive_bulk(&mut self, peer: u8, message: Bulk, now: SystemTime) {
         match message {
-            Bulk::Push(batch) => self.hold(batch, Origin::Pushed, Some(now)),
+            Bulk::Push(batch) => self.hold(batch, Origin::Pushed, now),
             Bulk::Batches(batches) => self.take_batches(peer, batches, now),
             Bulk::Blocks(cuts) => self.take_blocks(peer, cuts),
         }
@@ -166,7 +166,11 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
 
     /// How far we could order each lane now.
     pub fn reach(&self) -> Vec<Tip> {
-        self.lanes.iter().zip(&self.head().tips).map(|(lane, tip)| lane.reach(tip, None)).collect()
+        self.lanes
+            .iter()
+            .zip(&self.head().tips)
+            .map(|(lane, tip)| lane.reach(tip, |_, _| true))
+            .collect()
     }
 
     /// Whether we have checked a batch since our last report. Peers are waiting to hear of it.
@@ -241,12 +245,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     }
 
     /// Files an authentic batch, if it can still be ordered and there is room.
-    fn hold(
-        &mut self,
-        batch: SignedBatch,
-        origin: Origin<V::Checked>,
-        arrived: Option<SystemTime>,
-    ) {
+    fn hold(&mut self, batch: SignedBatch, origin: Origin<V::Checked>, now: SystemTime) {
         let (author, tip) = (batch.signed.header.author, batch.signed.header.tip());
         let index = usize::from(author);
         if let Some(rival) = self.lanes[index].rival(&tip) {
@@ -265,25 +264,25 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             self.metrics.peers[index].dropped.inc();
             return;
         }
+        let vouchers = self.vouchers(author, now);
         let validity = match origin {
             Origin::Vouched(checked) => Validity::Valid(checked),
             _ if batch.payload.is_empty() => Validity::Valid(None),
             Origin::Pushed | Origin::Asked => {
-                let vouchers = self.vouchers(author, arrived);
                 let verdict =
                     self.validator.validate(author, batch.payload.clone(), vouchers.clone());
                 let _task = self.validations.push(async move { (author, tip, verdict.await) });
-                Validity::Pending { _task, vouchers }
+                Validity::Pending { _task }
             }
         };
-        self.lanes[index].insert(tip, Held { batch, validity, wanted, logged: None, arrived });
+        self.lanes[index]
+            .insert(tip, Held { batch, validity, wanted, logged: None, vouchers, since: now });
     }
 
     /// A lane is checked by the guardians that follow its author in the roster and keep up.
-    fn vouchers(&self, author: u8, now: Option<SystemTime>) -> Vouchers {
+    fn vouchers(&self, author: u8, now: SystemTime) -> Vouchers {
         let keeps_up = |peer: &u8| {
-            let report =
-                now.and_then(|now| self.peers.recent(*peer, self.timing.leader_timeout, now));
+            let report = self.peers.recent(*peer, self.timing.leader_timeout, now);
             report.is_some_and(|it| {
                 it.committed_height >= self.head().height.saturating_sub(LEAD_BLOCKS_MAX)
             })
@@ -297,7 +296,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     fn validated(&mut self, author: u8, tip: &Tip, checked: Option<V::Checked>) {
         let Some(held) = self.lanes[usize::from(author)].get_mut(tip) else { return };
         if checked.is_some() {
-            self.has_news |= !held.validity.is_valid();
+            self.has_news |= !held.is_valid();
+            held.vouchers.add(self.federation.me);
             held.validity = Validity::Valid(checked);
         } else {
             held.validity = Validity::Invalid;

@@ -70,7 +70,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             }
             expected = Tip { sequence: header.sequence - 1, digest: header.parent, ..expected };
             let origin = if need.vouched { Origin::Vouched(None) } else { Origin::Asked };
-            self.hold(batch, origin, Some(now));
+            self.hold(batch, origin, now);
         }
     }
 

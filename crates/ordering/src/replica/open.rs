@@ -94,7 +94,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         }
         for ((author, tip), location) in found.batches {
             let Some(batch) = reader.batch(location).await? else { continue };
-            replica.hold(batch, Origin::Vouched(None), None);
+            replica.hold(batch, Origin::Vouched(None), context.current());
             if let Some(held) = replica.lanes[usize::from(author)].get_mut(&tip) {
                 held.logged = Some(Logged { location, height });
             }

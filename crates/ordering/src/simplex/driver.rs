@@ -107,11 +107,11 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             () = self.replica.progress() => {},
             () = changed(&mut inputs.wishes) => {
                 let jump = inputs.wishes.borrow_and_update().jump.clone();
-                jump.map_or(Ok(()), |anchor| self.replica.jump(&anchor))?;
+                jump.map_or(Ok(()), |anchor| self.replica.jump(&anchor, context.current()))?;
             },
             append = async {
                 if has_room { next(&mut inputs.appends).await } else { std::future::pending().await }
-            } => self.replica.append(append.0, Some(append.1)),
+            } => self.replica.append(append.0, Some(append.1), context.current()),
             message = inputs.inbox.control.recv() => {
                 let (peer, message) = message.ok_or(Error::Stopped)?;
                 self.receive(context, peer, message);
@@ -246,7 +246,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
                 let grace = self.timing.leader_timeout;
                 self.standing.conclude_probe(&self.federation, grace, now).await?
             }
-            Role::Recovering => self.review_recovery().await?,
+            Role::Recovering => self.review_recovery(now).await?,
             Role::Voting => None,
         };
         if let Some(Permit(floor)) = permit
@@ -258,10 +258,10 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         Ok(())
     }
 
-    async fn review_recovery(&mut self) -> Result<Option<Permit>, Error> {
+    async fn review_recovery(&mut self, now: SystemTime) -> Result<Option<Permit>, Error> {
         let lane = self.replica.lane_name();
         if self.announced.replace(lane) != Some(lane) {
-            self.replica.append(Bytes::new(), None);
+            self.replica.append(Bytes::new(), None, now);
         }
         let Some(latest) = &self.progress.finalization else { return Ok(None) };
         let fresh = (self.replica.position(&latest.proposal.payload.0))

@@ -4,14 +4,14 @@ use super::world::{ms, simulate};
 use crate::PAYLOAD_BYTES_MAX;
 
 #[test]
-fn batches_are_ordered_in_four_hops() {
+fn batches_are_ordered_in_five_hops() {
     for guardians in [4, 7, 16] {
         simulate(0, guardians, async |world| {
             world.warm_up().await;
             world.wait(1000).await;
             world.settle(1, &[]).await;
             let slowest = world.history().slowest;
-            assert!(slowest < ms(4 * 40 + 50), "{slowest:?}");
+            assert!(slowest < ms(5 * 40 + 50), "{slowest:?}");
         });
     }
 }
@@ -24,9 +24,9 @@ fn each_peers_batches_are_timed_from_arrival_to_order() {
         let buckets = world.metric("wait_seconds_bucket");
         let timed: Vec<_> = buckets.as_chunks::<13>().0.iter().filter(|it| it[12] > 0).collect();
         assert_eq!(timed.len(), 4 * 3);
-        // Two or three hops of 40 ms are left when a batch arrives.
-        for &[_, _, _, within_40_ms, _, within_160_ms, .., all] in timed {
-            assert!(2 * within_40_ms < all && 2 * within_160_ms > all, "{buckets:?}");
+        // Four hops of 40 ms are left when a batch arrives.
+        for &[_, _, _, _, within_80_ms, _, within_320_ms, .., all] in timed {
+            assert!(2 * within_80_ms < all && 2 * within_320_ms > all, "{buckets:?}");
         }
     });
 }
