@@ -88,9 +88,9 @@ pub const SHARED_QUEUE_REQUESTS_MAX: usize = 2048;
 // Batches.
 
 /// The least time between two verification batches of one source. Each pays for its pairings.
-pub const VERIFY_GAP: Duration = Duration::from_millis(20);
+pub const VERIFY_GAP: Duration = Duration::from_millis(10);
 /// A verification batch starts at once when it has this many notes, in and out.
-pub const VERIFY_NOTES_TARGET: usize = 2048;
+pub const VERIFY_NOTES_TARGET: usize = 1024;
 /// Batches from peers that wait to be verified. Ordering has a tighter bound of its own.
 pub const VALIDATE_QUEUE_BATCHES_MAX: usize = 1024;
 /// Verification batches that are under way for each core.
