@@ -24,11 +24,8 @@ pub const ROUTE_PATIENCE_MS: u64 = 2_000;
 /// How long a route that has failed is left alone.
 pub const RETRY_DELAY_MS: u64 = 500;
 
-/// A hint to try later is believed up to [`ROUTE_PATIENCE_MS`], each further one this many times as far,
-pub const BUSY_PAUSE_GROWTH: u32 = 4;
-
-/// and none beyond this.
-pub const BUSY_PAUSE_MS_MAX: u64 = 10_000;
+/// The longest pause after "try later". The first is no longer than [`ROUTE_PATIENCE_MS`].
+pub const BUSY_PAUSE_MS_MAX: u64 = 20_000;
 
 /// How long a wallet that is done waits for late shares, in case one of them proves a lie.
 pub const FAREWELL_MS: u64 = 1_000;

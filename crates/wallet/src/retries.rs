@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Error, Party,
-    limits::{BUSY_PAUSE_GROWTH, BUSY_PAUSE_MS_MAX, RETRY_DELAY_MS, ROUTE_PATIENCE_MS},
+    limits::{BUSY_PAUSE_MS_MAX, RETRY_DELAY_MS, ROUTE_PATIENCE_MS},
 };
 
 /// Ways to one party, and the rules for trying them.
@@ -62,15 +62,17 @@ impl<T> Routes<T> {
         // Each with the time before which it is left alone.
         let mut idle: VecDeque<_> = (0..self.routes.len()).map(|index| (index, next_at)).collect();
         idle.rotate_left(self.best.load(Relaxed));
-        let (mut asking, mut cause, mut times_busy) = (FuturesUnordered::new(), None, 0);
+        let (mut asking, mut cause, mut was_busy) = (FuturesUnordered::new(), None, false);
+        let mut untried = self.routes.len();
         loop {
             let now = Instant::now();
             if let Some((index, _)) = idle.pop_front_if(|(_, at)| now >= next_at.max(*at)) {
-                let is_first = times_busy == 0 && asking.is_empty();
+                let is_first = !was_busy && asking.is_empty();
                 let attempt = if is_first { Attempt::First } else { Attempt::Later };
                 let answer = question(&self.routes[index], attempt);
                 asking.push(async move { (index, answer.await) });
                 next_at = now + ROUTE_PATIENCE;
+                untried = untried.saturating_sub(1);
             }
             let wake_at = idle.front().map_or(deadline, |(_, at)| next_at.max(*at).min(deadline));
             tokio::select! {
@@ -84,8 +86,11 @@ impl<T> Routes<T> {
                         tracing::debug!(party = %self.party, route = index, why, "no answer");
                         let now = Instant::now();
                         idle.push_back((index, now + Duration::from_millis(RETRY_DELAY_MS)));
-                        next_at = now + retry_after.map_or(Duration::ZERO, |h| pause(h, times_busy));
-                        times_busy += u32::from(retry_after.is_some());
+                        next_at = now;
+                        if let Some(hint) = retry_after {
+                            next_at += pause(hint, was_busy, untried, deadline - now);
+                            was_busy = true;
+                        }
                         cause = Some(why);
                     }
                 },
@@ -126,12 +131,16 @@ impl<E: std::error::Error + 'static> From<E> for Miss {
     }
 }
 
-/// Promise 7: the hint may be a lie, so at first it is worth no more time than silence would be.
-fn pause(hint: Duration, times_busy: u32) -> Duration {
-    let believed = ROUTE_PATIENCE.saturating_mul(BUSY_PAUSE_GROWTH.saturating_pow(times_busy));
-    let pause = hint.min(believed).min(Duration::from_millis(BUSY_PAUSE_MS_MAX));
+/// Promise 7: the hint may be a lie. So the first costs no more than silence would, and all of them
+/// together leave time for every route that is `untried`.
+fn pause(hint: Duration, was_busy: bool, untried: usize, time_left: Duration) -> Duration {
+    let believed = if was_busy { Duration::from_millis(BUSY_PAUSE_MS_MAX) } else { ROUTE_PATIENCE };
+    let mut longest = hint.saturating_mul(2).min(believed);
+    if untried > 0 {
+        longest = longest.min(time_left / (untried as u32 + 1));
+    }
     // Those who were turned away together must not come back together.
-    pause.mul_f64(rand::random_range(0.5..1.5))
+    longest.mul_f64(rand::random_range(0.5..1.0))
 }
 
 #[cfg(test)]
@@ -139,6 +148,7 @@ mod tests {
     use std::cell::RefCell;
 
     use super::*;
+    use crate::limits::GATEWAYS_MAX;
 
     /// When each try was made, in seconds, if all of three routes fail with `error`.
     async fn tries(error: harbormint_client::Error) -> Vec<(f64, Attempt)> {
@@ -156,10 +166,26 @@ mod tests {
     async fn a_busy_mint_is_asked_rarely_and_told_that_it_is_not_the_first_try() {
         let busy = harbormint_client::Error::Busy { retry_after: Duration::MAX };
         let (one, other) = (tries(busy.clone()).await, tries(busy).await);
-        assert!((3..=8).contains(&one.len()) && one[1].0 < 3.01, "{one:?}");
+        assert!((3..=5).contains(&one.len()) && one[1].0 < 2.01, "{one:?}");
         assert_eq!(one[0], (0.0, Attempt::First));
         assert!(one[1..].iter().all(|(_, attempt)| *attempt == Attempt::Later));
         assert_ne!(one, other);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn gateways_that_all_claim_to_be_busy_leave_time_for_the_guardians() {
+        let routes = Routes::new(Party::Mint, (0..=GATEWAYS_MAX).collect());
+        let ask = async |route: &usize| {
+            if *route < GATEWAYS_MAX {
+                return Err(harbormint_client::Error::Busy { retry_after: Duration::MAX }.into());
+            }
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            Ok(())
+        };
+        for _ in 0..100 {
+            routes.best.store(0, Relaxed);
+            routes.ask(Duration::from_secs(30), ask).await.unwrap();
+        }
     }
 
     #[tokio::test(start_paused = true)]
