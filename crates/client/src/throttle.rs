@@ -45,6 +45,7 @@ struct Limit {
     calls: Option<usize>,
     /// In this period.
     has_refused: bool,
+    has_admitted: bool,
     periods_unused: usize,
 }
 
@@ -82,6 +83,7 @@ impl Throttle {
             let retry_after = guess.clamp(OVERLOAD_HINT_MIN, OVERLOAD_HINT_MAX);
             return Err(Error::Busy { retry_after });
         }
+        limit.has_admitted = true;
         self.firsts_in_a_row = if attempt == Attempt::First { self.firsts_in_a_row + 1 } else { 0 };
         Ok(())
     }
@@ -114,7 +116,11 @@ impl Throttle {
     }
 
     fn adjust(&mut self, is_strained: bool, is_stalled: bool, in_flight: usize) {
+        let is_later_shut_out = !self.later.has_admitted;
         let (refused_first, refused_later) = (self.first.end_period(), self.later.end_period());
+        if self.later.calls.is_none() {
+            self.overloaded_for = Duration::ZERO;
+        }
         let was_strained = mem::replace(&mut self.was_strained, is_strained);
         // A stall says nothing of how much the mint can do.
         let cut = |calls| if is_stalled { calls } else { calls - calls * LIMIT_CUT_PERCENT / 100 };
@@ -138,11 +144,14 @@ impl Throttle {
         } else if refused_later && is_strained {
             self.later.calls =
                 self.later.calls.map(|calls| cut(calls).max(least * LATER_PERCENT / 100));
+        } else if refused_later && is_later_shut_out {
+            // First tries alone exceed it, and yet there is room.
+            self.later.calls =
+                self.later.calls.map(|calls| calls + calls * LIMIT_CUT_PERCENT / 100);
         }
-        self.overloaded_for = match self.later.calls {
-            Some(_) => self.overloaded_for + THROTTLE_PERIOD,
-            None => Duration::ZERO,
-        };
+        if refused_first || refused_later {
+            self.overloaded_for += THROTTLE_PERIOD;
+        }
     }
 
     /// What the mint serves in `time`, at its best of late.
@@ -156,6 +165,7 @@ impl Limit {
     /// Lifts a limit that is not needed. Returns whether it turned anyone away in this period.
     fn end_period(&mut self) -> bool {
         let has_refused = mem::take(&mut self.has_refused);
+        self.has_admitted = false;
         self.periods_unused = if has_refused { 0 } else { self.periods_unused + 1 };
         if self.calls.is_none() || self.periods_unused >= CALM_PERIODS {
             *self = Self::default();
@@ -275,5 +285,15 @@ mod tests {
         model.delay_ms = 2_000;
         model.run(10_000, 15, 0, 0..0);
         assert_eq!(model.run(10_000, 15, 0, 0..0).firsts_refused, 0);
+    }
+
+    #[test]
+    fn later_tries_find_the_spare_room_of_a_mint_that_has_become_slower() {
+        let mut model = Model::warm();
+        model.run(10_000, 36, 36, 0..0);
+        model.delay_ms = 700;
+        model.run(10_000, 5, 1, 0..0);
+        model.run(10_000, 10, 1, 0..0);
+        assert_eq!(model.run(5_000, 10, 1, 0..0).laters_admitted, 5_000);
     }
 }
