@@ -74,6 +74,8 @@ pub struct Usage {
     pub stage_cpu_s: BTreeMap<String, f64>,
     /// The most that it ever held.
     pub rss_mb: f64,
+    /// The most that it had when a measured stretch began or ended. Nearly all are connections.
+    pub open_files: usize,
 }
 
 /// A fault as it happened.

@@ -51,6 +51,7 @@ pub struct Report {
     pub stage_cpu_us_per_request: BTreeMap<String, f64>,
     pub guardian_rss_mb: Option<f64>,
     pub gateway_cpu_us_per_request: Option<f64>,
+    pub gateway_open_files: Option<f64>,
     pub generator_lag_p99_ms: Option<f64>,
     pub notes_respent: u64,
     history: Option<String>,
@@ -128,6 +129,7 @@ impl Report {
             gateway_cpu_us_per_request: (gateways().map(|usage| usage.cpu_s))
                 .reduce(|a, b| a + b)
                 .and_then(us_per_request),
+            gateway_open_files: gateways().map(|usage| usage.open_files as f64).reduce(f64::min),
             generator_lag_p99_ms: quantile_ms(&tally.lag, 0.99),
             notes_respent: clients.notes_respent,
             history: clients.history.as_ref().map(ToString::to_string),

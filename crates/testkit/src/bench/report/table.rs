@@ -37,6 +37,7 @@ impl fmt::Display for Report {
         }
         row("largest guardian's memory", self.guardian_rss_mb, 0, "MB")?;
         row("gateways' CPU", self.gateway_cpu_us_per_request, 0, "µs a request")?;
+        row("each gateway's open files", self.gateway_open_files, 0, "at least")?;
         row("generator's lag, p99", self.generator_lag_p99_ms, 1, "ms")?;
         row("spent after the run", Some(self.notes_respent as f64), 0, "new notes")?;
         writeln!(f, "  {:<26}{:>12}", "wrong answers", self.wrong_answers)?;

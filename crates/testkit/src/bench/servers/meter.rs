@@ -14,7 +14,8 @@ pub struct Meter {
 
 impl Meter {
     pub fn new(part: Part) -> Self {
-        let usage = Usage { part, cpu_s: 0.0, stage_cpu_s: BTreeMap::new(), rss_mb: 0.0 };
+        let usage =
+            Usage { part, cpu_s: 0.0, stage_cpu_s: BTreeMap::new(), rss_mb: 0.0, open_files: 0 };
         Self { usage, cpu_s: 0.0, stage_cpu_s: BTreeMap::new() }
     }
 
@@ -32,6 +33,8 @@ impl Meter {
             *self.usage.stage_cpu_s.entry(stage.into()).or_default() += used;
         }
         self.usage.rss_mb = self.usage.rss_mb.max(peak_rss_mb(pid).unwrap_or(0.0));
+        let open_files = fs::read_dir(format!("/proc/{pid}/fd")).map_or(0, Iterator::count);
+        self.usage.open_files = self.usage.open_files.max(open_files);
     }
 
     /// The next reading is of a new process.
