@@ -38,6 +38,8 @@ pub(super) struct Need {
 pub(super) enum Source {
     /// This peer, if it is honest. Others are asked after it.
     Peer(u8),
+    /// The same, but it has only reported the item, and no block waits for it yet.
+    Reporter(u8),
     /// Whoever has committed this height, and not pruned it.
     Height(u64),
 }
@@ -54,6 +56,17 @@ struct Request {
     need: Need,
     due: SystemTime,
     asked: Option<u8>,
+}
+
+impl Request {
+    /// A block must not wait out a cheat that has reported a batch and keeps it back.
+    fn serves(&self, need: &Need) -> bool {
+        match (self.need.source, need.source) {
+            (Source::Reporter(_), Source::Peer(peer)) => self.asked == Some(peer),
+            (Source::Reporter(_), Source::Height(_)) => false,
+            _ => true,
+        }
+    }
 }
 
 impl Fetcher {
@@ -102,7 +115,8 @@ impl Fetcher {
                 continue;
             }
             let fresh = Request { need, due: now + need.grace, asked: None };
-            let request = earlier.remove(&need.item).map_or(fresh, |old| Request { need, ..old });
+            let old = earlier.remove(&need.item).filter(|old| old.serves(&need));
+            let request = old.map_or(fresh, |old| Request { need, ..old });
             if request.due <= now && !self.is_queued(&request, timeout, now) {
                 due.push(need.item);
             } else if let Some(peer) = request.asked {
@@ -121,7 +135,9 @@ impl Fetcher {
                     && (!need.vouched || self.shun_left(peer, now).is_zero())
             };
             let peer = match (need.source, asked) {
-                (Source::Peer(peer), None) if is_worth_asking(peer) => Some(peer),
+                (Source::Peer(peer) | Source::Reporter(peer), None) if is_worth_asking(peer) => {
+                    Some(peer)
+                }
                 _ => self.choose(&need, asked, &load, peers, timeout, now),
             };
             let Some(peer) = peer else { continue };

@@ -138,7 +138,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         let missing = |Repair { peer, tip, .. }| {
             let Err(NoPath::Missing { tip, above }) = lane.path(ordered, &tip) else { return None };
             let item = Item::Batch(author, tip);
-            Some(Need { item, above, source: Source::Peer(peer), vouched: false, grace })
+            Some(Need { item, above, source: Source::Reporter(peer), vouched: false, grace })
         };
         if let Some(repair) = self.repairs[index].take()
             && let Some(need) = missing(repair)
