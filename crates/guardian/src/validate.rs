@@ -79,12 +79,13 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
         let Self { guardian, queue } = self.clone();
         // Shares are needed from t guardians. So one that is short of cores lets the next wave
         // verify in its place.
-        let wave = vouchers.wave() + u32::from(guardian.pool.signing_wait() > SIGN_WAIT_DEFERS);
+        let defers = guardian.pool.signing_wait() > SIGN_WAIT_DEFERS;
         async move {
             let own_verdict = async {
-                if wave > 0 {
-                    guardian.context.sleep(VOUCHER_PATIENCE * wave).await;
+                if defers {
+                    guardian.context.sleep(VOUCHER_PATIENCE).await;
                 }
+                vouchers.turn(&guardian.context, VOUCHER_PATIENCE).await;
                 let verdict = queue.verify(author, &payload).await;
                 guardian.metrics.count("verified", verdict.as_ref().map_or(0, Vec::len));
                 verdict

@@ -1,6 +1,10 @@
 //! The one question that ordering asks about a batch.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use commonware_macros::select;
+use commonware_runtime::Clock;
 use tokio::sync::watch;
 
 /// Decides whether a batch may be ordered.
@@ -14,8 +18,8 @@ pub trait Validator: Clone + Send + Sync + 'static {
     /// Returns `None` if no honest guardian would have put `payload` in its lane.
     ///
     /// A validator that cannot answer, say while shutting down, must stay pending instead. It may
-    /// skip its checks once `vouchers` are enough, and should wait for that unless it is in the
-    /// first [wave](Vouchers::wave).
+    /// skip its checks once `vouchers` are enough, and should not start them before its
+    /// [turn](Vouchers::turn).
     fn validate(
         &self,
         author: u8,
@@ -29,44 +33,87 @@ pub trait Validator: Clone + Send + Sync + 'static {
 /// Among f+1 of them one is honest, which settles it. So it is enough that f others check it.
 #[derive(Clone, Debug)]
 pub struct Vouchers {
-    /// A bit for each guardian.
-    guardians: watch::Sender<u32>,
+    tally: watch::Sender<Tally>,
     faults: usize,
-    ahead: usize,
+}
+
+/// Sets of guardians, with a bit for each.
+#[derive(Clone, Copy, Debug)]
+struct Tally {
+    vouched: u32,
+    /// Those who are before us in the line to check the batch.
+    ahead: u32,
+    /// Those who have reported its place in the lane, or a later one.
+    passed: u32,
 }
 
 impl Vouchers {
-    /// Only `author` so far, with this many working guardians `ahead` of us in the line to check.
-    pub(crate) fn new(author: u8, faults: usize, ahead: usize) -> Self {
-        Self { guardians: watch::Sender::new(1 << author), faults, ahead }
+    /// Only `author` so far, with these working guardians `ahead` of us in the line to check.
+    pub(crate) fn new(author: u8, faults: usize, ahead: impl IntoIterator<Item = u8>) -> Self {
+        let ahead = ahead.into_iter().fold(0, |all, peer| all | 1 << peer);
+        Self { tally: watch::Sender::new(Tally { vouched: 1 << author, ahead, passed: 0 }), faults }
     }
 
-    /// 0 for the f guardians who should check the batch at once, 1 for the f who stand in if those
-    /// are late, and so on.
-    pub fn wave(&self) -> u32 {
-        (self.ahead / self.faults) as u32
+    /// Waits until it is for us to check the batch. The first f in line do so at once, the next f
+    /// stand in after `patience`, and so on.
+    pub async fn turn(&self, clock: &impl Clock, patience: Duration) {
+        let (start, mut tally) = (clock.current(), self.tally.subscribe());
+        while let wave @ 1.. = self.wave() {
+            select! {
+                () = clock.sleep_until(start + patience * wave) => return,
+                _ = tally.changed() => {},
+            }
+        }
     }
 
     /// Whether the batch is known to be valid.
     pub fn are_enough(&self) -> bool {
-        self.suffice(*self.guardians.borrow())
+        self.suffice(&self.tally.borrow())
     }
 
     /// Waits until it is.
     pub async fn enough(&self) {
-        let mut guardians = self.guardians.subscribe();
-        guardians.wait_for(|guardians| self.suffice(*guardians)).await.expect("we hold the sender");
+        let mut tally = self.tally.subscribe();
+        tally.wait_for(|tally| self.suffice(tally)).await.expect("we hold the sender");
     }
 
     /// Returns whether `peer` is a new one.
     pub(crate) fn add(&self, peer: u8) -> bool {
-        let insert = |all: &mut u32| std::mem::replace(all, *all | 1 << peer) != *all;
-        self.guardians.send_if_modified(insert)
+        self.tally.send_if_modified(|tally| insert(&mut tally.vouched, peer))
     }
 
-    fn suffice(&self, guardians: u32) -> bool {
-        guardians.count_ones() as usize > self.faults
+    /// Notes that `peer` has reported this batch's place or a later one. Returns whether that is news.
+    ///
+    /// If the report did not vouch for the batch, we lack what lies between them. Its next reports
+    /// may be as far ahead of us, so we do not wait for it.
+    pub(crate) fn pass(&self, peer: u8) -> bool {
+        let mut is_news = false;
+        self.tally.send_if_modified(|tally| {
+            is_news = insert(&mut tally.passed, peer);
+            is_news && tally.vouched & 1 << peer == 0
+        });
+        is_news
     }
+
+    /// Puts us first in line.
+    pub(crate) fn hurry(&self) {
+        self.tally.send_if_modified(|tally| std::mem::take(&mut tally.ahead) != 0);
+    }
+
+    /// How many groups of f are before us.
+    fn wave(&self) -> u32 {
+        let Tally { vouched, ahead, passed } = *self.tally.borrow();
+        (ahead & (vouched | !passed)).count_ones() / self.faults as u32
+    }
+
+    fn suffice(&self, tally: &Tally) -> bool {
+        tally.vouched.count_ones() as usize > self.faults
+    }
+}
+
+/// Returns whether `guardian` was not in the set before.
+fn insert(set: &mut u32, guardian: u8) -> bool {
+    std::mem::replace(set, *set | 1 << guardian) != *set
 }
 
 #[cfg(test)]
@@ -77,8 +124,9 @@ mod tests {
 
     #[test]
     fn f_cheats_are_not_enough_however_often_they_vouch() {
-        let vouchers = Vouchers::new(0, 2, 0);
+        let vouchers = Vouchers::new(0, 2, []);
         assert_eq!([0, 30, 0, 30].map(|peer| vouchers.add(peer)), [false, true, false, false]);
+        assert!((0..31).all(|peer| vouchers.pass(peer)));
         assert!(!vouchers.are_enough() && vouchers.enough().now_or_never().is_none());
         vouchers.add(5);
         assert!(vouchers.are_enough() && vouchers.enough().now_or_never().is_some());
@@ -86,7 +134,16 @@ mod tests {
 
     #[test]
     fn each_wave_has_f_guardians() {
-        let waves = [0, 1, 2, 3, 4, 5].map(|ahead| Vouchers::new(0, 2, ahead).wave());
+        let waves = [0, 1, 2, 3, 4, 5].map(|ahead| Vouchers::new(0, 2, 1..=ahead).wave());
         assert_eq!(waves, [0, 0, 1, 1, 2, 2]);
+    }
+
+    #[test]
+    fn only_those_who_pass_a_batch_without_vouching_leave_the_line() {
+        let vouchers = Vouchers::new(0, 2, [1, 2]);
+        assert!(vouchers.add(1) && vouchers.pass(1) && vouchers.pass(5));
+        assert_eq!(vouchers.wave(), 1);
+        assert!(vouchers.pass(2) && !vouchers.pass(2));
+        assert_eq!(vouchers.wave(), 0);
     }
 }

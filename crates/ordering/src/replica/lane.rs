@@ -105,6 +105,15 @@ impl<C> Lane<C> {
         }
     }
 
+    /// Notes that `peer` has reported `tip`. Like [`Self::vouch`], it stops where that is no news.
+    pub fn pass(&self, peer: u8, tip: Tip) {
+        for (_, held) in self.batches.range(..=Tip { digest: [u8::MAX; 32], ..tip }).rev() {
+            if !held.vouchers.pass(peer) {
+                return;
+            }
+        }
+    }
+
     /// Another batch for the same place.
     pub fn rival(&self, tip: &Tip) -> Option<SignedHeader> {
         let mut rivals = self.at(tip.place()).filter(|(other, _)| *other != tip);

@@ -146,7 +146,10 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         match message {
             Control::Proposal(cut) => self.chain.add(peer, cut, true),
             Control::Report(report) => {
-                self.lanes.iter().zip(&report.tips).for_each(|(lane, tip)| lane.vouch(peer, *tip));
+                for (lane, tip) in self.lanes.iter().zip(&report.tips) {
+                    lane.vouch(peer, *tip);
+                    lane.pass(peer, *tip);
+                }
                 self.peers.record(peer, report, now);
             }
             Control::GetBlocks { digest, above } => {
@@ -254,7 +257,10 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         let wanted = !matches!(origin, Origin::Pushed);
         let lane = &mut self.lanes[index];
         if let Some(held) = lane.get_mut(&tip) {
-            held.wanted |= wanted;
+            if wanted {
+                held.wanted = true;
+                held.vouchers.hurry();
+            }
             return;
         }
         if tip.place() <= self.chain.head().tips[index].place() {
@@ -265,6 +271,10 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             return;
         }
         let vouchers = self.vouchers(author, now);
+        // What had to be fetched is late already, and those before us in line may lack it too.
+        if wanted {
+            vouchers.hurry();
+        }
         let validity = match origin {
             Origin::Vouched(checked) => Validity::Valid(checked),
             _ if batch.payload.is_empty() => Validity::Valid(None),
@@ -277,6 +287,23 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         };
         self.lanes[index]
             .insert(tip, Held { batch, validity, wanted, logged: None, vouchers, since: now });
+        self.recall_reports(index, tip);
+    }
+
+    /// Counts the reports that came before the batch did.
+    fn recall_reports(&self, author: usize, tip: Tip) {
+        let lane = &self.lanes[author];
+        let held = lane.get(&tip).expect("it has just been filed");
+        for peer in self.federation.guardians() {
+            let Some(reported) = self.peers.report(peer).map(|it| it.tips[author]) else {
+                continue;
+            };
+            if reported == tip {
+                lane.vouch(peer, tip);
+            } else if reported.place() >= tip.place() {
+                held.vouchers.pass(peer);
+            }
+        }
     }
 
     /// A lane is checked by the guardians that follow its author in the roster and keep up.
@@ -289,7 +316,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         };
         let size = self.federation.size() as u8;
         let line = (1..size).map(|step| (author + step) % size);
-        let ahead = line.take_while(|peer| *peer != self.federation.me).filter(keeps_up).count();
+        let ahead = line.take_while(|peer| *peer != self.federation.me).filter(keeps_up);
         Vouchers::new(author, faults(self.federation.size()), ahead)
     }
 

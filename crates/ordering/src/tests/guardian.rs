@@ -22,6 +22,7 @@ use crate::{
 /// Payloads that start with this are invalid.
 pub const POISON: u8 = 0xff;
 
+/// Like the real guardian, it waits for its turn, and skips the work once it has enough vouchers.
 #[derive(Clone)]
 pub struct Checker(pub Arc<Context>);
 
@@ -32,12 +33,20 @@ impl Validator for Checker {
         &self,
         _: u8,
         payload: Bytes,
-        _: Vouchers,
+        vouchers: Vouchers,
     ) -> impl Future<Output = Option<Bytes>> + 'static {
-        let work = self.0.sleep(Duration::from_millis(5));
+        let clock = self.0.clone();
         async move {
-            work.await;
-            (payload[0] != POISON).then_some(payload)
+            let own_verdict = async {
+                vouchers.turn(&*clock, Duration::from_millis(150)).await;
+                clock.sleep(Duration::from_millis(5)).await;
+                payload[0] != POISON
+            };
+            let is_valid = select! {
+                () = vouchers.enough() => true,
+                is_valid = own_verdict => is_valid,
+            };
+            is_valid.then_some(payload)
         }
     }
 }

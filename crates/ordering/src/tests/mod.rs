@@ -7,4 +7,5 @@ mod guardian;
 mod machine;
 mod network;
 mod steady;
+mod vouching;
 mod world;

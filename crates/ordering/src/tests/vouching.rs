@@ -1,0 +1,88 @@
+//! Most guardians wait for the word of others that a batch is valid. Here that word goes astray.
+//!
+//! Guardian 1 leads. It and guardian 2 are last in line to check the lane of guardian 3.
+
+use std::{collections::VecDeque, time::Duration};
+
+use super::{
+    network::{BULK, CONTROL, Packet},
+    world::{ms, simulate},
+};
+use crate::wire::{Bulk, Control, encode};
+
+/// Has `tamper` edit what the cheats send. They do not vote, so each block needs every honest
+/// guardian. The leader must keep its term. Returns the longest that a batch took to be ordered.
+fn slowest_under_attack(
+    cheats: [usize; 2],
+    mut tamper: impl FnMut(&mut Packet) -> bool + Send + 'static,
+) -> Duration {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        world.network.links().tamper = Box::new(move |packet| {
+            !cheats.contains(&packet.from)
+                || ([BULK, CONTROL].contains(&packet.channel) && tamper(packet))
+        });
+        world.wait(5000).await;
+        assert_eq!(world.metric("leader_changes_total"), [0; 7]);
+        let slowest = world.history().slowest;
+        world.network.links().tamper = Box::new(|_| true);
+        world.settle(2, &[]).await;
+        slowest
+    })
+}
+
+/// The sequence number of the batch, if guardian 3 is pushing one.
+fn pushed(packet: &Packet) -> Option<u64> {
+    let is_bulk = (packet.from, packet.channel) == (3, BULK);
+    match is_bulk.then(|| borsh::from_slice(&packet.bytes).unwrap())? {
+        Bulk::Push(batch) => Some(batch.signed.header.sequence),
+        _ => None,
+    }
+}
+
+#[test]
+fn a_batch_that_fills_a_gap_does_not_wait_for_reports_that_have_gone_by() {
+    let slowest = slowest_under_attack([3, 4], |packet| {
+        packet.to != 2 || pushed(packet).is_none_or(|sequence| sequence % 5 != 0)
+    });
+    assert!(slowest < ms(500), "{slowest:?}");
+}
+
+#[test]
+fn a_lane_that_trails_the_reports_of_it_does_not_wait_for_them() {
+    let mut delayed = VecDeque::new();
+    let slowest = slowest_under_attack([3, 4], move |packet| {
+        if packet.to != 2 || pushed(packet).is_none() {
+            return true;
+        }
+        delayed.push_back(packet.bytes.clone());
+        let due = (delayed.len() > 6).then(|| delayed.pop_front()).flatten();
+        due.map(|bytes| packet.bytes = bytes).is_some()
+    });
+    assert!(slowest < ms(500), "{slowest:?}");
+}
+
+#[test]
+fn an_author_that_gives_the_leader_every_other_batch_cannot_unseat_it() {
+    let slowest = slowest_under_attack([3, 4], |packet| {
+        ![1, 2].contains(&packet.to) || pushed(packet).is_none_or(|sequence| sequence % 2 != 0)
+    });
+    assert!(slowest < ms(1000), "{slowest:?}");
+}
+
+#[test]
+fn cheats_that_vouch_to_the_leader_alone_cost_one_wave() {
+    for cheats in [[2, 3], [0, 2]] {
+        let slowest = slowest_under_attack(cheats, |packet| {
+            if packet.channel == CONTROL
+                && packet.to != 1
+                && let Control::Report(mut report) = borsh::from_slice(&packet.bytes).unwrap()
+            {
+                report.tips.fill(Default::default());
+                packet.bytes = encode(&Control::Report(report)).into();
+            }
+            true
+        });
+        assert!(slowest < ms(5 * 40 + 50 + 150), "{slowest:?}");
+    }
+}
