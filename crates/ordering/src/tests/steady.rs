@@ -25,8 +25,14 @@ fn each_peers_batches_are_timed_from_arrival_to_order() {
         let timed: Vec<_> = buckets.as_chunks::<13>().0.iter().filter(|it| it[12] > 0).collect();
         assert_eq!(timed.len(), 4 * 3);
         // Four hops of 40 ms are left when a batch arrives.
-        for &[_, _, _, _, within_80_ms, _, within_320_ms, .., all] in timed {
+        for &&[_, _, _, _, within_80_ms, _, within_320_ms, .., all] in &timed {
             assert!(2 * within_80_ms < all && 2 * within_320_ms > all, "{buckets:?}");
+        }
+        // The buckets are too coarse to tell four hops from five.
+        let sums = world.metric_as::<f64>("wait_seconds_sum").into_iter().filter(|sum| *sum > 0.0);
+        for (sum, [.., all]) in sums.zip(timed) {
+            let hops = sum / *all as f64 / 0.040;
+            assert!((3.0..5.0).contains(&hops), "{hops}");
         }
     });
 }

@@ -1,6 +1,6 @@
 //! A federation on the deterministic runtime, and the things that can be done to it.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fmt::Debug, str::FromStr, sync::Arc, time::Duration};
 
 use commonware_cryptography::{
     Signer as _,
@@ -163,6 +163,10 @@ impl World {
 
     /// Every value of the metrics whose names end with `name`.
     pub fn metric(&self, name: &str) -> Vec<u64> {
+        self.metric_as(name)
+    }
+
+    pub fn metric_as<T: FromStr<Err: Debug>>(&self, name: &str) -> Vec<T> {
         let (metrics, name) = (self.context.encode(), format!("{name}{{"));
         let lines = metrics.lines().filter(|line| line.contains(&name));
         lines.map(|line| line.rsplit(' ').next().unwrap().parse().unwrap()).collect()
