@@ -80,6 +80,16 @@ pub fn find_invalid_vouched(
     Batch::new(items, rng).find_spoiled(&|index| index)
 }
 
+/// [`find_invalid`] on a given back end.
+#[cfg(all(test, target_arch = "x86_64"))]
+pub(super) fn spoiled_on(
+    backend: Backend,
+    items: &[(&PublicKey, &[u8; 32], &EncodedPoint)],
+    rng: &mut impl CryptoRng,
+) -> Vec<usize> {
+    Batch::on(backend, items, rng).find_spoiled(&|index| index)
+}
+
 /// A kind of thing that is signed.
 trait Message {
     type Signature: Copy;

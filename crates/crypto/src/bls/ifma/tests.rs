@@ -16,7 +16,9 @@ use super::{
     hash,
 };
 use crate::bls::{
+    SecretKey,
     backend::{Backend, Checked, Multiplier},
+    batch::spoiled_on,
     column::Column,
     curve::{CurvePoint, G1, G2, Scalar, Z},
     defect::{Defect, Prepared},
@@ -347,6 +349,41 @@ fn a_pairing_sees_only_the_part_in_g1() {
             let expected = Defect::of(BLST, &[(part, key)]);
             assert_eq!(expected.is_none(), part.is_infinity());
             assert!(Defect::of(Backend(Some(ifma)), &[(point, key)]) == expected);
+        }
+    });
+}
+
+/// Few messages and keys, so that sums meet twins, opposites and infinity, also while bisecting.
+#[test]
+fn a_batch_of_awkward_signatures_gets_the_verdicts_of_single_checks() {
+    repeat(|ifma, rng| {
+        let secrets = [(); 3].map(|()| SecretKey(Scalar::random(rng).into()));
+        let (keys, messages) =
+            (secrets.each_ref().map(SecretKey::public), [bytes(rng), bytes(rng)]);
+        let errors = awkward_points(rng, 90);
+        let note = |error: &CurvePoint| {
+            let (key, message) =
+                (rng.next_u32() as usize % 3, &messages[rng.next_u32() as usize % 2]);
+            let right = G1::hash(message).mul(&secrets[key].0.scalar).widen();
+            let parts =
+                [[1, 0], [1, 1], [1, 1], [1, -1], [0, 1], [-1, 0]][rng.next_u32() as usize % 6];
+            (&keys[key], message, CurvePoint::vartime_sum(&[right, *error], &parts).encode())
+        };
+        let notes: Vec<_> = errors.iter().map(note).collect();
+        let items: Vec<_> = notes.iter().map(|note| (note.0, note.1, &note.2)).collect();
+        let valid: Vec<_> = items.iter().map(|item| item.0.verify(item.1, item.2)).collect();
+        assert!((5..70).contains(&valid.iter().filter(|valid| **valid).count()));
+
+        let sound: Vec<_> = items.iter().zip(&valid).filter(|it| *it.1).map(|it| *it.0).collect();
+        for backend in [Backend(Some(ifma)), BLST] {
+            assert_eq!(spoiled_on(backend, &sound, rng), []);
+            for len in [1, 2, 9, 90] {
+                for (items, valid) in items.chunks(len).zip(valid.chunks(len)) {
+                    let expected: Vec<_> =
+                        (0..valid.len()).filter(|index| !valid[*index]).collect();
+                    assert_eq!(spoiled_on(backend, items, rng), expected);
+                }
+            }
         }
     });
 }
