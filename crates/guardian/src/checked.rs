@@ -31,9 +31,13 @@ pub(crate) struct Checked {
 pub(crate) struct Waiting(Arc<AtomicUsize>, usize);
 
 impl Checked {
-    pub fn new<E: Runtime>(guardian: &Arc<Guardian<E>>, entries: Vec<VerifiedEntry>) -> Self {
+    pub fn new<E: Runtime>(
+        guardian: &Arc<Guardian<E>>,
+        author: u8,
+        entries: Vec<VerifiedEntry>,
+    ) -> Self {
         Self {
-            drafts: Arc::new(Drafts::start(guardian, &entries)),
+            drafts: Arc::new(Drafts::start(guardian, author, &entries)),
             entries: entries.into(),
             since: guardian.context.current(),
             _queued: Arc::new(guardian.metrics.enqueue(Stage::Order)),

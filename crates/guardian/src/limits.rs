@@ -107,8 +107,10 @@ pub const LANE_GAP: Duration = Duration::from_millis(5);
 pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
 /// A signing job has up to twice this many outputs, and fewer only if there are no more.
 pub const SIGN_OUTPUTS_TARGET: usize = 192;
-/// Jobs that sign ahead of the decision and may wait or run, for each core.
-pub const DRAFT_JOBS_PER_CORE: usize = 48;
+/// Outputs that may wait to be signed ahead of the decision, for each core. The lanes share them equally.
+pub const DRAFT_OUTPUTS_PER_CORE: usize = 4096;
+/// A job counts as at least this many, for what it costs besides.
+pub const DRAFT_JOB_OUTPUTS_MIN: usize = 48;
 /// Other jobs that may go ahead of a signing job which is first in its line.
 pub const SIGNING_OVERTAKEN_MAX: usize = 2;
 /// Signing jobs that may wait or run before the next block has to wait.

@@ -15,10 +15,14 @@ use harbormint_protocol::{
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::Rng;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{
-    Runtime, guardian::Guardian, limits::SIGN_OUTPUTS_TARGET, metrics::Stage, pool::holding,
+    Runtime,
+    guardian::Guardian,
+    limits::{DRAFT_JOB_OUTPUTS_MIN, DRAFT_OUTPUTS_PER_CORE, SIGN_OUTPUTS_TARGET},
+    metrics::Stage,
+    pool::holding,
     reply::Outbox,
 };
 
@@ -27,6 +31,12 @@ use crate::{
 pub(crate) struct Drafts(Mutex<BTreeMap<RequestId, Draft>>);
 
 type Draft = oneshot::Receiver<Vec<EncodedPoint>>;
+
+/// How much of each lane may wait to be drafted.
+///
+/// A cheat can have its lane drafted for nothing, with watched requests that are never accepted. If
+/// that filled the line for signing, we would take ourselves for overloaded and admit nobody.
+pub(crate) struct DraftBudget(Vec<Arc<Semaphore>>);
 
 /// A request that has just been accepted, and who is waiting for it.
 pub(crate) struct Awaited {
@@ -39,7 +49,11 @@ impl Drafts {
     /// Starts on the requests that someone waits for.
     ///
     /// They may yet be refused, so this is a bet that anyone can make us lose. Few are placed at a time.
-    pub fn start<E: Runtime>(guardian: &Arc<Guardian<E>>, entries: &[VerifiedEntry]) -> Self {
+    pub fn start<E: Runtime>(
+        guardian: &Arc<Guardian<E>>,
+        author: u8,
+        entries: &[VerifiedEntry],
+    ) -> Self {
         let mut watched: Vec<_> =
             entries.iter().filter_map(VerifiedEntry::request).cloned().collect();
         let watches = guardian.watches.lock();
@@ -48,7 +62,8 @@ impl Drafts {
 
         let mut drafts = BTreeMap::new();
         for job in jobs(watched, |verified| &verified.request().terms) {
-            let Ok(turn) = guardian.draft_jobs.clone().try_acquire_owned() else { break };
+            let outputs = job.iter().map(|verified| verified.request().terms.outputs.len()).sum();
+            let Some(turn) = guardian.draft_budget.take(author, outputs) else { break };
             let place = |verified: Arc<Verified>| {
                 let (sender, draft) = oneshot::channel();
                 drafts.insert(verified.id(), draft);
@@ -65,6 +80,18 @@ impl Drafts {
             });
         }
         Self(Mutex::new(drafts))
+    }
+}
+
+impl DraftBudget {
+    pub fn new(guardians: usize, cores: usize) -> Self {
+        let outputs = DRAFT_OUTPUTS_PER_CORE * cores / guardians;
+        Self((0..guardians).map(|_| Arc::new(Semaphore::new(outputs))).collect())
+    }
+
+    fn take(&self, author: u8, outputs: usize) -> Option<OwnedSemaphorePermit> {
+        let outputs = outputs.max(DRAFT_JOB_OUTPUTS_MIN).try_into().ok()?;
+        self.0[usize::from(author)].clone().try_acquire_many_owned(outputs).ok()
     }
 }
 
@@ -195,4 +222,22 @@ fn check_outputs<'a>(
         None => (terms, decoded.by_ref().take(terms.outputs.len()).collect()),
     };
     requests.into_iter().map(complete).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lane_drafts_only_its_part_however_it_is_cut() {
+        let (budget, part) = (DraftBudget::new(4, 2), DRAFT_OUTPUTS_PER_CORE / 2);
+        let fill =
+            |author, outputs| Vec::from_iter(std::iter::from_fn(|| budget.take(author, outputs)));
+        let large = fill(1, 256);
+        assert_eq!(large.len(), part / 256);
+        assert_eq!(fill(2, 0).len(), part / DRAFT_JOB_OUTPUTS_MIN);
+        assert!(fill(1, 1).is_empty());
+        drop(large);
+        assert_eq!(fill(1, 256).len(), part / 256);
+    }
 }

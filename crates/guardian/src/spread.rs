@@ -40,7 +40,8 @@ pub(crate) async fn run<E: Runtime>(
     while let Some(batch) = batches.next().await {
         guardian.metrics.count("admitted", batch.len());
         let (entries, verified): (Vec<_>, _) = batch.into_iter().map(|a| (a.0, a.1)).unzip();
-        let (payload, mut checked) = (encode(&entries), Checked::new(&guardian, verified));
+        let payload = encode(&entries);
+        let mut checked = Checked::new(&guardian, guardian.me.0, verified);
         checked.unapplied = Some(Arc::new(Waiting::new(&guardian.unapplied_bytes, payload.len())));
         match ordering.append(payload.into(), checked).await {
             Ok(()) => {}

@@ -98,7 +98,7 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
                 },
                 verdict = own_verdict => verdict,
             };
-            Some(Checked::new(&guardian, entries?))
+            Some(Checked::new(&guardian, author, entries?))
         }
     }
 }
