@@ -165,6 +165,20 @@ fn two_requests_at_one_position() {
     });
 }
 
+/// The heads give this wrong away too, so the test above passes without the check on positions.
+#[test]
+fn a_position_taken_twice_is_named() {
+    let mut mint = sound_day();
+    let (a, b, mark) = (mint.reissue(), mint.reissue(), mint.mark);
+    mint.send(&b);
+    mint.accept(&a);
+    mint.mark = mark;
+    let position = mint.accept(&b).position;
+    mint.close();
+    let verdict = mint.check(Effort::Full).to_string();
+    assert!(verdict.contains(&format!(" are at {position}")), "{verdict}");
+}
+
 #[test]
 fn two_heads_at_one_position() {
     breaks(&[OneOrder], |mint| {
