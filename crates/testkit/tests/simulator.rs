@@ -45,6 +45,11 @@ fn nobody_is_answered_during_a_slow_replay() {
     endure(Ordeal::SlowReplay, 0..4, "fault: CrashOne");
 }
 
+#[test]
+fn no_vote_outlives_its_block() {
+    endure(Ordeal::Unsynced, 0..12, "fault: CrashAllUnsynced");
+}
+
 /// Asserts that the seeds pass, and that `line` was logged, without which they would show nothing.
 fn endure(ordeal: Ordeal, seeds: Range<u64>, line: &str) {
     let sweep = sweep(ordeal, seeds, NZUsize!(2), |_, _| ());

@@ -24,6 +24,8 @@ pub enum Ordeal {
     SplitBrain,
     /// Guardians restart with many blocks to read back from a slow disk, and clients are near.
     SlowReplay,
+    /// Again and again, one kind of file hangs at all guardians until they lose power.
+    Unsynced,
 }
 
 impl Ordeal {
@@ -48,6 +50,11 @@ impl Ordeal {
                 scenario
             }
             Self::SplitBrain => Scenario { n: 7, faults: vec![Fault::SplitBrain], ..plain(seed) },
+            Self::Unsynced => Scenario {
+                faults: vec![Fault::CrashAllUnsynced],
+                fault_gap: ms(2_000),
+                ..plain(seed)
+            },
             Self::SlowReplay => Scenario {
                 epochs: EpochRules {
                     blocks_max: 32,
