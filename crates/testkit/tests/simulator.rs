@@ -26,7 +26,7 @@ fn a_catch_up_gets_past_a_bad_donor_that_hurries_epochs() {
 }
 
 #[test]
-fn a_tail_and_its_blocks_are_fetched_though_epochs_end_faster_than_a_round_trip() {
+fn a_tail_is_fetched_though_it_changes_within_a_round_trip() {
     endure(Ordeal::FleetingTail, 0..2, "caught up to a checkpoint");
 }
 

@@ -16,7 +16,7 @@ pub enum Ordeal {
     Mixed,
     /// A guardian must fetch a segment while a cheat ends epochs, spoils chunks and signs badly.
     BadDonor,
-    /// It must fetch a tail and blocks from afar, and epochs end faster than a round trip.
+    /// It must fetch a tail and blocks from afar, and the tail changes within a round trip.
     FleetingTail,
     /// Epochs end faster than its disk syncs, and its shares are needed.
     SlowDisk,
@@ -40,6 +40,7 @@ impl Ordeal {
                 let mut scenario = hurried(seed);
                 scenario.epochs.segment_entries_min = 1 << 20;
                 scenario.weather.delay = ms(40);
+                scenario.traffic_gap = Some(ms(60));
                 scenario
             }
             Self::SlowDisk => {

@@ -61,6 +61,9 @@ impl Run {
             self.finish_errands().await?;
         }
         self.weather(scenario).await?;
+        if let Some(gap) = scenario.traffic_gap {
+            self.finish_errands_in_traffic(gap).await?;
+        }
         self.finish_errands().await?;
 
         // The mint must take new work, and every note's past must still be there.
@@ -130,6 +133,20 @@ impl Run {
             run.errands.is_empty()
         };
         self.wait("every errand to end", have_ended).await
+    }
+
+    /// Begins a deposit every `gap` until the errands that were under way have ended.
+    async fn finish_errands_in_traffic(&mut self, gap: Duration) -> Result<(), String> {
+        let (mut earlier, mut next) = (std::mem::take(&mut self.errands), self.log.now());
+        let have_ended = |run: &mut Self| {
+            if run.log.now() >= next {
+                run.begin(Errand::Deposit);
+                next += gap;
+            }
+            earlier.retain_mut(|(_, task)| task.now_or_never().is_none());
+            earlier.is_empty()
+        };
+        self.wait("the storm's errands to end", have_ended).await
     }
 
     /// Makes blocks until one more epoch must have ended, and returns its number. Without this,

@@ -41,6 +41,8 @@ pub struct Scenario {
     pub victim: Option<GuardianId>,
     /// How many things members do during the storm.
     pub errands: u32,
+    /// The time between deposits that keep the ledger changing after the storm, until those end.
+    pub traffic_gap: Option<Duration>,
     /// The guardians that cheat, at most f. They go on until every errand has ended.
     pub cheats: BTreeMap<GuardianId, Orders>,
 }
@@ -80,6 +82,7 @@ impl Scenario {
             faults,
             victim: None,
             errands: rng.random_range(15..35),
+            traffic_gap: None,
             cheats: draw_cheats(rng, n),
         }
     }
