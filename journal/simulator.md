@@ -8,6 +8,7 @@ thousands, each of which can be replayed.
 ```sh
 cargo xtask simulate --seeds 0..10000          # all cores; ends with what was reached
 cargo xtask simulate --replay 7 --log debug    # one seed, with every machine's log
+cargo xtask simulate --ordeal slow-disk        # one family of scenarios; --help lists them
 ```
 
 A seed means something only for one version of the code. The seeds below are from when we saw each thing.
@@ -24,6 +25,10 @@ A seed means something only for one version of the code. The seeds below are fro
   Cheats go on after healing, until every member has been served.
 - Floods and replays make a seed many times dearer. For a while we drew them five times less often than
   other attacks. That hid a stall, and was undone.
+- **Ordeals** are families of scenarios that chance draws too seldom. They run beside the mixed seeds and take
+  no share of them. A few seeds of each are tests.
+- **A run must end one more epoch after healing.** We used to ask only that the last epoch be certified, which
+  also holds if epochs stop ending. With that bug planted, 9 seeds of 10 now fail.
 
 A rollback that no peer had seen makes its guardian count as a cheat, as the design says. Any other
 guardian that stops without a disk error, or takes an intact disk for an old one, fails the seed.
@@ -38,52 +43,82 @@ None gave a wrong answer or lost data. Each stopped the mint, or a part of it.
 | 453 | A guardian ten notarized blocks behind asked the leader for each in turn. The leader had lost its disk, and each timeout was twice the last. Nothing was ordered for two minutes. | Ask others once the leader has failed us. |
 | 210 | The rate limiter said "retry at" on the real clock, and the engine read that on its own. It retried in a loop that never yielded. | `Retimed`. The sweep had simply hung, so a task that spins now fails its seed. |
 | 216, 8693 | With fsyncs of about 70 ms, a guardian's engine fell further behind with every heartbeat, and its ledger with it. Beside a cheat's bad shares, no note could be issued. | `lookout.rs`: blocks no longer wait for the engine. |
+| 5429 | A replaying cheat ended 22 tiny epochs a second. A guardian that was behind started its fetch over four times a second, for ever. Its shares were needed. | See below. |
 
 We misread 216 twice. First we blamed pruning, and kept checkpoints for longer, which made no difference
 that we could measure. Then we called the slow disk a fault of its own, and kept it out of such runs. Seed 8693
 showed the same thing with no flood at all, and both changes were undone.
 
-**Still open.** In the scenario of seed 216 a replaying cheat ends 25 of our tiny epochs a second, which is more
-than the slow disk can write. We ran it with six seeds. Without the lookout the guardian jumped 6 to 250 times
-in each. With it, five needed at most 3 jumps, but one was still behind 70 s after healing. Real epochs last
-thousands of times as many bytes. The slow engine's own backlog also still grows.
+### A cheat that hurries epochs
 
-**Seed 5429 fails, and is not fixed.** It is the one failure in seeds 0 to 9,999 since floods and replays are
-drawn at their full rate again. Of four guardians, one cheats with replays, bad shares and bad segments, and
-ends about 22 tiny epochs a second. An honest guardian that fell behind never finishes a transfer: it starts
-over for a newer checkpoint four times a second. Its shares are needed, so a reissue waits for ever. We think
-that donors drop each checkpoint before it is fetched, and should keep one that is being asked for.
+We guessed that in seed 5429 donors dropped each checkpoint before it was fetched. That was wrong: its checkpoints
+had no tail, and segments are never dropped. The *fetcher* gave up, as soon as a checkpoint was two epochs old.
+Each new try asked the cheat first, and ended long before the 2 s after which another donor is asked. The log
+has 481 tries, 181 wrong answers and no file.
+
+The mistake was to measure patience in epochs, whose pace a cheat sets. Ordeals showed that we had made it in several places.
+
+| ordeal | what happened | now |
+|---|---|---|
+| `bad-donor` | As in seed 5429. | A fetch gets 1 s once a newer checkpoint is known, and twice as long at each try. |
+| `fleeting-tail` | Our guess, after all: while requests keep coming, donors drop each tail within a round trip. | They hold all that lies ahead of a peer that is running ([`offers.rs`](../crates/guardian/src/checkpoint/offers.rs)). |
+| `slow-disk` | Each epoch cost several fsyncs. Four epochs of lag called for a jump, which itself took more than four. | An unchanged tail is not written. Shelving skips checkpoints and holds nothing up. The blocks get 2 s, doubling, to close such a gap. |
+| `slow-disk` | With fsyncs of up to half a second, the guardian kept pace 25 blocks behind and never answered. This failed 4 seeds of 18 after the fixes above. | One that is past all it signed, and comes no closer, answers. |
+
+| ordeal | failed before | failed after |
+|---|--:|--:|
+| `bad-donor` | 3 of 24 | 0 of 300 |
+| `fleeting-tail` | 3 of 3, with only the holding taken out | 0 of 100 |
+| `slow-disk` | 5 of 6 | 0 of 150 |
+
+At first `fleeting-tail` passed without the holding, because the tail stood still once the storm's requests were in.
+It now makes a deposit every 60 ms.
+
+A cheat can claim to be behind for ever. So a donor lets go of everything whenever its blocks and older tails pass
+2 GiB, and then begins to hold again. A catch-up therefore ends if a tail can be fetched, and the blocks after it, before
+the mint has written that much. How many epochs that is does not matter.
+
+We rejected two other ways, without measuring them. If replayed bytes did not count towards an epoch, they would fill the
+log instead, and a cheat could still hurry epochs by their number of blocks. Keeping each checkpoint for a fixed time
+fails on any link that is slower than that time allows.
+
+**Still open.** A slow engine's own backlog still grows. None of this was tried with epochs of the real size. Votes are
+remembered for four epochs, so guardians further apart than that may certify nothing while a cheat withholds its own. No attacker does that yet.
 
 ## That it has teeth
 
-Each bug was planted alone, and seeds were run from 0 until one failed.
+Each bug was planted alone. The seeds are mixed ones, unless an ordeal is named.
 
-| planted | seed | caught as |
-|---|---|---|
-| no conflict check within a block | 0 | a note spent twice |
-| signing before ordering | 0 | shares for a request that was never accepted |
-| voting before the block's fsync | 104 | no progress after healing |
-| no fsync of the ordering log | 0 | an intact disk taken for an old one |
-| t = 4 of 7 | 5 | receipts and deposits without a quorum |
-| an engine quorum of 4 of 7 | 1619 | a fork into four and three, and no progress |
-| voting straight after a wiped disk | 49 | an honest guardian convicted by its peers |
-| segments never checked | 147 | a false read |
-| a guardian that answers before it has caught up | 3 | a read from before its own receipt |
-| a client that believes one "unspent" | 1 | a read from before the client's receipt |
+| planted | first seed | seeds that fail | caught as |
+|---|---|--:|---|
+| no conflict check between the batches of a block | 0 | 17 of 20 | a note spent twice |
+| signing before ordering | 0 | 20 of 20 | more can be minted than was handed in |
+| voting before the block's fsync | 264 | 1 of 300 | no progress after healing |
+| | `unsynced` 8 | 17 of 100 | the same |
+| an engine quorum of 4 of 7 | `split-brain` 0 | 15 of 20 | a fork, and a note spent twice |
+| t = 4 of 7 | `split-brain` 0 | 4 of 4 | receipts and deposits without a quorum |
+| voting straight after a wiped disk | 3 | 7 of 150 | an honest guardian convicted by its peers |
+| segments never checked | 17 | 3 of 200 | a state that differs from the certified one |
+| a client that believes one "unspent" | 5 | 14 of 40 | a read from before the client's receipt |
+| a guardian that answers while it recovers a lost disk | 3 | 6 of 40 | an answer from before it had caught up |
+| a guardian that answers before it has replayed an intact disk | `slow-replay` 0 | 19 of 20 | a read from before a receipt |
 
-Two of these show where it is weak.
+Three of these needed an ordeal.
 
 - Voting before the fsync first went unnoticed: every copy of a block must be lost, while the votes for it
   are not. So we added a fault that hangs one kind of file at all guardians and then cuts the power.
-- The quorum of four needs seven guardians, a leader with two faces and the right partition. It was caught
-  once, in an earlier version. In a later one, 13 minutes of one core did not catch it again.
-
-A guardian that answered before *replaying* an intact disk was not caught in 15 minutes of one core.
-We think that replay here is over before any client has connected.
+  `unsynced` has no other.
+- The quorum of four was caught once in thousands of mixed seeds. It needs seven guardians, keys with two faces and the
+  right partition. `split-brain` runs two keys twice, and splits the nine machines into five and four.
+- Answering before the replay was never caught: replay was over before any client had connected. `slow-replay` has
+  longer epochs, and 60 ms for each read of a disk.
 
 ## What 10,000 seeds reached
 
-These sweeps had the rarer floods and replays.
+Since the fixes for hurried epochs, mixed seeds 0 to 1,999 have passed, and 100 to 300 seeds of each ordeal.
+Guardians now jump in 32% of mixed seeds, where it was 37%.
+
+The sweeps below are older, and had the rarer floods and replays.
 The first sweep of seeds 0 to 9,999 failed once, at 8693. After that fix, all passed, in 17 minutes on 16 threads.
 They simulated 171,171 s, in which 182,597 requests were accepted and 88,336 refused.
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 const CARGO_DENY_VERSION: &str = "0.22.3";
-const USAGE: &str = "usage: cargo xtask test | lint | simulate [--seeds A..B] \
+const USAGE: &str = "usage: cargo xtask test | lint | simulate [--seeds A..B] [--ordeal NAME] \
                      | fuzz [--inputs N] [--threads N] [--seed N]";
 
 fn main() -> ExitCode {
