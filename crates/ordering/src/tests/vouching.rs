@@ -2,13 +2,19 @@
 //!
 //! Guardian 1 leads. It and guardian 2 are last in line to check the lane of guardian 3.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use super::{
     network::{BULK, CONTROL, Packet},
     world::{ms, simulate},
 };
-use crate::wire::{Bulk, Control, encode};
+use crate::{
+    Tip,
+    wire::{Bulk, Control, encode},
+};
 
 /// Has `tamper` edit what the cheats send. They do not vote, so each block needs every honest
 /// guardian. The leader must keep its term. Returns the longest that a batch took to be ordered.
@@ -84,5 +90,40 @@ fn cheats_that_vouch_to_the_leader_alone_cost_one_wave() {
             true
         });
         assert!(slowest < ms(5 * 40 + 50 + 150), "{slowest:?}");
+    }
+}
+
+#[test]
+fn valid_batches_after_a_forged_one_do_not_vouch_it_in() {
+    // The leader is a cheat, or first in line to check the forger, or last.
+    for cheats @ [forger, accomplice] in [[1, 2], [0, 2], [3, 4]] {
+        simulate(0, 7, async |world| {
+            world.warm_up().await;
+            let mut newest = Tip::default();
+            world.network.links().tamper = Box::new(move |packet| {
+                if packet.channel == CONTROL
+                    && let Control::Report(mut report) = borsh::from_slice(&packet.bytes).unwrap()
+                {
+                    if packet.from == forger {
+                        newest = report.tips[forger];
+                    } else if packet.from == accomplice {
+                        report.tips[forger] = newest;
+                        packet.bytes = encode(&Control::Report(report)).into();
+                    }
+                }
+                true
+            });
+            world.history().poisoner = Some(forger);
+            world.wait(50).await;
+            world.history().poisoner = None;
+            // A guardian that restarts has forgotten the verdict, and must not trust its log for it.
+            for honest in [5, 6] {
+                world.wait(1000).await;
+                world.cut_power(honest);
+                world.start(honest);
+            }
+            world.settle(5, &cheats).await;
+            assert_eq!(world.convicted(), BTreeSet::from([forger]));
+        });
     }
 }
