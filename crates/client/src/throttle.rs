@@ -124,7 +124,6 @@ impl Throttle {
         let was_strained = mem::replace(&mut self.was_strained, is_strained);
         // A stall says nothing of how much the mint can do.
         let cut = |calls| if is_stalled { calls } else { calls - calls * LIMIT_CUT_PERCENT / 100 };
-        let was_unlimited = self.first.calls.is_none();
         self.rises = if is_strained { 0 } else { self.rises + usize::from(refused_first) };
 
         let first = match self.first.calls {
@@ -138,7 +137,7 @@ impl Throttle {
         let least = self.calls_in(LIMIT_WORK_MIN);
         self.first.calls = first.map(|calls| calls.max(least));
 
-        if refused_first || (was_unlimited && first.is_some()) {
+        if refused_first || (first.is_some() && self.later.calls.is_none()) {
             self.later.calls = self.first.calls.map(|calls| calls * LATER_PERCENT / 100);
             self.later.periods_unused = 0;
         } else if refused_later && is_strained {
@@ -262,6 +261,10 @@ mod tests {
         assert_eq!(after.firsts_refused, 0);
         assert!(after.slowest_ms < 500, "{}", after.slowest_ms);
         assert!(after.laters_admitted > 20_000 * 2, "{}", after.laters_admitted);
+
+        let later_limit = model.throttle.later.calls;
+        model.run(2_000, 15, 36, 0..600);
+        assert!(model.throttle.later.calls <= later_limit, "strain must not make room for them");
 
         model.run(5_000, 15, 0, 0..0);
         assert_eq!((model.throttle.first.calls, model.throttle.later.calls), (None, None));
