@@ -56,6 +56,27 @@ compressed, decompressed and checked for its subgroup a second time between comb
 (58 µs of about 540 an output). Blinded messages get a subgroup check that the receipt makes needless.
 The rest is curve arithmetic that is already called in batches, ready for a faster back end.
 
+### With IFMA
+
+The same program at 3,750 a second with 4 workers, twice, on 12 cores of a busy Xeon. It was built in
+the test profile with `client` and `protocol` fully optimised, and it counts the scripted guardians too.
+So the figures are high, and the differences are diluted. All shares arrive together, so the honest case
+never divides.
+
+| | CPU µs a request | named after, ms |
+|---|---|---|
+| honest (first and last in each run) | 760 and 786; 811 and 819 | |
+| guardian 0 always lies | 735; 786 | 34; 40 |
+| guardian 3 always lies | 795; 795 | 40; 32 |
+| two always lie | 758; 756 | 32; 33 |
+| one lie in 1,000 | 747; 797 | 40; 42 |
+| two dead | 681; 691 | |
+
+**A constant liar costs at most 3% more** than the mean of its run's honest cases. A real gateway in front
+of seven real guardians, at 1,500 a second, took 823 and 652 µs with no liar, 719 and 743 with guardian 3
+lying, and 726 with guardian 0. It named them in 0.02 to 0.10 s. Those guardians were short of cores, and
+all five runs missed their p99.
+
 ## When to hand a request on
 
 A guardian gets 1.5 times the median of the guardians' recent latencies. But silence may also mean that
@@ -69,6 +90,9 @@ the whole mint has stalled. In a simulated stall of 3 s with 400 requests:
 We first capped the wait at 15 s, which seemed plenty. With 5 s for every message a request takes 30 s,
 and each went to three guardians for as long as the delay lasted. The cap is now 60 s, and one prompt
 answer brings a guardian's estimate down again.
+
+A request that has timed out once goes to a guardian that has just been prompt. With two silent
+guardians, it could otherwise go from one to the other.
 
 ## What is not caught
 

@@ -46,12 +46,58 @@ elsewhere: it lets the slowest machines fall back without taking the others with
 On hosts that had turned slow, the version before these changes fell behind a plain 15,000 a second (p50
 7.2 s), minutes after the version with them had held it there (p99 788 ms).
 
-## Still open
+## A burst far above the limit
 
-**A burst far above the limit still does lasting harm.** After 30 s at 36,000 a second, the mint had not
-recovered 25 s later ([the run](../docs/benchmarks.md#overload-not-met)). It kept ordering, but those turned
-away keep trying for 30 s, and what was served fell under 10,000 a second. The generators were short of cores too.
-The next steps are to repeat it with twice the generators, and to find where the refused calls cost CPU.
+**Problem.** After 30 s at 36,000 a second, the mint had not recovered 25 s later, and served under
+10,000. A member who was turned away asked every gateway twice a second, for 30 s. A gateway let in
+everything or nothing, and decoded each call before it refused it.
+
+**What we do now.** The code is [`throttle.rs`](../crates/client/src/throttle.rs) and
+[`retries.rs`](../crates/wallet/src/retries.rs).
+
+- A gateway limits its calls in flight, and refuses the rest before it decodes them.
+- There is no limit until the mint has been *strained* for two periods of 0.4 s: no quorum is free of
+  busy guardians, or the gateway's own workers are 150 ms behind. The limit starts at 1.2 s of work,
+  which a leader's death does not reach. It falls 12% in a period with strain, and rises in one without.
+- A request that was let in waits up to a second for busy guardians, and nobody is asked to watch it meanwhile.
+- A later try says so, and has 60% of the limit. One place in 33 is kept for such tries.
+- After "try later" a wallet leaves all routes alone, for up to 2 s and then up to 20.
+
+| other options, none built | why not |
+|---|---|
+| A limit that follows latency alone | Two cheats can raise latency, and so could throttle every gateway. |
+| A limit on the rate | It must guess the capacity. A limit on calls in flight follows it unaided. |
+| Guardians report their queues | A new notice, for what `Busy` says well enough. |
+
+**Runs.** Four guardians with 80 ms round trips, on 12 cores of a Xeon that others kept at a load of
+24 to 43. **The same cores' capacity moved by up to 1.6 times between runs**, so "highest" is rough,
+and the bursts are not exactly twice it. These are all the bursts, in order. Rates are a second, and
+times are p99 in ms.
+
+| short of cores | base, burst | served in the burst | refusal | answer | p99 back after | |
+|---|---|---:|---:|---:|---|---|
+| guardians | 1,500, 4,000 | 1,542 | 203 | 1,409 | never | We were compiling too. p99 was over 1 s before the burst. |
+| guardians | 1,300, 3,400 | 1,705 | 1,253 | 2,474 | 0 s | The generator fell behind. It has since become cheaper. |
+| gateway, highest 3,300 or more | 2,700, 6,600 | 2,705 | 102 | 815 | 11 s | p99 was over 1 s before the burst. |
+| guardians | 2,100, 5,400 | 4,400 | 15 | 1,434 | 1 s | Passed. A ramp just before had found 2,700 the highest. |
+| guardians | 1,900, 5,800 | 1,683 | 4 | 1,409 | never | The base rate was above the capacity. |
+| gateway | 2,400, 6,600 | 2,101 | 91 | 2,998 | never | The gateway's core did 1,400 to 2,900. |
+| guardians | 1,100, 3,600 | 1,752 | 3 | 1,016 | never | The last wrong guess below. |
+| gateway | 1,500, 6,000 | 3,081 | 40 | 1,483 | 0 s | Passed. |
+| guardians | 1,100, 3,600 | 1,995 | 4 | 1,286 | 0 s | Passed, with that put right. |
+
+The slow answers are mostly from a burst's first two seconds, before there is a limit. When the leader
+was killed at 2,100 a second, the mint stalled for 672 ms, nobody was turned away, and the run's p99 was 965 ms.
+
+**Still open.**
+
+- No run here recovered at a base rate above three quarters of the highest. `overload.toml` asks for 83%.
+- A refusal costs a gateway roughly 25 µs, spread thinly over HTTP/2, the kernel and the allocator. An
+  answer costs about 300. So a gateway that is itself the limit serves less as retries pile up: from
+  3,400 to 2,900 in the run that passed. Give gateways slack.
+- Anyone can call a try the first. That is no worse than having no ranks.
+- A wallet that every gateway turns away goes to the guardians within its timeout, past the gateways'
+  limits. The benchmark's members have no such route.
 
 ## Wrong guesses
 
@@ -60,3 +106,9 @@ The next steps are to repeat it with twice the generators, and to find where the
 - That a rejection should cost a session four stakes of trust. With one forgery in 150 requests no
   gateway would ever be trusted, by our arithmetic, and each would pay for pairings of its own. It now
   costs one.
+- That requests held for busy guardians could all leave when a rest ends. In a test, 100 of them took
+  287 submits. They now leave oldest first, over a sixth of a second.
+- That a wallet could believe each gateway's hint for a few seconds. Four liars could then use up its
+  whole timeout, and it would never reach the guardians. Its pauses now leave time for every route.
+- That new strain could set both limits afresh. After a burst that *raised* the limit on later tries,
+  and the backlog took the p99 to 1.9 s.

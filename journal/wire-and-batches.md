@@ -44,7 +44,8 @@ the combined signature stays a point until it is verified. The generator no long
 **Refusing early.** A gateway refused nothing until it was a second behind, and then everything. To
 refuse everything sooner would idle the workers, since shares come 250 ms after a call is let in. So
 from 60 ms of backlog it lets in nine calls for each ten that finish. In a model at twice the load the
-workers are never idle and the backlog stays under 500 ms. We have not shown that on real processes.
+workers are never idle and the backlog stays under 500 ms. We never showed that on real processes, and
+[have replaced it](overload.md#a-burst-far-above-the-limit).
 
 **4 ms between bulletins** to one session, since each costs a signature and two checks. Not measured alone.
 

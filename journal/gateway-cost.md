@@ -1,0 +1,53 @@
+# What a request costs the gateway and the load generator
+
+**Problem.** Gateways took 630 µs a request, and the generator and proxies 400. `one_machine.toml` has
+about 4,200 for everything. We wanted to halve both.
+
+Figures are µs a request from `perf record -e cpu-clock`, with four guardians, on 12 cores of a Xeon
+that others kept at a load of 24 to 43. Each is one run, and the same program varied by a quarter.
+"After" includes the [faster pairings](pairings.md), which landed at the same time.
+
+| two gateways, 2,000 a second | before | after |
+|---|---:|---:|
+| gateways: the curve | 433 | 351 |
+| gateways: our bookkeeping | 86 | 23 |
+| gateways: the kernel | 138 | 123 |
+| **gateways in all** | **932** | **770** |
+| generator: verifying | 359 | 300 |
+| generator: sending and receiving | 281 | 155 |
+| proxies | 61 | 67 |
+
+At 1,000 a second for each gateway, what a batch and a wake-up cost weighs most, and "after" has twice
+as many batches. With the later work on the curve, one gateway on one core served 3,300 a second with a
+p99 of 387 ms: **about 300 µs a request**. We have no such figure from before, and none with seven
+guardians at that rate. With seven at 1,500 a second, one gateway took 650 to 820.
+**So a halving is not shown.**
+
+## Kept
+
+These were measured together, so only the profile tells them apart.
+
+- **Sweeps skip what is not due.** Looking at every request each 25 ms cost 55 µs, and now about 3.
+- **Frames to a guardian are 2 ms apart** under load. The first after a pause leaves at once.
+- **Receipts are indexed when a read needs them.** It cost 7 to 15 µs to do so for each.
+- **No task for each call**, unless its member hangs up, and at most four network threads.
+- **The multiplexed client speaks HTTP/2 itself.** The layers above that took 25 µs, and now 2.
+- **The generator wakes once a millisecond**, and its verifiers do not wake for each answer. The delay
+  counts as latency. What is checked has not changed.
+- **Batches are 10 ms apart instead of 20**, in gateway and generator. That costs pairings at low rates,
+  and nothing once batches are full. A lone reissue waits for no batch, and took 30 ms at the median.
+- **Each proxy runtime has one thread.** We expected fewer wake-ups, and saw no gain.
+
+## Not built
+
+| option | why not |
+|---|---|
+| No pairing when all n shares lie on one polynomial | It must wait for the slowest guardian, and is no help with one dead. |
+| Wait a few ms for signers whose coefficients need no division | It adds latency, and only the honest case gains: a liar at place 3 or 4 would then cost over 10% more, by our estimate. |
+| Statements that point into their bulletin, instead of owning a path | A liar could make each request pin a whole frame. |
+
+## 10,000 connections
+
+With `--connections 10000`, one gateway carried 2,500 a second for 20 s, each call on the next
+connection in turn. All were answered. It took 487 µs a request and held 469 MB, and nothing had to be
+changed. The report's `gateway_open_files` was added afterwards, to show how many are really open.
