@@ -35,6 +35,8 @@ pub struct Status {
     pub deposited: u128,
     /// All payouts ever accepted.
     pub redeemed: u128,
+    /// All fees ever paid.
+    pub fees: u128,
     /// What the unspent notes of each keyset are worth.
     pub outstanding: BTreeMap<KeysetId, Amount>,
     /// How many payouts the reserve has yet to acknowledge.
@@ -83,6 +85,7 @@ impl Monitor {
             leader: None,
             deposited: 0,
             redeemed: 0,
+            fees: 0,
             outstanding: BTreeMap::new(),
             unpaid: 0,
             convicted: Vec::new(),
@@ -113,6 +116,7 @@ impl Monitor {
             status.mark = books.mark();
             status.deposited = books.deposited();
             status.redeemed = books.redeemed();
+            status.fees = books.fees();
             status.outstanding.clone_from(books.outstanding());
             status.unpaid = books.unpaid().len();
         });

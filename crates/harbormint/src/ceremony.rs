@@ -9,7 +9,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
-use harbormint_protocol::{Charter, EpochRules, Federation, Guardian, GuardianKeys, ReserveInfo};
+use harbormint_protocol::{
+    Amount, Charter, EpochRules, Federation, Guardian, GuardianKeys, NoteFee, ReserveInfo,
+};
 use harbormint_transport::runtime;
 use zeroize::Zeroizing;
 
@@ -43,6 +45,10 @@ pub struct Draft {
     /// `harbormint reserve --print-identity` prints the key.
     #[arg(long, value_name = "KEY,URL", value_parser = parse_reserve)]
     reserve: ReserveInfo,
+
+    /// What each new note costs, in the asset's smallest units. It can never be changed.
+    #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
+    note_fee: u64,
 }
 
 #[derive(Args)]
@@ -83,9 +89,10 @@ impl Command {
                 }
                 println!("{}", files::read_identity(&file)?.public());
             }
-            Self::Charter(Draft { name, mut guardians, reserve }) => {
+            Self::Charter(Draft { name, mut guardians, reserve, note_fee }) => {
                 guardians.sort_by_key(|guardian| guardian.identity);
-                let charter = Charter { name, guardians, reserve, epochs: EpochRules::default() };
+                let (epochs, note_fee) = (EpochRules::default(), NoteFee(Amount(note_fee)));
+                let charter = Charter { name, guardians, reserve, epochs, note_fee };
                 charter.check()?;
                 println!("{}", serde_json::to_string_pretty(&charter)?);
             }

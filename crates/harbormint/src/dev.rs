@@ -5,8 +5,8 @@ use std::{env, path::PathBuf, time::Duration};
 use anyhow::{Result, ensure};
 use clap::{Args, builder::RangedU64ValueParser};
 use harbormint_protocol::{
-    Invite,
-    limits::{GUARDIANS_MAX, GUARDIANS_MIN},
+    Amount, Invite, NoteFee,
+    limits::{GUARDIANS_MAX, GUARDIANS_MIN, NOTE_FEE_MAX},
 };
 use harbormint_testkit::local::{Layout, Local, Node, Ports};
 use tokio::signal::unix::{SignalKind, signal};
@@ -25,6 +25,10 @@ pub struct Command {
     /// The first of the ports that a new federation takes [default: any that are free]
     #[arg(long, value_name = "PORT")]
     first_port: Option<u16>,
+
+    /// What each new note costs in a new federation [default: 0]
+    #[arg(long, value_name = "AMOUNT", value_parser = clap::value_parser!(u64).range(..=NOTE_FEE_MAX))]
+    note_fee: Option<u64>,
 }
 
 const GUARDIANS_DEFAULT: usize = 7;
@@ -47,13 +51,19 @@ impl Command {
                 self.guardians.is_none_or(|wanted| wanted == n),
                 "the federation in {folder} has {n} guardians: choose another --folder"
             );
+            let NoteFee(fee) = local.federation().charter().note_fee;
+            ensure!(
+                self.note_fee.is_none_or(|wanted| wanted == fee.0),
+                "the federation in {folder} has a fee of {fee}: choose another --folder"
+            );
             println!("Carrying on with the {n} guardians in {folder}.");
             return Ok(local);
         }
         let n = self.guardians.unwrap_or(GUARDIANS_DEFAULT);
         println!("Holding the ceremony for {n} guardians in {folder}.");
         let ports = self.first_port.map_or_else(Ports::any, Ports::at)?;
-        Local::found(&program, layout, ports, n, |_| ())
+        let note_fee = NoteFee(Amount(self.note_fee.unwrap_or_default()));
+        Local::found(&program, layout, ports, n, |charter| charter.note_fee = note_fee)
     }
 }
 

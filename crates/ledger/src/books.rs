@@ -11,9 +11,10 @@ use harbormint_protocol::{
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Books {
     mark: Mark,
-    /// These two only grow, so they are wider than an [`Amount`].
+    /// These three only grow, so they are wider than an [`Amount`].
     deposited: u128,
     redeemed: u128,
+    fees: u128,
     outstanding: BTreeMap<KeysetId, Amount>,
     unpaid: BTreeMap<RequestId, Acceptance>,
 }
@@ -38,6 +39,7 @@ impl Books {
             mark: Mark { position: Position(0), head },
             deposited: 0,
             redeemed: 0,
+            fees: 0,
             outstanding: BTreeMap::new(),
             unpaid: BTreeMap::new(),
         }
@@ -74,6 +76,11 @@ impl Books {
         self.redeemed
     }
 
+    /// All fees ever paid. They stay at the reserve, and no note is a claim on them.
+    pub fn fees(&self) -> u128 {
+        self.fees
+    }
+
     /// What the unspent notes of each keyset are worth.
     pub fn outstanding(&self) -> &BTreeMap<KeysetId, Amount> {
         &self.outstanding
@@ -84,10 +91,12 @@ impl Books {
         self.unpaid.values()
     }
 
-    /// Promise 4: the notes outstanding are the deposits minus the redemptions.
+    /// Promise 4: the notes outstanding are the deposits minus the redemptions and the fees.
     pub fn check(&self) -> Result<(), Imbalance> {
         let outstanding: u128 = self.outstanding.values().map(|amount| u128::from(amount.0)).sum();
-        let balanced = self.deposited.checked_sub(self.redeemed) == Some(outstanding);
+        let backing = self.deposited.checked_sub(self.redeemed);
+        let balanced =
+            backing.and_then(|backing| backing.checked_sub(self.fees)) == Some(outstanding);
         balanced.then_some(()).ok_or(Imbalance(self.mark.position))
     }
 
@@ -112,7 +121,8 @@ impl Books {
         }
     }
 
-    fn post(&mut self, Request { inputs, terms, .. }: &Request) -> Option<()> {
+    fn post(&mut self, request: &Request) -> Option<()> {
+        let Request { inputs, terms, .. } = request;
         if let Inputs::Deposit(deposit) = inputs {
             self.deposited = self.deposited.checked_add(deposit.fact.amount.0.into())?;
         }
@@ -125,6 +135,7 @@ impl Books {
         if let Some(payout) = terms.payout {
             self.redeemed = self.redeemed.checked_add(payout.amount.0.into())?;
         }
+        self.fees = self.fees.checked_add(request.fee().ok()?.0.into())?;
         Some(())
     }
 

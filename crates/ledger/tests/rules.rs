@@ -106,6 +106,26 @@ fn a_payout_is_owed_until_it_is_acknowledged_once() {
 }
 
 #[test]
+fn a_fee_is_booked_once_and_only_if_the_request_wins() {
+    let paying = |tag, serials: &[u8]| {
+        let mut request = request(tag, serials);
+        request.terms.outputs.truncate(1);
+        entry(request)
+    };
+    let mut ledger = Ledger::owing(9);
+    ledger.apply(&[paying(1, &[1, 2, 3]), paying(1, &[1, 2, 3]), paying(2, &[3, 4])]).unwrap();
+    assert_eq!(ledger.books.fees(), 2);
+    assert!(ledger.books.outstanding().values().eq([&Amount(7)]));
+}
+
+#[test]
+fn a_request_that_makes_money_stops_the_ledger() {
+    let mut request = request(1, &[1]);
+    request.terms.outputs.push(request.terms.outputs[0]);
+    assert_eq!(Ledger::owing(9).apply(&[entry(request)]), Err(Imbalance(Position(1))));
+}
+
+#[test]
 fn spending_more_than_was_ever_issued_stops_the_ledger() {
     assert_eq!(Ledger::owing(1).apply(&[entry(request(1, &[1, 2]))]), Err(Imbalance(Position(1))));
 }

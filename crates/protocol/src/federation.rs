@@ -7,8 +7,10 @@ use harbormint_crypto::{byte_array, ed25519};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Digest, Keyset, KeysetId, KeysetSpec, hash,
-    limits::{EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, SEGMENT_ENTRIES_MAX},
+    Account, Digest, Keyset, KeysetId, KeysetSpec, NoteFee, hash,
+    limits::{
+        EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, NOTE_FEE_MAX, SEGMENT_ENTRIES_MAX,
+    },
 };
 
 /// A federation file that has been checked. Its serde form is the file.
@@ -38,6 +40,8 @@ pub struct Charter {
     pub reserve: ReserveInfo,
     /// When epochs end.
     pub epochs: EpochRules,
+    /// What each new note costs.
+    pub note_fee: NoteFee,
 }
 
 /// One guardian, as the public knows it.
@@ -114,6 +118,8 @@ pub enum FederationError {
          and a segment 1 to {SEGMENT_ENTRIES_MAX} entries"
     )]
     Epochs,
+    #[error("the fee for a note may be at most {NOTE_FEE_MAX}")]
+    Fee,
     #[error("the file is for protocol version {0}, and this program speaks version {VERSION}")]
     Version(u32),
 }
@@ -204,6 +210,9 @@ impl Charter {
         if !self.guardians.is_sorted_by(|a, b| a.identity < b.identity) {
             return Err(FederationError::Roster);
         }
+        if self.note_fee.0.0 > NOTE_FEE_MAX {
+            return Err(FederationError::Fee);
+        }
         let EpochRules { blocks_max, batch_bytes_max, segment_entries_min } = self.epochs;
         let is_workable = blocks_max > 0
             && (1..=EPOCH_BATCH_BYTES_MAX).contains(&batch_bytes_max)
@@ -249,7 +258,7 @@ impl TryFrom<File> for Federation {
         if file.version != VERSION {
             return Err(FederationError::Version(file.version));
         }
-        let Charter { name, guardians, reserve, epochs } = &file.charter;
+        let Charter { name, guardians, reserve, epochs, note_fee } = &file.charter;
         file.charter.check()?;
         let keysets: Option<Vec<_>> =
             file.keysets.iter().map(|spec| Keyset::decode(spec, guardians.len())).collect();
@@ -261,7 +270,7 @@ impl TryFrom<File> for Federation {
         }
 
         let roster: Vec<_> = guardians.iter().map(|g| (&g.name, g.identity)).collect();
-        let constitution = (name, roster, reserve.identity, epochs, &file.keysets[..1]);
+        let constitution = (name, roster, reserve.identity, epochs, note_fee, &file.keysets[..1]);
         let id = FederationId(hash("harbormint/1/federation", &constitution).0);
         Ok(Self { id, file, keysets })
     }

@@ -11,7 +11,8 @@ use zeroize::Zeroizing;
 
 use crate::{
     Charter, Denomination, DenominationKeys, EpochRules, Federation, FederationError, Guardian,
-    GuardianId, KeysetId, KeysetSpec, Note, OwnedNote, ReserveInfo, Serial, Suite, decode, encode,
+    GuardianId, KeysetId, KeysetSpec, Note, NoteFee, OwnedNote, ReserveInfo, Serial, Suite, decode,
+    encode,
 };
 
 /// All that one guardian must keep secret, and all that its operator must back up.
@@ -102,6 +103,7 @@ impl Dealt {
             guardians: identities.iter().enumerate().map(guardian).collect(),
             reserve: ReserveInfo { identity: reserve.public(), url: String::new() },
             epochs: EpochRules::default(),
+            note_fee: NoteFee::default(),
         };
         describe(&mut charter);
         charter.check()?;

@@ -13,6 +13,7 @@ mod certificate;
 mod encoding;
 mod entry;
 mod federation;
+mod fee;
 mod keys;
 mod keyset;
 pub mod limits;
@@ -36,6 +37,7 @@ pub use federation::{
     Charter, EpochRules, Federation, FederationError, FederationId, Guardian, GuardianId,
     ReserveInfo,
 };
+pub use fee::NoteFee;
 pub use keys::{Dealt, GuardianKeys};
 pub use keyset::{DenominationKeys, Keyset, KeysetId, KeysetSpec, Suite};
 pub use message::{Notice, Query, Reply};

@@ -15,6 +15,9 @@ pub const INPUTS_MAX: usize = 256;
 /// Notes that one request may ask for.
 pub const OUTPUTS_MAX: usize = 256;
 
+/// The highest fee that a charter may ask for one note.
+pub const NOTE_FEE_MAX: u64 = 1 << 32;
+
 /// Serials or tags that one read may ask about.
 pub const READ_ITEMS_MAX: usize = 256;
 

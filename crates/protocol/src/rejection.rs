@@ -32,7 +32,7 @@ pub enum Rejection {
     RepeatedInput = 107,
     #[error("the amounts are too large to add up")]
     Overflow = 108,
-    #[error("inputs and outputs are not worth the same")]
+    #[error("the inputs are not worth the outputs and their fee")]
     Unbalanced = 109,
     #[error("a blinded message is not a valid point")]
     InvalidPoint = 110,

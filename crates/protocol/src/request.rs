@@ -1,4 +1,4 @@
-//! The one shape of request that reissues, deposits and redeems: inputs and outputs of equal value.
+//! The one shape of request that reissues, deposits and redeems: inputs for outputs and a fee.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{
@@ -108,6 +108,11 @@ impl Request {
     /// The request without its inputs and witnesses.
     pub fn summary(&self) -> Summary {
         Summary { inputs_digest: self.inputs.digest(), terms: self.terms.clone() }
+    }
+
+    /// What the request leaves to the mint: its inputs, less its outputs and its payout.
+    pub fn fee(&self) -> Result<Amount, Overflow> {
+        self.inputs.amount()?.try_sub(self.terms.amount()?)
     }
 
     /// The keys that must sign the id: the tag, then each note's serial or the deposit's claim key.

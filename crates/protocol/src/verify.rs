@@ -100,7 +100,9 @@ impl Request {
         // Promise 4: a request makes no money.
         let handed_in = self.inputs.amount()?;
         require(handed_in > Amount::ZERO, Rejection::NoInputs)?;
-        require(handed_in == terms.amount()?, Rejection::Unbalanced)?;
+        let paid = handed_in.try_sub(terms.amount()?).or(Err(Rejection::Unbalanced))?;
+        let entries = terms.outputs.len() + usize::from(matches!(self.inputs, Inputs::Deposit(_)));
+        require(federation.charter().note_fee.is_met(entries, paid), Rejection::Unbalanced)?;
 
         let payable = terms.payout.is_none_or(|payout| {
             payout.amount > Amount::ZERO && payout.account != federation.account()

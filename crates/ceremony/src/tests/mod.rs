@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use harbormint_crypto::bls::{self, Blinding, Combiner, PublicKey, SecretKey};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Charter, EpochRules, Guardian, ReserveInfo};
+use harbormint_protocol::{Charter, EpochRules, Guardian, NoteFee, ReserveInfo};
 
 use crate::Config;
 
@@ -32,6 +32,7 @@ fn configs(ports: impl IntoIterator<Item = u16>) -> Vec<Config> {
             url: String::new(),
         },
         epochs: EpochRules::default(),
+        note_fee: NoteFee::default(),
     };
     let config = |(identity, listen)| Config { charter: charter.clone(), identity, listen };
     identities.into_iter().zip(addresses).map(config).collect()

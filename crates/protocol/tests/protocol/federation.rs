@@ -34,8 +34,9 @@ fn the_id_survives_a_move_and_the_fingerprint_does_not() {
     assert_eq!(moved.id(), id);
     assert_ne!(moved.fingerprint(), fingerprint);
 
-    let changes: [fn(&mut Value); 4] = [
+    let changes: [fn(&mut Value); 5] = [
         |file| file["charter"]["name"] = json!("new"),
+        |file| file["charter"]["note_fee"] = json!(1),
         |file| file["charter"]["epochs"]["blocks_max"] = json!(7),
         |file| file["charter"]["reserve"]["identity"] = json!("00".repeat(32)),
         |file| list(file, "/keysets/0/denominations").swap(0, 1),
@@ -59,8 +60,9 @@ fn the_id_survives_a_new_keyset_and_the_fingerprint_does_not() {
 
 #[test]
 fn an_unsound_file_is_refused() {
-    let changes: [fn(&mut Value); 8] = [
+    let changes: [fn(&mut Value); 9] = [
         |file| file["version"] = json!(2),
+        |file| file["charter"]["note_fee"] = json!(limits::NOTE_FEE_MAX + 1),
         |file| file["surprise"] = json!(1),
         |file| list(file, "/charter/guardians").swap(0, 1),
         |file| file["charter"]["guardians"][1] = file["charter"]["guardians"][0].clone(),

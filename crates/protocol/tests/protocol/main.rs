@@ -5,6 +5,7 @@
 mod bulletins;
 mod certificates;
 mod federation;
+mod fees;
 mod mint;
 mod proofs;
 mod requests;

@@ -79,7 +79,7 @@ fn vectors() -> Vec<String> {
     out.0
 }
 
-/// Redeems 6 of a note of 8, and takes the change.
+/// Redeems 5 of a note of 8, takes 2 in change, and pays the fee of 1.
 fn redemption(mint: &Mint, out: &mut Vectors) -> Arc<Request> {
     let federation = mint.federation();
     let keyset = federation.active_keyset().id();
@@ -93,7 +93,7 @@ fn redemption(mint: &Mint, out: &mut Vectors) -> Arc<Request> {
     out.bytes("output.serial", secret.serial());
     out.bytes("output.blinded", secret.output().blinded);
     let account = Account(seeded(0x24).public().0);
-    let payout = Some(Payout { account, amount: Amount(6) });
+    let payout = Some(Payout { account, amount: Amount(5) });
     let terms = Terms { tag: Tag::of(&tag), keyset, outputs: vec![secret.output()], payout };
     let request = Request::spend(federation.id(), std::slice::from_ref(&input), terms, &tag);
     mint.verify(&request).unwrap();
@@ -120,7 +120,7 @@ fn redemption(mint: &Mint, out: &mut Vectors) -> Arc<Request> {
 fn deposit(mint: &Mint, out: &mut Vectors) -> Deposit {
     let (federation, claim, tag) = (mint.federation(), seeded(0x31), seeded(0x32));
     let transfer = TransferId([0x33; 32]);
-    let deposit = Deposit { transfer, amount: Amount(2), claim: claim.public() };
+    let deposit = Deposit { transfer, amount: Amount(4), claim: claim.public() };
     let terms = Terms {
         tag: Tag::of(&tag),
         keyset: federation.active_keyset().id(),
@@ -260,6 +260,7 @@ fn mint() -> Mint {
         guardians: identities.iter().enumerate().map(guardian).collect(),
         reserve: ReserveInfo { identity: reserve.public(), url: "http://reserve".into() },
         epochs: EpochRules { blocks_max: 10, batch_bytes_max: 20_000_000, segment_entries_min: 30 },
+        note_fee: NoteFee(Amount(1)),
     };
     let keys = |(identity, held)| GuardianKeys { identity, shares: [(keyset.id(), held)].into() };
     let guardians = identities.into_iter().zip(shares).map(keys).collect();

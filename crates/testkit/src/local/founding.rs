@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::{Charter, Dealt, EpochRules, Guardian, GuardianId, ReserveInfo};
+use harbormint_protocol::{Charter, Dealt, EpochRules, Guardian, GuardianId, NoteFee, ReserveInfo};
 
 use super::{Layout, Local, Node, Ports, arguments, poll, process::Process, read_federation};
 
@@ -111,6 +111,7 @@ fn charter(guardians: Vec<PublicKey>, reserve: PublicKey) -> Charter {
         guardians: guardians.into_iter().enumerate().map(guardian).collect(),
         reserve: ReserveInfo { identity: reserve, url: String::new() },
         epochs: EpochRules::default(),
+        note_fee: NoteFee::default(),
     }
 }
 

@@ -126,6 +126,9 @@ impl Sent {
         let mut keysets =
             request.inputs.notes().iter().map(|note| note.keyset).chain([request.terms.keyset]);
         let handed_in = self.spent() + self.deposited();
+        let note_fee = u128::from(federation.charter().note_fee.0.0);
+        let fee = note_fee * (self.outputs + usize::from(self.deposit.is_some())) as u128;
+        let needed = self.issued + self.redeemed() + fee;
         let signers = 1 + self.notes.len() + usize::from(self.deposit.is_some());
         let is_idle =
             |payout: &Payout| payout.amount.0 == 0 || payout.account == federation.account();
@@ -134,7 +137,7 @@ impl Sent {
             (keysets.any(|id| federation.keyset(id).is_none()), "names an unknown keyset"),
             (!serials.is_sorted_by(|a, b| a < b), "hands in one note twice"),
             (handed_in == 0, "hands in nothing"),
-            (handed_in != self.issued + self.redeemed(), "is unbalanced"),
+            (!(needed..=needed + note_fee).contains(&handed_in), "is unbalanced"),
             (self.payout.as_deref().is_some_and(is_idle), "has a payout that moves nothing"),
             (request.witnesses.len() != signers, "lacks a witness for each input"),
         ];
