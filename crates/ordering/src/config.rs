@@ -74,7 +74,7 @@ impl Default for Timing {
         Self {
             leader_timeout: Duration::from_millis(250),
             heartbeat: Duration::from_millis(100),
-            block_gap: Duration::from_millis(20),
+            block_gap: Duration::from_millis(30),
         }
     }
 }
