@@ -6,7 +6,7 @@ use harbormint_protocol::{Acceptance, Terms, Verified};
 
 /// A request that is in the ledger, with its outputs.
 ///
-/// Only this crate can make one, and a guardian signs nothing else.
+/// Only this crate can make one, and a guardian gives out shares for nothing else.
 #[derive(Clone, Debug)]
 pub struct Accepted {
     acceptance: Acceptance,
