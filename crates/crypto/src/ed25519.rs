@@ -125,7 +125,7 @@ pub fn find_invalid(items: &[Signed], rng: &mut impl CryptoRng) -> Vec<usize> {
 /// A batch this small already costs about half as much as single checks.
 const SEARCH_CHUNK_ITEMS: usize = 16;
 
-fn prefixed(digest: &[u8; 32]) -> [u8; PREFIX.len() + 32] {
+pub(crate) fn prefixed(digest: &[u8; 32]) -> [u8; PREFIX.len() + 32] {
     let mut message = [0; _];
     message[..PREFIX.len()].copy_from_slice(PREFIX);
     message[PREFIX.len()..].copy_from_slice(digest);

@@ -9,3 +9,4 @@ pub mod bls;
 #[doc(hidden)]
 pub mod byte_array;
 pub mod ed25519;
+pub mod tweak;

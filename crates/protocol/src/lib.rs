@@ -17,6 +17,7 @@ mod fee;
 mod keys;
 mod keyset;
 pub mod limits;
+mod locked;
 mod merkle;
 mod message;
 mod note;
@@ -40,6 +41,7 @@ pub use federation::{
 pub use fee::NoteFee;
 pub use keys::{Dealt, GuardianKeys};
 pub use keyset::{DenominationKeys, Keyset, KeysetId, KeysetSpec, Suite};
+pub use locked::{Lock, LockedNote, LockedSecret, LockedToken, Payee, Salt};
 pub use message::{Notice, Query, Reply};
 pub use note::{LedgerKey, Note, OutputSecret, OwnedNote, Serial, Tag};
 pub use proof::Proof;

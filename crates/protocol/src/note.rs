@@ -67,16 +67,8 @@ impl Note {
 impl OutputSecret {
     /// Derives the note's key and blinding factor from `seed`, which must never be used again.
     pub fn from_seed(denomination: Denomination, seed: &[u8; 32]) -> Self {
-        let mut stream =
-            blake3::Hasher::new_keyed(seed).update(b"harbormint/1/output").finalize_xof();
-        let (mut key, mut blinding) = (Zeroizing::new([0; 32]), Zeroizing::new([0; 64]));
-        stream.fill(&mut *key);
-        stream.fill(&mut *blinding);
-        Self {
-            denomination,
-            key: SigningKey::from_seed(*key),
-            blinding: Blinding::from_seed(&blinding),
-        }
+        let (key, blinding) = expand(seed);
+        Self { denomination, key: SigningKey::from_seed(*key), blinding }
     }
 
     /// The serial that the note will have.
@@ -121,4 +113,13 @@ impl Tag {
     pub fn ledger_key(&self) -> LedgerKey {
         hash("harbormint/1/record", self).prefix()
     }
+}
+
+/// The two secrets of an output: the one that makes its serial, and the one that hides it.
+pub(crate) fn expand(seed: &[u8; 32]) -> (Zeroizing<[u8; 32]>, Blinding) {
+    let mut stream = blake3::Hasher::new_keyed(seed).update(b"harbormint/1/output").finalize_xof();
+    let (mut first, mut blinding) = (Zeroizing::new([0; 32]), Zeroizing::new([0; 64]));
+    stream.fill(&mut *first);
+    stream.fill(&mut *blinding);
+    (first, Blinding::from_seed(&blinding))
 }

@@ -12,8 +12,8 @@ use harbormint_crypto::{bls::CompressedPoint, ed25519::SigningKey};
 use zeroize::Zeroizing;
 
 use crate::{
-    Account, Amount, Denomination, Digest, Federation, FederationId, KeysetId, Note, Overflow,
-    OwnedNote, Serial, TrySum, decode, encode,
+    Account, Amount, Denomination, Digest, Federation, FederationId, KeysetId, Lock, LockedNote,
+    LockedToken, Note, Overflow, OwnedNote, Payee, Serial, TrySum, decode, encode,
     limits::{TEXT_CHARS_MAX, TOKEN_NOTES_MAX},
 };
 
@@ -62,6 +62,8 @@ pub enum TextKind {
     Invite,
     Token,
     Address,
+    Payee,
+    LockedToken,
 }
 
 impl Invite {
@@ -155,6 +157,43 @@ impl FromStr for Address {
     }
 }
 
+impl fmt::Display for Payee {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        TextKind::Payee.write(f, self)
+    }
+}
+
+impl FromStr for Payee {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        TextKind::Payee.read(text)
+    }
+}
+
+impl fmt::Display for LockedToken {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let notes: Vec<_> = self.notes.iter().map(|n| (n.lock, n.signature.compress())).collect();
+        TextKind::LockedToken.write(f, &(self.payee, notes))
+    }
+}
+
+impl FromStr for LockedToken {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        let malformed = TextError::Malformed(TextKind::LockedToken);
+        let (payee, notes): (_, Vec<(Lock, CompressedPoint)>) = TextKind::LockedToken.read(text)?;
+        if !(1..=TOKEN_NOTES_MAX).contains(&notes.len()) {
+            return Err(malformed);
+        }
+        let notes = notes
+            .into_iter()
+            .map(|(lock, signature)| Some(LockedNote { lock, signature: signature.decompress()? }));
+        Ok(Self { payee, notes: notes.collect::<Option<_>>().ok_or(malformed)? })
+    }
+}
+
 const VERSION: u8 = 1;
 
 /// A token leaves out the serial, which follows from the key, and compresses the signature.
@@ -177,6 +216,8 @@ impl TextKind {
             Self::Invite => "hminvite",
             Self::Token => "hmtoken",
             Self::Address => "hmaddr",
+            Self::Payee => "hmpayee",
+            Self::LockedToken => "hmlocked",
         }
     }
 
@@ -185,6 +226,8 @@ impl TextKind {
             Self::Invite => "invite code",
             Self::Token => "token",
             Self::Address => "address",
+            Self::Payee => "payee's address",
+            Self::LockedToken => "locked token",
         }
     }
 
@@ -193,6 +236,8 @@ impl TextKind {
             Self::Invite => "an invite code",
             Self::Token => "a token",
             Self::Address => "an address",
+            Self::Payee => "a payee's address",
+            Self::LockedToken => "a locked token",
         }
     }
 
@@ -226,9 +271,10 @@ impl TextKind {
 
 #[cfg(test)]
 mod tests {
-    use harbormint_crypto::bls::Blinding;
+    use harbormint_crypto::{bls::Blinding, tweak::BaseKey};
 
     use super::*;
+    use crate::{Nonce, Salt};
 
     const ALPHABET: &str = "qpzry9x8gf2tvdw0s3jn54khce6mua7l1bio";
 
@@ -267,6 +313,22 @@ mod tests {
         let read: Token = text.parse().unwrap();
         assert_eq!(read.federation, token.federation);
         assert!(read.notes.iter().map(|n| n.note).eq(token.notes.iter().map(|n| n.note)));
+    }
+
+    #[test]
+    fn the_largest_locked_token_is_read_and_a_key_of_small_order_is_not() {
+        let (federation, salt) = (FederationId([1; 32]), Salt([2; 16]));
+        let payee = Payee { federation, salt, key: BaseKey::of(&SigningKey::from_seed([3; 32])) };
+        let Note { keyset, denomination, signature, .. } = token(1).notes[0].note;
+        let lock = Lock { keyset, denomination, nonce: Nonce([4; 32]) };
+        let locked =
+            |notes| LockedToken { payee, notes: vec![LockedNote { lock, signature }; notes] };
+        assert_eq!(locked(TOKEN_NOTES_MAX).to_string().parse(), Ok(locked(TOKEN_NOTES_MAX)));
+        for notes in [0, TOKEN_NOTES_MAX + 1] {
+            assert_eq!(locked(notes).to_string().parse::<LockedToken>().unwrap_err().code(), 154);
+        }
+        let small = fmt::from_fn(|f| TextKind::Payee.write(f, &(federation, salt, [0u8; 32])));
+        assert_eq!(small.to_string().parse::<Payee>().unwrap_err().code(), 154);
     }
 
     #[test]

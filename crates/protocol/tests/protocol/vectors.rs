@@ -7,8 +7,9 @@ use std::{env, fmt::Display, fs, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{
-    bls::{Combiner, SecretKey},
-    ed25519::SigningKey,
+    bls::{BlindedMessage, Combiner, SecretKey, sign_all},
+    ed25519::{PublicKey, SigningKey},
+    tweak::BaseKey,
 };
 use harbormint_protocol::*;
 
@@ -76,6 +77,7 @@ fn vectors() -> Vec<String> {
     let deposit = deposit(&mint, &mut out);
     let said = statements(&mint, &request, deposit, &mut out);
     conversation(&mint, &request, &said, &mut out);
+    locked(&mint, &mut out);
     out.0
 }
 
@@ -211,6 +213,27 @@ fn conversation(mint: &Mint, request: &Arc<Request>, said: &OpenBulletin, out: &
         Notice::Unreadable(Rejection::Malformed),
     ];
     out.bytes("reply.notices", Reply::Notices(notices));
+}
+
+/// Locks a note of 8, which the payee then signs for.
+fn locked(mint: &Mint, out: &mut Vectors) {
+    let (federation, owner) = (mint.federation(), seeded(0x51));
+    let (salt, key) = (Salt([0x52; 16]), BaseKey::of(&owner));
+    let payee = out.bytes("locked.payee", Payee { federation: federation.id(), salt, key });
+    let keyset = federation.active_keyset().id();
+    let secret = LockedSecret::from_seed(&payee, keyset, denomination(3), &[0x53; 32]);
+    let blinded = BlindedMessage::decode(&secret.output().blinded).unwrap();
+    let locked = secret.unblind(&sign_all(&[(&mint.0.mint_keys[3], &blinded)])[0]).unwrap();
+    payee.note(&locked).verify(federation).unwrap();
+    out.bytes("locked.nonce", locked.lock.nonce);
+    out.bytes("locked.tweak", hash("harbormint/1/lock", &(payee, locked.lock)));
+    let serial = out.bytes("locked.serial", secret.serial());
+    out.bytes("locked.blinded", blinded.encode());
+    out.bytes("locked.signature", locked.signature);
+    let witness = out.bytes("locked.witness", payee.unlock(&locked.lock, &owner).sign(&[0x54; 32]));
+    assert!(PublicKey(serial.0).verify(&[0x54; 32], &witness));
+    out.text("text.payee", payee);
+    out.text("text.locked", LockedToken { payee, notes: vec![locked] });
 }
 
 const MARK: Mark = Mark { position: Position(3), head: Digest([0x41; 32]) };
