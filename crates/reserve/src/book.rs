@@ -13,7 +13,7 @@ use crate::{
     endorsements::Endorsements,
     limits::{FAUCET_AMOUNT_MAX, SUPPLY_MAX},
     tables::{MovementId, Tables},
-    wire::{Balance, Verdict},
+    wire::{Balance, Transfers, Verdict},
 };
 
 /// Accounts and their journal.
@@ -114,6 +114,10 @@ impl Book {
     pub fn balance(&self, account: Account) -> Result<Balance> {
         let (amount, length) = (self.tables.balance(account)?, self.tables.length()?);
         Ok(Balance { account, amount, length })
+    }
+
+    pub fn transfers(&self, account: Account, after: u64) -> Result<Transfers> {
+        Ok(Transfers { account, after, transfers: self.tables.transfers(account, after)? })
     }
 
     pub fn journal(&self, after: u64) -> Result<Page> {

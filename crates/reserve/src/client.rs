@@ -8,9 +8,9 @@ use reqwest::{Client, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Accounts, Error, Page, Reserve, SignedTransfer,
+    Accounts, Error, Page, Reserve, SignedTransfer, Transfer,
     limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS, RECEIPTS_MAX},
-    wire::{Balance, Deposited, Endorsement, Problem, Signed, Statement, Verdict},
+    wire::{Balance, Deposited, Endorsement, Problem, Signed, Statement, Transfers, Verdict},
 };
 
 /// A client for one federation's reserve. It needs a Tokio runtime. Clones share connections.
@@ -91,6 +91,12 @@ impl Accounts for HttpReserve {
     async fn balance(&self, account: Account) -> Result<Amount, Error> {
         let signed = self.get(format!("/accounts/{account}")).await?;
         Ok(self.open(signed, |said: &Balance| said.account == account)?.amount)
+    }
+
+    async fn transfers(&self, account: Account, after: u64) -> Result<Vec<Transfer>, Error> {
+        let signed = self.get(format!("/accounts/{account}/transfers?after={after}")).await?;
+        let fits = |said: &Transfers| said.account == account && said.after == after;
+        Ok(self.open(signed, fits)?.transfers)
     }
 
     async fn journal(&self, after: u64) -> Result<Page, Error> {

@@ -63,6 +63,14 @@ pub trait Accounts: Send + Sync {
     /// What an account holds.
     fn balance(&self, account: Account) -> impl Future<Output = Result<Amount, Error>> + Send;
 
+    /// Some of the transfers that were made from an account: those after its first `after`, oldest
+    /// first. There are none only at the end.
+    fn transfers(
+        &self,
+        account: Account,
+        after: u64,
+    ) -> impl Future<Output = Result<Vec<Transfer>, Error>> + Send;
+
     /// The page of the journal that follows its first `after` movements.
     fn journal(&self, after: u64) -> impl Future<Output = Result<Page, Error>> + Send;
 }

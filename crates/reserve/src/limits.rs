@@ -14,7 +14,7 @@ pub const ENDORSEMENTS_PER_GUARDIAN_MAX: usize = 4096;
 /// Receipts in one HTTP request. The client splits longer lists.
 pub const RECEIPTS_MAX: usize = 128;
 
-/// Movements in a page of the journal.
+/// Movements in a page of the journal, or of one account's transfers.
 pub const PAGE_MOVEMENTS_MAX: usize = 256;
 
 /// An HTTP body, either way. A page of the largest receipts has just under 8 MiB.

@@ -8,7 +8,7 @@ use harbormint_protocol::{
 };
 use rusqlite::Connection;
 
-use crate::{Accounts, Error, Page, Reserve, SignedTransfer, book::Book};
+use crate::{Accounts, Error, Page, Reserve, SignedTransfer, Transfer, book::Book};
 
 /// The same rules as the server's, kept in memory. Each call is ready when it is first polled.
 ///
@@ -53,6 +53,10 @@ impl Accounts for LocalReserve {
 
     async fn balance(&self, account: Account) -> Result<Amount, Error> {
         Ok(self.call(|book| book.balance(account)).amount)
+    }
+
+    async fn transfers(&self, account: Account, after: u64) -> Result<Vec<Transfer>, Error> {
+        Ok(self.call(|book| book.transfers(account, after)).transfers)
     }
 
     async fn journal(&self, after: u64) -> Result<Page, Error> {

@@ -29,7 +29,7 @@ use crate::{
         BODY_BYTES_MAX, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX, CONNECTIONS_MAX, HELD_BYTES_MAX,
         RECEIPTS_MAX,
     },
-    wire::{Balance, Deposited, Endorsement, Problem, Signed, Statement, Verdict},
+    wire::{Balance, Deposited, Endorsement, Problem, Signed, Statement, Transfers, Verdict},
 };
 
 /// The server's settings.
@@ -74,6 +74,7 @@ pub async fn serve_on(
         .route("/mints/{mint}/payouts", post(endorse))
         .route("/transfers", post(transfer))
         .route("/accounts/{account}", get(balance))
+        .route("/accounts/{account}/transfers", get(transfers))
         .route("/journal", get(journal))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .with_state(Arc::new(Desk { identity, calls }));
@@ -169,6 +170,16 @@ async fn balance(
 struct Bookmark {
     #[serde(default)]
     after: u64,
+}
+
+async fn transfers(
+    State(desk): State<Arc<Desk>>,
+    path: Result<Path<Account>, PathRejection>,
+    query: Result<Query<Bookmark>, QueryRejection>,
+) -> Reply<Signed<Transfers>> {
+    let (Path(account), Query(Bookmark { after })) =
+        (path.map_err(malformed)?, query.map_err(malformed)?);
+    Ok(Json(desk.sign(desk.call(move |book| book.transfers(account, after)).await?)))
 }
 
 async fn journal(

@@ -7,7 +7,7 @@ use rusqlite::{
     Connection, OptionalExtension, Params, Result, Row, types::FromSqlError as Damaged,
 };
 
-use crate::{Movement, Refusal, limits::PAGE_MOVEMENTS_MAX};
+use crate::{Movement, Refusal, SignedTransfer, Transfer, limits::PAGE_MOVEMENTS_MAX};
 
 /// The database.
 pub(crate) struct Tables(Connection);
@@ -34,6 +34,7 @@ const SCHEMA: &str = "
         id BLOB NOT NULL UNIQUE,
         movement BLOB NOT NULL
     ) STRICT;
+    CREATE INDEX IF NOT EXISTS journal_by_payer ON journal (substr(movement, 1, 34));
     CREATE TABLE IF NOT EXISTS refusals (
         id BLOB PRIMARY KEY,
         refusal BLOB NOT NULL
@@ -103,6 +104,17 @@ impl Tables {
         let query = "SELECT movement FROM journal WHERE number > ? ORDER BY number LIMIT ?";
         let after = i64::try_from(after).unwrap_or(i64::MAX);
         self.0.prepare_cached(query)?.query_map((after, PAGE_MOVEMENTS_MAX), decoded)?.collect()
+    }
+
+    /// The transfers from `payer` that follow its first `after`.
+    pub fn transfers(&self, payer: Account, after: u64) -> Result<Vec<Transfer>> {
+        // A transfer's bytes begin with its case of `Movement`, and then its payer.
+        let query = "SELECT substr(movement, 2) FROM journal WHERE substr(movement, 1, 34) = ?
+                     ORDER BY number LIMIT ? OFFSET ?";
+        let after = i64::try_from(after).unwrap_or(i64::MAX);
+        let values = (encode(&(0u8, Some(payer))), PAGE_MOVEMENTS_MAX, after);
+        let parse = |row: &Row| Ok(decoded::<SignedTransfer>(row)?.transfer);
+        self.0.prepare_cached(query)?.query_map(values, parse)?.collect()
     }
 
     /// How many movements there are. They are numbered from 1 and never removed.

@@ -5,7 +5,7 @@ use harbormint_crypto::ed25519::{PublicKey, Signature, SigningKey};
 use harbormint_protocol::{Account, Amount, Deposit, FederationId, Receipt, TransferId, hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{Page, Refusal, Rejection};
+use crate::{Page, Refusal, Rejection, Transfer};
 
 /// Something that the reserve puts its name to.
 pub(crate) trait Statement: BorshSerialize {
@@ -41,6 +41,14 @@ pub(crate) struct Balance {
     pub length: u64,
 }
 
+/// Transfers that were made from an account, following its first `after`.
+#[derive(BorshSerialize, Serialize, Deserialize)]
+pub(crate) struct Transfers {
+    pub account: Account,
+    pub after: u64,
+    pub transfers: Vec<Transfer>,
+}
+
 /// A receipt with any number of attestations.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Endorsement(#[serde(with = "hex_borsh")] pub Receipt);
@@ -63,6 +71,10 @@ impl Statement for Deposited {
 
 impl Statement for Balance {
     const DOMAIN: &str = "harbormint/1/reserve/balance";
+}
+
+impl Statement for Transfers {
+    const DOMAIN: &str = "harbormint/1/reserve/transfers";
 }
 
 impl Statement for Page {

@@ -50,6 +50,27 @@ async fn racing_deposits_spend_each_unit_once() {
 }
 
 #[tokio::test]
+async fn an_account_lists_the_transfers_that_it_made_and_no_others() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let (reserve, url) = start(&cast, folder.path()).await;
+    reserve.transfer(cast.faucet(3, 0)).await.unwrap();
+    for (amount, number) in [(1, 0), (9, 1), (2, 2)] {
+        _ = reserve.transfer(cast.deposit(amount, number)).await;
+    }
+    let made = [cast.deposit(1, 0).transfer, cast.deposit(2, 2).transfer];
+    assert_eq!(reserve.transfers(cast.account(), 0).await.unwrap(), made);
+    assert_eq!(reserve.transfers(cast.account(), 1).await.unwrap(), made[1..]);
+    assert_eq!(reserve.transfers(cast.account(), u64::MAX).await.unwrap(), []);
+    assert_eq!(reserve.transfers(PAYEE, 0).await.unwrap(), []);
+
+    for other in [format!("{PAYEE}/transfers"), format!("{}/transfers?after=2", cast.account())] {
+        let empty = reqwest::get(format!("{url}/accounts/{other}")).await.unwrap().text().await;
+        let impostor = impostor(&cast.dealt.federation, empty.unwrap()).await;
+        assert!(impostor.transfers(cast.account(), 0).await.is_err());
+    }
+}
+
+#[tokio::test]
 async fn what_was_answered_is_in_the_files() {
     let (cast, first, second) = (Cast::new(1), tempfile::tempdir(), tempfile::tempdir());
     let (first, second) = (first.unwrap(), second.unwrap());

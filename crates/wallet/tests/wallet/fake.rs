@@ -15,7 +15,9 @@ use harbormint_protocol::{
     Record, Refusal, Rejection, Request, Serial, Statement, Summary, Tag, TransferId, Verified,
     verify_all,
 };
-use harbormint_reserve::{self as reserve, Accounts, LocalReserve, Page, Reserve, SignedTransfer};
+use harbormint_reserve::{
+    self as reserve, Accounts, LocalReserve, Page, Reserve, SignedTransfer, Transfer,
+};
 use harbormint_wallet::Network;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -228,6 +230,10 @@ impl Accounts for Route {
 
     async fn balance(&self, account: Account) -> Result<Amount, reserve::Error> {
         self.call(self.0.reserve.balance(account)).await
+    }
+
+    async fn transfers(&self, of: Account, after: u64) -> Result<Vec<Transfer>, reserve::Error> {
+        self.call(self.0.reserve.transfers(of, after)).await
     }
 
     async fn journal(&self, after: u64) -> Result<Page, reserve::Error> {
