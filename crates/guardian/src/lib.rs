@@ -54,6 +54,6 @@ pub use docket::Conviction;
 pub use error::Error;
 pub use folder::initialize_folder;
 pub use misconduct::Misconduct;
-pub use process::{Config, initialize, initialize_from, serve};
+pub use process::{Config, dashboard, initialize, initialize_from, serve};
 pub use run::{Channels, Runtime, Setup, connect, run, run_on};
 pub use status::{Monitor, Phase, Status};

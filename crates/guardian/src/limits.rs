@@ -47,6 +47,21 @@ pub const HTTP_CONNECTIONS_MAX: usize = 1024;
 /// and what their calls and answers may hold.
 pub const HTTP_BYTES_MAX: usize = 64 << 20;
 
+// The dashboard.
+
+/// How often the charts get a point,
+pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// and how many they keep.
+pub const SAMPLES_MAX: usize = 600;
+/// How often the reserve is asked for the mint's balance.
+pub const BALANCE_INTERVAL: Duration = Duration::from_secs(2);
+/// A peer that has reported nothing for this long is shown as down,
+pub const PEER_SILENCE_MAX: Duration = Duration::from_secs(3);
+/// and one that is more blocks behind than this as lagging.
+pub const PEER_LAG_BLOCKS_MAX: u64 = 64;
+/// Guesses at the password are not slowed, so it has to be long.
+pub const PASSWORD_CHARS_MIN: usize = 16;
+
 // Watches.
 
 /// Requests watched in each of two generations. A flood ages the older one out early.

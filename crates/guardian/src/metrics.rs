@@ -9,6 +9,7 @@ use commonware_runtime::telemetry::metrics::{
     CounterFamily, GaugeFamily, MetricsExt, Registered, raw,
 };
 use commonware_runtime::telemetry::metrics::{Gauge, GaugeExt};
+use commonware_utils::sync::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 /// A step on a request's way, or a kind of work beside it.
@@ -39,6 +40,16 @@ pub(crate) struct Metrics {
     pub live: Gauge,
     pub position: Gauge,
     pub certified_epoch: Gauge,
+    /// The waits of [`Stage::Order`] since the dashboard last took them.
+    pub order_waits: Mutex<Waits>,
+}
+
+/// Some lengths of time, in sum.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Waits {
+    pub count: u64,
+    pub total: Duration,
+    pub longest: Duration,
 }
 
 /// Counts towards a stage's queue depth until it is dropped.
@@ -61,6 +72,7 @@ impl Metrics {
             live: context.gauge("live", "1 while this guardian votes and answers"),
             position: context.gauge("position", "Changes applied to the ledger"),
             certified_epoch: context.gauge("certified_epoch", "The newest checkpoint on disk"),
+            order_waits: Mutex::default(),
         }
     }
 
@@ -77,6 +89,12 @@ impl Metrics {
     pub fn observe(&self, stage: Stage, since: SystemTime, now: SystemTime) {
         let elapsed = now.duration_since(since).unwrap_or_default();
         self.seconds.get_or_create(&stage.label()).observe(elapsed.as_secs_f64());
+        if matches!(stage, Stage::Order) {
+            let mut waits = self.order_waits.lock();
+            waits.count += 1;
+            waits.total = waits.total.saturating_add(elapsed);
+            waits.longest = waits.longest.max(elapsed);
+        }
     }
 
     pub fn enqueue(&self, stage: Stage) -> Queued {
@@ -87,6 +105,10 @@ impl Metrics {
 
     pub fn count(&self, fate: &'static str, requests: usize) {
         self.requests.get_or_create(&[("fate", fate)]).inc_by(requests as u64);
+    }
+
+    pub fn counted(&self, fate: &'static str) -> u64 {
+        self.requests.get_or_create(&[("fate", fate)]).get()
     }
 
     pub fn convict(&self, guardian: impl ToString, offence: &str) {

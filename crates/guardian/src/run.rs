@@ -44,6 +44,7 @@ use crate::{
     sign::DraftBudget,
     spread,
     state::State,
+    status::Instruments,
     validate::{self, Validator},
     watches::Watches,
 };
@@ -182,6 +183,8 @@ pub async fn run_on<E: Runtime>(
     let validator = Validator { guardian: guardian.clone(), queue: Arc::new(queue) };
     let (ordering, events) =
         ordering::start(context.child("ordering"), config, validator, channels.ordering).await?;
+    let metrics = Arc::downgrade(&guardian.metrics);
+    guardian.monitor.attach(Instruments { metrics, heard: ordering.heard() });
 
     let peers = roster.iter().filter(|peer| **peer != roster[me.index()]).cloned().collect();
     let config = transfer::Config { peers, donate_bytes_per_s: setup.donate_bytes_per_s };

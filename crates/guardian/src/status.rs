@@ -1,19 +1,33 @@
 //! What a guardian shows of itself.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::{Arc, Weak},
+};
 
 use commonware_utils::sync::Mutex;
 use harbormint_ledger::Books;
+use harbormint_ordering::Heard;
 use harbormint_protocol::{Amount, Federation, GuardianId, KeysetId, Mark};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
-use crate::Conviction;
+use crate::{Conviction, metrics::Metrics};
 
 /// A window on a running guardian.
 #[derive(Clone)]
 pub struct Monitor {
     status: Arc<Mutex<Status>>,
     convictions: Arc<Mutex<Vec<Conviction>>>,
+    instruments: Arc<Mutex<Option<Instruments>>>,
+}
+
+/// What the dashboard reads in a guardian that has started.
+#[derive(Clone)]
+pub(crate) struct Instruments {
+    pub metrics: Weak<Metrics>,
+    pub heard: watch::Receiver<Vec<Option<Heard>>>,
 }
 
 /// Where a guardian stands. This is its own word, and is not signed.
@@ -90,7 +104,11 @@ impl Monitor {
             unpaid: 0,
             convicted: Vec::new(),
         };
-        Self { status: Arc::new(Mutex::new(status)), convictions: Arc::default() }
+        Self {
+            status: Arc::new(Mutex::new(status)),
+            convictions: Arc::default(),
+            instruments: Arc::default(),
+        }
     }
 
     /// Where the guardian stands now.
@@ -109,6 +127,14 @@ impl Monitor {
 
     pub(crate) fn update(&self, update: impl FnOnce(&mut Status)) {
         update(&mut self.status.lock());
+    }
+
+    pub(crate) fn attach(&self, instruments: Instruments) {
+        *self.instruments.lock() = Some(instruments);
+    }
+
+    pub(crate) fn instruments(&self) -> Option<Instruments> {
+        self.instruments.lock().clone()
     }
 
     pub(crate) fn show_books(&self, books: &Books) {

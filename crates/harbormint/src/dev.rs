@@ -95,7 +95,8 @@ fn describe(local: &Local) {
         println!("  {:<12} {}   process {pid}", node.to_string(), local.url(node));
     }
     let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
-    println!("\nThe mint is open. Ctrl-C stops it. To become a member:\n");
+    println!("\nEach guardian's address shows its dashboard.");
+    println!("The mint is open. Ctrl-C stops it. To become a member:\n");
     println!("  harbormint wallet join {invite}\n");
 }
 

@@ -10,6 +10,7 @@ mod guardian;
 mod process;
 mod proof;
 mod reserve;
+mod status;
 mod verify_history;
 mod wallet;
 
@@ -42,6 +43,7 @@ enum Command {
     #[command(subcommand)]
     Ceremony(ceremony::Command),
     Guardian(guardian::Command),
+    Status(status::Command),
     Gateway(harbormint_gateway::Config),
     Reserve(reserve::Command),
     #[command(subcommand)]
@@ -70,6 +72,7 @@ fn run() -> Result<ExitCode> {
         Command::Wallet(command) => return Ok(command.run()),
         Command::Ceremony(command) => command.run()?,
         Command::Guardian(command) => command.run()?,
+        Command::Status(command) => return command.run(),
         Command::Gateway(config) => harbormint_gateway::serve(config)?,
         Command::Reserve(command) => command.run()?,
         Command::Proof(command) => command.run()?,

@@ -49,6 +49,8 @@ fn a_liar_is_named_through_a_gateway_and_the_proofs_hold_offline() {
     let metrics = local.get(JUDGE, "/metrics").unwrap();
     assert!(metrics.contains(r#"convictions{guardian="2",offence="bad_share"} 1"#));
     assert!(local.get(JUDGE, "/status").unwrap().contains(r#""convicted":[2]"#));
+    let status = run(&format!("status {}", local.url(JUDGE))).unwrap();
+    assert!(status.contains("guardian-2 signed for a share that its key did not make"), "{status}");
     let log = fs::read_to_string(local.layout().log(JUDGE)).unwrap();
     assert!(log.contains("a guardian has cheated guardian=2"), "{log}");
 

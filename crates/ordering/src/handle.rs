@@ -1,5 +1,7 @@
 //! What a guardian sees of ordering while it runs: a handle to call and a stream of events.
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
 use tokio::sync::{mpsc, watch};
 
@@ -11,6 +13,7 @@ pub struct Handle<C> {
     pub(crate) appends: mpsc::Sender<(Bytes, C)>,
     pub(crate) wishes: watch::Sender<Wishes>,
     pub(crate) status: watch::Receiver<Status>,
+    pub(crate) heard: watch::Receiver<Vec<Option<Heard>>>,
 }
 
 impl<C> Handle<C> {
@@ -46,6 +49,11 @@ impl<C> Handle<C> {
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.clone()
     }
+
+    /// What each guardian last reported, in roster order. It is for showing, not for deciding.
+    pub fn heard(&self) -> watch::Receiver<Vec<Option<Heard>>> {
+        self.heard.clone()
+    }
 }
 
 /// What ordering is doing.
@@ -63,6 +71,17 @@ pub struct Status {
     pub needs_jump: bool,
     /// The blocks that have not been pruned.
     pub kept: Extent,
+}
+
+/// A peer's last report. It is only that peer's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Heard {
+    /// When it came.
+    pub at: SystemTime,
+    /// The height of the peer's last committed block.
+    pub height: u64,
+    /// Whether the peer votes.
+    pub voting: bool,
 }
 
 /// The size of a run of blocks.

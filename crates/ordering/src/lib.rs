@@ -34,7 +34,7 @@ pub use batch::{Header, SignedBatch, SignedHeader};
 pub use config::{Channels, Config, Runtime, Timing, channel_quotas};
 pub use error::{AppendError, Error};
 pub use evidence::{Evidence, Verdict};
-pub use handle::{Batch, Block, Event, Events, Extent, Handle, Role, Status};
+pub use handle::{Batch, Block, Event, Events, Extent, Handle, Heard, Role, Status};
 pub use limits::{CHANNEL_COUNT, LANE_WINDOW_BYTES, MESSAGE_BYTES_MAX, PAYLOAD_BYTES_MAX};
 pub use simplex::{Vote, initialize, start, vote_domain};
 pub use validator::{Validator, Vouchers};

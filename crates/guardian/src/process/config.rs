@@ -18,6 +18,7 @@ use harbormint_transport::descriptors_max;
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
+use super::dashboard::Door;
 use crate::{Error, Monitor, Setup, limits::SESSIONS_MAX};
 
 /// A guardian's folders and addresses.
@@ -44,9 +45,13 @@ pub struct Config {
     #[arg(long, env = "HARBORMINT_LISTEN_CLIENTS", value_name = "IP:PORT")]
     pub listen_clients: Option<SocketAddr>,
 
-    /// Where to serve /ready, /status, /metrics, /proofs and /federation [default: likewise].
+    /// Where to serve the dashboard, /ready, /status, /metrics, /proofs and /federation [default: likewise].
     #[arg(long, env = "HARBORMINT_LISTEN_HTTP", value_name = "IP:PORT")]
     pub listen_http: Option<SocketAddr>,
+
+    /// A file with the dashboard's password [default: none, and only this machine may look].
+    #[arg(long, env = "HARBORMINT_DASHBOARD_PASSWORD_FILE", value_name = "FILE")]
+    pub dashboard_password_file: Option<PathBuf>,
 
     /// Where to dial each guardian, in roster order [default: as in the federation file].
     #[arg(long, env = "HARBORMINT_PEERS", value_name = "HOST:PORT,...", value_delimiter = ',')]
@@ -99,6 +104,13 @@ impl Config {
             federation: Arc::new(federation),
         };
         Ok((setup, listen_http))
+    }
+
+    pub(super) fn door(&self) -> Result<Door, Error> {
+        match &self.dashboard_password_file {
+            Some(path) => Door::locked(Zeroizing::new(read(path)?).trim_ascii_end()),
+            None => Ok(Door::ThisMachine),
+        }
     }
 }
 

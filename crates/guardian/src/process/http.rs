@@ -18,6 +18,7 @@ pub(super) async fn serve(
     address: SocketAddr,
     federation: Arc<Federation>,
     monitor: Monitor,
+    dashboard: Router,
 ) -> Result<Infallible, Error> {
     let context = Arc::new(context);
     let file = bytes::Bytes::from(serde_json::to_vec(&*federation).expect("the file is JSON"));
@@ -27,13 +28,14 @@ pub(super) async fn serve(
         .route("/proofs", get(async |State(monitor)| proofs(&monitor)))
         .route("/metrics", get(async move || context.encode()))
         .route("/federation", get(async move || ([("content-type", "application/json")], file)))
-        .with_state(monitor);
+        .with_state(monitor)
+        .merge(dashboard);
 
     let listener =
         http::listen(address).map_err(|error| Error::Listen(address, error.to_string()))?;
     let connections = HTTP_CONNECTIONS_MAX.min(descriptors_max() / 16);
     let capacity = http::Capacity { connections, bytes: HTTP_BYTES_MAX };
-    Ok(http::serve(listener, pages, capacity, drop).await)
+    Ok(http::serve(listener, pages, capacity, |caller| caller).await)
 }
 
 fn ready(monitor: &Monitor) -> (StatusCode, String) {

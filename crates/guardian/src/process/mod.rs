@@ -1,6 +1,7 @@
 //! A guardian as a process: files, real sockets, threads and the status pages.
 
 mod config;
+pub mod dashboard;
 mod http;
 
 use std::{convert::Infallible, path::Path};
@@ -42,14 +43,17 @@ impl Config {
         run: impl FnOnce(runtime::Context, Setup<HttpReserve>) -> F,
     ) -> Result<Infallible, Error> {
         let (setup, listen_http) = self.load()?;
+        let door = self.door()?;
         runner(&self.data, setup.cores.get().div_ceil(2).clamp(2, 8)).start(|context| async move {
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
+            let dashboard = dashboard::start(context.child("harbormint"), &setup, door);
             let pages = http::serve(
                 context.child("http"),
                 listen_http,
                 setup.federation.clone(),
                 setup.monitor.clone(),
+                dashboard,
             );
             select! {
                 failure = pages => failure,

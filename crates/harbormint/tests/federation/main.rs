@@ -8,6 +8,7 @@
 mod bad_input;
 mod crashes;
 mod crowds;
+mod dashboard;
 mod forgers;
 mod harness;
 mod line;

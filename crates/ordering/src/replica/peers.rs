@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use crate::{
-    Tip,
+    Heard, Tip,
     anchor::Place,
     limits::{faults, quorum},
     wire::Report,
@@ -40,6 +40,15 @@ impl Peers {
 
     pub fn reports(&self) -> impl Iterator<Item = &Report> {
         self.reports.iter().flatten().map(|(report, _)| report)
+    }
+
+    pub fn heard(&self) -> Vec<Option<Heard>> {
+        let heard = |(report, at): &(Report, SystemTime)| Heard {
+            at: *at,
+            height: report.committed_height,
+            voting: report.voting,
+        };
+        self.reports.iter().map(|last| last.as_ref().map(heard)).collect()
     }
 
     pub fn silence(&self, peer: u8, now: SystemTime) -> Option<Duration> {

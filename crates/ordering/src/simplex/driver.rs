@@ -29,7 +29,8 @@ use super::{
     witness::Witness,
 };
 use crate::{
-    Digest, Error, Evidence, LaneName, Role, Runtime, Status, Timing, Validator, Verdict, elapsed,
+    Digest, Error, Evidence, Heard, LaneName, Role, Runtime, Status, Timing, Validator, Verdict,
+    elapsed,
     handle::Wishes,
     limits::NEWS_GAP,
     metrics::Metrics,
@@ -43,6 +44,7 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
     pub timing: Timing,
     pub metrics: Arc<Metrics>,
     pub status: watch::Sender<Status>,
+    pub heard: watch::Sender<Vec<Option<Heard>>>,
     pub replica: Replica<V, S>,
 
     pub standing: Standing<E>,
@@ -329,6 +331,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             }
         }
         self.replica.update_metrics(now);
+        self.heard.send_replace(self.replica.peers().heard());
         self.metrics.leader.set(self.leader().into());
         let _ = self.metrics.leader_timeout_ms.try_set(self.timeouts.leader().as_millis());
     }

@@ -131,11 +131,13 @@ where
         needs_jump: false,
         kept: replica.kept(),
     });
+    let (hearing, heard) = watch::channel(Vec::new());
     let driver = Driver {
         federation,
         timing,
         metrics,
         status,
+        heard: hearing,
         replica,
         standing,
         permit: Some(permit),
@@ -169,5 +171,5 @@ where
     context.spawn(move |context| async move {
         fail.send_replace(driver.run(context, &mut inputs).await);
     });
-    Ok((Handle { appends, wishes, status: shown }, Events { queue, failure }))
+    Ok((Handle { appends, wishes, status: shown, heard }, Events { queue, failure }))
 }

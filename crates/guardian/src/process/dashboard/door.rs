@@ -1,0 +1,120 @@
+//! Who may see the dashboard. It shares a port with pages that anyone may see.
+
+use std::net::{IpAddr, SocketAddr};
+
+use axum::{
+    Extension,
+    extract::{Request, State},
+    http::{
+        HeaderMap, StatusCode,
+        header::{AUTHORIZATION, FORWARDED, HOST, WWW_AUTHENTICATE},
+        uri::Authority,
+    },
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use harbormint_protocol::{Digest, hash};
+
+use crate::{Error, limits::PASSWORD_CHARS_MIN};
+
+#[derive(Clone, Copy)]
+pub(crate) enum Door {
+    ThisMachine,
+    /// Anyone who knows the password with this hash, under any user name.
+    Password(Digest),
+}
+
+impl Door {
+    pub fn locked(password: &[u8]) -> Result<Self, Error> {
+        if String::from_utf8_lossy(password).chars().count() < PASSWORD_CHARS_MIN {
+            let need = format!("the dashboard's password needs {PASSWORD_CHARS_MIN} characters");
+            return Err(Error::Config(need));
+        }
+        Ok(Self::Password(digest(password)))
+    }
+
+    fn admits(self, caller: IpAddr, headers: &HeaderMap) -> bool {
+        match self {
+            Self::ThisMachine => caller.to_canonical().is_loopback() && is_meant_for_us(headers),
+            // The time that it takes to compare hashes says nothing of the password.
+            Self::Password(right) => offered(headers) == Some(right),
+        }
+    }
+}
+
+pub(super) async fn guard(
+    State(door): State<Door>,
+    Extension(caller): Extension<SocketAddr>,
+    request: Request,
+    next: Next,
+) -> Response {
+    match door {
+        _ if door.admits(caller.ip(), request.headers()) => next.run(request).await,
+        Door::ThisMachine => {
+            let why = "This dashboard has no password, so it is shown only at localhost.\n";
+            (StatusCode::FORBIDDEN, why).into_response()
+        }
+        Door::Password(_) => {
+            let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="Harbormint", charset="UTF-8""#)];
+            let why = "This dashboard needs its password.\n";
+            (StatusCode::UNAUTHORIZED, challenge, why).into_response()
+        }
+    }
+}
+
+/// A proxy on this machine calls from loopback too. So does a browser here, for any web site
+/// that points its own name at 127.0.0.1.
+fn is_meant_for_us(headers: &HeaderMap) -> bool {
+    let is_local = |host: &str| {
+        let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+        host == "localhost" || address.is_ok_and(|address| address.is_loopback())
+    };
+    let host = headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    host.is_some_and(|host| is_local(host.host()))
+        && !headers.contains_key(FORWARDED)
+        && !headers.contains_key("x-forwarded-for")
+}
+
+fn offered(headers: &HeaderMap) -> Option<Digest> {
+    let encoded = headers.get(AUTHORIZATION)?.as_bytes().strip_prefix(b"Basic ")?;
+    let pair = BASE64_STANDARD.decode(encoded).ok()?;
+    pair.splitn(2, |byte| *byte == b':').nth(1).map(digest)
+}
+
+fn digest(password: &[u8]) -> Digest {
+    hash("harbormint/1/dashboard-password", &password)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admits(door: Door, caller: &str, headers: &[(&'static str, &str)]) -> bool {
+        let parse = |(name, value): &(&str, &str)| (name.parse().unwrap(), value.parse().unwrap());
+        door.admits(caller.parse().unwrap(), &headers.iter().map(parse).collect())
+    }
+
+    #[test]
+    fn with_no_password_only_this_machine_gets_in() {
+        let door = Door::ThisMachine;
+        for (caller, host) in [("127.0.0.1", "localhost:1"), ("::ffff:127.0.0.1", "[::1]:1")] {
+            assert!(admits(door, caller, &[("host", host)]));
+            assert!(!admits(door, "192.0.2.1", &[("host", host)]));
+            assert!(!admits(door, caller, &[("host", host), ("x-forwarded-for", "192.0.2.1")]));
+            assert!(!admits(door, caller, &[("host", "localhost.example")]));
+            assert!(!admits(door, caller, &[]));
+        }
+    }
+
+    #[test]
+    fn a_password_lets_in_those_who_know_it_and_nobody_else() {
+        assert!(Door::locked(b"short").is_err());
+        let door = Door::locked(b"long:enough to be one").unwrap();
+        let basic = |pair| format!("Basic {}", BASE64_STANDARD.encode(pair));
+        let tries = |pair| admits(door, "192.0.2.1", &[("authorization", &basic(pair))]);
+        assert!(tries("me:long:enough to be one"));
+        assert!(!tries("me:long") && !tries("long:enough to be one") && !tries(""));
+        assert!(!admits(door, "127.0.0.1", &[("host", "localhost")]));
+    }
+}

@@ -1,0 +1,60 @@
+//! What a guardian shows its operator: an [`Overview`], as JSON and as a web page.
+//!
+//! It only looks. Nothing here is signed, and nothing that a guardian decides depends on it.
+
+mod door;
+mod overview;
+mod recorder;
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS},
+    middleware::{from_fn_with_state, map_response},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use commonware_runtime::{Spawner, Supervisor, tokio::Context};
+use harbormint_reserve::HttpReserve;
+
+pub(super) use door::Door;
+pub use overview::{Backing, Charge, Health, Overview, Peer, PeerState, Sample};
+use recorder::Recorder;
+
+use crate::Setup;
+
+/// Where the [`Overview`] is served.
+pub const OVERVIEW_PATH: &str = "/dashboard.json";
+
+/// Other organizations choose the names on the page. Should one ever become markup, it cannot run.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+    connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+/// Starts recording, and returns the pages. They need the caller's address as an extension.
+pub(super) fn start(context: Context, setup: &Setup<HttpReserve>, door: Door) -> Router {
+    let recorder = Arc::new(Recorder::new(context.child("health"), setup));
+    let (sampler, asker, reserve) = (recorder.clone(), recorder.clone(), setup.reserve.clone());
+    context.child("traffic").spawn(|_| async move { sampler.follow_traffic().await });
+    context.child("reserve").spawn(|_| async move { asker.follow_reserve(reserve).await });
+
+    let file = |kind: &'static str, text: &'static str| {
+        get(async move || ([(CONTENT_TYPE, format!("{kind}; charset=utf-8"))], text))
+    };
+    Router::new()
+        .route("/", file("text/html", include_str!("page.html")))
+        .route("/dashboard.css", file("text/css", include_str!("page.css")))
+        .route("/dashboard.js", file("text/javascript", include_str!("page.js")))
+        .route(OVERVIEW_PATH, get(async move || Json(recorder.overview())))
+        .route_layer(from_fn_with_state(door, door::guard))
+        .route_layer(map_response(confine))
+}
+
+async fn confine(response: Response) -> impl IntoResponse {
+    let headers = [
+        (CONTENT_SECURITY_POLICY, POLICY),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (CACHE_CONTROL, "no-store"),
+    ];
+    (headers, response)
+}

@@ -1,0 +1,168 @@
+//! All that the page and `harbormint status` show. It is judged here, so that the two agree.
+
+use std::time::SystemTime;
+
+use harbormint_ordering::Heard;
+use harbormint_protocol::{Digest, GuardianId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Phase, Status,
+    limits::{PEER_LAG_BLOCKS_MAX, PEER_SILENCE_MAX},
+};
+
+/// The federation as one guardian sees it. Others chose the names: never take them for markup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    /// The mint's name.
+    pub mint: String,
+    /// Of the federation file.
+    pub fingerprint: Digest,
+    /// The program's version.
+    pub version: String,
+    /// Whose view this is.
+    pub me: GuardianId,
+    /// How many guardians make a quorum.
+    pub quorum: usize,
+    /// The worst that there is to say,
+    pub health: Health,
+    /// and the same in a sentence.
+    pub headline: String,
+    /// This guardian's ledger.
+    pub status: Status,
+    /// The whole roster.
+    pub guardians: Vec<Peer>,
+    /// What the reserve last said, unless it does not answer.
+    pub backing: Option<Backing>,
+    /// The proofs at `/proofs`.
+    pub charges: Vec<Charge>,
+    /// One for each second, oldest first.
+    pub history: Vec<Sample>,
+}
+
+/// How soon an operator should look.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// There is no need.
+    Well,
+    /// This guardian serves, but something wants attention.
+    Degraded,
+    /// It does not serve, or the notes are not backed.
+    Failing,
+}
+
+/// One guardian of the roster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Peer {
+    /// The organization that runs it.
+    pub name: String,
+    /// How it is doing, by its own word.
+    pub state: PeerState,
+    /// How far it is behind, unless it is down.
+    pub lag_blocks: Option<u64>,
+    /// Since its last report, if one has come since we started.
+    pub silent_ms: Option<u64>,
+}
+
+/// How a guardian is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerState {
+    /// It votes, and keeps up.
+    Up,
+    /// It votes, but is behind.
+    Lagging,
+    /// It runs, but does not vote yet.
+    Recovering,
+    /// It is silent.
+    Down,
+}
+
+/// The mint's account at the reserve.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Backing {
+    /// What the account holds.
+    pub balance: u64,
+    /// How much less that is than the notes are worth. Only current books can tell.
+    pub shortfall: Option<u128>,
+}
+
+/// What a proof shows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Charge {
+    /// Who cheated.
+    pub guardian: GuardianId,
+    /// See [`Misconduct::offence`](crate::Misconduct::offence).
+    pub offence: String,
+    /// See [`Misconduct::deed`](crate::Misconduct::deed).
+    pub deed: String,
+}
+
+/// One second of traffic.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    /// Requests that the ledger accepted or refused, from all guardians' lanes.
+    pub decided_per_s: u64,
+    /// Requests that this guardian was too busy to take.
+    pub turned_away_per_s: u64,
+    /// From a batch being known here as valid to its being final, if any batch was.
+    pub order_mean_ms: Option<u64>,
+    /// The longest such wait.
+    pub order_longest_ms: Option<u64>,
+}
+
+impl PeerState {
+    /// Whether it counts towards a quorum.
+    pub fn votes(self) -> bool {
+        matches!(self, Self::Up | Self::Lagging)
+    }
+}
+
+impl Peer {
+    /// `front` is a height that an honest guardian has reached.
+    pub(super) fn new(name: &str, heard: Option<Heard>, front: u64, now: SystemTime) -> Self {
+        let silence = heard.map(|heard| now.duration_since(heard.at).unwrap_or_default());
+        let recent = heard.filter(|_| silence <= Some(PEER_SILENCE_MAX));
+        let lag_blocks = recent.map(|heard| front.saturating_sub(heard.height));
+        let state = match recent {
+            None => PeerState::Down,
+            Some(Heard { voting: false, .. }) => PeerState::Recovering,
+            Some(_) if lag_blocks > Some(PEER_LAG_BLOCKS_MAX) => PeerState::Lagging,
+            Some(_) => PeerState::Up,
+        };
+        let silent_ms = silence.map(|silence| silence.as_millis() as u64);
+        Self { name: name.into(), state, lag_blocks, silent_ms }
+    }
+}
+
+/// The gravest thing first.
+pub(super) fn judge(
+    status: &Status,
+    guardians: &[Peer],
+    quorum: usize,
+    backing: Option<Backing>,
+) -> (Health, String) {
+    let n = guardians.len();
+    let voting = guardians.iter().filter(|peer| peer.state.votes()).count();
+    let shortfall = backing.and_then(|backing| backing.shortfall).unwrap_or(0);
+    if shortfall > 0 {
+        (Health::Failing, format!("The reserve holds {shortfall} less than the notes are worth."))
+    } else if status.phase != Phase::Live {
+        (Health::Failing, format!("This guardian is {}.", status.phase))
+    } else if voting < quorum {
+        let count = format!("{voting} of {n} guardians vote, and it takes {quorum}");
+        (Health::Failing, format!("No quorum is in reach: {count}."))
+    } else if !status.convicted.is_empty() {
+        (Health::Degraded, "The mint is open, but there is proof of cheating.".into())
+    } else if voting < n {
+        let count = format!("{voting} of {n} guardians. It takes {quorum}");
+        (Health::Degraded, format!("The mint is open with {count}."))
+    } else if guardians.iter().any(|peer| peer.state == PeerState::Lagging) {
+        (Health::Degraded, "The mint is open, but not every guardian keeps up.".into())
+    } else if backing.is_none() {
+        (Health::Degraded, "The reserve does not answer: deposits and payouts wait.".into())
+    } else {
+        (Health::Well, format!("The mint is open, and all {n} guardians are up."))
+    }
+}

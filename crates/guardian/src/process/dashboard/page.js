@@ -1,0 +1,140 @@
+// Draws the overview. Text reaches the page only as text nodes, never as markup.
+
+const REFRESH_MS = 1000;
+const TIMEOUT_MS = 5000;
+const RECENT_SAMPLES = 10;
+const CHART_SPANS_S = [120, 240, 600];
+
+const byId = (id) => document.getElementById(id);
+const digits = (value) => value?.toLocaleString("en") ?? "–";
+
+function write(id, text) {
+  // Writing the same again would undo a selection, and have a screen reader repeat it.
+  if (byId(id).textContent !== text) byId(id).textContent = text;
+}
+
+function fill(node, attributes, children) {
+  Object.entries(attributes).forEach(([name, value]) => node.setAttribute(name, value));
+  node.append(...children);
+  return node;
+}
+const html = (tag, attributes, ...children) => fill(document.createElement(tag), attributes, children);
+const svg = (tag, attributes, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+const named = (name) => html("span", { class: "name", title: name }, name);
+
+function ago(ms) {
+  if (ms === null) return "not yet";
+  if (ms < 2000) return "just now";
+  const [size, unit] = ms < 120e3 ? [1e3, "s"] : ms < 7200e3 ? [60e3, "min"] : [3600e3, "h"];
+  return `${Math.floor(ms / size)} ${unit} ago`;
+}
+
+function showHealth(health, headline, catchingUp) {
+  byId("health").dataset.health = health;
+  write("headline", headline);
+  const bar = byId("catch-up");
+  bar.hidden = !catchingUp?.total_bytes;
+  if (!bar.hidden) bar.value = catchingUp.done_bytes / catchingUp.total_bytes;
+}
+
+function showGuardians({ guardians, me, status }) {
+  const row = ({ name, state, lag_blocks, silent_ms }, number) => {
+    const convicted = status.convicted.includes(number);
+    const tags = [html("span", { class: "tag" }, state)];
+    if (convicted) tags.push(html("span", { class: "tag convicted" }, "convicted"));
+    if (number === status.leader && state !== "down") tags.push(html("span", { class: "tag role" }, "leads"));
+    const cells = [[number], [named(name)], tags, [digits(lag_blocks)], [number === me ? "this one" : ago(silent_ms)]];
+    const marks = { "data-guardian": number, "data-state": state, "data-convicted": convicted };
+    return html("tr", marks, ...cells.map((cell) => html("td", {}, ...cell)));
+  };
+  byId("guardians").replaceChildren(...guardians.map(row));
+}
+
+function showCharges({ charges, guardians }) {
+  const item = ({ guardian, offence, deed }) =>
+    html("li", { "data-guardian": guardian, "data-offence": offence },
+      named(guardians[guardian].name), ` (no. ${guardian}) ${deed}.`);
+  byId("cheats").hidden = charges.length === 0;
+  byId("charges").replaceChildren(...charges.map(item));
+}
+
+function showBacking({ backing, status }) {
+  const [backed, verdict] =
+    backing === null ? ["unknown", "The reserve does not answer"]
+    : backing.shortfall === null ? ["unknown", "Cannot tell yet"]
+    : backing.shortfall > 0 ? ["no", `Short by ${digits(backing.shortfall)}`]
+    : ["yes", "Fully backed"];
+  byId("backing").dataset.backed = backed;
+  write("verdict", verdict);
+  write("outstanding", digits(Object.values(status.outstanding).reduce((sum, it) => sum + BigInt(it), 0n)));
+  write("balance", digits(backing?.balance));
+  for (const id of ["deposited", "redeemed", "unpaid"]) write(id, digits(status[id]));
+}
+
+/** Each series has a value or null for each second up to now. */
+function drawChart(id, first, second) {
+  const [width, left, top, bottom] = [byId(id).clientWidth, 48, 10, 128];
+  const span = CHART_SPANS_S.find((span) => span >= first.length) ?? first.length;
+  const greatest = Math.max(10, ...first, ...second);
+  const ceiling = [1, 2, 4, 6, 8, 10].map((it) => it * 10 ** Math.floor(Math.log10(greatest))).find((it) => it >= greatest);
+  const x = (age) => width - 2 - (age / span) * (width - 2 - left);
+  const y = (value) => bottom - (value / ceiling) * (bottom - top);
+
+  const grid = [0, ceiling / 2, ceiling].flatMap((value) => [
+    svg("line", { x1: left, x2: width, y1: y(value), y2: y(value) }),
+    svg("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, digits(value)),
+  ]);
+  const times = [[span, "start"], [span / 2, "middle"], [0, "end"]].map(([age, anchor]) =>
+    svg("text", { x: x(age), y: bottom + 16, "text-anchor": anchor }, age ? `${age / 60} min ago` : "now"));
+  const line = (values, kind) => {
+    const step = (value, i) =>
+      value === null ? "" : `${(values[i - 1] ?? null) === null ? "M" : "L"}${x(values.length - 1 - i)} ${y(value)}h0`;
+    return svg("path", { class: kind, d: values.map(step).join("") });
+  };
+  byId(id).replaceChildren(svg("svg", {}, ...grid, ...times, line(second, "second"), line(first, "first")));
+}
+
+function showTraffic({ history }) {
+  const series = (name) => history.map((sample) => sample[name]);
+  const lately = (name) => {
+    const values = series(name).slice(-RECENT_SAMPLES).filter((value) => value !== null);
+    return digits(values.length ? Math.round(values.reduce((a, b) => a + b) / values.length) : null);
+  };
+  write("rate", lately("decided_per_s"));
+  write("latency", lately("order_mean_ms"));
+  drawChart("rate-chart", series("decided_per_s"), series("turned_away_per_s"));
+  drawChart("latency-chart", series("order_mean_ms"), series("order_longest_ms"));
+}
+
+function show(overview) {
+  const { mint, guardians, me, status, version } = overview;
+  document.title = `${guardians[me].name} · ${mint}`;
+  write("mint", mint);
+  write("me", guardians[me].name);
+  write("fingerprint", overview.fingerprint);
+  write("ledger", `Position ${digits(status.mark.position)} · block ${digits(status.height)} · ` +
+    `epoch ${digits(status.epoch)}, certified up to ${digits(status.certified_epoch)} · Harbormint ${version}`);
+  showHealth(overview.health, overview.headline, status.phase.catching_up);
+  [showGuardians, showCharges, showBacking, showTraffic].forEach((part) => part(overview));
+}
+
+/** Amounts can be too large for a JavaScript number. */
+const exactly = (_, value, context) =>
+  typeof value === "number" && !Number.isSafeInteger(value) ? BigInt(context?.source ?? value) : value;
+
+async function fetchOverview() {
+  // Not a relative address: fetch refuses one if the page's own holds the password.
+  const url = new URL("dashboard.json", location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  return JSON.parse(await response.text(), exactly);
+}
+
+async function refresh() {
+  const overview = await fetchOverview().catch(() => null);
+  setTimeout(refresh, REFRESH_MS);
+  if (overview) show(overview);
+  else showHealth("unreachable", "This guardian does not answer. What is below is out of date.");
+}
+
+refresh();

@@ -1,0 +1,151 @@
+//! `harbormint status`: the dashboard, in a terminal.
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    process::ExitCode,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use clap::Args;
+use harbormint_guardian::dashboard::{
+    Backing, Charge, Health, OVERVIEW_PATH, Overview, PeerState, Sample,
+};
+use harbormint_protocol::GuardianId;
+
+use crate::files;
+
+/// Show how a guardian and its peers are doing. It exits with 1 if the guardian does not serve.
+#[derive(Args)]
+pub struct Command {
+    /// The guardian's HTTP address.
+    #[arg(default_value = "http://localhost:7402")]
+    url: String,
+
+    /// A file with the dashboard's password, if it has one.
+    #[arg(long, env = "HARBORMINT_DASHBOARD_PASSWORD_FILE", value_name = "FILE")]
+    password_file: Option<PathBuf>,
+
+    /// Print JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+const CHART_SAMPLES: usize = 40;
+const NAME_CHARS_MAX: usize = 32;
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        let overview = self.fetch().with_context(|| format!("cannot ask {}", self.url))?;
+        let mut out = io::stdout().lock();
+        if self.json {
+            writeln!(out, "{}", serde_json::to_string(&overview)?)?;
+        } else {
+            describe(&overview).iter().try_for_each(|line| writeln!(out, "{}", harmless(line)))?;
+        }
+        Ok(if overview.health == Health::Failing { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    }
+
+    fn fetch(&self) -> Result<Overview> {
+        let mut request = ureq::get(format!("{}{OVERVIEW_PATH}", self.url.trim_end_matches('/')));
+        if let Some(path) = &self.password_file {
+            let pair = [b":", files::read(path)?.trim_ascii_end()].concat();
+            let credentials = format!("Basic {}", BASE64_STANDARD.encode(pair));
+            request = request.header("authorization", credentials);
+        }
+        match request.config().proxy(None).timeout_global(Some(TIMEOUT)).build().call() {
+            Err(ureq::Error::StatusCode(401)) => bail!("give its password with --password-file"),
+            Err(ureq::Error::StatusCode(403)) => bail!("it has no password, so ask at localhost"),
+            response => Ok(serde_json::from_slice(&response?.body_mut().read_to_vec()?)?),
+        }
+    }
+}
+
+fn describe(overview: &Overview) -> Vec<String> {
+    let Overview { mint, me, status, history, .. } = overview;
+    let mut lines = vec![
+        format!("{}, as seen by {}", short(mint), name(overview, *me)),
+        overview.headline.clone(),
+        String::new(),
+    ];
+    lines.extend(roster(overview));
+    for Charge { guardian, deed, .. } in &overview.charges {
+        lines.push(format!("  proof: {} {deed}.", name(overview, *guardian)));
+    }
+
+    let outstanding: u128 = status.outstanding.values().map(|amount| u128::from(amount.0)).sum();
+    let recent = &history[history.len().saturating_sub(CHART_SAMPLES)..];
+    let chart = |unit, value| chart(recent, unit, value);
+    let facts = [
+        ("notes", format!("{outstanding} outstanding, {} payouts under way", status.unpaid)),
+        ("reserve", reserve(overview.backing)),
+        ("requests", chart("a second", |sample| Some(sample.decided_per_s))),
+        ("turned away", chart("a second", |sample| Some(sample.turned_away_per_s))),
+        ("time to order", chart("ms", |sample| sample.order_mean_ms)),
+        ("ledger", format!("position {}, block {}", status.mark.position, status.height)),
+        ("epoch", format!("{}, certified up to {}", status.epoch, status.certified_epoch)),
+        ("fingerprint", overview.fingerprint.to_string()),
+        ("version", overview.version.clone()),
+    ];
+    lines.push(String::new());
+    lines.extend(facts.map(|(label, fact)| format!("  {label:<14} {fact}")));
+    lines
+}
+
+/// The name comes last, so that it cannot pass for another column.
+fn roster(Overview { guardians, status, .. }: &Overview) -> impl Iterator<Item = String> {
+    (0..=u8::MAX).map(GuardianId).zip(guardians).map(|(id, peer)| {
+        let state = match peer.state {
+            PeerState::Up => "up",
+            PeerState::Lagging => "lagging",
+            PeerState::Recovering => "recovering",
+            PeerState::Down => "down",
+        };
+        let lag = match (peer.lag_blocks, peer.silent_ms) {
+            (Some(blocks), _) => format!("{blocks} blocks behind"),
+            (None, Some(ms)) => format!("silent for {} s", ms / 1000),
+            (None, None) => "not heard yet".into(),
+        };
+        let leads = if status.leader == Some(id) && peer.state.votes() { "leads" } else { "" };
+        let mark = if status.convicted.contains(&id) { "CONVICTED" } else { leads };
+        format!("  {id:>2}  {state:<10}  {lag:<20}  {mark:<9}  {}", short(&peer.name))
+    })
+}
+
+fn reserve(backing: Option<Backing>) -> String {
+    let Some(Backing { balance, shortfall }) = backing else { return "does not answer".into() };
+    match shortfall {
+        None => format!("holds {balance}"),
+        Some(0) => format!("holds {balance}: fully backed"),
+        Some(shortfall) => format!("holds {balance}: short by {shortfall}"),
+    }
+}
+
+/// A bar for each second, and their mean.
+fn chart(samples: &[Sample], unit: &str, value: fn(&Sample) -> Option<u64>) -> String {
+    const BARS: [char; 8] = ['▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
+    let values = || samples.iter().map(|sample| value(sample).map(u128::from));
+    let Some(greatest) = values().flatten().max() else { return "nothing lately".into() };
+    let bar = |value: u128| BARS[(value * 7).div_ceil(greatest.max(1)) as usize];
+    let bars: String = values().map(|value| value.map_or(' ', bar)).collect();
+    let mean = values().flatten().sum::<u128>() / values().flatten().count() as u128;
+    format!("{bars}  mean {mean}, up to {greatest} {unit}")
+}
+
+fn name(overview: &Overview, id: GuardianId) -> String {
+    overview.guardians.get(id.index()).map_or_else(|| id.to_string(), |peer| short(&peer.name))
+}
+
+fn short(name: &str) -> String {
+    name.chars().take(NAME_CHARS_MAX).collect()
+}
+
+/// Others chose the names, and must not get to move the cursor or turn a line round.
+fn harmless(line: &str) -> String {
+    let steers =
+        |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    line.replace(steers, "\u{fffd}")
+}

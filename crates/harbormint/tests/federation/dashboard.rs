@@ -1,0 +1,94 @@
+//! What a guardian shows its operator, read through `harbormint status`.
+
+use std::{
+    fs,
+    path::Path,
+    process::Command,
+    thread,
+    time::{Duration, Instant},
+};
+
+use harbormint_guardian::dashboard::{OVERVIEW_PATH, Overview};
+use harbormint_testkit::local::{Layout, Local, Node, Ports};
+
+use crate::harness::{Folder, PATIENCE, PROGRAM, guardian, with_federation};
+
+#[test]
+fn status_shows_traffic_a_robbed_reserve_a_dead_guardian_and_a_lost_quorum() {
+    with_federation(4, async |local, member| {
+        member.reissue(&member.deposit(&[0, 5]).await).await;
+        let well = until_shown(local, &[], "holds 33: fully backed");
+        assert!(well.contains("33 outstanding"), "{well}");
+        let overview = local.get(guardian(0), OVERVIEW_PATH).unwrap();
+        let Overview { history, .. } = serde_json::from_str(&overview).unwrap();
+        assert!(history.iter().any(|sample| sample.order_mean_ms.is_some()));
+        until_shown(local, &[], "all 4 guardians are up");
+        assert!(status(local, &[]).0);
+
+        local.kill(guardian(3)).unwrap();
+        let degraded = until_shown(local, &[], " 3  down");
+        assert!(degraded.contains("silent for"), "{degraded}");
+        until_shown(local, &[], "open with 3 of 4 guardians");
+
+        // The reserve comes back with its key and none of its money.
+        local.kill(Node::Reserve).unwrap();
+        until_shown(local, &[], "does not answer");
+        let folder = local.layout().data(Node::Reserve);
+        let identity = harbormint_reserve::identity(&folder).unwrap();
+        fs::remove_dir_all(&folder).unwrap();
+        harbormint_reserve::save_identity(&folder, &identity).unwrap();
+        local.start(Node::Reserve).unwrap();
+        until_shown(local, &[], "short by 33");
+        assert!(local.get(guardian(0), "/metrics").unwrap().contains("health_shortfall 33"));
+
+        local.kill(guardian(2)).unwrap();
+        until_shown(local, &[], "No quorum is in reach: 2 of 4");
+        assert!(!status(local, &[]).0);
+    });
+}
+
+#[test]
+fn a_password_guards_only_the_dashboard_and_names_cannot_steer_a_terminal() {
+    let folder = Folder::new();
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |charter| {
+        charter.guardians[1].name = "evil\x1b[2J\n\u{202e}".into();
+    })
+    .unwrap();
+    let [right, wrong] = ["right", "wrong"].map(|name| {
+        let path = folder.path().join(name);
+        fs::write(&path, format!("the {name} one, and long\n")).unwrap();
+        path.to_str().unwrap().to_owned()
+    });
+    let option = ["--dashboard-password-file", &right];
+    local.command_line(guardian(0)).extend(option.map(Into::into));
+    local.start(guardian(0)).unwrap();
+
+    let shown = until_shown(&local, &["--password-file", &right], "not heard yet");
+    assert!(shown.contains("evil\u{fffd}[2J\u{fffd}\u{fffd}\n"), "{shown}");
+    assert!(status(&local, &[]).1.contains("give its password"));
+    assert!(status(&local, &["--password-file", &wrong]).1.contains("give its password"));
+    assert!(local.get(guardian(0), "/").is_err());
+    for page in ["/status", "/metrics", "/proofs", "/federation"] {
+        local.get(guardian(0), page).unwrap();
+    }
+}
+
+/// Whether `harbormint status` succeeds for guardian 0, and all that it prints.
+fn status(local: &Local, options: &[&str]) -> (bool, String) {
+    let mut command = Command::new(PROGRAM);
+    let output = command.arg("status").arg(local.url(guardian(0))).args(options).output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+fn until_shown(local: &Local, options: &[&str], words: &str) -> String {
+    let began = Instant::now();
+    loop {
+        let (_, shown) = status(local, options);
+        if shown.contains(words) {
+            return shown;
+        }
+        assert!(began.elapsed() < PATIENCE, "no `{words}` in\n{shown}");
+        thread::sleep(Duration::from_millis(100));
+    }
+}
