@@ -10,6 +10,7 @@ use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
     decode, encode,
 };
+use harbormint_transport::tls;
 use reqwest::{Client, RequestBuilder, redirect};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
@@ -42,10 +43,10 @@ pub struct Response {
 }
 
 impl Gateway {
-    /// Uses HTTP/1.1, with a connection for each call under way. `url` is like `http://host:port`.
+    /// Uses HTTP/1.1, with a connection for each call under way. `url` is like `https://host:port`.
     pub fn new(url: &str) -> Result<Self, Error> {
-        let pool = Client::builder()
-            .no_proxy()
+        let pool = tls::client_for([url])
+            .http1_only()
             .redirect(redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(POOL_TIMEOUT)
@@ -54,7 +55,7 @@ impl Gateway {
         Ok(Self(Way::Http1 { pool, url: url.trim_end_matches('/').into() }))
     }
 
-    /// Uses HTTP/2, with one connection for up to 1,024 calls under way.
+    /// Uses HTTP/2 without TLS, with one connection for up to 1,024 calls under way.
     pub fn multiplexed(url: &str) -> Result<Self, Error> {
         let line = Line::new(url.trim_end_matches('/')).map_err(unreachable)?;
         Ok(Self(Way::Http2(Arc::new(line))))

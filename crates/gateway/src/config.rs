@@ -1,9 +1,19 @@
 //! A gateway's settings, from flags, the environment or a file.
 
-use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, str::FromStr};
+use std::{
+    net::SocketAddr,
+    num::{NonZeroU32, NonZeroUsize},
+    path::PathBuf,
+    str::FromStr,
+};
 
 use harbormint_protocol::GuardianId;
 use serde::{Deserialize, Serialize};
+
+use crate::{
+    RateLimit,
+    limits::{RATE_BURST_CALLS, RATE_CALLS_PER_S},
+};
 
 /// Serve the members' HTTP API.
 #[derive(Clone, Debug, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
@@ -26,6 +36,36 @@ pub struct Config {
     #[arg(long, env = "HARBORMINT_GATEWAY_THREADS")]
     #[serde(default)]
     pub threads: Option<NonZeroUsize>,
+
+    /// Calls a second from one IPv4 address or IPv6 /64. Behind a proxy use 0, for no limit.
+    #[arg(long, env = "HARBORMINT_GATEWAY_RATE_LIMIT", value_name = "CALLS", default_value_t = RATE_CALLS_PER_S)]
+    #[serde(default = "default_rate_limit")]
+    pub rate_limit: u32,
+
+    /// Calls that such a client may make at once, after a rest.
+    #[arg(long, env = "HARBORMINT_GATEWAY_RATE_BURST", value_name = "CALLS", default_value_t = RATE_BURST_CALLS)]
+    #[serde(default = "default_rate_burst")]
+    pub rate_burst: NonZeroU32,
+
+    /// Serve HTTPS only, with this certificate chain in PEM. It is read once, at the start.
+    #[arg(
+        long,
+        env = "HARBORMINT_GATEWAY_TLS_CERTIFICATE",
+        value_name = "FILE",
+        requires = "tls_key"
+    )]
+    #[serde(default)]
+    pub tls_certificate: Option<PathBuf>,
+
+    /// The certificate's private key, in PEM.
+    #[arg(
+        long,
+        env = "HARBORMINT_GATEWAY_TLS_KEY",
+        value_name = "FILE",
+        requires = "tls_certificate"
+    )]
+    #[serde(default)]
+    pub tls_key: Option<PathBuf>,
 }
 
 /// Where one guardian is reached.
@@ -41,7 +81,21 @@ pub struct GuardianAddress {
 impl Config {
     /// The default for everything else.
     pub fn new(federation: PathBuf, listen: SocketAddr) -> Self {
-        Self { federation, listen, guardians: Vec::new(), threads: None }
+        Self {
+            federation,
+            listen,
+            guardians: Vec::new(),
+            threads: None,
+            rate_limit: RATE_CALLS_PER_S,
+            rate_burst: RATE_BURST_CALLS,
+            tls_certificate: None,
+            tls_key: None,
+        }
+    }
+
+    pub(crate) fn rate(&self) -> Option<RateLimit> {
+        let calls_per_s = NonZeroU32::new(self.rate_limit)?;
+        Some(RateLimit { calls_per_s, burst_calls: self.rate_burst })
     }
 }
 
@@ -53,4 +107,12 @@ impl FromStr for GuardianAddress {
         let (number, address) = parts.ok_or("expected NUMBER=HOST:PORT")?;
         Ok(Self { guardian: GuardianId(number), address: address.into() })
     }
+}
+
+fn default_rate_limit() -> u32 {
+    RATE_CALLS_PER_S
+}
+
+fn default_rate_burst() -> NonZeroU32 {
+    RATE_BURST_CALLS
 }

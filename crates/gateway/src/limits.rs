@@ -1,6 +1,6 @@
 //! Every timeout and bound of the gateway and its client.
 
-use std::time::Duration;
+use std::{num::NonZeroU32, time::Duration};
 
 /// Members' connections that may be open at once, if the system allows as many.
 pub const CONNECTIONS_MAX: usize = 32_768;
@@ -25,6 +25,21 @@ pub const HOLD: Duration = Duration::from_secs(1);
 
 /// The hint given when the gateway itself is full.
 pub const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// What one address may ask in the long run, unless the operator says otherwise,
+pub const RATE_CALLS_PER_S: u32 = 10;
+
+/// and at once. It is room for restoring a wallet with a thousand past requests.
+pub const RATE_BURST_CALLS: NonZeroU32 = NonZeroU32::new(2_400).expect("it is not zero");
+
+/// A body counts as one call for each so many bytes. A usual request has half as many.
+pub const RATE_CALL_BYTES: usize = 4 << 10;
+
+/// An IPv6 /48 may ask as much as this many addresses.
+pub const RATE_SITE_SHARES: u64 = 16;
+
+/// Allowances that are kept, of 8 bytes each.
+pub const RATE_SLOTS: usize = 1 << 20;
 
 /// How long a client waits for a connection,
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);

@@ -17,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::{
     Metrics,
-    telemetry::metrics::{CounterFamily, EncodeLabelSet, Histogram, MetricsExt},
+    telemetry::metrics::{Counter, CounterFamily, EncodeLabelSet, Histogram, MetricsExt},
 };
 use futures::StreamExt;
 use harbormint_client::{Attempt, Error, Mint, Quorum, Route};
@@ -31,6 +31,7 @@ use tower_http::cors::CorsLayer;
 use crate::{
     Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER,
     limits::{self, BODY_TIMEOUT},
+    rate::Limiter,
     screen::{Screen, Visitor},
 };
 
@@ -40,6 +41,8 @@ const LATENCY_BUCKETS_S: [f64; 12] =
 struct Desk {
     quorum: Quorum,
     screen: Screen,
+    limiter: Option<Limiter>,
+    rate_limited: Counter,
     calls: CounterFamily<Call>,
     submit_seconds: Histogram,
 }
@@ -50,11 +53,18 @@ struct Call {
     code: u16,
 }
 
-pub fn router(registry: impl Metrics, quorum: Quorum, screen: Screen) -> io::Result<Router> {
+pub fn router(
+    registry: impl Metrics,
+    quorum: Quorum,
+    screen: Screen,
+    limiter: Option<Limiter>,
+) -> io::Result<Router> {
     let federation = Bytes::from(serde_json::to_vec_pretty(quorum.federation().as_ref())?);
     let desk = Desk {
         quorum,
         screen,
+        limiter,
+        rate_limited: registry.counter("rate_limited", "Calls over their address's limit"),
         calls: registry.family("calls", "Members' calls, by path and by error code or 0"),
         submit_seconds: registry.histogram(
             "submit_seconds",
@@ -114,6 +124,7 @@ impl Desk {
             if endpoint == Endpoint::Accuse { FRAME_BYTES_MAX } else { REQUEST_BYTES_MAX };
         // Also of a call that is turned away, so that its connection can carry the next.
         let body = read(request.into_body(), bytes_max).await?;
+        self.charge(visitor, body.len())?;
         match endpoint {
             Endpoint::Submit => {
                 quorum.admit(attempt)?;
@@ -135,6 +146,14 @@ impl Desk {
             Endpoint::AttestDeposit => encoded(quorum.attest_deposit(parse(body)?).await),
             Endpoint::Accuse => encoded(quorum.accuse(parse(body)?).await),
         }
+    }
+
+    fn charge(&self, visitor: &Visitor, bytes: usize) -> Result<(), Error> {
+        let Some(limiter) = &self.limiter else { return Ok(()) };
+        limiter.charge(visitor.address, bytes, Instant::now()).map_err(|wait| {
+            self.rate_limited.inc();
+            Error::Busy { retry_after: wait.max(limits::RETRY_AFTER) }
+        })
     }
 }
 

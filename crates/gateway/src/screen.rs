@@ -30,7 +30,7 @@ pub struct Screen {
 /// One member's connection.
 #[derive(Clone)]
 pub struct Visitor {
-    address: IpAddr,
+    pub address: IpAddr,
     turn: Arc<Semaphore>,
 }
 

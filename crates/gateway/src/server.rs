@@ -4,13 +4,17 @@ use std::{fs, io, num::NonZeroUsize, sync::Arc, thread};
 
 use harbormint_client::{Quorum, Runtime, Tap};
 use harbormint_protocol::Federation;
-use harbormint_transport::runtime;
-use harbormint_transport::{descriptors_max, http};
-use tokio::net::TcpListener;
+use harbormint_transport::{
+    descriptors_max,
+    http::{self, Entrance},
+    runtime,
+    tls::Tls,
+};
 
 use crate::{
-    Config,
+    Config, RateLimit,
     limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, HOLD, SPARE_DESCRIPTORS},
+    rate::Limiter,
     routes,
     screen::{Screen, Visitor},
 };
@@ -23,6 +27,7 @@ pub fn serve(config: Config) -> io::Result<()> {
 /// [`serve`], showing `tap` all that passes between the gateway and the guardians.
 pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
     let federation = Arc::new(read_federation(&config)?);
+    let (tls, rate) = (read_tls(&config)?, config.rate());
     let mut client = harbormint_client::Config::new(federation.clone());
     client.tap = tap;
     client.workers = config.threads.map_or_else(thread::available_parallelism, Ok)?;
@@ -37,23 +42,25 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
         let listener = http::listen(config.listen).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
         })?;
-        serve_on(context, listener, client).await
+        serve_on(context, Entrance { listener, tls }, client, rate).await
     })?
 }
 
 /// [`serve`], for a caller that has commonware's Tokio runtime and a socket already.
 pub async fn serve_on(
     context: impl Runtime,
-    listener: TcpListener,
+    entrance: Entrance,
     mut client: harbormint_client::Config,
+    rate: Option<RateLimit>,
 ) -> io::Result<()> {
     client.hold = HOLD;
-    tracing::info!(address = %listener.local_addr()?, "gateway listening");
+    let (address, tls) = (entrance.listener.local_addr()?, entrance.tls.is_some());
+    tracing::info!(%address, tls, "gateway listening");
     let screen = Screen::new(client.federation.clone(), client.workers);
     let quorum = Quorum::start(context.child("quorum"), client);
     let capacity = http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX };
-    let router = routes::router(context, quorum, screen)?;
-    match http::serve(listener, router, capacity, Visitor::new).await {}
+    let router = routes::router(context, quorum, screen, rate.map(Limiter::new))?;
+    match http::serve(entrance, router, capacity, Visitor::new).await {}
 }
 
 fn read_federation(config: &Config) -> io::Result<Federation> {
@@ -62,6 +69,14 @@ fn read_federation(config: &Config) -> io::Result<Federation> {
         let file = config.federation.display();
         io::Error::new(error.kind(), format!("cannot read the federation file {file}: {error}"))
     })
+}
+
+fn read_tls(config: &Config) -> io::Result<Option<Tls>> {
+    match (&config.tls_certificate, &config.tls_key) {
+        (Some(certificate), Some(key)) => Tls::read(certificate, key).map(Some),
+        (None, None) => Ok(None),
+        _ => Err(io::Error::other("TLS needs both a certificate and a key")),
+    }
 }
 
 /// Sockets and bookkeeping take nearly as much time as shares do. But idle threads are woken to look

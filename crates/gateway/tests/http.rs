@@ -40,7 +40,7 @@ fn run(test: impl AsyncFnOnce(Scene)) {
         let (fakes, config) = Fakes::start(&context).await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        context.child("gateway").spawn(|context| serve_on(context, listener, config));
+        context.child("gateway").spawn(|context| serve_on(context, listener.into(), config, None));
         let scene = Scene { fakes, address, gateway: Gateway::new(&url(address)).unwrap() };
         until(async || scene.get("/metrics").await.contains("quorum_connected 7")).await;
         timeout(Duration::from_secs(120), test(scene)).await.unwrap();

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "all of this is a test")]
 
 use std::{
+    fs,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     thread,
@@ -112,6 +113,48 @@ fn commands_that_run_at_once_and_are_killed_lose_no_money() {
     }
     alice.succeeds(&format!("redeem {}", alice.succeeds("balance")["balance"]["spendable"]));
     assert_eq!(alice.succeeds("account")["amount"], 100_000);
+}
+
+#[test]
+fn a_gateway_serves_tls_to_a_wallet_that_trusts_its_certificate() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let [(certificate, key), (stranger, _)] = ["ours", "other"].map(|name| {
+        let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        let [certificate, key] =
+            ["crt", "key"].map(|end| folder.path().join(name).with_extension(end));
+        fs::write(&certificate, made.cert.pem()).unwrap();
+        fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+        (certificate, key)
+    });
+    let gateway = Node::Gateway(1);
+    let flags = ["--tls-certificate".into(), certificate.clone(), "--tls-key".into(), key];
+    local.command_line(gateway).extend(flags.map(Into::into));
+    local.start(gateway).unwrap();
+
+    // The invite names no other place that has the federation file.
+    let url = local.url(gateway).replace("http:", "https:");
+    let invite =
+        Invite { guardians: Vec::new(), ..Invite::new(local.federation(), vec![url.clone()]) };
+    let run = |authorities: &Path, arguments: String| {
+        let mut command = Command::new(PROGRAM);
+        command.args(arguments.split(' ')).env("HARBORMINT_WALLET", folder.path().join("alice"));
+        command.env("SSL_CERT_FILE", authorities).env_remove("SSL_CERT_DIR").output().unwrap()
+    };
+    for action in [&format!("join {invite}"), "faucet 100", "deposit 100", "redeem 30"] {
+        let output = run(&certificate, format!("wallet {action} --gateway {url} --timeout 600"));
+        assert!(output.status.success(), "{action}: {output:?}");
+    }
+    assert!(!run(&stranger, format!("wallet join {invite} --timeout 1")).status.success());
+    assert!(local.get(gateway, "/federation").is_err(), "it answers without TLS");
+
+    let authority = reqwest::Certificate::from_pem(&fs::read(certificate).unwrap()).unwrap();
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([authority]).build().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let metrics = http.get(url + "/metrics").send().await.unwrap();
+        assert_eq!(metrics.version(), reqwest::Version::HTTP_2);
+        assert!(metrics.text().await.unwrap().contains("calls_total{"), "the wallet went past it");
+    });
 }
 
 #[test]

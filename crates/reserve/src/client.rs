@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Account, Amount, Deposit, Federation, Paid, Receipt, TransferId};
+use harbormint_transport::tls;
 use reqwest::{Client, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -26,8 +27,11 @@ pub struct HttpReserve {
 impl HttpReserve {
     /// Connects to nothing yet. `url` is for a reserve that is not where the federation file says.
     pub fn new(federation: &Federation, url: Option<&str>) -> Self {
-        let url = url.unwrap_or(&federation.charter().reserve.url).trim_end_matches('/').into();
-        let http = Client::builder().no_proxy().build().expect("plain HTTP needs no set-up");
+        let url: Arc<str> =
+            url.unwrap_or(&federation.charter().reserve.url).trim_end_matches('/').into();
+        // On a system that knows no authorities, each call fails and says so.
+        let http = tls::client_for([&*url]).build().or_else(|_| tls::client_for([]).build());
+        let http = http.expect("plain HTTP needs no set-up");
         Self { federation: Arc::new(federation.clone()), url, http }
     }
 

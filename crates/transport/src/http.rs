@@ -11,7 +11,7 @@ use std::{
 };
 
 use axum::{
-    Router,
+    BoxError, Router,
     body::{Body, to_bytes},
     extract::Request,
     response::Response,
@@ -29,6 +29,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
     time::sleep,
@@ -39,8 +40,9 @@ use crate::{
     Guest, Place, Room,
     limits::{
         ACCEPT_RETRY_DELAY, CALL_BYTES, CLOSING_MAX, HEAD_BYTES_MAX, HEADER_BYTES, IDLE_TIMEOUT,
-        LISTEN_BACKLOG, STREAMS_MAX, WINDOW_BYTES,
+        LISTEN_BACKLOG, STREAMS_MAX, TLS_HANDSHAKE_BYTES, WINDOW_BYTES,
     },
+    tls::Tls,
 };
 
 /// What all of a server's clients may hold between them. See [`Room`].
@@ -50,6 +52,20 @@ pub struct Capacity {
     pub connections: usize,
     /// Calls that are still arriving, and answers that have not been read.
     pub bytes: usize,
+}
+
+/// Where clients come in. A plain socket converts into one.
+pub struct Entrance {
+    /// See [`listen`].
+    pub listener: TcpListener,
+    /// If there is one, nothing is served without it.
+    pub tls: Option<Tls>,
+}
+
+impl From<TcpListener> for Entrance {
+    fn from(listener: TcpListener) -> Self {
+        Self { listener, tls: None }
+    }
 }
 
 /// Listens at `address`, with room for a crowd that comes all at once.
@@ -62,11 +78,12 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Serves `router`. Each call has as an extension what `greet` made for its connection.
 pub async fn serve<T: Clone + Send + Sync + 'static>(
-    listener: TcpListener,
+    entrance: impl Into<Entrance>,
     router: Router,
     capacity: Capacity,
     greet: impl Fn(SocketAddr) -> T,
 ) -> Infallible {
+    let Entrance { listener, tls } = entrance.into();
     let (seats, memory) = (Room::new(capacity.connections), Room::new(capacity.bytes));
     let sockets = Arc::new(Semaphore::new(capacity.connections + CLOSING_MAX));
     loop {
@@ -76,7 +93,8 @@ pub async fn serve<T: Clone + Send + Sync + 'static>(
                 let guest = Guest::default();
                 let (seat, memory) = (Mutex::new(seats.take(&guest, 1)), memory.clone());
                 let connection = Connection { guest, seat, memory, calls: Arc::default() };
-                let conversation = connection.converse(stream, router.clone(), greet(address));
+                let conversation =
+                    connection.attend(stream, tls.clone(), router.clone(), greet(address));
                 tokio::spawn(async move {
                     conversation.await;
                     drop(socket);
@@ -99,14 +117,39 @@ struct Connection {
 }
 
 impl Connection {
-    async fn converse<T: Clone + Send + Sync + 'static>(
+    async fn attend<T: Clone + Send + Sync + 'static>(
         self,
         stream: TcpStream,
+        tls: Option<Tls>,
         router: Router,
         greeting: T,
     ) {
         // Failing to set this option only makes a connection slower.
         let _ = stream.set_nodelay(true);
+        let served = async {
+            let Some(tls) = tls else { return self.converse(stream, router, greeting).await };
+            // It is large, and would take up room in every plain connection too.
+            Box::pin(async {
+                let handshake = self.memory.take(&self.guest, TLS_HANDSHAKE_BYTES);
+                let stream = tls.accept(stream).await?;
+                drop(handshake);
+                self.converse(stream, router, greeting).await
+            })
+            .await
+        };
+        tokio::select! {
+            served = served => served.unwrap_or_else(|error| debug!(%error, "a connection failed")),
+            () = self.calls.idle() => {}
+            () = self.guest.evicted() => {}
+        }
+    }
+
+    async fn converse<T: Clone + Send + Sync + 'static>(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        router: Router,
+        greeting: T,
+    ) -> Result<(), BoxError> {
         let router = TowerToHyperService::new(router);
         let service = service_fn(|mut request: Request<Incoming>| {
             self.seat.lock().renew();
@@ -124,13 +167,7 @@ impl Connection {
             .max_header_list_size(HEAD_BYTES_MAX as u32)
             .max_concurrent_streams(STREAMS_MAX)
             .initial_connection_window_size(WINDOW_BYTES);
-        tokio::select! {
-            served = http.serve_connection(TokioIo::new(stream), service) => {
-                served.unwrap_or_else(|error| debug!(%error, "a connection failed"));
-            }
-            () = self.calls.idle() => {}
-            () = self.guest.evicted() => {}
-        }
+        http.serve_connection(TokioIo::new(stream), service).await
     }
 
     /// Counts a call until its body is read. It pays as the bytes come, so announcing takes nothing.

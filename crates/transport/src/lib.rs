@@ -1,6 +1,6 @@
 //! Encrypted, authenticated connections: a client's [`session`] with one guardian, and the network
 //! among the guardians themselves, who are each other's [`peers`].
-//! The [`http`] server and the bounds on what strangers may hold ([`Room`]) are here too.
+//! The [`http`] server, its [`tls`] and the bounds on what strangers may hold ([`Room`]) are here too.
 //!
 //! It carries bytes and must not know what they mean. Except for HTTP, clock, randomness and
 //! sockets come from a commonware runtime, so the same code runs in the simulator.
@@ -17,6 +17,7 @@ mod room;
 pub mod runtime;
 pub mod session;
 mod suspects;
+pub mod tls;
 mod watchdog;
 
 pub use descriptors::descriptors_max;

@@ -85,3 +85,9 @@ pub const CALL_BYTES: usize = 4 << 10;
 
 /// What a header is taken to cost, apart from its value.
 pub const HEADER_BYTES: usize = 128;
+
+/// What a TLS handshake counts as while it lasts: the largest message that rustls will gather.
+pub const TLS_HANDSHAKE_BYTES: usize = 64 << 10;
+
+/// What TLS holds for a client that does not read.
+pub const TLS_UNSENT_BYTES_MAX: usize = 16 << 10;

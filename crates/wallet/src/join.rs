@@ -3,18 +3,18 @@
 use std::time::Duration;
 
 use harbormint_protocol::{Digest, Federation, Invite};
-use reqwest::Client;
+use harbormint_transport::tls;
 
 use crate::{Error, Miss, Party, Routes, limits::FEDERATION_BYTES_MAX};
 
 /// Fetches the file from the first place that has the right one. None of them is trusted.
 pub async fn fetch_federation(invite: &Invite, timeout: Duration) -> Result<Federation, Error> {
-    let http = Client::builder().no_proxy().build().expect("plain HTTP needs no set-up");
     let urls = Routes::new(Party::Mint, invite.urls().collect());
-    urls.ask(timeout, |url| fetch(&http, url, invite.fingerprint)).await
+    urls.ask(timeout, |url| fetch(url, invite.fingerprint)).await
 }
 
-async fn fetch(http: &Client, url: &str, fingerprint: Digest) -> Result<Federation, Miss> {
+async fn fetch(url: &str, fingerprint: Digest) -> Result<Federation, Miss> {
+    let http = tls::client_for([url]).build()?;
     let url = format!("{}/federation", url.trim_end_matches('/'));
     let mut response = http.get(url).send().await?.error_for_status()?;
     let mut file = Vec::new();

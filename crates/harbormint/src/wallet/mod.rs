@@ -270,7 +270,8 @@ impl Visit<'_> {
 
 /// A mistyped URL must not send the member to the guardians, who would see its address.
 fn gateway_url(text: &str) -> Result<String, &'static str> {
-    text.starts_with("http://").then(|| text.into()).ok_or("expected a URL like http://host:port")
+    let is_url = text.starts_with("https://") || text.starts_with("http://");
+    is_url.then(|| text.into()).ok_or("expected a URL like https://host:port")
 }
 
 fn read_token(argument: &str) -> Result<Token, Error> {

@@ -16,5 +16,6 @@ mod notes;
 mod operators;
 mod outages;
 mod races;
+mod rates;
 mod relay;
 mod theft;

@@ -269,6 +269,8 @@ impl Local {
                 "gateway",
                 "--federation" = layout.federation(),
                 "--listen" = ports.gateway(number).to_string(),
+                // Here one address stands for any number of members.
+                "--rate-limit" = "0",
             },
         }
     }

@@ -1,0 +1,53 @@
+//! TLS for HTTP, on both ends. It hides what is said. What is believed rests on signatures alone.
+
+use std::{io, path::Path, sync::Arc};
+
+use reqwest::{Client, ClientBuilder};
+use rustls::{
+    ServerConfig,
+    crypto::aws_lc_rs,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+
+use crate::limits::TLS_UNSENT_BYTES_MAX;
+
+/// A server's certificate and key.
+#[derive(Clone)]
+pub struct Tls(TlsAcceptor);
+
+/// Begins an HTTP client for `urls`.
+///
+/// If any has TLS, it trusts the system's authorities, or those in the file `SSL_CERT_FILE`.
+/// Otherwise it reads none, which saves time and works on a system that has none.
+pub fn client_for<'a>(urls: impl IntoIterator<Item = &'a str>) -> ClientBuilder {
+    let client = Client::builder().no_proxy();
+    let has_tls = |url: &str| url.get(..6).is_some_and(|s| s.eq_ignore_ascii_case("https:"));
+    if urls.into_iter().any(has_tls) { client } else { client.tls_certs_only([]) }
+}
+
+impl Tls {
+    /// Reads two PEM files. The first holds the server's certificate, and then the rest of its chain.
+    pub fn read(certificates: &Path, key: &Path) -> io::Result<Self> {
+        let unusable = |path: &Path, error: &dyn std::error::Error| {
+            io::Error::other(format!("cannot use {} for TLS: {error}", path.display()))
+        };
+        let chain = CertificateDer::pem_file_iter(certificates).and_then(Iterator::collect);
+        let chain = chain.map_err(|error| unusable(certificates, &error))?;
+        let key = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, &error))?;
+        let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(|error| unusable(certificates, &error))?;
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        // A resumed session would tell the server that two visits are by one member.
+        config.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Self(Arc::new(config).into()))
+    }
+
+    pub(crate) async fn accept(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+        self.0.accept_with(stream, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES_MAX))).await
+    }
+}
