@@ -6,6 +6,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use harbormint_ledger::Books;
 use harbormint_ordering::Heard;
@@ -20,6 +21,8 @@ use crate::{Conviction, metrics::Metrics};
 pub struct Monitor {
     status: Arc<Mutex<Status>>,
     convictions: Arc<Mutex<Vec<Conviction>>>,
+    /// The newest certified checkpoint on its disk, encoded.
+    pub(crate) certified: Arc<Mutex<Option<Bytes>>>,
     instruments: Arc<Mutex<Option<Instruments>>>,
 }
 
@@ -107,6 +110,7 @@ impl Monitor {
         Self {
             status: Arc::new(Mutex::new(status)),
             convictions: Arc::default(),
+            certified: Arc::default(),
             instruments: Arc::default(),
         }
     }

@@ -1,5 +1,6 @@
 //! The command line, and nothing else: each subcommand reads its options and calls a library.
 
+mod audit;
 mod bench;
 mod ceremony;
 mod cheat;
@@ -40,6 +41,7 @@ enum Command {
     Demo(demo::Command),
     Dev(dev::Command),
     Wallet(wallet::Command),
+    Audit(audit::Command),
     #[command(subcommand)]
     Ceremony(ceremony::Command),
     Guardian(guardian::Command),
@@ -70,6 +72,7 @@ fn run() -> Result<ExitCode> {
         Command::Demo(command) => command.run()?,
         Command::Dev(command) => command.run()?,
         Command::Wallet(command) => return Ok(command.run()),
+        Command::Audit(command) => return Ok(command.run()),
         Command::Ceremony(command) => command.run()?,
         Command::Guardian(command) => command.run()?,
         Command::Status(command) => return command.run(),

@@ -80,6 +80,9 @@ impl<E: Runtime> Shelf<E> {
     }
 
     pub fn show(&self, guardian: &Guardian<E>) {
+        // The checkpoint comes first, so that no report names a later one than is served.
+        let newest = self.kept.back().map(|newest| encode(newest).into());
+        *guardian.monitor.certified.lock() = newest;
         guardian.monitor.update(|status| status.certified_epoch = self.epoch());
         show(&guardian.metrics.certified_epoch, self.epoch());
     }

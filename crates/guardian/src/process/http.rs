@@ -18,7 +18,7 @@ pub(super) async fn serve(
     address: SocketAddr,
     federation: Arc<Federation>,
     monitor: Monitor,
-    dashboard: Router,
+    others: Router,
 ) -> Result<Infallible, Error> {
     let context = Arc::new(context);
     let file = bytes::Bytes::from(serde_json::to_vec(&*federation).expect("the file is JSON"));
@@ -29,7 +29,7 @@ pub(super) async fn serve(
         .route("/metrics", get(async move || context.encode()))
         .route("/federation", get(async move || ([("content-type", "application/json")], file)))
         .with_state(monitor)
-        .merge(dashboard);
+        .merge(others);
 
     let listener =
         http::listen(address).map_err(|error| Error::Listen(address, error.to_string()))?;

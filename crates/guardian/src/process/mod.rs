@@ -1,5 +1,6 @@
 //! A guardian as a process: files, real sockets, threads and the status pages.
 
+mod auditors;
 mod config;
 pub mod dashboard;
 mod http;
@@ -53,7 +54,7 @@ impl Config {
                 listen_http,
                 setup.federation.clone(),
                 setup.monitor.clone(),
-                dashboard,
+                dashboard.merge(auditors::pages(&setup)),
             );
             select! {
                 failure = pages => failure,

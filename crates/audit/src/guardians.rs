@@ -1,0 +1,92 @@
+//! Asks the guardians for their books. Only what verifies gets past this file.
+
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use futures::{StreamExt, stream::FuturesUnordered};
+use harbormint_guardian::{Certified, Report, Totals};
+use harbormint_protocol::{Federation, GuardianId, Nonce, decode};
+use harbormint_transport::tls;
+use reqwest::{Client, redirect};
+
+use crate::{
+    Error,
+    limits::{CHECKPOINT_BYTES_MAX, REPORT_BYTES_MAX},
+};
+
+/// One guardian's fresh report, and a checkpoint no older than the one that the report names.
+pub struct Answer {
+    pub guardian: GuardianId,
+    pub totals: Totals,
+    pub certified: Option<Certified>,
+}
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+/// The first t answers. Whoever carries them can withhold one, but cannot alter or replay it.
+pub async fn ask(federation: &Federation, timeout: Duration) -> Result<Vec<Answer>, Error> {
+    let urls = federation.charter().guardians.iter().map(|guardian| guardian.url.as_str());
+    let http = tls::client_for(urls.clone()).redirect(redirect::Policy::none());
+    let (http, nonce) = (&http.timeout(timeout).build()?, Nonce(rand::random()));
+    let call = |(guardian, url)| async move {
+        let answer = ask_one(http, federation, guardian, url, nonce).await;
+        answer.map_err(|failure| format!("guardian {guardian}: {}", root_cause(&*failure)))
+    };
+    let mut calls: FuturesUnordered<_> = federation.guardian_ids().zip(urls).map(call).collect();
+    let (mut answers, mut failures) = (Vec::new(), Vec::new());
+    while answers.len() < federation.t() {
+        match calls.next().await {
+            Some(Ok(answer)) => answers.push(answer),
+            Some(Err(failure)) => failures.push(failure),
+            None => return Err(Error::TooFewGuardians(failures)),
+        }
+    }
+    Ok(answers)
+}
+
+async fn ask_one(
+    http: &Client,
+    federation: &Federation,
+    guardian: GuardianId,
+    url: &str,
+    nonce: Nonce,
+) -> Result<Answer, Failure> {
+    let url = url.trim_end_matches('/');
+    let report: Report = get(http, format!("{url}/report/{nonce}"), REPORT_BYTES_MAX).await?;
+    if !report.verify(federation, guardian, nonce) {
+        return Err("the report is not its signed answer to this call".into());
+    }
+    let mut answer = Answer { guardian, totals: report.totals, certified: None };
+    if report.certified_epoch > 0 {
+        let it: Certified = get(http, format!("{url}/checkpoint"), CHECKPOINT_BYTES_MAX).await?;
+        if !it.verify(federation) || it.checkpoint.epoch < report.certified_epoch {
+            return Err("the checkpoint is not certified, or is not its newest".into());
+        }
+        answer.certified = Some(it);
+    }
+    Ok(answer)
+}
+
+async fn get<T: BorshDeserialize>(
+    http: &Client,
+    url: String,
+    bytes_max: usize,
+) -> Result<T, Failure> {
+    let mut response = http.get(url).send().await?;
+    if !response.status().is_success() {
+        return Err(format!("HTTP status {}", response.status()).into());
+    }
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > bytes_max {
+            return Err("the answer is too large".into());
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(decode(&body)?)
+}
+
+/// Only the innermost error says what went wrong.
+fn root_cause(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}

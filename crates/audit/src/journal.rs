@@ -1,0 +1,92 @@
+//! The mint's account, replayed from the reserve's journal.
+
+use std::collections::BTreeSet;
+
+use harbormint_protocol::{Federation, Position, RequestId, TransferId};
+use harbormint_reserve::{Accounts, Movement, Page};
+
+use crate::Error;
+
+/// All that has gone in and out. Each amount is below 2^64, so no sum of them overflows.
+#[derive(Default)]
+pub struct Journal {
+    /// Movements read, of any account.
+    pub length: u64,
+    /// Came in with a claim key.
+    pub deposits: u128,
+    /// Came in without one, so nobody can claim it.
+    pub strays: u128,
+    /// Went out on a receipt for this position.
+    pub payouts: Vec<(Position, u128)>,
+    /// Went out with no redemption behind it.
+    pub unordered: u128,
+    pub deposit_ids: BTreeSet<TransferId>,
+    pub payout_ids: BTreeSet<RequestId>,
+}
+
+impl Journal {
+    /// Reads at least as far as the journal went when this was called.
+    pub async fn read_on(
+        &mut self,
+        federation: &Federation,
+        reserve: &impl Accounts,
+    ) -> Result<(), Error> {
+        let mut end = None;
+        while end.is_none_or(|end| self.length < end) {
+            let Page { movements, length, .. } = reserve.journal(self.length).await?;
+            let end = *end.get_or_insert(length);
+            if length < self.length || (movements.is_empty() && self.length < end) {
+                return Err(self.unsound("it has become shorter"));
+            }
+            for movement in &movements {
+                self.post(federation, movement).map_err(|flaw| self.unsound(flaw))?;
+                self.length += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts as unordered what has been paid for positions that the ledger has not reached.
+    pub fn disown_payouts_after(&mut self, ledger_end: Position) {
+        let unknown = self.payouts.extract_if(.., |(position, _)| *position > ledger_end);
+        self.unordered += unknown.map(|(_, amount)| amount).sum::<u128>();
+    }
+
+    /// What the account holds.
+    pub fn balance(&self) -> u128 {
+        let paid: u128 = self.payouts.iter().map(|(_, amount)| amount).sum();
+        (self.deposits + self.strays).saturating_sub(paid + self.unordered)
+    }
+
+    fn post(&mut self, federation: &Federation, movement: &Movement) -> Result<(), &'static str> {
+        let (from, to, amount) = movement.flow().ok_or("a payout names no amount")?;
+        let (mint, amount) = (federation.account(), u128::from(amount.0));
+        if from == Some(mint) {
+            match movement {
+                Movement::Payout { receipt, .. }
+                    if receipt.verify(federation) && self.payout_ids.insert(receipt.fact.id) =>
+                {
+                    self.payouts.push((receipt.fact.position, amount));
+                }
+                _ => self.unordered += amount,
+            }
+        }
+        if to == mint {
+            match movement {
+                Movement::Transfer(signed) if signed.transfer.claim.is_some() => {
+                    let id = signed.verify(&federation.charter().reserve.identity);
+                    if !self.deposit_ids.insert(id.ok_or("a deposit is not signed by its payer")?) {
+                        return Err("a deposit comes twice");
+                    }
+                    self.deposits += amount;
+                }
+                _ => self.strays += amount,
+            }
+        }
+        Ok(())
+    }
+
+    fn unsound(&self, flaw: &'static str) -> Error {
+        Error::Unsound { number: self.length + 1, flaw }
+    }
+}

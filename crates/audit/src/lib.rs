@@ -1,0 +1,123 @@
+//! Holds what the guardians have signed against the reserve's journal. Anyone can run it.
+//!
+//! It has no secret, and believes no gateway. It must not know any note: the notes outstanding are
+//! a total that it takes from the guardians. The arithmetic is all in `reckoning.rs`.
+
+mod guardians;
+mod journal;
+mod limits;
+mod reckoning;
+
+use std::time::Duration;
+
+use harbormint_guardian::Totals;
+use harbormint_protocol::{Federation, GuardianId};
+use harbormint_reserve::Accounts;
+
+use crate::{guardians::Answer, journal::Journal};
+pub use reckoning::Reckoning;
+
+/// What an audit found.
+#[derive(Clone, Debug)]
+pub struct Findings {
+    /// The newest certified checkpoint. A mint has none before its first epoch ends.
+    pub checkpoint: Option<CheckpointFindings>,
+    /// Whose report `current` is based on.
+    pub reporter: GuardianId,
+    /// The books as they are now. An honest guardian's show at least this shortfall, and an honest
+    /// guardian's at most this.
+    pub current: Reckoning,
+    /// How many of the reserve's movements were read.
+    pub movements: u64,
+}
+
+/// A checkpoint whose signatures verify.
+#[derive(Clone, Debug)]
+pub struct CheckpointFindings {
+    /// How many epochs had ended.
+    pub epoch: u64,
+    /// How many guardians signed it.
+    pub signers: usize,
+    /// Its totals, against the journal as it is now.
+    pub reckoning: Reckoning,
+}
+
+/// Why there is no verdict.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("too few guardians gave an answer that can be believed: {}", .0.join("; "))]
+    TooFewGuardians(Vec<String>),
+    #[error("cannot read the reserve's journal: {0}")]
+    Reserve(#[from] harbormint_reserve::Error),
+    #[error("the reserve's journal is unsound at movement {number}: {flaw}")]
+    Unsound { number: u64, flaw: &'static str },
+    #[error("cannot set up TLS: {0}")]
+    Tls(#[from] reqwest::Error),
+}
+
+/// Audits a mint, on a Tokio runtime. `timeout` is for each call to a guardian.
+pub async fn audit(
+    federation: &Federation,
+    reserve: &impl Accounts,
+    timeout: Duration,
+) -> Result<Findings, Error> {
+    // The order matters. What was paid before we asked must be in the guardians' ledger, and what
+    // they had credited when they answered must be in the journal afterwards.
+    let mut journal = Journal::default();
+    journal.read_on(federation, reserve).await?;
+    let answers = guardians::ask(federation, timeout).await?;
+    // Any t guardians include an honest signer of each receipt, who is past its position.
+    let ledger_end = answers.iter().map(|answer| answer.totals.position).max();
+    journal.disown_payouts_after(ledger_end.expect("t guardians answered"));
+    journal.read_on(federation, reserve).await?;
+
+    let certified = answers.iter().filter_map(|answer| answer.certified.as_ref());
+    let checkpoint = certified.max_by_key(|it| it.checkpoint.epoch).map(|it| CheckpointFindings {
+        epoch: it.checkpoint.epoch,
+        signers: it.endorsement.signatures.len(),
+        reckoning: Reckoning::new(Totals::from(&it.checkpoint.books), &journal),
+    });
+    let reckon = |answer: &Answer| (answer.guardian, Reckoning::new(answer.totals, &journal));
+    let (reporter, current) = believed(answers.iter().map(reckon).collect(), federation.f());
+    Ok(Findings { checkpoint, reporter, current, movements: journal.length })
+}
+
+impl Findings {
+    /// What the reserve lacks, by the checkpoint or by the current books. 0 is fully backed.
+    pub fn shortfall(&self) -> u128 {
+        let then = self.checkpoint.as_ref().map_or(0, |it| it.reckoning.shortfall());
+        then.max(self.current.shortfall())
+    }
+}
+
+/// Picks one of more than 2f reports, so that f liars can neither hide a shortfall nor invent one.
+fn believed(mut reports: Vec<(GuardianId, Reckoning)>, f: usize) -> (GuardianId, Reckoning) {
+    assert!(reports.len() > 2 * f, "t guardians answered");
+    // The middle one has an honest guardian on either side.
+    reports.sort_by_key(|(_, it)| (it.shortfall(), it.totals.outstanding));
+    reports.swap_remove(reports.len() / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_protocol::Position;
+
+    use super::*;
+
+    #[test]
+    fn f_liars_can_neither_hide_a_shortfall_nor_invent_one() {
+        let journal = Journal { deposits: 100, ..Journal::default() };
+        let shortfall = |claims: [u128; 5]| {
+            let report = |deposited| {
+                let (position, outstanding) = (Position(1), deposited);
+                let totals = Totals { position, deposited, redeemed: 0, fees: 0, outstanding };
+                (GuardianId(0), Reckoning::new(totals, &journal))
+            };
+            believed(claims.map(report).into(), 2).1.shortfall()
+        };
+        assert_eq!(shortfall([u128::MAX, 100, 90, 100, 500]), 0);
+        assert_eq!(shortfall([0, 130, 130, 100, 130]), 30);
+        assert_eq!(shortfall([0, 130, 130, 999, 130]), 30);
+    }
+}

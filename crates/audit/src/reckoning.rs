@@ -1,0 +1,101 @@
+//! Promise 4: books from one moment, against the journal of a later one.
+//!
+//! Money is always on its way in or out, so the balance alone says nothing. A receipt names its
+//! position, which tells whether a payout is in these books or came after them. A deposit has no
+//! position, but each that is not in these books is owed all the same, as notes or to its claimant.
+
+use harbormint_guardian::Totals;
+
+use crate::journal::Journal;
+
+/// What the mint owes, and what it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reckoning {
+    /// The books.
+    pub totals: Totals,
+    /// Deposits at the reserve beyond those that the books have credited.
+    pub uncredited: u128,
+    /// Redemptions in the books that the reserve has yet to pay.
+    pub unpaid: u128,
+    /// Payouts for notes that were redeemed after these books.
+    pub paid_since: u128,
+    /// What the books have credited beyond all deposits at the reserve. It should be 0.
+    pub never_deposited: u128,
+    /// What the reserve has paid out beyond the ledger's redemptions. It should be 0.
+    pub never_redeemed: u128,
+    /// The mint's balance at the reserve.
+    pub held: u128,
+}
+
+impl Reckoning {
+    pub(crate) fn new(totals: Totals, journal: &Journal) -> Self {
+        let (mut paid, mut paid_since) = (0, 0);
+        for (position, amount) in &journal.payouts {
+            *(if *position <= totals.position { &mut paid } else { &mut paid_since }) += amount;
+        }
+        Self {
+            totals,
+            uncredited: journal.deposits.saturating_sub(totals.deposited),
+            unpaid: totals.redeemed.saturating_sub(paid),
+            paid_since,
+            never_deposited: totals.deposited.saturating_sub(journal.deposits),
+            never_redeemed: paid.saturating_sub(totals.redeemed) + journal.unordered,
+            held: journal.balance(),
+        }
+    }
+
+    /// All that members can still ask for. A liar's totals may be as large as it likes.
+    pub fn owed(&self) -> u128 {
+        let notes = self.totals.outstanding.saturating_add(self.uncredited);
+        notes.saturating_sub(self.paid_since).saturating_add(self.unpaid)
+    }
+
+    /// What the reserve lacks. Fees are owed to nobody, so a loss takes from them first.
+    pub fn shortfall(&self) -> u128 {
+        self.owed().saturating_sub(self.held)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_protocol::Position;
+
+    use super::*;
+
+    /// 1,000 were credited and 300 redeemed by position 10, with 5 in fees.
+    const TOTALS: Totals = Totals {
+        position: Position(10),
+        deposited: 1000,
+        redeemed: 300,
+        fees: 5,
+        outstanding: 695,
+    };
+
+    /// What is owed and held, when the ledger has gone on to position 20.
+    fn reckon(deposits: u128, payouts: &[(u64, u128)]) -> (u128, u128) {
+        let payouts = payouts.iter().map(|&(at, amount)| (Position(at), amount)).collect();
+        let mut journal = Journal { deposits, payouts, ..Journal::default() };
+        journal.disown_payouts_after(Position(20));
+        let reckoning = Reckoning::new(TOTALS, &journal);
+        (reckoning.owed(), reckoning.held)
+    }
+
+    #[test]
+    fn money_on_its_way_leaves_exactly_the_fees_over() {
+        assert_eq!(reckon(1000, &[(4, 100), (10, 200)]), (695, 700));
+        assert_eq!(reckon(1000, &[(10, 200)]), (795, 800), "a payout is not made yet");
+        assert_eq!(reckon(1050, &[(4, 100), (10, 200)]), (745, 750), "a deposit is not claimed");
+        assert_eq!(reckon(3000, &[(4, 100), (11, 1500), (20, 500)]), (895, 900), "old books");
+    }
+
+    #[test]
+    fn a_loss_shows_though_the_balance_covers_the_notes() {
+        assert_eq!(reckon(960, &[(4, 100)]), (895, 860), "a deposit is gone");
+        assert_eq!(
+            reckon(1500, &[(4, 300), (5, 40)]),
+            (1195, 1160),
+            "a payout is not in the books"
+        );
+        assert_eq!(reckon(1500, &[(4, 300), (21, 40)]), (1195, 1160), "nor in any later ones");
+    }
+}

@@ -1,0 +1,84 @@
+//! What a guardian signs for an auditor.
+//!
+//! A checkpoint can be old, and a young mint has none. A report is about now.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::ed25519::{Signature, SigningKey};
+use harbormint_ledger::Books;
+use harbormint_protocol::{Amount, Federation, GuardianId, Nonce, Position, hash};
+
+use crate::Status;
+
+/// The books in sum, at one position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Totals {
+    /// How far the ledger went.
+    pub position: Position,
+    /// All deposits ever credited.
+    pub deposited: u128,
+    /// All payouts ever accepted, paid or not.
+    pub redeemed: u128,
+    /// All fees ever paid.
+    pub fees: u128,
+    /// What the unspent notes are worth.
+    pub outstanding: u128,
+}
+
+/// One guardian's word on where it stands, after it was given a nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// Its books.
+    pub totals: Totals,
+    /// The epoch of its newest certified checkpoint, or 0 if it has none.
+    pub certified_epoch: u64,
+    /// By its identity key.
+    pub signature: Signature,
+}
+
+impl Report {
+    /// Puts `identity`'s name to `totals`.
+    pub fn sign(
+        identity: &SigningKey,
+        federation: &Federation,
+        nonce: Nonce,
+        totals: Totals,
+        certified_epoch: u64,
+    ) -> Self {
+        let signature = identity.sign(&message(federation, nonce, totals, certified_epoch));
+        Self { totals, certified_epoch, signature }
+    }
+
+    /// Whether `guardian` signed this in answer to `nonce`.
+    pub fn verify(&self, federation: &Federation, guardian: GuardianId, nonce: Nonce) -> bool {
+        let message = message(federation, nonce, self.totals, self.certified_epoch);
+        federation.guardian(guardian).is_some_and(|g| g.identity.verify(&message, &self.signature))
+    }
+}
+
+impl From<&Books> for Totals {
+    fn from(books: &Books) -> Self {
+        Self {
+            position: books.mark().position,
+            deposited: books.deposited(),
+            redeemed: books.redeemed(),
+            fees: books.fees(),
+            outstanding: sum(books.outstanding().values()),
+        }
+    }
+}
+
+impl From<&Status> for Totals {
+    fn from(status: &Status) -> Self {
+        let Status { mark, deposited, redeemed, fees, .. } = *status;
+        let outstanding = sum(status.outstanding.values());
+        Self { position: mark.position, deposited, redeemed, fees, outstanding }
+    }
+}
+
+fn sum<'a>(amounts: impl Iterator<Item = &'a Amount>) -> u128 {
+    amounts.map(|amount| u128::from(amount.0)).sum()
+}
+
+fn message(federation: &Federation, nonce: Nonce, totals: Totals, epoch: u64) -> [u8; 32] {
+    hash("harbormint/1/report", &(federation.id(), nonce, totals, epoch)).0
+}

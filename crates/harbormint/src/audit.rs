@@ -1,0 +1,97 @@
+//! `harbormint audit`.
+
+use std::{process::ExitCode, time::Duration};
+
+use anyhow::Result;
+use clap::Args;
+use harbormint_audit::{Findings, Reckoning, audit};
+use harbormint_protocol::{Federation, Invite};
+use harbormint_reserve::HttpReserve;
+use harbormint_wallet::fetch_federation;
+
+/// Check that the reserve covers all that a mint owes. Anyone can.
+///
+/// The exit status is 0 if it is fully backed, 1 if there is a shortfall, and 3 if there is no verdict.
+#[derive(Args)]
+pub struct Command {
+    /// The mint's invite code.
+    invite: String,
+
+    /// How long to wait for the federation file, and for each guardian.
+    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    timeout: u32,
+}
+
+const NO_VERDICT: u8 = 3;
+
+const TAKEN_ON_TRUST: &str = "\
+Taken on the guardians' word: the totals. Nobody can count blind notes, so a quorum that signs notes
+  off the books is not seen here. Nor do the books say which deposits and payouts they hold, so one
+  that is still on its way can hide a loss of the same size until it arrives.
+Taken on the reserve's word: that this is its whole journal, and that the money is there.";
+
+impl Command {
+    pub fn run(self) -> ExitCode {
+        match self.investigate() {
+            Ok((federation, findings)) => {
+                describe(&federation, &findings);
+                if findings.shortfall() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+            }
+            Err(error) => {
+                eprintln!("No verdict: {error}");
+                ExitCode::from(NO_VERDICT)
+            }
+        }
+    }
+
+    fn investigate(&self) -> Result<(Federation, Findings)> {
+        let invite: Invite = self.invite.parse()?;
+        let timeout = Duration::from_secs(self.timeout.into());
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let federation = fetch_federation(&invite, timeout).await?;
+            let findings =
+                audit(&federation, &HttpReserve::new(&federation, None), timeout).await?;
+            Ok((federation, findings))
+        })
+    }
+}
+
+fn describe(federation: &Federation, findings: &Findings) {
+    let (name, n, t) = (federation.charter().name.escape_debug(), federation.n(), federation.t());
+    println!("{name}, against {} movements in the reserve's journal.\n", findings.movements);
+    if let Some(checkpoint) = &findings.checkpoint {
+        let (epoch, signers) = (checkpoint.epoch, checkpoint.signers);
+        println!("By checkpoint {epoch}, which {signers} of {n} guardians signed:");
+        tabulate(&checkpoint.reckoning);
+    } else {
+        println!("There is no checkpoint yet.\n");
+    }
+    println!("By the middle one of {t} reports signed just now (guardian {}):", findings.reporter);
+    tabulate(&findings.current);
+    println!("{TAKEN_ON_TRUST}\n");
+    match findings.shortfall() {
+        0 => println!("The mint is fully backed."),
+        shortfall => println!("The mint is NOT backed: it has a shortfall of {shortfall}."),
+    }
+}
+
+fn tabulate(it: &Reckoning) {
+    let notes = format!("  notes outstanding at position {}", it.totals.position.0);
+    let usual = [
+        (notes.as_str(), it.totals.outstanding),
+        ("+ deposits not credited by then", it.uncredited),
+        ("+ redemptions not yet paid", it.unpaid),
+        ("- paid for later redemptions", it.paid_since),
+        ("= owed to members", it.owed()),
+        ("  held at the reserve", it.held),
+    ];
+    let unusual = [
+        ("  fees taken, and owed to nobody", it.totals.fees),
+        ("! credited, but never deposited", it.never_deposited),
+        ("! paid out, but never redeemed", it.never_redeemed),
+    ];
+    for (label, amount) in usual.into_iter().chain(unusual.into_iter().filter(|row| row.1 > 0)) {
+        println!("  {label:<44} {amount:>20}");
+    }
+    println!();
+}

@@ -1,0 +1,188 @@
+//! `harbormint audit`, on sound mints, on robbed ones, and through liars.
+
+use std::{
+    fs,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use axum::{Router, extract, routing::get};
+use harbormint_guardian::Certified;
+use harbormint_protocol::*;
+use harbormint_reserve::Reserve;
+use harbormint_testkit::local::{Local, Node};
+use tokio::net::TcpListener;
+
+use crate::harness::{Member, PROGRAM, guardian, payout, with_federation, with_rules};
+
+const SHORT_EPOCHS: EpochRules =
+    EpochRules { blocks_max: 2, batch_bytes_max: 1 << 20, segment_entries_min: 1 << 10 };
+
+/// Returns all that it printed.
+async fn audit(invite: &Invite, status: i32, saying: &str) -> String {
+    let mut command = std::process::Command::new(PROGRAM);
+    command.args(["audit", &invite.to_string(), "--timeout", "180"]);
+    let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.code() == Some(status) && said.contains(saying), "{said}");
+    said
+}
+
+fn invite(local: &Local) -> Invite {
+    Invite::new(local.federation(), vec![local.url(Node::Gateway(0))])
+}
+
+async fn redeem(member: &Member, notes: &[OwnedNote], amount: u64) {
+    member.accepted(&member.draft(&[]).paying(payout(amount)).spend(notes)).await;
+}
+
+/// Keeps the mint busy until every guardian has a checkpoint later than `epoch`.
+async fn pass_epoch(local: &Local, member: &Member, epoch: u64) {
+    while local.guardians().any(|node| local.status(node).unwrap().certified_epoch <= epoch) {
+        member.deposit(&[0]).await;
+    }
+}
+
+/// Has the reserve pay out on a receipt that thieves signed with t key files.
+async fn rob(local: &Local, member: &Member, position: Position, amount: u64) {
+    let fact = Acceptance { id: RequestId(rand::random()), position, payout: Some(payout(amount)) };
+    let attest = |number| {
+        let file = fs::read(local.layout().keys(guardian(number))).unwrap();
+        let keys = GuardianKeys::from_bytes(&file).unwrap();
+        let mark = Mark { position, head: Digest([0; 32]) };
+        let (id, header) = (member.federation.id(), Header { guardian: GuardianId(number), mark });
+        Bulletin::sign(&keys.identity, id, header, vec![fact.statement()]).attestation(0)
+    };
+    let receipt = Receipt::new(fact, (0..3).map(attest).collect());
+    assert_eq!(member.reserve.endorse(vec![receipt]).await.unwrap().len(), 1);
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn a_young_mint_is_audited_and_a_deposit_that_the_reserve_lost_is_found() {
+    with_federation(4, async |local, member| {
+        let invite = invite(local);
+        audit(&invite, 0, "fully backed").await;
+        member.deposit(&[9]).await;
+
+        let (data, backup) =
+            (local.layout().data(Node::Reserve), local.layout().root().join("old"));
+        local.kill(Node::Reserve).unwrap();
+        audit(&invite, 3, "cannot read the reserve's journal").await;
+        copy_folder(&data, &backup);
+        local.start_all().unwrap();
+        member.deposit(&[0, 2, 5]).await;
+        assert!(audit(&invite, 0, "fully backed").await.contains("no checkpoint yet"));
+
+        local.kill(Node::Reserve).unwrap();
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(backup, data).unwrap();
+        local.start_all().unwrap();
+        local.settled_status().unwrap();
+        local.kill(guardian(0)).unwrap();
+        audit(&invite, 1, "shortfall of 37.").await;
+        local.kill(guardian(1)).unwrap();
+        audit(&invite, 3, "too few guardians").await;
+    });
+}
+
+#[test]
+fn a_busy_mint_is_fully_backed_until_it_is_robbed() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let (invite, is_done) = (invite(local), AtomicBool::new(false));
+        member.deposit(&[9]).await;
+        member.transfer(Amount(1000)).await;
+        pass_epoch(local, &member, 0).await;
+        let traffic = async || {
+            while !is_done.load(Relaxed) {
+                redeem(&member, &member.deposit(&[3, 12]).await, 4104).await;
+            }
+        };
+        let audits = async {
+            for _ in 0..12 {
+                assert!(audit(&invite, 0, "fully backed").await.contains("By checkpoint"));
+            }
+            is_done.store(true, Relaxed);
+        };
+        tokio::join!(traffic(), traffic(), traffic(), audits);
+
+        // The unclaimed deposit keeps the balance above the notes throughout.
+        local.settled_status().unwrap();
+        rob(local, &member, Position(1), 70).await;
+        audit(&invite, 1, "shortfall of 70.").await;
+        rob(local, &member, Position(u64::MAX), 5).await;
+        audit(&invite, 1, "shortfall of 75.").await;
+    });
+}
+
+/// How whoever stands between the auditor and the guardians lies.
+#[derive(Clone, Copy)]
+enum Lie {
+    None,
+    OldReport,
+    OldCheckpoint,
+    AlteredCheckpoint,
+}
+
+async fn fetch(url: String) -> Vec<u8> {
+    let http = harbormint_transport::tls::client_for([]).build().unwrap();
+    http.get(url).send().await.unwrap().bytes().await.unwrap().into()
+}
+
+/// Returns an invite whose federation file leads to every guardian through a liar.
+async fn through_liar(local: &Local, lie: Lie, old_checkpoint: &[u8]) -> Invite {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (mut charter, mut router) = (local.federation().charter().clone(), Router::new());
+    for (number, guardian) in charter.guardians.iter_mut().enumerate() {
+        let real = std::mem::replace(&mut guardian.url, format!("{url}/{number}"));
+        let (checkpoint, old) = (format!("{real}/checkpoint"), old_checkpoint.to_vec());
+        let checkpoint = async move || {
+            let mut certified: Certified = decode(&fetch(checkpoint).await).unwrap();
+            match lie {
+                Lie::OldCheckpoint => return old,
+                Lie::AlteredCheckpoint => certified.checkpoint.epoch += 1,
+                Lie::None | Lie::OldReport => {}
+            }
+            encode(&certified)
+        };
+        let report = async move |extract::Path(nonce): extract::Path<Nonce>| {
+            let nonce = if matches!(lie, Lie::OldReport) { Nonce([0; 32]) } else { nonce };
+            fetch(format!("{real}/report/{nonce}")).await
+        };
+        router = router.route(&format!("/{number}/checkpoint"), get(checkpoint));
+        router = router.route(&format!("/{number}/report/{{nonce}}"), get(report));
+    }
+    let moved = Federation::new(charter, local.federation().keyset_specs().into()).unwrap();
+    let file = serde_json::to_vec(&moved).unwrap();
+    tokio::spawn(
+        axum::serve(listener, router.route("/federation", get(async || file))).into_future(),
+    );
+    Invite::new(&moved, vec![url])
+}
+
+#[test]
+fn neither_a_lying_gateway_nor_a_liar_on_the_way_hides_a_shortfall() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        member.deposit(&[9]).await;
+        pass_epoch(local, &member, 0).await;
+        let old = fetch(local.url(guardian(0)) + "/checkpoint").await;
+        pass_epoch(local, &member, decode::<Certified>(&old).unwrap().checkpoint.epoch).await;
+        rob(local, &member, Position(1), 70).await;
+
+        audit(&through_liar(local, Lie::None, &old).await, 1, "shortfall of 70.").await;
+        let stale = through_liar(local, Lie::OldReport, &old).await;
+        audit(&stale, 3, "not its signed answer").await;
+        for lie in [Lie::OldCheckpoint, Lie::AlteredCheckpoint] {
+            audit(&through_liar(local, lie, &old).await, 3, "the checkpoint is not").await;
+        }
+        // This gateway serves a file with its own addresses for the guardians.
+        audit(&Invite::new(local.federation(), stale.gateways), 1, "shortfall of 70.").await;
+    });
+}

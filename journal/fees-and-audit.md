@@ -1,0 +1,56 @@
+# Fees, rate limits and the audit
+
+These were settled by argument and by tests of behaviour. Nothing here was timed.
+
+## Which note pays
+
+The spent set and the records never shrink, and reissuing was free. The bytes of a request were
+settled, so a fee had to be what a request leaves over.
+
+| option | why it lost or won |
+|---|---|
+| for each request | One request can add 256 entries to the spent set. |
+| for each note spent | The simplest for a wallet. But a note worth the fee or less is dust, and exact prices are made of such notes. Outputs, which cost the signing, stay free. |
+| the same, capped at the note's value | No dust, but an attacker uses notes of 1, so the charter's number means nothing. |
+| **for each note made** | Every entry in the spent set was paid for once, before it could exist. Any note redeems for its face value. |
+
+Two things followed from the last.
+
+- A deposit that goes straight out as a payout makes no note, and would have written two entries for
+  nothing. So a deposit counts as a note.
+- An exact fee cannot always be met. With a fee of 2, notes cost 3, 4, 6, 10 and so on, and 5 cannot be
+  spent. Allowing any overpayment would let a wallet's bug burn money, and would have changed the rule
+  for mints without a fee. So a request may leave at most one fee more, which is the most that can be
+  left when no further note fits. At a fee of 0 this is the old rule.
+
+Fees stay in the mint's account. Paying them out needs a rule for who may order that, and there is none.
+
+## The rate limit's table
+
+A map from addresses to allowances needs eviction, and an attacker with many addresses can then have
+himself evicted and start afresh. We keep 2^20 numbers, 8 MiB, placed by a keyed hash, and never evict.
+The price is that two networks may share an allowance. In a unit test, a million other addresses that
+call once each have fewer than 100 calls refused, and do not free an offender.
+
+The burst of 2,400 is twice what we reckon a restore of 1,000 requests takes. The rate of 10 a second
+is a guess. The limit does not protect the disks: guardians take requests directly, as they must if no
+gateway is to be able to block a member. Only the fee does that.
+
+## Why a checkpoint is not enough for an audit
+
+Epochs end by blocks and bytes, not by the clock. So a young mint has no checkpoint, and a quiet one's
+can be arbitrarily old. Against old books every later deposit counts as owed and as held, so a reserve
+that lost one would pass. And whoever serves the checkpoint could choose an old one.
+
+Ending an epoch on request would let strangers make every guardian fsync its tail. Instead each guardian
+signs its totals over the auditor's nonce. Under load no two guardians are at one position, so we do not
+wait for equal answers: each is held against the journal, and the middle result counts.
+
+Comparing the notes outstanding with the balance is wrong both ways. A redemption paid after the books
+looks like a shortfall, and an unclaimed deposit hides a theft. In
+`a_busy_mint_is_fully_backed_until_it_is_robbed` the balance stays above the notes, and thefts of 70 and 5
+are still found to the unit.
+
+A thief with t keys can date a receipt in the future, where it passes for a redemption made after the
+books. That is why the journal is read twice: what was paid before the guardians were asked must lie
+within the ledger of at least one of them.
