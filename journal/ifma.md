@@ -140,7 +140,7 @@ Wrong guesses of this pass:
   on each that every guardian must receive, hash and fsync.
 - *Verifying by f+1 guardians only, or signing by t.* With two guardians down the other five must
   sign everything and verify three fifths of it, so the rate that must hold in that case gains little.
-  A form of it was built later, [for another reason](overload.md).
+  A form of it was built later, [for another reason](overload.md), and then [made the rule](sharing-the-work.md).
 
 ## Wrong guesses
 

@@ -38,6 +38,8 @@ neighbours' load, by up to 1.6 times, so only the large differences mean anythin
   five guardians and verdicts from only three. So while signing is behind, a guardian waits 130 ms
   before it verifies the lanes that it is not among the first for, and usually finds them vouched.
 
+The last of these was later [made the rule](sharing-the-work.md).
+
 **What vouching costs.** With at most f cheats, nothing. With f+1, forged notes can now be reissued
 quietly, where before those cheats would have had to fork the ledger, which leaves proof. We had turned
 down "verify by f+1 only" for its small gain with two guardians down. Its worth turned out to lie

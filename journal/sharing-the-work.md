@@ -21,6 +21,9 @@ which ran one after another on the same machines.
 | c | **the same, blocks 30 ms apart** | 64 to 68% | 314 | 348 | 392 |
 | c | the same, at nice 5 | 61 to 69% | 326 | 354 | 409 |
 
+In the second row two honest leaders lost their terms in the first seconds, which made its p99. We did not
+find out why, and did not see it again.
+
 ## Decisions
 
 **A lane is verified by its author and the f guardians after it.** Among f+1 one is honest, and the
@@ -56,8 +59,6 @@ guardian with nice threads would starve beside any other busy program.
 - That the fifth delay would hide behind the proposal's. A leader proposed its own batches at once, so
   four guardians sat on every block until its vouchers came: 55 ms at the median. Timing each step of each
   view showed it. We had blamed the scheduler, which is why three rows above try priorities. Now a leader
-  proposes only what f+1 have vouched for, or what it has known valid for 100 ms.
-- That a leader might as well propose what it had verified itself. In the second row, honest leaders lost
-  two terms in the first seconds. That is its p99; the seconds after were at 520 to 700 ms.
-- That the bumps in p99 every 20 s were the disk, at an epoch's end. No fsync took over 30 ms. They were
-  the same waits for vouchers, made longer by the sealing of a segment.
+  proposes only what f+1 have vouched for, or what is valid and 100 ms old.
+- That the bumps in p99 every 20 s were the disk, at an epoch's end. No fsync took over 30 ms. The trace
+  showed the same waits for vouchers, only longer. A bump of about 80 ms remains, whose cause we have not isolated.
