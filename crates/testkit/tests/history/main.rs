@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod doctored;
+mod fees;
 mod mint;
 
 use harbormint_protocol::*;
