@@ -69,7 +69,7 @@ function showBacking({ backing, status }) {
   write("verdict", verdict);
   write("outstanding", digits(Object.values(status.outstanding).reduce((sum, it) => sum + BigInt(it), 0n)));
   write("balance", digits(backing?.balance));
-  for (const id of ["deposited", "redeemed", "unpaid"]) write(id, digits(status[id]));
+  for (const id of ["deposited", "redeemed", "fees", "unpaid"]) write(id, digits(status[id]));
 }
 
 /** Each series has a value or null for each second up to now. */

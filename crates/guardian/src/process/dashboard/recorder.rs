@@ -125,7 +125,7 @@ impl Recorder {
 
     /// Money moves while we look. A deposit reaches the reserve before the books, and a payout
     /// leaves it after them. So a balance must cover the deposits from before it was read, less
-    /// the redemptions from well after.
+    /// the redemptions and fees from well after.
     pub async fn follow_reserve(&self, reserve: HttpReserve) {
         loop {
             let deposited = self.monitor.read(|status| status.deposited);
@@ -141,7 +141,7 @@ impl Recorder {
             let status = self.monitor.status();
             let is_current = self.is_current(&status);
             if let Some(backing) = &mut *self.backing.lock() {
-                let owed = deposited.saturating_sub(status.redeemed);
+                let owed = deposited.saturating_sub(status.redeemed + status.fees);
                 backing.shortfall = is_current.then(|| owed.saturating_sub(backing.balance.into()));
                 if let Some(shortfall) = backing.shortfall {
                     show(&self.gauges.shortfall, shortfall.min(i64::MAX as u128));
