@@ -2,14 +2,14 @@
 
 use harbormint_client::Mint;
 use harbormint_protocol::{
-    Address, Amount, Denomination, Inputs, Nonce, OwnedNote, Payout, Rejection, Token,
+    Address, Amount, Denomination, Inputs, Nonce, Note, Overflow, Payout, Rejection, Token,
     limits::{INPUTS_MAX, TOKEN_NOTES_MAX},
 };
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
     Error, Kind, Network, Operation, Wallet,
-    change::{Selection, restock, select},
+    change::{Selection, fewest, restock, select, surplus},
     store::State,
     wallet::{check_amount, worth},
 };
@@ -77,7 +77,7 @@ impl Wallet {
                 self.merge(network, taken).await?;
                 continue;
             }
-            let change = restock(worth(&taken)?.try_sub(amount)?, &left);
+            let change = |surplus| Ok(restock(surplus, &left));
             let payout = Some(Payout { account, amount });
             let operation = self.spend(Kind::Redeem(account), amount, &taken, change, payout)?;
             return self.succeed(network, operation).await;
@@ -97,10 +97,11 @@ impl Wallet {
             } else if missing > Amount::ZERO {
                 // The largest note goes furthest in making up the small ones.
                 let (largest, kept) = left.split_at(1);
-                let total = worth(largest)?;
-                let mut wanted = restock(total.try_sub(missing)?, kept);
-                wanted.extend(missing.denominations());
-                let operation = self.spend(Kind::Change, total, largest, wanted, None)?;
+                let split = |surplus: Amount| {
+                    let others = restock(surplus.try_sub(missing)?, kept);
+                    Ok(others.into_iter().chain(missing.denominations()).collect())
+                };
+                let operation = self.spend(Kind::Change, worth(largest)?, largest, split, None)?;
                 self.succeed(network, operation).await?;
             } else {
                 return Ok(());
@@ -112,30 +113,31 @@ impl Wallet {
     async fn merge(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
-        mut notes: Vec<OwnedNote>,
+        mut notes: Vec<Note>,
     ) -> Result<Operation, Error> {
         notes.truncate(INPUTS_MAX);
-        let total = worth(&notes)?;
-        let wanted = total.denominations().collect();
-        let operation = self.spend(Kind::Change, total, &notes, wanted, None)?;
+        let operation = self.spend(Kind::Change, worth(&notes)?, &notes, fewest, None)?;
         self.succeed(network, operation).await
     }
 
-    /// Writes down an operation that hands in notes of our own, and locks them.
+    /// Writes down an operation that hands in notes of our own, and sets them aside.
+    ///
+    /// `divide` turns the [`surplus`] into the new notes.
     fn spend(
         &self,
         kind: Kind,
         amount: Amount,
-        notes: &[OwnedNote],
-        wanted: Vec<Denomination>,
+        notes: &[Note],
+        divide: impl FnOnce(Amount) -> Result<Vec<Denomination>, Overflow>,
         payout: Option<Payout>,
     ) -> Result<Operation, Error> {
         self.store.transact(|| {
             let mut operation = self.store.add_operation(kind, amount)?;
-            for owned in notes {
-                self.store.move_note(owned.note.serial, State::Locked, operation.number)?;
+            for note in notes {
+                self.store.move_note(note.serial, State::Pending, operation.number)?;
             }
-            let inputs = Inputs::Notes(notes.iter().map(|owned| owned.note).collect());
+            let inputs = Inputs::Notes(notes.to_vec());
+            let wanted = divide(surplus(&inputs, payout)?)?;
             self.draft(&mut operation, inputs, wanted, payout)?;
             self.store.save(&operation)?;
             Ok(operation)

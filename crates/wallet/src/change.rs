@@ -1,35 +1,47 @@
 //! Which notes to hand over, and which to ask for. Nothing here touches a disk or a network.
 
-use harbormint_protocol::{Amount, Denomination, OwnedNote, limits::OUTPUTS_MAX};
+use harbormint_protocol::{
+    Amount, Denomination, Inputs, Note, Overflow, Payout, limits::OUTPUTS_MAX,
+};
 
 use crate::limits::STOCK_NOTES;
 
 /// A wallet's notes, divided for a payment.
 pub(crate) struct Selection {
     /// Worth as much of the amount as is possible without going over. Largest first.
-    pub taken: Vec<OwnedNote>,
+    pub taken: Vec<Note>,
     /// Largest first. Each is worth more than `missing`.
-    pub left: Vec<OwnedNote>,
+    pub left: Vec<Note>,
     /// What `taken` lacks.
     pub missing: Amount,
 }
 
 /// Takes the largest note that fits, again and again. With powers of two, that finds the exact
 /// amount whenever it can be found, and with the fewest notes.
-pub(crate) fn select(mut notes: Vec<OwnedNote>, amount: Amount) -> Selection {
-    notes.sort_by_key(|owned| std::cmp::Reverse(owned.note.denomination));
+pub(crate) fn select(mut notes: Vec<Note>, amount: Amount) -> Selection {
+    notes.sort_by_key(|note| std::cmp::Reverse(note.denomination));
     let mut missing = amount;
-    let (taken, left) = notes.into_iter().partition(|owned| {
-        missing.try_sub(owned.note.denomination.amount()).map(|rest| missing = rest).is_ok()
+    let (taken, left) = notes.into_iter().partition(|note| {
+        missing.try_sub(note.denomination.amount()).map(|rest| missing = rest).is_ok()
     });
     Selection { taken, left, missing }
 }
 
+/// What the new notes of a request are worth. This is the one place where a request is balanced.
+pub(crate) fn surplus(inputs: &Inputs, payout: Option<Payout>) -> Result<Amount, Overflow> {
+    inputs.amount()?.try_sub(payout.map_or(Amount::ZERO, |payout| payout.amount))
+}
+
+/// Divides `amount` into as few notes as can be.
+pub(crate) fn fewest(amount: Amount) -> Result<Vec<Denomination>, Overflow> {
+    Ok(amount.denominations().collect())
+}
+
 /// Divides `amount` into new notes, first making up the small ones that `kept` lacks.
-pub(crate) fn restock(amount: Amount, kept: &[OwnedNote]) -> Vec<Denomination> {
+pub(crate) fn restock(amount: Amount, kept: &[Note]) -> Vec<Denomination> {
     let (mut wanted, mut rest) = (Vec::new(), amount);
     for denomination in Denomination::all() {
-        let held = kept.iter().filter(|owned| owned.note.denomination == denomination).count();
+        let held = kept.iter().filter(|note| note.denomination == denomination).count();
         for _ in held..STOCK_NOTES {
             if let Ok(less) = rest.try_sub(denomination.amount()) {
                 wanted.push(denomination);
@@ -43,18 +55,18 @@ pub(crate) fn restock(amount: Amount, kept: &[OwnedNote]) -> Vec<Denomination> {
 
 #[cfg(test)]
 mod tests {
-    use harbormint_crypto::{bls::EncodedPoint, ed25519::SigningKey};
-    use harbormint_protocol::{KeysetId, Note, Serial, TrySum};
+    use harbormint_crypto::bls::EncodedPoint;
+    use harbormint_protocol::{KeysetId, Serial, TrySum};
     use proptest::prelude::*;
 
     use super::*;
     use crate::limits::AMOUNT_MAX;
 
-    fn notes(denominations: impl IntoIterator<Item = Denomination>) -> Vec<OwnedNote> {
-        let (keyset, serial) = (KeysetId([0; 8]), Serial([0; 32]));
-        let (signature, key) = (EncodedPoint([0; 96]), SigningKey::from_seed([0; 32]));
+    fn notes(denominations: impl IntoIterator<Item = Denomination>) -> Vec<Note> {
+        let (keyset, serial, signature) =
+            (KeysetId([0; 8]), Serial([0; 32]), EncodedPoint([0; 96]));
         let note = |denomination| Note { keyset, denomination, serial, signature };
-        denominations.into_iter().map(|d| OwnedNote { note: note(d), key: key.clone() }).collect()
+        denominations.into_iter().map(note).collect()
     }
 
     fn denominations(most: usize, exponent_max: u8) -> impl Strategy<Value = Vec<Denomination>> {
@@ -72,7 +84,7 @@ mod tests {
             let exists = (0..1 << held.len()).any(|subset| worth(subset) == amount);
             let Selection { left, missing, .. } = select(notes(held.clone()), Amount(amount));
             prop_assert_eq!(missing == Amount::ZERO, exists);
-            prop_assert!(left.iter().all(|owned| owned.note.denomination.amount() > missing));
+            prop_assert!(left.iter().all(|note| note.denomination.amount() > missing));
         }
 
         #[test]

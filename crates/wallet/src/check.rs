@@ -3,7 +3,7 @@
 //! The guardians learn that the notes in one question belong together, so each token gets its own.
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, OwnedNote, Token};
+use harbormint_protocol::{Amount, Note, Token};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{Error, Network, Operation, Status, Wallet, store::State, wallet::worth};
@@ -16,7 +16,8 @@ impl Wallet {
         token: &Token,
     ) -> Result<Amount, Error> {
         self.verify(token)?;
-        Ok(worth(&spent(network, &token.notes).await?)?)
+        let notes: Vec<_> = token.notes.iter().map(|owned| owned.note).collect();
+        Ok(worth(&spent(network, &notes).await?)?)
     }
 
     /// Finds the payments that have been claimed since the last time.
@@ -50,18 +51,16 @@ impl Wallet {
         Ok(worth(&gone)?)
     }
 
-    fn forget(&self, notes: &[OwnedNote]) -> Result<(), Error> {
-        Ok(notes
-            .iter()
-            .try_for_each(|owned| self.store.move_note(owned.note.serial, State::Spent, 0))?)
+    fn forget(&self, notes: &[Note]) -> Result<(), Error> {
+        Ok(notes.iter().try_for_each(|note| self.store.move_note(note.serial, State::Spent, 0))?)
     }
 }
 
 async fn spent(
     network: &Network<impl Mint, impl Accounts + Reserve>,
-    notes: &[OwnedNote],
-) -> Result<Vec<OwnedNote>, Error> {
-    let serials: Vec<_> = notes.iter().map(|owned| owned.note.serial).collect();
+    notes: &[Note],
+) -> Result<Vec<Note>, Error> {
+    let serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
     let spent = network.check(&serials).await?;
-    Ok(notes.iter().zip(spent).filter(|(_, spent)| *spent).map(|(note, _)| note.clone()).collect())
+    Ok(notes.iter().zip(spent).filter(|(_, spent)| *spent).map(|(note, _)| *note).collect())
 }

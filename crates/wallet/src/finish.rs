@@ -1,7 +1,7 @@
 //! Carrying an operation from wherever it stands to its end.
 //!
 //! Each step asks the network what is safe to ask again, and then changes the store in one
-//! transaction. Only a signed answer changes anything. Without one, notes stay locked and the same
+//! transaction. Only a signed answer changes anything. Without one, notes stay set aside and the same
 //! request is sent next time, because a cheat may say no today and have it ordered tomorrow.
 
 use harbormint_client::{Answer, Issued, Mint};
@@ -13,7 +13,7 @@ use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
 
 use crate::{
     Error, Kind, Network, Operation, Party, Status, Wallet,
-    change::restock,
+    change::{restock, surplus},
     limits::COUNTER_GAP_MAX,
     operation::InFlight,
     store::{Counters, State},
@@ -137,7 +137,7 @@ impl Wallet {
                     let whole = operation.lost.0 == 0;
                     return self.end(operation, if whole { Status::Done } else { Status::Spent });
                 }
-                let part = notes.iter().take(INPUTS_MAX).map(|owned| owned.note).collect();
+                let part = notes.iter().take(INPUTS_MAX).copied().collect();
                 self.exchange(operation, Inputs::Notes(part))
             }
             Kind::Redeem(_) => {
@@ -195,8 +195,8 @@ impl Wallet {
             self.store.move_note(note.serial, State::Spent, operation.number)?;
             operation.lost = operation.lost.try_add(note.denomination.amount())?;
         }
-        for owned in self.store.notes_of(operation.number, State::Locked)? {
-            self.store.move_note(owned.note.serial, State::Held, operation.number)?;
+        for note in self.store.notes_of(operation.number, State::Pending)? {
+            self.store.move_note(note.serial, State::Held, operation.number)?;
         }
         // What is left of a token is still to be reissued.
         if operation.kind != Kind::Receive {
@@ -207,7 +207,7 @@ impl Wallet {
 
     /// Writes down a request that turns all of `inputs` into notes.
     fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
-        let wanted = restock(inputs.amount()?, &self.store.notes(State::Held)?);
+        let wanted = restock(surplus(&inputs, None)?, &self.store.notes(State::Held)?);
         self.commit(operation, |operation| self.draft(operation, inputs, wanted, None))
     }
 

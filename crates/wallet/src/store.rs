@@ -36,7 +36,7 @@ pub(crate) enum State {
     /// Ours alone, and free to spend.
     Held = 0,
     /// Ours alone, but handed in by a request whose outcome is unknown.
-    Locked = 1,
+    Pending = 1,
     /// From a token. The payer can still spend it.
     Received = 2,
     /// In a token that we made.
@@ -178,19 +178,19 @@ impl Store {
         self.read(query, [count], |row| decoded(row, 0))
     }
 
-    pub fn notes(&self, state: State) -> Result<Vec<OwnedNote>> {
-        self.read("SELECT note, key FROM notes WHERE state = ?", [state as u8], owned_note)
+    pub fn notes(&self, state: State) -> Result<Vec<Note>> {
+        self.read("SELECT note FROM notes WHERE state = ?", [state as u8], |row| decoded(row, 0))
     }
 
     /// The notes that `operation` put in this state.
-    pub fn notes_of(&self, operation: u64, state: State) -> Result<Vec<OwnedNote>> {
-        let query = "SELECT note, key FROM notes WHERE state = ? AND operation = ? ORDER BY serial";
-        self.read(query, (state as u8, operation), owned_note)
+    pub fn notes_of(&self, operation: u64, state: State) -> Result<Vec<Note>> {
+        let query = "SELECT note FROM notes WHERE state = ? AND operation = ? ORDER BY serial";
+        self.read(query, (state as u8, operation), |row| decoded(row, 0))
     }
 
     pub fn key(&self, serial: Serial) -> Result<SigningKey> {
-        let query = "SELECT note, key FROM notes WHERE serial = ?";
-        Ok(self.connection.query_row(query, [serial.0], owned_note)?.key)
+        let parse = |row: &Row| Ok(SigningKey::from_seed(*Zeroizing::new(row.get(0)?)));
+        self.connection.query_row("SELECT key FROM notes WHERE serial = ?", [serial.0], parse)
     }
 
     /// Whether the serial is known, other than as this very note in this state.
@@ -224,11 +224,6 @@ impl Store {
     fn write(&self, query: &str, values: impl Params) -> Result<()> {
         self.connection.prepare_cached(query)?.execute(values).map(drop)
     }
-}
-
-fn owned_note(row: &Row) -> Result<OwnedNote> {
-    let seed = Zeroizing::new(row.get(1)?);
-    Ok(OwnedNote { note: decoded(row, 0)?, key: SigningKey::from_seed(*seed) })
 }
 
 fn decoded<T: BorshDeserialize>(row: &Row, column: usize) -> Result<T> {

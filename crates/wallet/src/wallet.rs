@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use harbormint_crypto::bls;
 use harbormint_protocol::{
-    Account, Address, Amount, Federation, Overflow, OwnedNote, Rejection, Token, TrySum,
+    Account, Address, Amount, Federation, Note, Overflow, OwnedNote, Rejection, Token, TrySum,
     limits::TOKEN_NOTES_MAX,
 };
 
@@ -97,7 +97,7 @@ impl Wallet {
         let deposits = self.pending()?.into_iter().filter(|op| matches!(op.kind, Kind::Deposit(_)));
         Ok(Balance {
             spendable: total(State::Held)?,
-            pending: deposits.map(|op| op.amount).try_sum()?.try_add(total(State::Locked)?)?,
+            pending: deposits.map(|op| op.amount).try_sum()?.try_add(total(State::Pending)?)?,
             unconfirmed: total(State::Received)?,
             unclaimed: total(State::Sent)?,
         })
@@ -121,8 +121,8 @@ impl Wallet {
         }
         let operation = self.store.transact(|| {
             let operation = self.store.add_operation(Kind::Send, amount)?;
-            for owned in &taken {
-                self.store.move_note(owned.note.serial, State::Sent, operation.number)?;
+            for note in &taken {
+                self.store.move_note(note.serial, State::Sent, operation.number)?;
             }
             Ok(operation)
         })?;
@@ -136,8 +136,12 @@ impl Wallet {
             Ok(_) => self.store.notes_of(number, State::Sent)?,
             Err(_) => Vec::new(),
         };
-        let token = Token { federation: self.federation.id(), notes };
-        if token.notes.is_empty() { Err(Error::NoToken(number)) } else { Ok(token) }
+        if notes.is_empty() {
+            return Err(Error::NoToken(number));
+        }
+        let own = |note: Note| Ok(OwnedNote { note, key: self.store.key(note.serial)? });
+        let notes = notes.into_iter().map(own).collect::<Result<_, Error>>()?;
+        Ok(Token { federation: self.federation.id(), notes })
     }
 
     /// What a token is worth, if its notes are genuine. They may be spent all the same.
@@ -186,7 +190,7 @@ impl Wallet {
     }
 
     /// All the notes that are free to spend, if they are worth at least `amount`.
-    pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<OwnedNote>, Error> {
+    pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<Note>, Error> {
         check_amount(amount)?;
         let notes = self.store.notes(State::Held)?;
         match worth(&notes)? {
@@ -216,8 +220,8 @@ impl Wallet {
     }
 }
 
-pub(crate) fn worth(notes: &[OwnedNote]) -> Result<Amount, Overflow> {
-    notes.iter().map(|owned| owned.note.denomination.amount()).try_sum()
+pub(crate) fn worth(notes: &[Note]) -> Result<Amount, Overflow> {
+    notes.iter().map(|note| note.denomination.amount()).try_sum()
 }
 
 pub(crate) fn check_amount(amount: Amount) -> Result<(), Error> {
