@@ -4,6 +4,7 @@
 
 use std::{
     fs,
+    io::Write,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     thread,
@@ -30,7 +31,20 @@ impl Member {
     fn start(&self, arguments: &str) -> Child {
         let mut command = Command::new(PROGRAM);
         command.args(["wallet", "--json"]).args(arguments.split(' '));
-        command.env("HARBORMINT_WALLET", &self.0).stdout(Stdio::piped()).spawn().unwrap()
+        command.env("HARBORMINT_WALLET", &self.0).stdout(Stdio::piped());
+        command.stdin(Stdio::piped()).spawn().unwrap()
+    }
+
+    /// The same member on a new device, and its balance there.
+    fn restore(self, local: &Local, options: &str) -> (Self, Value) {
+        let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
+        let (words, member) = (self.succeeds("words"), Self(self.0.with_extension("new")));
+        let mut command = member.start(&format!("restore {invite} {options} --timeout 600"));
+        writeln!(command.stdin.as_mut().unwrap(), "{}", words["words"].as_str().unwrap()).unwrap();
+        let output = command.wait_with_output().unwrap();
+        let json: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(output.status.success(), "{json}");
+        (member, json["balance"].clone())
     }
 
     fn exits(&self, status: i32, arguments: &str) -> Value {
@@ -172,4 +186,36 @@ fn any_next_command_finishes_what_is_pending() {
         let finishes = |_| bob.succeeds(command)["finished"][0]["status"] == "done";
         assert!((0..8).any(finishes), "{command}");
     }
+}
+
+#[test]
+fn a_locked_payment_is_final_offline_and_the_words_bring_back_the_rest() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let [alice, bob] = ["alice", "bob"].map(|name| Member::join(&local, folder.path().join(name)));
+    alice.succeeds("faucet 1000");
+    alice.succeeds("deposit 1000");
+    let payee = bob.succeeds("address")["address"].as_str().unwrap().to_owned();
+    let [handed, kept] = [123, 77].map(|price| alice.token(&format!("lock {price} --to {payee}")));
+    let regretted = alice.succeeds("send 5")["operation"]["number"].clone();
+    assert_eq!(alice.succeeds(&format!("take-back {regretted}"))["balance"]["spendable"], 800);
+    assert_eq!(alice.exits(1, &format!("receive {handed}"))["error"]["code"], 717);
+
+    local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
+    let accepted = bob.succeeds(&format!("receive --offline {handed}"));
+    assert_eq!((&accepted["final"], &accepted["balance"]["locked"]), (&true.into(), &123.into()));
+    assert_eq!(bob.exits(1, &format!("receive --offline {handed}"))["error"]["code"], 715);
+    local.guardians().for_each(|guardian| local.resume(guardian).unwrap());
+    assert_eq!(bob.succeeds("check")["balance"]["spendable"], 123);
+
+    // Both lose their devices, and with them the second token.
+    let (alice, balance) = alice.restore(&local, &format!("--paid {payee}"));
+    assert_eq!((&balance["spendable"], &balance["unclaimed"]), (&800.into(), &77.into()));
+    assert_eq!(alice.token("token 2"), kept);
+    let (bob, balance) = bob.restore(&local, "--direct");
+    assert_eq!(balance["spendable"], 123);
+    assert_eq!(bob.exits(1, &format!("receive --offline {handed}"))["error"]["code"], 718);
+    assert_eq!(bob.succeeds(&format!("recover {kept}"))["balance"]["spendable"], 200);
+    assert_eq!(bob.succeeds("redeem 200")["balance"]["spendable"], 0);
+    assert_eq!(alice.succeeds("check")["balance"]["unclaimed"], 0);
 }

@@ -145,7 +145,7 @@ impl Inputs {
                     notes.iter().map(|n| (n.keyset, n.denomination, n.serial)).collect();
                 hash("harbormint/1/inputs/notes", &named)
             }
-            Self::Deposit(deposit) => hash("harbormint/1/inputs/deposit", &deposit.fact),
+            Self::Deposit(deposit) => deposit.fact.digest(),
         }
     }
 
@@ -171,6 +171,13 @@ impl Inputs {
             Self::Notes(notes) => notes.iter().map(|note| note.denomination.amount()).try_sum(),
             Self::Deposit(deposit) => Ok(deposit.fact.amount),
         }
+    }
+}
+
+impl Deposit {
+    /// The [`Inputs::digest`] of any request that claims this deposit.
+    pub fn digest(&self) -> Digest {
+        hash("harbormint/1/inputs/deposit", self)
     }
 }
 

@@ -83,6 +83,11 @@ impl Invite {
 }
 
 impl Token {
+    /// The notes without their keys.
+    pub fn plain_notes(&self) -> Vec<Note> {
+        self.notes.iter().map(|owned| owned.note).collect()
+    }
+
     /// What the notes claim to be worth.
     pub fn amount(&self) -> Result<Amount, Overflow> {
         self.notes.iter().map(|owned| owned.note.denomination.amount()).try_sum()

@@ -2,7 +2,7 @@
 
 use harbormint_client::Mint;
 use harbormint_protocol::{
-    Address, Amount, Denomination, Inputs, Nonce, Note, Overflow, Payout, Rejection, Token,
+    Address, Amount, Denomination, Inputs, Nonce, Note, Overflow, Payout, Rejection, Serial, Token,
     limits::{INPUTS_MAX, TOKEN_NOTES_MAX},
 };
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
@@ -57,6 +57,21 @@ impl Wallet {
         self.succeed(network, operation).await
     }
 
+    /// Reissues the notes of an unclaimed payment, so that its token is worth nothing.
+    ///
+    /// If the payee has been quicker, it fails with [`Error::Spent`].
+    pub async fn take_back(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        number: u64,
+    ) -> Result<Operation, Error> {
+        if self.store.locked_token(number)?.is_some() {
+            return Err(Error::OtherPayee);
+        }
+        let token = self.token(number)?;
+        self.receive(network, &token).await
+    }
+
     /// Has the mint pay `amount` to an account at the reserve: all of it, or nothing.
     pub async fn redeem(
         &mut self,
@@ -90,9 +105,36 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
     ) -> Result<(), Error> {
+        self.gather(network, amount, TOKEN_NOTES_MAX).await.map(drop)
+    }
+
+    /// Splits the largest note if a smaller denomination has run out, for payments to come.
+    pub async fn restock(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<Option<Operation>, Error> {
+        if !self.is_short_of_change()? {
+            return Ok(None);
+        }
+        // Without a mint the note would be set aside just when the member needs it offline.
+        network.check(&[Serial(rand::random())]).await?;
+        let notes = select(self.store.notes(State::Held)?, Amount::ZERO).left;
+        let (largest, kept) = notes.split_at(1);
+        let split = |surplus| Ok(restock(surplus, kept));
+        let operation = self.spend(Kind::Change, worth(largest)?, largest, split, None)?;
+        self.succeed(network, operation).await.map(Some)
+    }
+
+    /// Splits or merges notes until at most `notes_max` are worth exactly `amount`.
+    pub(crate) async fn gather(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+        notes_max: usize,
+    ) -> Result<Vec<Note>, Error> {
         loop {
             let Selection { taken, left, missing } = select(self.spendable(amount)?, amount);
-            if taken.len() > TOKEN_NOTES_MAX {
+            if taken.len() > notes_max {
                 self.merge(network, taken).await?;
             } else if missing > Amount::ZERO {
                 // The largest note goes furthest in making up the small ones.
@@ -104,7 +146,7 @@ impl Wallet {
                 let operation = self.spend(Kind::Change, worth(largest)?, largest, split, None)?;
                 self.succeed(network, operation).await?;
             } else {
-                return Ok(());
+                return Ok(taken);
             }
         }
     }
@@ -123,7 +165,7 @@ impl Wallet {
     /// Writes down an operation that hands in notes of our own, and sets them aside.
     ///
     /// `divide` turns the [`surplus`] into the new notes.
-    fn spend(
+    pub(crate) fn spend(
         &self,
         kind: Kind,
         amount: Amount,
@@ -144,7 +186,7 @@ impl Wallet {
         })
     }
 
-    async fn succeed(
+    pub(crate) async fn succeed(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         operation: Operation,
@@ -153,7 +195,7 @@ impl Wallet {
         operation.failure().map_or(Ok(operation), Err)
     }
 
-    fn sign(&self, transfer: Transfer) -> SignedTransfer {
+    pub(crate) fn sign(&self, transfer: Transfer) -> SignedTransfer {
         transfer.sign(&self.federation.charter().reserve.identity, &self.keys.account())
     }
 }

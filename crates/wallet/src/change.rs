@@ -1,5 +1,7 @@
 //! Which notes to hand over, and which to ask for. Nothing here touches a disk or a network.
 
+use std::collections::BTreeSet;
+
 use harbormint_protocol::{
     Amount, Denomination, Inputs, Note, Overflow, Payout, limits::OUTPUTS_MAX,
 };
@@ -25,6 +27,25 @@ pub(crate) fn select(mut notes: Vec<Note>, amount: Amount) -> Selection {
         missing.try_sub(note.denomination.amount()).map(|rest| missing = rest).is_ok()
     });
     Selection { taken, left, missing }
+}
+
+/// The largest amount up to which `notes` can pay every price exactly.
+pub(crate) fn reach(mut notes: Vec<Note>) -> Result<Amount, Overflow> {
+    notes.sort_by_key(|note| note.denomination);
+    let mut reach = Amount::ZERO;
+    for amount in notes.iter().map(|note| note.denomination.amount()) {
+        if amount > reach.try_add(Amount(1))? {
+            break;
+        }
+        reach = reach.try_add(amount)?;
+    }
+    Ok(reach)
+}
+
+/// Whether some denomination is missing below the largest of `notes`.
+pub(crate) fn has_gap(notes: &[Note]) -> bool {
+    let held: BTreeSet<_> = notes.iter().map(|note| note.denomination).collect();
+    held.last().is_some_and(|largest| held.len() <= usize::from(largest.exponent()))
 }
 
 /// What the new notes of a request are worth. This is the one place where a request is balanced.
@@ -85,6 +106,12 @@ mod tests {
             let Selection { left, missing, .. } = select(notes(held.clone()), Amount(amount));
             prop_assert_eq!(missing == Amount::ZERO, exists);
             prop_assert!(left.iter().all(|note| note.denomination.amount() > missing));
+        }
+
+        #[test]
+        fn the_reach_ends_at_the_first_price_that_cannot_be_paid(held in denominations(10, 5)) {
+            let fails = |price: &u64| select(notes(held.clone()), Amount(*price)).missing.0 > 0;
+            prop_assert_eq!(Some(reach(notes(held.clone())).unwrap().0 + 1), (1..999).find(fails));
         }
 
         #[test]

@@ -3,7 +3,7 @@
 //! The guardians learn that the notes in one question belong together, so each token gets its own.
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, Note, Token};
+use harbormint_protocol::{Amount, LockedToken, Note, Token};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{Error, Network, Operation, Status, Wallet, store::State, wallet::worth};
@@ -16,8 +16,17 @@ impl Wallet {
         token: &Token,
     ) -> Result<Amount, Error> {
         self.verify(token)?;
-        let notes: Vec<_> = token.notes.iter().map(|owned| owned.note).collect();
-        Ok(worth(&spent(network, &notes).await?)?)
+        Ok(worth(&spent(network, &token.plain_notes()).await?)?)
+    }
+
+    /// [`Self::check_token`] for a locked token, whoever its payee.
+    pub async fn check_locked(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        token: &LockedToken,
+    ) -> Result<Amount, Error> {
+        self.verify_locked(token)?;
+        Ok(worth(&spent(network, &token.plain_notes()).await?)?)
     }
 
     /// Finds the payments that have been claimed since the last time.
@@ -26,6 +35,12 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
         let mut claimed = Vec::new();
+        for (mut payment, token) in self.unclaimed_locks()? {
+            if spent(network, &token.plain_notes()).await?.len() == token.notes.len() {
+                self.end(&mut payment, Status::Done)?;
+                claimed.push(payment);
+            }
+        }
         for Operation { number, .. } in self.store.operations(Status::Unclaimed)? {
             let notes = self.store.notes_of(number, State::Sent)?;
             if spent(network, &notes).await?.len() == notes.len() {
@@ -51,7 +66,7 @@ impl Wallet {
         Ok(worth(&gone)?)
     }
 
-    fn forget(&self, notes: &[Note]) -> Result<(), Error> {
+    pub(crate) fn forget(&self, notes: &[Note]) -> Result<(), Error> {
         Ok(notes.iter().try_for_each(|note| self.store.move_note(note.serial, State::Spent, 0))?)
     }
 }

@@ -26,18 +26,29 @@ pub enum Error {
     InUse(PathBuf),
     #[error("the wallet's files cannot be used: {0}")]
     Storage(String),
+    #[error("the wallet in {} has other words: use another folder", .0.display())]
+    OtherWords(PathBuf),
     #[error("an amount must be from 1 to {AMOUNT_MAX}")]
     BadAmount,
     #[error("the wallet can spend only {0}")]
     InsufficientFunds(Amount),
     #[error("the wallet lacks the exact notes, and needs the mint to make change")]
     NoChange,
-    #[error("the token is from another mint")]
+    #[error("the token or address is from another mint")]
     OtherMint,
     #[error("this wallet has had notes of this token before, and cannot receive them again")]
     SeenBefore,
     #[error("operation {0} is not a payment that waits to be claimed")]
     NoToken(u64),
+    #[error("the token is locked to someone else")]
+    OtherPayee,
+    #[error(
+        "the token is locked to another address of your words, and may have been accepted there. \
+         It can be recovered, but do not take it as a payment"
+    )]
+    OtherAddress,
+    #[error("these are not the 12 words of a wallet: check their spelling and order")]
+    BadWords,
     #[error("{party} gave no answer that can be believed ({cause})")]
     NoAnswer { party: Party, cause: String },
     #[error(
@@ -68,12 +79,16 @@ impl Error {
             Self::OtherWallet(_) => 702,
             Self::InUse(_) => 703,
             Self::Storage(_) => 704,
+            Self::OtherWords(_) => 705,
             Self::BadAmount => 711,
             Self::InsufficientFunds(_) => 712,
             Self::NoChange => 713,
             Self::OtherMint => 714,
             Self::SeenBefore => 715,
             Self::NoToken(_) => 716,
+            Self::OtherPayee => 717,
+            Self::OtherAddress => 718,
+            Self::BadWords => 719,
             Self::NoAnswer { .. } => 721,
             Self::Unfinished { .. } => 722,
         }

@@ -5,9 +5,10 @@
 //! request is sent next time, because a cheat may say no today and have it ordered tomorrow.
 
 use harbormint_client::{Answer, Issued, Mint};
+use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::{
-    Conflict, Denomination, Inputs, OutputSecret, OwnedNote, Payout, Request, Tag, Terms,
-    limits::INPUTS_MAX,
+    Conflict, Denomination, Inputs, LockedSecret, OutputSecret, Payout, Request, RequestId, Serial,
+    Tag, Terms, limits::INPUTS_MAX,
 };
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
 
@@ -15,6 +16,7 @@ use crate::{
     Error, Kind, Network, Operation, Party, Status, Wallet,
     change::{restock, surplus},
     limits::COUNTER_GAP_MAX,
+    locked,
     operation::InFlight,
     store::{Counters, State},
 };
@@ -28,15 +30,21 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
         let (mut ended, mut silent) = (Vec::new(), Vec::new());
-        for operation in self.pending()? {
-            if needs(&operation).iter().any(|party| silent.contains(party)) {
-                continue;
+        // A restore may add operations, which get their turn as well.
+        let mut queue = self.pending()?;
+        while let Some(last) = queue.last().map(|operation| operation.number) {
+            for operation in queue {
+                if needs(&operation).iter().any(|party| silent.contains(party)) {
+                    continue;
+                }
+                match self.finish(network, operation).await {
+                    Ok(operation) => ended.push(operation),
+                    Err(Error::Unfinished { party, .. }) => silent.push(party),
+                    Err(error) => return Err(error),
+                }
             }
-            match self.finish(network, operation).await {
-                Ok(operation) => ended.push(operation),
-                Err(Error::Unfinished { party, .. }) => silent.push(party),
-                Err(error) => return Err(error),
-            }
+            queue = self.pending()?;
+            queue.retain(|operation| operation.number > last);
         }
         Ok(ended)
     }
@@ -70,36 +78,36 @@ impl Wallet {
 
         // Any other order could show which outputs are the payment and which the change.
         wanted.sort_unstable();
-        let secrets = self.keys.outputs(counter, inputs.digest(), wanted);
-        let (federation, tag) = (self.federation.id(), self.keys.tag(counter));
-        let terms = Terms {
-            tag: Tag::of(&tag),
-            keyset: self.federation.active_keyset().id(),
-            outputs: secrets.iter().map(OutputSecret::output).collect(),
-            payout,
+        let (digest, keyset) = (inputs.digest(), self.federation.active_keyset().id());
+        let outputs = if let Kind::Lock(payee) = operation.kind {
+            let secrets = self.keys.locked(counter, digest, &payee, keyset, wanted);
+            secrets.iter().map(LockedSecret::output).collect()
+        } else {
+            self.keys.outputs(counter, digest, wanted).iter().map(OutputSecret::output).collect()
         };
-        let request = match (inputs, operation.kind) {
-            (Inputs::Deposit(attested), Kind::Deposit(SignedTransfer { transfer, .. })) => {
-                Request::deposit(
-                    federation,
-                    attested,
-                    &self.keys.claim(transfer.nonce),
-                    terms,
-                    &tag,
-                )
-            }
-            (inputs, _) => {
-                let mut notes = Vec::new();
-                for &note in inputs.notes() {
-                    notes.push(OwnedNote { note, key: self.store.key(note.serial)? });
-                }
-                Request::spend(federation, &notes, terms, &tag)
-            }
-        };
+        let tag = self.keys.tag(counter);
+        let terms = Terms { tag: Tag::of(&tag), keyset, outputs, payout };
+
+        let id = terms.id(self.federation.id(), digest);
+        let mut witnesses = vec![tag.sign(&id.0)];
+        if let Kind::Deposit(SignedTransfer { transfer, .. }) = operation.kind {
+            witnesses.push(self.keys.claim(transfer.nonce).sign(&id.0));
+        }
+        for note in inputs.notes() {
+            witnesses.push(self.witness(note.serial, id)?);
+        }
+        let request = Request { inputs, terms, witnesses };
         // A request that no guardian would take could never be refused either, nor its notes freed.
         request.check_shape(&self.federation)?;
         operation.in_flight = Some(InFlight { counter, request });
         Ok(())
+    }
+
+    fn witness(&self, serial: Serial, RequestId(id): RequestId) -> Result<Signature, Error> {
+        Ok(match self.store.lock(serial)? {
+            Some((payee, lock)) => payee.unlock(&lock, &self.keys.payee_key(payee.salt)).sign(&id),
+            None => self.store.key(serial)?.sign(&id),
+        })
     }
 
     async fn step(
@@ -131,8 +139,11 @@ impl Wallet {
                 let inputs = Inputs::Deposit(network.attest(&transfer.transfer).await?);
                 self.exchange(operation, inputs)
             }
-            Kind::Receive => {
-                let notes = self.store.notes_of(operation.number, State::Received)?;
+            Kind::Restore(paid) if operation.is_searching() => {
+                self.search(network, operation, paid).await
+            }
+            kind @ (Kind::Receive | Kind::Accept | Kind::Restore(_)) => {
+                let notes = self.store.notes_of(operation.number, State::incoming(kind))?;
                 if notes.is_empty() {
                     let whole = operation.lost.0 == 0;
                     return self.end(operation, if whole { Status::Done } else { Status::Spent });
@@ -147,7 +158,8 @@ impl Wallet {
                 }
                 self.end(operation, Status::Done)
             }
-            Kind::Deposit(_) | Kind::Change | Kind::Send => self.end(operation, Status::Done),
+            Kind::Deposit(_) | Kind::Change => self.end(operation, Status::Done),
+            Kind::Send | Kind::Lock(_) => self.end(operation, Status::Unclaimed),
         }
     }
 
@@ -155,16 +167,22 @@ impl Wallet {
     fn keep(&self, operation: &mut Operation, sent: InFlight, issued: Issued) -> Result<(), Error> {
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
         let denominations = terms.outputs.iter().map(|output| output.denomination);
-        let secrets = self.keys.outputs(counter, inputs.digest(), denominations);
-        for ((secret, output), signature) in
-            secrets.iter().zip(&terms.outputs).zip(&issued.signatures)
-        {
-            // A good signature on our own blinded message unblinds to a good note.
-            let note =
-                secret.unblind(terms.keyset, signature).filter(|_| secret.output() == *output);
-            let note =
-                note.ok_or_else(|| Error::Storage("a request is not from this seed".into()))?;
-            self.store.add_note(&note, State::Held, operation.number)?;
+        if let Kind::Lock(payee) = operation.kind {
+            let secrets =
+                self.keys.locked(counter, inputs.digest(), &payee, terms.keyset, denominations);
+            let token = locked::unblind(payee, &secrets, &terms, &issued.signatures)?;
+            self.store.add_locked_token(operation.number, &token)?;
+            operation.status = Status::Unclaimed;
+        } else {
+            let secrets = self.keys.outputs(counter, inputs.digest(), denominations);
+            for ((secret, output), signature) in
+                secrets.iter().zip(&terms.outputs).zip(&issued.signatures)
+            {
+                // A good signature on our own blinded message unblinds to a good note.
+                let note =
+                    secret.unblind(terms.keyset, signature).filter(|_| secret.output() == *output);
+                self.store.add_note(&note.ok_or_else(foreign)?, State::Held, operation.number)?;
+            }
         }
         for note in inputs.notes() {
             self.store.move_note(note.serial, State::Spent, operation.number)?;
@@ -199,7 +217,7 @@ impl Wallet {
             self.store.move_note(note.serial, State::Held, operation.number)?;
         }
         // What is left of a token is still to be reissued.
-        if operation.kind != Kind::Receive {
+        if !operation.kind.is_incoming() {
             operation.status = Status::Spent;
         }
         Ok(())
@@ -211,12 +229,12 @@ impl Wallet {
         self.commit(operation, |operation| self.draft(operation, inputs, wanted, None))
     }
 
-    fn end(&self, operation: &mut Operation, status: Status) -> Result<(), Error> {
+    pub(crate) fn end(&self, operation: &mut Operation, status: Status) -> Result<(), Error> {
         operation.status = status;
         Ok(self.store.save(operation)?)
     }
 
-    fn commit(
+    pub(crate) fn commit(
         &self,
         operation: &mut Operation,
         change: impl FnOnce(&mut Operation) -> Result<(), Error>,
@@ -228,12 +246,19 @@ impl Wallet {
     }
 }
 
+/// The files hold a request that their words do not give.
+pub(crate) fn foreign() -> Error {
+    Error::Storage("a request is not from this seed".into())
+}
+
 /// Who must answer for `operation` to get anywhere.
 fn needs(operation: &Operation) -> &'static [Party] {
     match operation.kind {
         _ if operation.in_flight.is_some() => &[Party::Mint],
         Kind::Faucet(_) | Kind::Redeem(_) => &[Party::Reserve],
         Kind::Deposit(_) => &[Party::Reserve, Party::Mint],
+        Kind::Restore(_) if operation.is_searching() => &[Party::Reserve, Party::Mint],
         Kind::Send | Kind::Receive | Kind::Change => &[Party::Mint],
+        Kind::Lock(_) | Kind::Accept | Kind::Restore(_) => &[Party::Mint],
     }
 }

@@ -9,9 +9,15 @@ pub const AMOUNT_MAX: Amount = Amount(1 << 45);
 /// payments that it can make without a network.
 pub const STOCK_NOTES: usize = 3;
 
+/// Tags in a row that must have no record before a restore stops looking.
+pub const ABSENT_TAGS_MIN: u64 = 100;
+
+/// Questions that are under way together, when there are many to ask.
+pub const QUESTIONS_AT_ONCE_MAX: usize = 32;
+
 /// How far the counter may run ahead of the last one whose tag is in the ledger.
 ///
-/// A restore stops after 100 absent tags. Spent tokens, which anyone can hand to a wallet, must not
+/// A restore stops after [`ABSENT_TAGS_MIN`]. Spent tokens, which anyone can hand to a wallet, must not
 /// be able to make a longer gap.
 pub const COUNTER_GAP_MAX: u64 = 64;
 

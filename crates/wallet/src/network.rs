@@ -2,14 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use harbormint_client::{Answer, Mint};
+use futures::{StreamExt, TryStreamExt, stream};
+use harbormint_client::{Answer, Issued, Mint};
 use harbormint_protocol::{
-    Address, Amount, Certificate, Deposit, Federation, Nonce, Note, Receipt, Request, Serial,
-    limits::READ_ITEMS_MAX,
+    Address, Amount, Certificate, Deposit, Federation, Nonce, Note, Receipt, Record, Request,
+    Serial, Summary, Tag, limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{self as reserve, Accounts, Refusal, Reserve, SignedTransfer, Transfer};
 
-use crate::{Error, Miss, Party, Routes};
+use crate::{Error, Miss, Party, Routes, limits::QUESTIONS_AT_ONCE_MAX};
 
 /// A wallet's ways to the mint and the reserve. It needs a Tokio runtime.
 ///
@@ -51,6 +52,22 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         verdict.await
     }
 
+    /// Every transfer that was made from an account.
+    pub(crate) async fn transfers<'a>(
+        &'a self,
+        Address(of): Address,
+    ) -> Result<Vec<Transfer>, Error> {
+        let mut transfers = Vec::new();
+        loop {
+            let after = transfers.len() as u64;
+            let page = |at: &'a R| async move { Ok(at.transfers(of, after).await?) };
+            match self.reserve.ask(self.timeout, page).await? {
+                page if page.is_empty() => return Ok(transfers),
+                page => transfers.extend(page),
+            }
+        }
+    }
+
     /// Returns once the reserve has made the payout.
     pub(crate) async fn deliver(&self, receipt: &Receipt) -> Result<(), Error> {
         let paid = self.reserve.ask(self.timeout, |at| async move {
@@ -80,13 +97,32 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         answer.await
     }
 
+    /// The receipt and signatures of a request that is known to be accepted.
+    pub(crate) async fn collect(&self, summary: &Summary) -> Result<Issued, Error> {
+        let issued = self.mint.ask(self.timeout, |mint| async move {
+            let issued = mint.collect(summary.clone()).await?;
+            let genuine = issued.verify(&self.federation, summary, &mut rand::rng());
+            genuine.then_some(issued).ok_or_else(forged)
+        });
+        issued.await
+    }
+
+    /// The record under each tag. They must fit one read.
+    pub(crate) async fn find(&self, tags: &[Tag]) -> Result<Vec<Option<Record>>, Error> {
+        let records = self.mint.ask(self.timeout, |mint| async move {
+            let nonce = Nonce(rand::random());
+            let readings = mint.find(nonce, tags.to_vec()).await?;
+            readings.records(&self.federation, nonce, tags).ok_or_else(forged)
+        });
+        records.await
+    }
+
     /// Whether each note is spent.
     pub(crate) async fn check(&self, serials: &[Serial]) -> Result<Vec<bool>, Error> {
-        let mut spent = Vec::new();
-        for part in serials.chunks(READ_ITEMS_MAX) {
-            spent.extend(self.mint.ask(self.timeout, |mint| self.read(mint, part)).await?);
-        }
-        Ok(spent)
+        let parts: Vec<_> = (serials.chunks(READ_ITEMS_MAX))
+            .map(|part| self.mint.ask(self.timeout, move |mint| self.read(mint, part)))
+            .collect();
+        Ok(at_once(parts).await?.concat())
     }
 
     /// [`Self::check`] for the inputs of a refused request, of which one at least is spent.
@@ -108,6 +144,13 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         let readings = mint.check(nonce, serials.to_vec()).await?;
         readings.spent(&self.federation, nonce, serials).ok_or_else(forged)
     }
+}
+
+/// The answers to many questions, in order. Several are under way at a time.
+pub(crate) async fn at_once<A>(
+    questions: impl IntoIterator<Item = impl Future<Output = Result<A, Error>>>,
+) -> Result<Vec<A>, Error> {
+    stream::iter(questions).buffered(QUESTIONS_AT_ONCE_MAX).try_collect().await
 }
 
 fn forged() -> Miss {

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_protocol::{Account, Amount, Receipt, Request};
+use harbormint_protocol::{Account, Amount, Payee, Receipt, Request};
 use harbormint_reserve::{Refusal, SignedTransfer};
 
 use crate::Error;
@@ -17,7 +17,7 @@ pub struct Operation {
     pub began_at_s: u64,
     /// What it does.
     pub kind: Kind,
-    /// How much it is meant to move.
+    /// How much it is meant to move. A restore knows this only once it has searched.
     pub amount: Amount,
     /// How far it has come.
     pub status: Status,
@@ -44,6 +44,12 @@ pub enum Kind {
     Redeem(Account),
     /// Splits or merges the wallet's own notes.
     Change,
+    /// Turns notes into a token that only this payee can spend.
+    Lock(Payee),
+    /// Reissues the notes of a token that was locked to this device, which makes them spendable.
+    Accept,
+    /// Finds and reissues the notes of these words, and finds the tokens locked to this payee.
+    Restore(Option<Payee>),
 }
 
 /// How far an operation has come.
@@ -73,13 +79,18 @@ impl Operation {
     pub fn failure(&self) -> Option<Error> {
         match (self.status, self.kind) {
             (Status::Refused(refusal), _) => Some(refusal.into()),
-            (Status::Spent, Kind::Receive) => {
+            (Status::Spent, kind) if kind.is_incoming() => {
                 let kept = self.amount.try_sub(self.lost).unwrap_or_default();
                 Some(Error::Spent { lost: self.lost, kept })
             }
             (Status::Spent, _) => Some(Error::Spent { lost: self.lost, kept: Amount::ZERO }),
             _ => None,
         }
+    }
+
+    /// Whether it is a restore that has yet to find its notes.
+    pub(crate) fn is_searching(&self) -> bool {
+        matches!(self.kind, Kind::Restore(_)) && self.amount == Amount::ZERO
     }
 
     pub(crate) fn new(number: u64, kind: Kind, amount: Amount) -> Self {
@@ -93,5 +104,12 @@ impl Operation {
             receipts: Vec::new(),
             in_flight: None,
         }
+    }
+}
+
+impl Kind {
+    /// Whether it reissues notes that are new to the wallet, keeping those that are not spent.
+    pub(crate) fn is_incoming(self) -> bool {
+        matches!(self, Self::Receive | Self::Accept | Self::Restore(_))
     }
 }

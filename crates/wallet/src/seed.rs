@@ -2,8 +2,11 @@
 
 use bip39::Mnemonic;
 use borsh::BorshSerialize;
-use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Denomination, Digest, FederationId, Nonce, OutputSecret, encode};
+use harbormint_crypto::{ed25519::SigningKey, tweak::BaseKey};
+use harbormint_protocol::{
+    Denomination, Digest, FederationId, KeysetId, LockedSecret, Nonce, OutputSecret, Payee, Salt,
+    encode,
+};
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
@@ -72,6 +75,32 @@ impl Keys {
             OutputSecret::from_seed(denomination, &seed)
         };
         (0..).zip(denominations).map(secret).collect()
+    }
+
+    /// [`Self::outputs`], for a request that locks its notes to `payee`.
+    pub fn locked(
+        &self,
+        counter: u64,
+        inputs_digest: Digest,
+        payee: &Payee,
+        keyset: KeysetId,
+        denominations: impl IntoIterator<Item = Denomination>,
+    ) -> Vec<LockedSecret> {
+        let secret = |(index, denomination): (u32, _)| {
+            let seed = self.derive("locked", (counter, inputs_digest, index, payee));
+            LockedSecret::from_seed(payee, keyset, denomination, &seed)
+        };
+        (0..).zip(denominations).map(secret).collect()
+    }
+
+    /// The member's address with this salt, to which notes can be locked.
+    pub fn payee(&self, salt: Salt) -> Payee {
+        Payee { federation: self.federation, salt, key: BaseKey::of(&self.payee_key(salt)) }
+    }
+
+    /// Unlocks the notes that are locked to that address.
+    pub fn payee_key(&self, salt: Salt) -> SigningKey {
+        SigningKey::from_seed(*self.derive("payee", salt))
     }
 
     fn derive(&self, purpose: &str, which: impl BorshSerialize) -> Zeroizing<[u8; 32]> {

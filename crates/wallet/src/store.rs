@@ -8,7 +8,9 @@ use std::{
 
 use borsh::BorshDeserialize;
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Amount, Federation, Note, OwnedNote, Serial, decode, encode};
+use harbormint_protocol::{
+    Amount, Federation, Lock, LockedToken, Note, OwnedNote, Payee, Salt, Serial, decode, encode,
+};
 use rusqlite::{
     Connection, OptionalExtension, Params, Result, Row,
     types::FromSqlError::{self as Damaged, InvalidType},
@@ -37,12 +39,21 @@ pub(crate) enum State {
     Held = 0,
     /// Ours alone, but handed in by a request whose outcome is unknown.
     Pending = 1,
-    /// From a token. The payer can still spend it.
+    /// From a token or a restore. Someone else may still be able to spend it.
     Received = 2,
     /// In a token that we made.
     Sent = 3,
     /// Remembered so that no token can bring it back.
     Spent = 4,
+    /// From a locked token. Ours alone, but it must be reissued before it can be passed on.
+    Locked = 5,
+}
+
+impl State {
+    /// Where the notes that an operation brings in wait to be reissued.
+    pub fn incoming(kind: Kind) -> Self {
+        if kind == Kind::Accept { Self::Locked } else { Self::Received }
+    }
 }
 
 /// Both are counters of recovery tags.
@@ -54,8 +65,8 @@ pub(crate) struct Counters {
 }
 
 const FILE: &str = "wallet.sqlite";
-const VERSION: u32 = 1;
-const SCHEMA: &str = "
+const VERSION: u32 = 2;
+const SCHEMA_1: &str = "
     CREATE TABLE wallet (
         words TEXT NOT NULL,
         federation TEXT NOT NULL,
@@ -78,6 +89,12 @@ const SCHEMA: &str = "
     ) STRICT;
     CREATE INDEX notes_by_state ON notes (state, operation);
 ";
+/// A locked note has a lock and an empty key, so that it can never be put in a token.
+const SCHEMA_2: &str = "
+    ALTER TABLE wallet ADD COLUMN salt BLOB;
+    ALTER TABLE notes ADD COLUMN lock BLOB;
+    CREATE TABLE locked_tokens (operation INTEGER PRIMARY KEY, token BLOB NOT NULL) STRICT;
+";
 
 impl Store {
     pub fn exists(folder: &Path) -> bool {
@@ -98,7 +115,11 @@ impl Store {
         private(FILE)?;
         let connection = Connection::open(folder.join(FILE))?;
         connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;")?;
-        Ok(Self { connection, _lock: lock })
+        let store = Self { connection, _lock: lock };
+        if store.version()? == 1 {
+            store.transact(|| Ok(store.upgrade()?))?;
+        }
+        Ok(store)
     }
 
     /// Makes all of `changes` durable, or none.
@@ -117,7 +138,7 @@ impl Store {
             let federation = federation.map_err(Damaged::other)?;
             Ok(Membership { seed, federation, gateways: decoded(row, 2)? })
         };
-        match self.connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+        match self.version()? {
             0 => Ok(None),
             VERSION => {
                 let query = "SELECT words, federation, gateways FROM wallet";
@@ -129,10 +150,19 @@ impl Store {
 
     /// Makes the tables of a new wallet.
     pub fn found(&self, seed: &Seed) -> Result<()> {
-        self.connection.execute_batch(SCHEMA)?;
-        self.connection.pragma_update(None, "user_version", VERSION)?;
+        self.connection.execute_batch(SCHEMA_1)?;
         let query = "INSERT INTO wallet (words, federation, gateways) VALUES (?, '', x'')";
-        self.write(query, [seed.words().as_str()])
+        self.write(query, [seed.words().as_str()])?;
+        self.upgrade()
+    }
+
+    /// The salt of this device's address.
+    pub fn salt(&self) -> Result<Salt> {
+        self.connection.query_row("SELECT salt FROM wallet", (), |row| decoded(row, 0))
+    }
+
+    pub fn set_salt(&self, salt: Salt) -> Result<()> {
+        self.write("UPDATE wallet SET salt = ?", [salt.0])
     }
 
     pub fn set_mint(&self, federation: &Federation, gateways: &[String]) -> Result<()> {
@@ -193,6 +223,16 @@ impl Store {
         self.connection.query_row("SELECT key FROM notes WHERE serial = ?", [serial.0], parse)
     }
 
+    /// What a note is locked with, if it is locked.
+    pub fn lock(&self, serial: Serial) -> Result<Option<(Payee, Lock)>> {
+        let query = "SELECT lock FROM notes WHERE serial = ? AND lock IS NOT NULL";
+        Ok(self.read(query, [serial.0], |row| decoded(row, 0))?.pop())
+    }
+
+    pub fn is_known(&self, serial: Serial) -> Result<bool> {
+        self.connection.prepare_cached("SELECT 1 FROM notes WHERE serial = ?")?.exists([serial.0])
+    }
+
     /// Whether the serial is known, other than as this very note in this state.
     pub fn is_known_unless(&self, note: &Note, state: State) -> Result<bool> {
         let query = "SELECT 1 FROM notes WHERE serial = ? AND (state != ? OR note != ?)";
@@ -204,12 +244,44 @@ impl Store {
     pub fn add_note(&self, owned: &OwnedNote, state: State, operation: u64) -> Result<()> {
         let OwnedNote { note, key } = owned;
         let values = (note.serial.0, encode(note), key.seed(), state as u8, operation);
-        self.write("INSERT OR IGNORE INTO notes VALUES (?, ?, ?, ?, ?)", values)
+        self.write("INSERT OR IGNORE INTO notes VALUES (?, ?, ?, ?, ?, NULL)", values)
+    }
+
+    pub fn add_locked_note(
+        &self,
+        note: &Note,
+        lock: &(Payee, Lock),
+        state: State,
+        operation: u64,
+    ) -> Result<()> {
+        let values = (note.serial.0, encode(note), state as u8, operation, encode(lock));
+        self.write("INSERT INTO notes VALUES (?, ?, x'', ?, ?, ?)", values)
+    }
+
+    /// The token that `operation` locked to a payee.
+    pub fn locked_token(&self, operation: u64) -> Result<Option<LockedToken>> {
+        let query = "SELECT token FROM locked_tokens WHERE operation = ?";
+        Ok(self.read(query, [operation.cast_signed()], |row| decoded(row, 0))?.pop())
+    }
+
+    pub fn add_locked_token(&self, operation: u64, token: &LockedToken) -> Result<()> {
+        self.write("INSERT INTO locked_tokens VALUES (?, ?)", (operation, encode(token)))
     }
 
     pub fn move_note(&self, serial: Serial, state: State, operation: u64) -> Result<()> {
         let query = "UPDATE notes SET state = ?, operation = ? WHERE serial = ?";
         self.write(query, (state as u8, operation, serial.0))
+    }
+
+    fn version(&self) -> Result<u32> {
+        self.connection.pragma_query_value(None, "user_version", |row| row.get(0))
+    }
+
+    /// From version 1.
+    fn upgrade(&self) -> Result<()> {
+        self.connection.execute_batch(SCHEMA_2)?;
+        self.connection.pragma_update(None, "user_version", VERSION)?;
+        self.set_salt(Salt(rand::random()))
     }
 
     fn read<T>(

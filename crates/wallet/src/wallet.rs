@@ -4,13 +4,13 @@ use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use harbormint_crypto::bls;
 use harbormint_protocol::{
-    Account, Address, Amount, Federation, Note, Overflow, OwnedNote, Rejection, Token, TrySum,
-    limits::TOKEN_NOTES_MAX,
+    Account, Address, Amount, Federation, FederationId, Note, Overflow, OwnedNote, Rejection,
+    Token, TrySum, limits::TOKEN_NOTES_MAX,
 };
 
 use crate::{
     Error, Keys, Kind, Operation, Seed, Status,
-    change::{Selection, select},
+    change::{Selection, has_gap, reach, select},
     limits::AMOUNT_MAX,
     store::{Membership, State, Store},
 };
@@ -33,6 +33,8 @@ pub struct Balance {
     pub pending: Amount,
     /// Received but not yet reissued, so the payer can still spend it.
     pub unconfirmed: Amount,
+    /// Locked to this device. It is final, and becomes spendable when it is reissued.
+    pub locked: Amount,
     /// In tokens that the wallet has not seen claimed.
     pub unclaimed: Amount,
 }
@@ -95,12 +97,24 @@ impl Wallet {
     pub fn balance(&self) -> Result<Balance, Error> {
         let total = |state| Ok::<_, Error>(worth(&self.store.notes(state)?)?);
         let deposits = self.pending()?.into_iter().filter(|op| matches!(op.kind, Kind::Deposit(_)));
+        let locks = self.unclaimed_locks()?.into_iter().map(|(op, _)| op.amount);
         Ok(Balance {
             spendable: total(State::Held)?,
             pending: deposits.map(|op| op.amount).try_sum()?.try_add(total(State::Pending)?)?,
             unconfirmed: total(State::Received)?,
-            unclaimed: total(State::Sent)?,
+            locked: total(State::Locked)?,
+            unclaimed: locks.try_sum()?.try_add(total(State::Sent)?)?,
         })
+    }
+
+    /// The wallet can pay any one price up to this without a network.
+    pub fn reach(&self) -> Result<Amount, Error> {
+        Ok(reach(self.store.notes(State::Held)?)?)
+    }
+
+    /// Whether a small denomination has run out, which [`Self::restock`] would mend.
+    pub fn is_short_of_change(&self) -> Result<bool, Error> {
+        Ok(has_gap(&self.store.notes(State::Held)?))
     }
 
     /// The last `count` operations, newest first.
@@ -146,27 +160,10 @@ impl Wallet {
 
     /// What a token is worth, if its notes are genuine. They may be spent all the same.
     pub fn verify(&self, token: &Token) -> Result<Amount, Error> {
-        if token.federation != self.federation.id() {
-            return Err(Error::OtherMint);
+        if token.notes.iter().any(|OwnedNote { note, key }| note.serial.0 != key.public().0) {
+            return Err(Rejection::BadWitness.into());
         }
-        let (mut serials, mut signed) = (BTreeSet::new(), Vec::new());
-        for OwnedNote { note, key } in &token.notes {
-            let keyset = self.federation.keyset(note.keyset).ok_or(Rejection::UnknownKeyset)?;
-            if note.serial.0 != key.public().0 {
-                return Err(Rejection::BadWitness.into());
-            }
-            if !serials.insert(note.serial.ledger_key()) {
-                return Err(Rejection::RepeatedInput.into());
-            }
-            signed.push((keyset.mint_key(note.denomination), &note.serial.0, &note.signature));
-        }
-        if signed.is_empty() {
-            return Err(Rejection::NoInputs.into());
-        }
-        if !bls::all_valid(&signed, &mut rand::rng()) {
-            return Err(Rejection::ForgedNote.into());
-        }
-        Ok(token.amount()?)
+        self.verify_notes(token.federation, &token.plain_notes())
     }
 
     /// Verifies a token and keeps it, to be reissued by [`Self::resume`].
@@ -189,6 +186,28 @@ impl Wallet {
         })
     }
 
+    /// What `notes` are worth, if they are all different and this mint has signed them.
+    pub(crate) fn verify_notes(&self, from: FederationId, notes: &[Note]) -> Result<Amount, Error> {
+        if from != self.federation.id() {
+            return Err(Error::OtherMint);
+        }
+        let (mut serials, mut signed) = (BTreeSet::new(), Vec::new());
+        for note in notes {
+            let keyset = self.federation.keyset(note.keyset).ok_or(Rejection::UnknownKeyset)?;
+            if !serials.insert(note.serial.ledger_key()) {
+                return Err(Rejection::RepeatedInput.into());
+            }
+            signed.push((keyset.mint_key(note.denomination), &note.serial.0, &note.signature));
+        }
+        if signed.is_empty() {
+            return Err(Rejection::NoInputs.into());
+        }
+        if !bls::all_valid(&signed, &mut rand::rng()) {
+            return Err(Rejection::ForgedNote.into());
+        }
+        Ok(worth(notes)?)
+    }
+
     /// All the notes that are free to spend, if they are worth at least `amount`.
     pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<Note>, Error> {
         check_amount(amount)?;
@@ -203,7 +222,8 @@ impl Wallet {
     pub(crate) fn close_claimed(&self) -> Result<Vec<Operation>, Error> {
         let mut claimed = Vec::new();
         for mut operation in self.store.operations(Status::Unclaimed)? {
-            if self.store.notes_of(operation.number, State::Sent)?.is_empty() {
+            let left = self.store.notes_of(operation.number, State::Sent)?;
+            if operation.kind == Kind::Send && left.is_empty() {
                 operation.status = Status::Done;
                 self.store.save(&operation)?;
                 claimed.push(operation);

@@ -1,18 +1,15 @@
 //! `harbormint wallet`: a member's commands.
 
+mod input;
 mod report;
 
-use std::{
-    io::{self, Read},
-    path::PathBuf,
-    process::ExitCode,
-    time::Duration,
-};
+use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use clap::{Args, Subcommand};
-use harbormint_protocol::{Amount, Invite, Token, limits::TEXT_CHARS_MAX};
+use harbormint_protocol::{Amount, Invite};
 use harbormint_reserve::HttpReserve;
 use harbormint_wallet::{Error, Network, Operation, Route, Seed, Wallet, fetch_federation};
+use input::{AnyToken, read_text, read_token, read_words};
 use report::Report;
 use tokio::time::{Instant, sleep};
 
@@ -47,6 +44,17 @@ pub struct Command {
 enum Action {
     /// Make a wallet for the mint that an invite code names.
     Join { invite: String },
+    /// Find your money from the 12 words, which are read from standard input.
+    ///
+    /// This shows the guardians all that the words have ever done, takes back unclaimed tokens,
+    /// moves the money away from any other device, and gives this one a new address.
+    Restore {
+        /// The mint's invite code [default: the mint and the words of the wallet in the folder]
+        invite: Option<String>,
+        /// Also bring back the unclaimed tokens that you locked to this payee.
+        #[arg(long, value_name = "ADDRESS")]
+        paid: Option<String>,
+    },
     /// Show what the wallet holds.
     Balance {
         /// Do not first try to finish what is pending.
@@ -64,13 +72,34 @@ enum Action {
         #[arg(long)]
         offline: bool,
     },
+    /// Show the address to which payers can lock notes. Needs no network.
+    Address,
+    /// Print a token that only one payee can spend, and can accept offline. It cannot be taken back.
+    Lock {
+        amount: u64,
+        /// What the payee's `address` command prints.
+        #[arg(long, value_name = "ADDRESS")]
+        to: String,
+    },
     /// Take the money in a token. With a token of your own, take the payment back.
     Receive {
         /// The token, or - to read it from standard input, where other users cannot see it.
         token: String,
-        /// Only verify it for now. The payer can still spend it until it is reissued.
+        /// Only verify it for now. Unless it is locked, the payer can still spend it.
         #[arg(long)]
         offline: bool,
+    },
+    /// Take the money in a token that is locked to an old or other address of your words.
+    ///
+    /// It may have been accepted there, so do not take it as a new payment.
+    Recover {
+        /// The token, or - to read it from standard input.
+        token: String,
+    },
+    /// Take back a payment that nobody has claimed.
+    TakeBack {
+        /// Its number in the history.
+        number: u64,
     },
     /// Turn notes into money at the reserve.
     Redeem {
@@ -79,7 +108,9 @@ enum Action {
         #[arg(long, value_name = "ADDRESS")]
         to: Option<String>,
     },
-    /// Finish what is pending and see which payments are claimed, or ask if a token is spent.
+    /// Finish what is pending, see which payments are claimed, and stock up on small notes.
+    ///
+    /// Given a token, only ask whether it is spent.
     Check {
         /// The token, or - to read it from standard input.
         token: Option<String>,
@@ -146,17 +177,25 @@ impl Command {
         let home = || std::env::home_dir().unwrap_or_default().join(".harbormint/wallet");
         let folder = self.folder.clone().unwrap_or_else(home);
         let mut joining = None;
-        if let Action::Join { invite } = &self.action {
+        let mut words = None;
+        if let Action::Join { invite } | Action::Restore { invite: Some(invite), .. } = &self.action
+        {
             let invite: Invite = invite.parse()?;
+            if matches!(self.action, Action::Restore { .. }) {
+                words = Some(read_words()?);
+            }
             joining = Some((fetch_federation(&invite, self.timeout()).await?, invite.gateways));
         }
         let deadline = Instant::now() + self.timeout();
         loop {
-            let opened = match &joining {
-                Some((federation, gateways)) => {
+            let opened = match (&joining, &words) {
+                (Some((federation, gateways)), Some(seed)) => {
+                    Wallet::recall(&folder, federation, gateways, seed)
+                }
+                (Some((federation, gateways)), None) => {
                     Wallet::join(&folder, federation, gateways, &Seed::random(&mut rand::rng()))
                 }
-                None => Wallet::open(&folder),
+                (None, _) => Wallet::open(&folder),
             };
             if !matches!(opened, Err(Error::InUse(_))) || Instant::now() >= deadline {
                 return opened;
@@ -179,8 +218,10 @@ impl Action {
             | Self::Receive { offline, .. }
             | Self::History { offline, .. }
             | Self::Token { offline, .. } => !offline,
-            // The one gives it all the time that it has. Nothing may stand in the way of the other.
-            Self::Check { token: None, .. } | Self::Words => false,
+            // These give it all the time that they have.
+            Self::Check { token: None, .. } | Self::Restore { .. } => false,
+            // Nothing may stand in the way of these.
+            Self::Words | Self::Address => false,
             _ => true,
         }
     }
@@ -205,14 +246,21 @@ impl Visit<'_> {
             Action::History { last, .. } => {
                 return Ok(report::history(&self.wallet.history(last)?));
             }
-            Action::Token { number, .. } => return report::token(&self.wallet.token(number)?),
+            Action::Address => return Ok(report::payee(self.wallet.payee()?)),
+            Action::Token { number, .. } => return self.token(number),
+            Action::Lock { amount, ref to } => {
+                let (payment, token) =
+                    self.wallet.lock(&self.network, Amount(amount), to.parse()?).await?;
+                return report::locked(self.wallet, &payment, &token);
+            }
+            Action::Restore { ref paid, .. } => {
+                let paid = paid.as_deref().map(str::parse).transpose()?;
+                let restore = self.wallet.restore(&self.network, paid).await?;
+                return report::restored(self.wallet, &restore);
+            }
             Action::Send { amount, offline } => return self.send(Amount(amount), offline).await,
             Action::Check { token: None, all } => return self.check(all).await,
-            Action::Check { token: Some(ref token), .. } => {
-                let token = read_token(token)?;
-                let spent = self.wallet.check_token(&self.network, &token).await?;
-                return Ok(report::checked_token(token.amount()?, spent));
-            }
+            Action::Check { token: Some(ref token), .. } => return self.check_token(token).await,
             Action::Balance { .. } => return report::balance(self.wallet),
             Action::Account => {
                 let address = self.wallet.address();
@@ -223,12 +271,11 @@ impl Visit<'_> {
             Action::Deposit { amount } => {
                 self.wallet.deposit(&self.network, Amount(amount)).await?
             }
-            Action::Receive { ref token, offline: true } => {
-                self.wallet.receive_offline(&read_token(token)?)?
+            Action::Receive { ref token, offline } => self.receive(token, offline).await?,
+            Action::Recover { ref token } => {
+                self.wallet.recover(&self.network, &read_text(token)?.parse()?).await?
             }
-            Action::Receive { ref token, offline: false } => {
-                self.wallet.receive(&self.network, &read_token(token)?).await?
-            }
+            Action::TakeBack { number } => self.wallet.take_back(&self.network, number).await?,
             Action::Redeem { amount, ref to } => {
                 let to = to.as_deref().map_or(Ok(self.wallet.address()), str::parse)?;
                 self.wallet.redeem(&self.network, Amount(amount), to).await?
@@ -249,6 +296,38 @@ impl Visit<'_> {
         report::sent(self.wallet, &payment, &token)
     }
 
+    async fn receive(&mut self, token: &str, offline: bool) -> Result<Operation, Error> {
+        match (read_token(token)?, offline) {
+            (AnyToken::Open(token), true) => self.wallet.receive_offline(&token),
+            (AnyToken::Open(token), false) => self.wallet.receive(&self.network, &token).await,
+            (AnyToken::Locked(token), true) => self.wallet.accept_offline(&token),
+            (AnyToken::Locked(token), false) => self.wallet.accept(&self.network, &token).await,
+        }
+    }
+
+    fn token(&self, number: u64) -> Result<Report, Error> {
+        Ok(match self.wallet.token(number) {
+            Ok(token) => report::token(&token, token.amount()?),
+            Err(Error::NoToken(_)) => {
+                let token = self.wallet.locked_token(number)?;
+                report::token(&token, token.amount()?)
+            }
+            Err(error) => return Err(error),
+        })
+    }
+
+    async fn check_token(&mut self, token: &str) -> Result<Report, Error> {
+        let (spent, amount) = match read_token(token)? {
+            AnyToken::Open(token) => {
+                (self.wallet.check_token(&self.network, &token).await?, token.amount()?)
+            }
+            AnyToken::Locked(token) => {
+                (self.wallet.check_locked(&self.network, &token).await?, token.amount()?)
+            }
+        };
+        Ok(report::checked_token(amount, spent))
+    }
+
     async fn check(&mut self, all: bool) -> Result<Report, Error> {
         self.finished.extend(self.wallet.resume(&self.network).await?);
         if !self.wallet.pending()?.is_empty() {
@@ -256,6 +335,7 @@ impl Visit<'_> {
         }
         self.finished.extend(self.wallet.check_sent(&self.network).await?);
         let gone = if all { self.wallet.check_held(&self.network).await? } else { Amount::ZERO };
+        self.finished.extend(self.wallet.restock(&self.network).await?);
         report::checked(self.wallet, gone)
     }
 
@@ -272,14 +352,4 @@ impl Visit<'_> {
 fn gateway_url(text: &str) -> Result<String, &'static str> {
     let is_url = text.starts_with("https://") || text.starts_with("http://");
     is_url.then(|| text.into()).ok_or("expected a URL like https://host:port")
-}
-
-fn read_token(argument: &str) -> Result<Token, Error> {
-    if argument != "-" {
-        return Ok(argument.parse()?);
-    }
-    // Twice the limit leaves room for line breaks.
-    let mut text = Vec::new();
-    io::stdin().take(2 * TEXT_CHARS_MAX as u64).read_to_end(&mut text)?;
-    Ok(String::from_utf8_lossy(&text).parse()?)
 }

@@ -1,12 +1,13 @@
 //! What the wallet's commands print, for people and as JSON.
 
 use std::{
+    fmt::Display,
     io::{self, Write},
     process::ExitCode,
     time::SystemTime,
 };
 
-use harbormint_protocol::{Address, Amount, Token, encode};
+use harbormint_protocol::{Address, Amount, LockedToken, Payee, Token, encode};
 use harbormint_wallet::{Balance, Error, Kind, Operation, Status, Wallet};
 use serde_json::{Value, json};
 
@@ -78,9 +79,20 @@ pub fn words(wallet: &Wallet) -> Report {
     Report {
         json: json!({ "words": words }),
         text: words,
-        aside: "Whoever has these words can take your money. This version cannot yet restore a \
-                wallet from them, so back up the wallet's folder too."
+        aside: "Whoever has these words can take your money. Keep them with the invite code: \
+                `harbormint wallet restore` needs both."
             .into(),
+        ..Report::default()
+    }
+}
+
+pub fn payee(payee: Payee) -> Report {
+    Report {
+        text: payee.to_string(),
+        aside: "Notes that are locked to this address are final even offline. It belongs to this \
+                folder alone, and a restore changes it."
+            .into(),
+        json: json!({ "address": payee.to_string() }),
         ..Report::default()
     }
 }
@@ -102,6 +114,7 @@ pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
     let others = [
         (balance.pending, "pending: waiting for an answer"),
         (balance.unconfirmed, "unconfirmed: received, but the payer can still spend it"),
+        (balance.locked, "locked to you: final, and spendable once you have been online"),
         (balance.unclaimed, "sent, and not yet seen claimed"),
     ];
     let shown = others.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
@@ -109,12 +122,19 @@ pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
     let width = rows.iter().map(|(amount, _)| amount.to_string().len()).max().unwrap_or(0);
     Ok(Report {
         text: lines(rows.iter().map(|(amount, label)| format!("{amount:>width$} {label}"))),
-        aside: lines(unfinished.iter().map(|operation| {
-            let (number, kind, amount) = (operation.number, kind(operation), operation.amount);
-            format!("Operation {number} ({kind} {amount}) is not finished.")
-        })),
+        aside: lines(
+            unfinished
+                .iter()
+                .map(|operation| {
+                    let (number, kind, amount) =
+                        (operation.number, kind(operation), operation.amount);
+                    format!("Operation {number} ({kind} {amount}) is not finished.")
+                })
+                .chain(short_of_change(wallet)?),
+        ),
         json: json!({
             "balance": balance_json(balance),
+            "offline_price_max": wallet.reach()?,
             "unfinished": unfinished.iter().map(operation_json).collect::<Value>(),
         }),
         ..Report::default()
@@ -161,6 +181,15 @@ pub fn operation(wallet: &Wallet, operation: &Operation) -> Result<Report, Error
                 operation.amount
             )
         }
+        (Kind::Accept, Status::Pending) => {
+            json["final"] = true.into();
+            format!(
+                "Accepted {}. The payment is final: nobody else can spend it.\n\
+                 Run `harbormint wallet check` when you are online. Until then you cannot spend it, \
+                 and your 12 words alone would not bring it back.",
+                operation.amount
+            )
+        }
         _ => format!("{} You can spend {}.", sentence(operation), balance.spendable),
     };
     Ok(Report { text, json, ..Report::default() })
@@ -171,13 +200,30 @@ pub fn sent(wallet: &Wallet, payment: &Operation, token: &Token) -> Result<Repor
     json["token"] = token.to_string().into();
     let (amount, left) = (payment.amount, wallet.balance()?.spendable);
     let aside = format!("Whoever has this token can take the {amount}. You can spend {left}.");
+    let aside = lines([aside].into_iter().chain(short_of_change(wallet)?));
     Ok(Report { text: token.to_string(), aside, json, ..Report::default() })
 }
 
-pub fn token(token: &Token) -> Result<Report, Error> {
+pub fn locked(wallet: &Wallet, payment: &Operation, token: &LockedToken) -> Result<Report, Error> {
+    let mut json = operation(wallet, payment)?.json;
+    json["token"] = token.to_string().into();
+    let (amount, left) = (payment.amount, wallet.balance()?.spendable);
+    let aside =
+        format!("Only the payee can take the {amount}, with this token. You can spend {left}.");
+    Ok(Report { text: token.to_string(), aside, json, ..Report::default() })
+}
+
+pub fn restored(wallet: &Wallet, restore: &Operation) -> Result<Report, Error> {
+    let mut report = operation(wallet, restore)?;
+    report.aside = "Your address for locked notes is new: give payers what `harbormint wallet \
+                    address` prints now."
+        .into();
+    Ok(report)
+}
+
+pub fn token(token: &impl Display, amount: Amount) -> Report {
     let text = token.to_string();
-    let json = json!({ "token": text, "amount": token.amount()? });
-    Ok(Report { text, json, ..Report::default() })
+    Report { json: json!({ "token": text, "amount": amount }), text, ..Report::default() }
 }
 
 pub fn history(newest_first: &[Operation]) -> Report {
@@ -195,6 +241,16 @@ pub fn history(newest_first: &[Operation]) -> Report {
     }
 }
 
+/// A warning, if some price that the wallet could afford needs a network.
+fn short_of_change(wallet: &Wallet) -> Result<Option<String>, Error> {
+    let reach = wallet.reach()?;
+    Ok((reach < wallet.balance()?.spendable).then(|| {
+        format!(
+            "Offline, some prices above {reach} cannot be paid. `harbormint wallet check` gets change."
+        )
+    }))
+}
+
 /// How an operation has ended.
 fn sentence(operation: &Operation) -> String {
     let amount = operation.amount;
@@ -204,8 +260,12 @@ fn sentence(operation: &Operation) -> String {
     match operation.kind {
         Kind::Faucet(_) => format!("The faucet put {amount} in your account at the reserve."),
         Kind::Deposit(_) => format!("Deposited {amount}."),
-        Kind::Send => format!("The token for {amount} has been claimed."),
-        Kind::Receive => format!("Received {amount}."),
+        Kind::Lock(_) if operation.status == Status::Unclaimed => {
+            format!("Locked {amount}. `harbormint wallet token {}` prints it.", operation.number)
+        }
+        Kind::Send | Kind::Lock(_) => format!("The token for {amount} has been claimed."),
+        Kind::Restore(_) => format!("Restored notes worth {amount}."),
+        Kind::Receive | Kind::Accept => format!("Received {amount}."),
         Kind::Redeem(account) => format!("The reserve paid {amount} to {}.", Address(account)),
         Kind::Change => format!("Made change for {amount}."),
     }
@@ -216,7 +276,9 @@ fn kind(operation: &Operation) -> &'static str {
         Kind::Faucet(_) => "faucet",
         Kind::Deposit(_) => "deposit",
         Kind::Send => "send",
-        Kind::Receive => "receive",
+        Kind::Lock(_) => "lock",
+        Kind::Receive | Kind::Accept => "receive",
+        Kind::Restore(_) => "restore",
         Kind::Redeem(_) => "redeem",
         Kind::Change => "change",
     }
@@ -261,10 +323,10 @@ fn operation_json(operation: &Operation) -> Value {
     })
 }
 
-fn balance_json(Balance { spendable, pending, unconfirmed, unclaimed }: Balance) -> Value {
+fn balance_json(Balance { spendable, pending, unconfirmed, locked, unclaimed }: Balance) -> Value {
     json!({
         "spendable": spendable, "pending": pending,
-        "unconfirmed": unconfirmed, "unclaimed": unclaimed,
+        "unconfirmed": unconfirmed, "locked": locked, "unclaimed": unclaimed,
     })
 }
 

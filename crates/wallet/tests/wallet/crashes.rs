@@ -110,3 +110,36 @@ async fn a_half_spent_token_on_a_second_device_yields_its_other_half() {
     });
     assert_eq!(moments.await, 8);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_locked_token_is_made_once_and_not_lost() {
+    let moments = at_each_moment(async |world, moment| {
+        let (alice, mut bob) = (Member::funded(&world, 9).await, Member::new(&world));
+        let payee = bob.payee().unwrap();
+        let lock =
+            async |alice: &mut Member| _ = alice.lock(&world.honest(), Amount(5), payee).await;
+        let mut alice = crash(&world, alice, moment, lock).await?;
+        let token = alice.locked_token(alice.history(1).unwrap()[0].number).unwrap();
+        bob.accept(&world.honest(), &token).await.unwrap();
+        alice.check_sent(&world.honest()).await.unwrap();
+        alice.prove(&world, 4).await;
+        bob.prove(&world, 5).await;
+        Some(())
+    });
+    assert_eq!(moments.await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_locked_token_is_accepted_once() {
+    let moments = at_each_moment(async |world, moment| {
+        let (mut alice, bob) = (Member::funded(&world, 9).await, Member::new(&world));
+        let (_, token) =
+            alice.lock(&world.honest(), Amount(5), bob.payee().unwrap()).await.unwrap();
+        let accept = async |bob: &mut Member| _ = bob.accept(&world.honest(), &token).await;
+        let mut bob = crash(&world, bob, moment, accept).await?;
+        assert_eq!(bob.accept_offline(&token).unwrap_err().code(), 715);
+        bob.prove(&world, 5).await;
+        Some(())
+    });
+    assert_eq!(moments.await, 2);
+}

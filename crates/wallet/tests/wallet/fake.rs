@@ -11,9 +11,9 @@ use harbormint_client::{Answer, Error, Issued, Mint, Readings};
 use harbormint_crypto::bls;
 use harbormint_protocol::{
     Acceptance, Account, Amount, Attested, Bulletin, Certificate, Conflict, Dealt, Deposit, Digest,
-    Fact, GuardianId, Header, LedgerKey, Mark, Nonce, Paid, Position, Proof, Reading, Receipt,
-    Record, Refusal, Rejection, Request, Serial, Statement, Summary, Tag, TransferId, Verified,
-    verify_all,
+    Fact, GuardianId, Header, LedgerKey, Mark, Nonce, Output, Paid, Position, Proof, Reading,
+    Receipt, Record, Refusal, Rejection, Request, Serial, Statement, Summary, Tag, TransferId,
+    Verified, verify_all,
 };
 use harbormint_reserve::{
     self as reserve, Accounts, LocalReserve, Page, Reserve, SignedTransfer, Transfer,
@@ -36,6 +36,8 @@ pub struct State {
     pub records: BTreeMap<Tag, Record>,
     /// Every request that any route has been shown.
     pub seen: Vec<Arc<Request>>,
+    /// The serials of every check.
+    pub asked: Vec<Vec<Serial>>,
     /// How many more moments pass before the wallet crashes. A call has one at each end.
     pub moments_left: Option<usize>,
 }
@@ -53,6 +55,8 @@ pub enum Conduct {
     ColludesWithF,
     /// Returns a true receipt with a wrong signature, or a deposit of another amount.
     Alters,
+    /// Reads truly, and has a restore collect signatures of the wrong keys.
+    Miscollects,
     /// Returns what a quorum truly said about something else.
     Replays,
 }
@@ -102,6 +106,16 @@ impl World {
         };
         state.spent.extend(verified.input_keys());
         Ok(self.issue(&verified, state.records.entry(terms.tag).or_insert(record)))
+    }
+
+    /// Delivers every redemption's receipt to the reserve, as the guardians would.
+    pub async fn pay_out(&self) {
+        let facts: Vec<_> = self.state().records.values().map(|record| record.acceptance).collect();
+        let redemptions = facts.into_iter().filter(|fact| fact.payout.is_some());
+        self.reserve
+            .endorse(redemptions.map(|fact| self.certify(fact, 3)).collect())
+            .await
+            .unwrap();
     }
 
     fn issue(&self, verified: &Verified, record: &Record) -> Answer {
@@ -170,7 +184,7 @@ impl Mint for Route {
                     }
                     _ => Err(Rejection::Malformed),
                 },
-                Conduct::Honest | Conduct::Stalls => world.order(request),
+                Conduct::Honest | Conduct::Stalls | Conduct::Miscollects => world.order(request),
             }
         };
         Ok(self.call(answer).await?)
@@ -179,12 +193,13 @@ impl Mint for Route {
     async fn check(&self, nonce: Nonce, serials: Vec<Serial>) -> Result<Readings, Error> {
         let Self(world, conduct) = self;
         let (nonce, signers) = match conduct {
-            Conduct::Honest => (nonce, 3),
+            Conduct::Honest | Conduct::Miscollects => (nonce, 3),
             Conduct::Replays => (Nonce([0; 32]), 4),
             _ => (nonce, 1),
         };
+        world.state().asked.push(serials.clone());
         let is_spent = |serial: Serial| world.state().spent.contains(&serial.ledger_key());
-        let items = serials.into_iter().map(|s| (s, is_spent(s) || *conduct != Conduct::Honest));
+        let items = serials.into_iter().map(|s| (s, is_spent(s) || signers != 3));
         let reading = Reading { nonce, position: Position(0), items: items.collect() };
         self.call(async { Ok(Readings(world.attest(Statement::Checked(reading), signers))) }).await
     }
@@ -206,12 +221,32 @@ impl Mint for Route {
         Ok(attested)
     }
 
-    async fn collect(&self, _: Summary) -> Result<Issued, Error> {
-        Err(Error::Unknown("a wallet that has its request submits it".into()))
+    async fn collect(&self, summary: Summary) -> Result<Issued, Error> {
+        let Self(world, conduct) = self;
+        let record = world.state().records[&summary.terms.tag].clone();
+        assert_eq!(record.acceptance.id, summary.id(world.dealt.federation.id()));
+        let sign = |output: &Output| {
+            let exponent =
+                if *conduct == Conduct::Honest { output.denomination.exponent() } else { 0 };
+            let key = &world.dealt.mint_keys[usize::from(exponent)];
+            bls::sign_all(&[(key, &bls::BlindedMessage::decode(&output.blinded).unwrap())])[0]
+        };
+        let signatures = summary.terms.outputs.iter().map(sign).collect();
+        let receipt = world.certify(record.acceptance, 3);
+        self.call(async { Ok(Issued { receipt, signatures }) }).await
     }
 
-    async fn find(&self, _: Nonce, _: Vec<Tag>) -> Result<Readings, Error> {
-        Err(Error::Unknown("only a restore looks up tags".into()))
+    async fn find(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
+        let Self(world, conduct) = self;
+        let (nonce, signers, hides) = match conduct {
+            Conduct::ColludesWithF => (nonce, 1, true),
+            Conduct::Replays => (Nonce([0; 32]), 4, true),
+            _ => (nonce, 3, false),
+        };
+        let record = |tag| world.state().records.get(&tag).filter(|_| !hides).cloned();
+        let items = tags.into_iter().map(|tag| (tag, record(tag))).collect();
+        let reading = Reading { nonce, position: Position(0), items };
+        self.call(async { Ok(Readings(world.attest(Statement::Found(reading), signers))) }).await
     }
 
     async fn accuse(&self, _: Proof) -> Result<(), Error> {

@@ -7,7 +7,7 @@ use harbormint_protocol::{Federation, Invite};
 use harbormint_wallet::{Seed, Wallet, fetch_federation};
 use tokio::net::TcpListener;
 
-use crate::fake::World;
+use crate::{Member, fake::World};
 
 #[test]
 fn a_wallet_is_private_has_one_user_and_is_never_replaced() {
@@ -57,4 +57,20 @@ async fn only_the_file_that_the_invite_pins_is_taken() {
     invite.guardians.push(serve(federation).await);
     let fetched = fetch_federation(&invite, Duration::from_secs(60)).await.unwrap();
     assert_eq!(fetched.fingerprint(), fingerprint);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_from_before_locked_notes_keeps_its_money_and_gets_an_address() {
+    let world = World::new(1);
+    let Member { wallet, folder } = Member::funded(&world, 9).await;
+    drop(wallet);
+    let downgrade = "ALTER TABLE wallet DROP COLUMN salt; ALTER TABLE notes DROP COLUMN lock;
+                     DROP TABLE locked_tokens; PRAGMA user_version = 1;";
+    let file = rusqlite::Connection::open(folder.path().join("wallet.sqlite")).unwrap();
+    file.execute_batch(downgrade).unwrap();
+
+    let alice = Member { wallet: Wallet::open(folder.path()).unwrap(), folder };
+    let (payee, alice) = (alice.payee().unwrap(), alice.restart());
+    assert_eq!(alice.payee().unwrap(), payee);
+    alice.prove(&world, 9).await;
 }

@@ -6,7 +6,9 @@ mod crashes;
 mod fake;
 mod files;
 mod liars;
+mod locked;
 mod payments;
+mod restores;
 mod secrets;
 
 use std::{

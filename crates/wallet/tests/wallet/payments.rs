@@ -4,7 +4,11 @@ use harbormint_protocol::{Address, Amount, Denomination, KeysetId, Token};
 use harbormint_reserve::Accounts;
 use harbormint_wallet::{Balance, Error, Status, limits::AMOUNT_MAX};
 
-use crate::{Member, fake::World, spendable, token};
+use crate::{
+    Member,
+    fake::{Conduct, World},
+    spendable, token,
+};
 
 #[tokio::test(start_paused = true)]
 async fn money_goes_from_the_reserve_through_two_wallets_and_back() {
@@ -168,4 +172,34 @@ async fn a_note_that_was_sent_cannot_come_back_worth_more() {
     let received = alice.receive(&world.honest(), &token).await;
     assert!(matches!(received, Err(Error::SeenBefore)), "{received:?}");
     assert_eq!(alice.holds(), Balance { unclaimed: Amount(1), ..spendable(999) });
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_notes_are_made_up_again_but_only_if_the_mint_answers() {
+    let world = World::new(1);
+    let mut alice = Member::funded(&world, 1000).await;
+    assert!(alice.restock(&world.honest()).await.unwrap().is_none());
+    while alice.send(Amount(1)).is_ok() {}
+    assert_eq!(alice.reach().unwrap(), Amount::ZERO);
+
+    let before = alice.holds();
+    let down = world.network(&[Conduct::Stalls], Conduct::Honest);
+    assert_eq!(alice.restock(&down).await.unwrap_err().code(), 721);
+    assert_eq!(alice.holds(), before);
+    assert!(alice.restock(&world.honest()).await.unwrap().is_some());
+    assert_eq!(alice.reach().unwrap(), before.spendable);
+    assert!(alice.restock(&world.honest()).await.unwrap().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_goes_to_whoever_is_first_of_payer_and_payee() {
+    let world = World::new(1);
+    let (mut alice, mut bob) = (Member::funded(&world, 100).await, Member::new(&world));
+    let [(early, void), (late, good)] = [10, 20].map(|price| alice.send(Amount(price)).unwrap());
+    alice.take_back(&world.honest(), early.number).await.unwrap();
+    assert_eq!(bob.receive(&world.honest(), &void).await.unwrap_err().code(), 201);
+    assert_eq!(alice.take_back(&world.honest(), early.number).await.unwrap_err().code(), 716);
+    bob.receive(&world.honest(), &good).await.unwrap();
+    assert_eq!(alice.take_back(&world.honest(), late.number).await.unwrap_err().code(), 201);
+    alice.prove(&world, 80).await;
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use harbormint_protocol::{
-    Account, Address, Amount, Denomination, Digest, FederationId, Nonce, Tag,
+    Account, Address, Amount, Denomination, Digest, FederationId, KeysetId, Nonce, Salt, Tag,
 };
 use harbormint_wallet::Seed;
 
@@ -41,6 +41,8 @@ fn the_document_has_the_true_vectors() {
     let keys = Seed::from_words(&words).unwrap().keys(federation);
     let denomination = Denomination::new(4).unwrap();
     let output = keys.outputs(7, Digest([2; 32]), [denomination; 2]).remove(1);
+    let (payee, keyset) = (keys.payee(Salt([4; 16])), KeysetId([5; 8]));
+    let locked = keys.locked(7, Digest([2; 32]), &payee, keyset, [denomination; 2]).remove(1);
 
     let vectors = [
         format!("account seed     {}", hex::encode(keys.account().seed())),
@@ -49,6 +51,9 @@ fn the_document_has_the_true_vectors() {
         format!("tag              {}", keys.tag(7).public()),
         format!("serial           {}", output.serial()),
         format!("blinded message  {}", output.output().blinded),
+        format!("payee key        {}", payee.key.encode()),
+        format!("locked serial    {}", locked.serial()),
+        format!("locked, blinded  {}", locked.output().blinded),
         Address(Account(keys.account().public().0)).to_string(),
     ];
     let document = include_str!("../../../../docs/wallet.md");

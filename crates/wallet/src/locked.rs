@@ -1,0 +1,142 @@
+//! Payments that are final without a network: notes that only the payee can spend.
+//!
+//! The mathematics is in `protocol`. What is left is memory. A payer can show one token many times,
+//! so an address is paid only at the device that knows all that it has accepted.
+
+use harbormint_client::Mint;
+use harbormint_crypto::bls::EncodedPoint;
+use harbormint_protocol::{Amount, LockedSecret, LockedToken, Payee, Terms, limits::INPUTS_MAX};
+use harbormint_reserve::{Accounts, Reserve};
+
+use crate::{
+    Error, Kind, Network, Operation, Status, Wallet, change::fewest, finish::foreign, store::State,
+};
+
+impl Wallet {
+    /// The address to which payers lock notes. It is this device's, and a restore changes it.
+    pub fn payee(&self) -> Result<Payee, Error> {
+        Ok(self.keys.payee(self.store.salt()?))
+    }
+
+    /// Makes a token for exactly `amount` that only `payee` can spend. It cannot be taken back.
+    pub async fn lock(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+        payee: Payee,
+    ) -> Result<(Operation, LockedToken), Error> {
+        if payee.federation != self.federation.id() {
+            return Err(Error::OtherMint);
+        }
+        // Change in the same request could not be restored without the payee's address.
+        let exact = self.gather(network, amount, INPUTS_MAX).await?;
+        let operation = self.spend(Kind::Lock(payee), amount, &exact, fewest, None)?;
+        let operation = self.succeed(network, operation).await?;
+        let token = self.locked_token(operation.number)?;
+        Ok((operation, token))
+    }
+
+    /// The token of a locked payment, again.
+    pub fn locked_token(&self, number: u64) -> Result<LockedToken, Error> {
+        self.store.locked_token(number)?.ok_or(Error::NoToken(number))
+    }
+
+    /// What a locked token is worth, if its notes are genuine. It may be locked to anyone.
+    pub fn verify_locked(&self, token: &LockedToken) -> Result<Amount, Error> {
+        self.verify_notes(token.payee.federation, &token.plain_notes())
+    }
+
+    /// Takes a token that is locked to this device and new to it. The payment is then final.
+    ///
+    /// [`Self::resume`] reissues the notes, which makes them spendable.
+    pub fn accept_offline(&mut self, token: &LockedToken) -> Result<Operation, Error> {
+        self.check_payee(&token.payee)?;
+        // The device that had the address may have given goods for this token already.
+        if token.payee != self.payee()? {
+            return Err(Error::OtherAddress);
+        }
+        self.take_locked(token, Kind::Accept)
+    }
+
+    /// [`Self::accept_offline`], and reissues the notes at once.
+    pub async fn accept(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        token: &LockedToken,
+    ) -> Result<Operation, Error> {
+        let operation = self.accept_offline(token)?;
+        self.succeed(network, operation).await
+    }
+
+    /// Reissues a token that is locked to any address of these words, such as a lost device's.
+    ///
+    /// This saves money that is the member's already. It must not be taken for a new payment.
+    pub async fn recover(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        token: &LockedToken,
+    ) -> Result<Operation, Error> {
+        self.check_payee(&token.payee)?;
+        // Another device on these words may have made the very request that this one would. The
+        // mint would take that for a retry, and say yes to both.
+        let spent = self.check_locked(network, token).await?;
+        if spent == token.amount()? {
+            return Err(Error::Spent { lost: spent, kept: Amount::ZERO });
+        }
+        let operation = self.take_locked(token, Kind::Receive)?;
+        self.succeed(network, operation).await
+    }
+
+    /// The locked payments that the wallet has not seen claimed.
+    pub(crate) fn unclaimed_locks(&self) -> Result<Vec<(Operation, LockedToken)>, Error> {
+        let mut locks = Vec::new();
+        for operation in self.store.operations(Status::Unclaimed)? {
+            locks.extend(self.store.locked_token(operation.number)?.map(|t| (operation, t)));
+        }
+        Ok(locks)
+    }
+
+    fn check_payee(&self, payee: &Payee) -> Result<(), Error> {
+        if payee.federation != self.federation.id() {
+            return Err(Error::OtherMint);
+        }
+        (*payee == self.keys.payee(payee.salt)).then_some(()).ok_or(Error::OtherPayee)
+    }
+
+    fn take_locked(&self, token: &LockedToken, kind: Kind) -> Result<Operation, Error> {
+        let amount = self.verify_locked(token)?;
+        let state = State::incoming(kind);
+        self.store.transact(|| {
+            let operation = self.store.add_operation(kind, amount)?;
+            for locked in &token.notes {
+                // By serial alone: signatures have other forms, and tokens can be regrouped.
+                let note = token.payee.note(locked);
+                if self.store.is_known(note.serial)? {
+                    return Err(Error::SeenBefore);
+                }
+                let lock = (token.payee, locked.lock);
+                self.store.add_locked_note(&note, &lock, state, operation.number)?;
+            }
+            // A member may pay itself, and the money must not count twice.
+            for (mut payment, _) in self.unclaimed_locks()?.into_iter().filter(|(_, t)| t == token)
+            {
+                self.end(&mut payment, Status::Done)?;
+            }
+            Ok(operation)
+        })
+    }
+}
+
+/// The token that the mint's verified `signatures` on `terms` make.
+pub(crate) fn unblind(
+    payee: Payee,
+    secrets: &[LockedSecret],
+    terms: &Terms,
+    signatures: &[EncodedPoint],
+) -> Result<LockedToken, Error> {
+    if !secrets.iter().map(LockedSecret::output).eq(terms.outputs.iter().copied()) {
+        return Err(foreign());
+    }
+    let notes = secrets.iter().zip(signatures).map(|(secret, signature)| secret.unblind(signature));
+    Ok(LockedToken { payee, notes: notes.collect::<Option<_>>().ok_or_else(foreign)? })
+}

@@ -1,0 +1,262 @@
+//! Finding a member's money with nothing but the 12 words.
+//!
+//! The search only reads, and writes down what it has found in one transaction. From there on the
+//! notes are reissued as a token's are, since a payee or another device may have them too.
+
+use std::{collections::BTreeSet, path::Path};
+
+use harbormint_client::Mint;
+use harbormint_protocol::{
+    Amount, Deposit, Federation, LockedSecret, LockedToken, Output, OutputSecret, OwnedNote, Payee,
+    Receipt, Record, Salt, Serial, Summary, Tag, Terms, TrySum,
+};
+use harbormint_reserve::{Accounts, Reserve, Transfer};
+
+use crate::{
+    Error, Keys, Kind, Network, Operation, Seed, Status, Wallet, finish::foreign,
+    limits::ABSENT_TAGS_MIN, locked, network::at_once, store::State,
+};
+
+impl Wallet {
+    /// [`Self::join`] for words that may have been used before. Call [`Self::restore`] next.
+    pub fn recall(
+        folder: &Path,
+        federation: &Federation,
+        gateways: &[String],
+        seed: &Seed,
+    ) -> Result<Self, Error> {
+        let wallet = Self::join(folder, federation, gateways, seed)?;
+        let is_same = wallet.seed().words() == seed.words();
+        is_same.then_some(wallet).ok_or_else(|| Error::OtherWords(folder.into()))
+    }
+
+    /// Finds all that these words own and the wallet does not know of, and moves it to this device.
+    ///
+    /// It also brings back any unclaimed token that was locked to `paid`. It is safe to repeat.
+    /// It shows the guardians the member's whole past: see `docs/wallet.md`.
+    pub async fn restore(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        paid: Option<Payee>,
+    ) -> Result<Operation, Error> {
+        let kind = Kind::Restore(paid);
+        let operation = self.store.transact(|| {
+            // These files may be a backup, which has forgotten tokens that its address accepted.
+            self.store.set_salt(Salt(rand::random()))?;
+            let begun = self.pending()?.into_iter().find(|op| op.kind == kind && op.is_searching());
+            Ok(begun.map_or_else(|| self.store.add_operation(kind, Amount::ZERO), Ok)?)
+        })?;
+        let operation = self.finish(network, operation).await?;
+        for other in self.pending()? {
+            if matches!(other.kind, Kind::Deposit(_) | Kind::Restore(_)) {
+                self.finish(network, other).await?;
+            }
+        }
+        operation.failure().map_or(Ok(operation), Err)
+    }
+
+    /// The first step of a restore. If it finds no note, it is the last.
+    pub(crate) async fn search(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        operation: &mut Operation,
+        paid: Option<Payee>,
+    ) -> Result<(), Error> {
+        // Before the records, so that a deposit which is claimed meanwhile is seen to be.
+        let transfers = network.transfers(self.address()).await?;
+        let past = self.look_up(network).await?;
+        let deposits = self.unclaimed_deposits(transfers, &past)?;
+
+        let unspent = unspent(network, past.iter().flat_map(|past| &past.serials)).await?;
+        let unknown = self.unknown(&unspent)?;
+        // An operation of this wallet will collect these by itself.
+        let in_flight = self.pending()?.into_iter().filter_map(|op| op.in_flight);
+        let in_flight: Vec<_> =
+            in_flight.map(|sent| sent.request.id(self.federation.id())).collect();
+        let wanted = past.iter().filter(|past| {
+            past.serials.iter().any(|serial| unknown.contains(serial))
+                && !in_flight.contains(&past.record.acceptance.id)
+        });
+        let collecting = Collecting { federation: &self.federation, keys: &self.keys, paid };
+        let found = at_once(wanted.map(|past| collecting.collect(network, past, &unknown))).await?;
+
+        self.commit(operation, |operation| {
+            if let Some(last) = past.last() {
+                self.store.mark_used(last.counter)?;
+                self.store.mark_recorded(last.counter)?;
+            }
+            let asked: BTreeSet<_> = past.iter().flat_map(|past| &past.serials).collect();
+            let mut gone = self.store.notes(State::Held)?;
+            gone.retain(|note| asked.contains(&note.serial) && !unspent.contains(&note.serial));
+            self.forget(&gone)?;
+            for transfer in deposits {
+                self.store.add_operation(Kind::Deposit(self.sign(transfer)), transfer.amount)?;
+            }
+            found.into_iter().try_for_each(|found| self.add_found(operation, found))?;
+            if operation.amount == Amount::ZERO {
+                operation.status = Status::Done;
+            }
+            Ok(())
+        })
+    }
+
+    /// Every request that the ledger has accepted from these words, by ascending counter.
+    async fn look_up(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<Vec<Past>, Error> {
+        // No tag is shown before it must be: the guardians will know it when it is used.
+        let (mut past, mut counters) = (Vec::new(), 0..ABSENT_TAGS_MIN);
+        while !counters.is_empty() {
+            let tags: Vec<_> = counters.clone().map(|c| Tag::of(&self.keys.tag(c))).collect();
+            let (records, mut end) = (network.find(&tags).await?, counters.end);
+            for ((counter, tag), record) in counters.clone().zip(tags).zip(records) {
+                let Some(record) = record else { continue };
+                let denominations = record.denominations.iter().copied();
+                let secrets = self.keys.outputs(counter, record.inputs_digest, denominations);
+                let serials = secrets.iter().map(OutputSecret::serial).collect();
+                past.push(Past { counter, tag, record, serials });
+                end = counter + 1 + ABSENT_TAGS_MIN;
+            }
+            counters = counters.end..end;
+        }
+        Ok(past)
+    }
+
+    /// The deposits among `transfers` that no request has claimed, and no operation is claiming.
+    fn unclaimed_deposits(
+        &self,
+        mut transfers: Vec<Transfer>,
+        past: &[Past],
+    ) -> Result<Vec<Transfer>, Error> {
+        let claimed: BTreeSet<_> = past.iter().map(|past| past.record.inputs_digest).collect();
+        let (pending, reserve) = (self.pending()?, &self.federation.charter().reserve.identity);
+        transfers.retain(|&transfer| {
+            let claim = self.keys.claim(transfer.nonce).public();
+            let deposit =
+                Deposit { transfer: transfer.id(reserve), amount: transfer.amount, claim };
+            (transfer.to, transfer.claim) == (self.federation.account(), Some(claim))
+                && !claimed.contains(&deposit.digest())
+                && !pending.iter().any(|op| op.kind == Kind::Deposit(self.sign(transfer)))
+        });
+        Ok(transfers)
+    }
+
+    fn unknown(&self, serials: &BTreeSet<Serial>) -> Result<BTreeSet<Serial>, Error> {
+        let mut unknown = BTreeSet::new();
+        for &serial in serials {
+            if !self.store.is_known(serial)? {
+                unknown.insert(serial);
+            }
+        }
+        Ok(unknown)
+    }
+
+    fn add_found(&self, restore: &mut Operation, found: Found) -> Result<(), Error> {
+        match found {
+            Found::Notes(notes) => {
+                let amount =
+                    notes.iter().map(|owned| owned.note.denomination.amount()).try_sum()?;
+                restore.amount = restore.amount.try_add(amount)?;
+                for owned in &notes {
+                    self.store.add_note(owned, State::Received, restore.number)?;
+                }
+            }
+            Found::Locked(token, receipt) => {
+                if self.unclaimed_locks()?.iter().all(|(_, known)| *known != token) {
+                    let kind = Kind::Lock(token.payee);
+                    let mut payment = self.store.add_operation(kind, token.amount()?)?;
+                    payment.receipts.push(receipt);
+                    self.store.add_locked_token(payment.number, &token)?;
+                    self.end(&mut payment, Status::Unclaimed)?;
+                }
+            }
+            Found::Nothing => {}
+        }
+        Ok(())
+    }
+}
+
+/// An accepted request, as far as the ledger and the words tell.
+struct Past {
+    counter: u64,
+    tag: Tag,
+    record: Record,
+    /// Those of its new notes, unless it locked them to a payee. Then no note has these.
+    serials: Vec<Serial>,
+}
+
+/// What is left of one request.
+enum Found {
+    Notes(Vec<OwnedNote>),
+    Locked(LockedToken, Receipt),
+    Nothing,
+}
+
+/// What many calls share while they run at once.
+struct Collecting<'a> {
+    federation: &'a Federation,
+    keys: &'a Keys,
+    paid: Option<Payee>,
+}
+
+impl Collecting<'_> {
+    async fn collect(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        past: &Past,
+        wanted: &BTreeSet<Serial>,
+    ) -> Result<Found, Error> {
+        let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
+        let secrets = self.keys.outputs(past.counter, inputs_digest, denominations.clone());
+        let Some(summary) = self.summary(past, secrets.iter().map(OutputSecret::output)) else {
+            return self.collect_locked(network, past).await;
+        };
+        let signatures = network.collect(&summary).await?.signatures;
+        let notes = (secrets.iter().zip(&signatures))
+            .filter(|(secret, _)| wanted.contains(&secret.serial()))
+            .map(|(secret, signature)| secret.unblind(keyset, signature).ok_or_else(foreign));
+        Ok(Found::Notes(notes.collect::<Result<_, _>>()?))
+    }
+
+    async fn collect_locked(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        past: &Past,
+    ) -> Result<Found, Error> {
+        let Some(payee) = self.paid else { return Ok(Found::Nothing) };
+        let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
+        let secrets =
+            self.keys.locked(past.counter, inputs_digest, &payee, keyset, denominations.clone());
+        let Some(summary) = self.summary(past, secrets.iter().map(LockedSecret::output)) else {
+            return Ok(Found::Nothing);
+        };
+        let serials: Vec<_> = secrets.iter().map(LockedSecret::serial).collect();
+        if unspent(network, &serials).await?.is_empty() {
+            return Ok(Found::Nothing);
+        }
+        let issued = network.collect(&summary).await?;
+        let token = locked::unblind(payee, &secrets, &summary.terms, &issued.signatures)?;
+        Ok(Found::Locked(token, issued.receipt))
+    }
+
+    /// What the request asked for, if that was `outputs`.
+    fn summary(&self, past: &Past, outputs: impl Iterator<Item = Output>) -> Option<Summary> {
+        let Record { acceptance, inputs_digest, keyset, .. } = past.record;
+        let (outputs, payout) = (outputs.collect(), acceptance.payout);
+        let terms = Terms { tag: past.tag, keyset, outputs, payout };
+        Some(Summary { inputs_digest, terms })
+            .filter(|s| s.id(self.federation.id()) == acceptance.id)
+    }
+}
+
+async fn unspent(
+    network: &Network<impl Mint, impl Accounts + Reserve>,
+    serials: impl IntoIterator<Item = &Serial>,
+) -> Result<BTreeSet<Serial>, Error> {
+    // In the order of their requests, they would show which request made which.
+    let mut serials: Vec<_> = serials.into_iter().copied().collect();
+    serials.sort_unstable();
+    let spent = network.check(&serials).await?;
+    Ok(serials.into_iter().zip(spent).filter(|(_, spent)| !spent).map(|(s, _)| s).collect())
+}

@@ -1,0 +1,211 @@
+//! The 12 words bring back all of the money, and no more.
+
+use std::sync::Arc;
+
+use harbormint_protocol::{Amount, Payee};
+use harbormint_wallet::{Balance, Error, Kind, Seed, Status, Wallet};
+
+use crate::{
+    Member,
+    fake::{Conduct::*, World},
+    spendable, token,
+};
+
+async fn restored(world: &Arc<World>, seed: &Seed, paid: Option<Payee>) -> Member {
+    let mut member = Member::with_seed(world, seed);
+    member.restore(&world.honest(), paid).await.unwrap();
+    member
+}
+
+/// Whether `action` was cut short at this moment.
+async fn dies(world: &World, moment: usize, action: impl Future) -> bool {
+    world.state().moments_left = Some(moment);
+    let died = tokio::select! {
+        _ = action => false,
+        () = world.crashed.notified() => true,
+    };
+    world.state().moments_left = None;
+    died
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_spent_stays_spent_and_what_is_unclaimed_is_taken_back() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 1000).await);
+    let (claimed, unclaimed) = (alice.send(Amount(100)).unwrap(), alice.send(Amount(30)).unwrap());
+    let (mut bob, address) = (Member::new(&world), alice.address());
+    bob.receive(&network, &claimed.1).await.unwrap();
+    alice.redeem(&network, Amount(555), address).await.unwrap();
+    alice.receive(&network, &token(&world, &[6])).await.unwrap();
+
+    let mut again = restored(&world, alice.seed(), None).await;
+    assert_eq!(bob.receive(&network, &unclaimed.1).await.unwrap_err().code(), 201);
+    assert_eq!(again.restore(&network, None).await.unwrap().amount, Amount::ZERO);
+    // The deposit was claimed long ago, and the counter is past every record.
+    assert!(again.history(9).unwrap().iter().all(|op| matches!(op.kind, Kind::Restore(_))));
+    let records = world.state().records.len();
+    assert_eq!(world.state().seen.len(), records + 1, "only Bob was refused");
+    again.prove(&world, 1000 - 100 - 555 + 64).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_past_with_the_longest_gaps_is_found() {
+    let world = World::new(1);
+    let mut alice = Member::new(&world);
+    for _ in 0..3 {
+        for _ in 0..70 {
+            let spent = token(&world, &[0]);
+            world.state().spent.insert(spent.notes[0].note.serial.ledger_key());
+            alice.receive(&world.honest(), &spent).await.unwrap_err();
+        }
+        alice.receive(&world.honest(), &token(&world, &[39; 100])).await.unwrap();
+    }
+    world.state().asked.clear();
+    let again = restored(&world, alice.seed(), None).await;
+    assert_eq!(again.holds(), spendable(300 << 39));
+    assert!(world.state().asked.iter().all(|serials| serials.is_sorted()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liar_can_neither_hide_money_from_a_restore_nor_add_to_it() {
+    let world = World::new(1);
+    for liar in [Stalls, Denies, ColludesWithF, Miscollects, Replays] {
+        let mut alice = Member::with_seed(&world, Member::funded(&world, 50).await.seed());
+        let unknown = alice.restore(&world.network(&[liar], Honest), None).await;
+        assert!(matches!(unknown, Err(Error::Unfinished { .. })), "{liar:?}");
+        assert_eq!(alice.holds(), spendable(0), "{liar:?}");
+        alice.restore(&world.network(&[liar, Honest], Honest), None).await.unwrap();
+        alice.prove(&world, 50).await;
+    }
+}
+
+/// The device is lost at each moment of a day's business. Its last request may be ordered late.
+#[tokio::test(start_paused = true)]
+async fn losing_the_device_at_any_moment_loses_no_money() {
+    let world = World::new(1);
+    let network = world.honest();
+    for (moment, is_late) in (0..).flat_map(|moment| [(moment, false), (moment, true)]) {
+        let (mut alice, mut bob) = (Member::new(&world), Member::new(&world));
+        let (address, payee) = (alice.address(), bob.payee().unwrap());
+        alice.faucet(&network, Amount(40)).await.unwrap();
+        let day = async {
+            alice.deposit(&network, Amount(9)).await.unwrap();
+            let payments = [1; 3].map(|amount| alice.send(Amount(amount)).unwrap().0);
+            alice.lock(&network, Amount(1), payee).await.unwrap();
+            alice.take_back(&network, payments[0].number).await.unwrap();
+            alice.deposit(&network, Amount(20)).await.unwrap();
+            alice.redeem(&network, Amount(5), address).await.unwrap();
+        };
+        let died = dies(&world, moment, day).await;
+        let last = world.state().seen.last().cloned();
+
+        let mut again = restored(&world, alice.seed(), Some(payee)).await;
+        if let Some(last) = last.filter(|_| is_late) {
+            world.order(last).unwrap();
+        }
+        again.restore(&network, Some(payee)).await.unwrap();
+        for payment in again.history(9).unwrap().iter().filter(|op| op.status == Status::Unclaimed)
+        {
+            bob.accept(&network, &again.locked_token(payment.number).unwrap()).await.unwrap();
+        }
+        again.check_sent(&network).await.unwrap();
+        world.pay_out().await;
+
+        let left = 40 - again.at_reserve(&world).await - bob.holds().spendable.0;
+        match left {
+            0 => assert_eq!(again.holds(), spendable(0)),
+            _ => again.prove(&world, left).await,
+        }
+        if !died {
+            assert_eq!((moment, left), (22, 23));
+            break;
+        }
+    }
+}
+
+/// Afterwards the member either carries on, or starts again on yet another device.
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_dies_at_any_moment_loses_no_money() {
+    let world = World::new(1);
+    let network = world.honest();
+    for (moment, carries_on) in (0..).flat_map(|moment| [(moment, false), (moment, true)]) {
+        let mut alice = Member::funded(&world, 9).await;
+        alice.faucet(&network, Amount(20)).await.unwrap();
+        assert!(dies(&world, 2, alice.deposit(&network, Amount(20))).await);
+
+        let mut again = Member::with_seed(&world, alice.seed());
+        let died = dies(&world, moment, again.restore(&network, None)).await;
+        if carries_on {
+            again = again.restart();
+            again.resume(&network).await.unwrap();
+        } else {
+            again = restored(&world, alice.seed(), None).await;
+        }
+        again.prove(&world, 29).await;
+        if !died {
+            assert_eq!(moment, 20);
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_leaves_what_the_wallet_is_doing_to_the_wallet() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let (payment, _) = alice.send(Amount(10)).unwrap();
+    alice.faucet(&network, Amount(20)).await.unwrap();
+    assert!(dies(&world, 2, alice.deposit(&network, Amount(20))).await);
+    assert!(dies(&world, 1, alice.receive(&network, &token(&world, &[3]))).await);
+
+    assert_eq!(alice.restore(&network, None).await.unwrap().amount, Amount::ZERO);
+    alice.resume(&network).await.unwrap();
+    assert!(alice.history(9).unwrap().iter().all(|op| op.failure().is_none()));
+    assert_eq!(alice.holds(), Balance { unclaimed: Amount(10), ..spendable(118) });
+    alice.take_back(&network, payment.number).await.unwrap();
+    alice.prove(&world, 128).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_devices_that_take_the_money_from_each_other_lose_none() {
+    let world = World::new(1);
+    let (network, mut phone) = (world.honest(), Member::funded(&world, 100).await);
+    let (mut laptop, address) = (restored(&world, phone.seed(), None).await, phone.address());
+    assert_eq!(phone.redeem(&network, Amount(7), address).await.unwrap_err().code(), 201);
+    for device in [&mut phone, &mut laptop] {
+        device.receive(&network, &token(&world, &[4])).await.unwrap();
+    }
+    laptop.redeem(&network, Amount(7), address).await.unwrap();
+
+    phone.restore(&network, None).await.unwrap();
+    assert_eq!(phone.holds(), spendable(125));
+    laptop.restore(&network, None).await.unwrap();
+    laptop.prove(&world, 125).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payee_who_claims_during_a_restore_gets_its_notes_and_no_others() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let (_, payment) = alice.send(Amount(10)).unwrap();
+    let mut again = Member::with_seed(&world, alice.seed());
+    for moment in 0.. {
+        assert!(dies(&world, moment, again.restore(&network, None)).await);
+        if again.holds().unconfirmed == Amount(100) {
+            break;
+        }
+    }
+    Member::new(&world).receive(&network, &payment).await.unwrap();
+    assert_eq!(again.resume(&network).await.unwrap()[0].lost, Amount(10));
+    again.prove(&world, 90).await;
+}
+
+#[test]
+fn other_words_never_replace_a_wallet() {
+    let (world, folder) = (World::new(1), tempfile::tempdir().unwrap());
+    let recall = |seed| Wallet::recall(folder.path(), &world.dealt.federation, &[], seed).map(drop);
+    let [ours, other] = [(); 2].map(|()| Seed::random(&mut rand::rng()));
+    recall(&ours).unwrap();
+    assert_eq!(recall(&other).unwrap_err().code(), 705);
+    recall(&ours).unwrap();
+}
