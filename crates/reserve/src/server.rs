@@ -20,6 +20,7 @@ use tokio::{
     net::TcpListener,
     sync::{mpsc, oneshot},
 };
+use tower_http::cors::CorsLayer;
 
 use crate::{
     Error, Page, Rejection, SignedTransfer,
@@ -77,6 +78,8 @@ pub async fn serve_on(
         .route("/accounts/{account}/transfers", get(transfers))
         .route("/journal", get(journal))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        // Nothing here depends on who asks, so any web page may.
+        .layer(CorsLayer::permissive().vary([]))
         .with_state(Arc::new(Desk { identity, calls }));
     let connections = CONNECTIONS_MAX.min(descriptors_max() / 4 * 3);
     let capacity = http::Capacity { connections, bytes: HELD_BYTES_MAX };
