@@ -1,0 +1,15 @@
+// A Harbormint wallet as a library, for browsers and Node. Start at `Wallet`.
+//
+// It is written from `docs/`, shares no code with the Rust client, and knows nothing of screens.
+// `protocol/` is bytes and proofs, `net/` asks and verifies, and `wallet/` keeps the money.
+
+export { Code, Problem } from "./errors.ts";
+export type { Connection } from "./net/http.ts";
+export type { Federation } from "./protocol/federation.ts";
+export { Joiner, split } from "./protocol/parts.ts";
+export { Receipt } from "./protocol/statements.ts";
+export { AccountText, InviteText, PayeeText } from "./protocol/text.ts";
+export { BrowserStore } from "./wallet/browser-store.ts";
+export type { Balance, Operation, Purse } from "./wallet/purse.ts";
+export { MemoryStore, type Store } from "./wallet/store.ts";
+export { canTakeBack, Wallet, type Overview } from "./wallet/wallet.ts";

@@ -1,0 +1,26 @@
+// Set by the protocol.
+export const GUARDIANS_MIN = 4;
+export const GUARDIANS_MAX = 31;
+export const DENOMINATIONS = 40;
+export const REQUEST_NOTES_MAX = 256;
+export const READ_ITEMS_MAX = 256;
+export const TOKEN_NOTES_MAX = 4096;
+export const PATH_DIGESTS_MAX = 12;
+
+// Shared by all wallets, so that any of them can restore what another wrote.
+export const AMOUNT_MAX = 2n ** 45n;
+export const COUNTER_LEAD_MAX = 64;
+export const RESTORE_GAP_TAGS = 100;
+
+// This wallet's own.
+export const STOCK_PER_DENOMINATION = 3;
+export const ANSWER_BYTES_MAX = 8 * 2 ** 20;
+export const NEXT_GATEWAY_AFTER_MS = 2000;
+export const RETRY_MS_MIN = 250;
+export const RETRY_MS_MAX = 5000;
+export const PATIENCE_MS = 30_000;
+export const READS_AT_ONCE_MAX = 4;
+/** Half of what a request may spend, so that its outputs fit whatever the inputs are worth. */
+export const INPUT_NOTES_MAX = 128;
+export const CHANGE_ROUNDS_MAX = 64;
+export const RESTORE_PAGE_TAGS = 128;

@@ -1,0 +1,125 @@
+// Asking parties that may be slow, down or lying, until one gives an answer that verifies.
+
+import { concatBytes } from "@noble/hashes/utils.js";
+import { believe, Code, Problem } from "../errors.ts";
+import { ANSWER_BYTES_MAX, NEXT_GATEWAY_AFTER_MS, RETRY_MS_MAX, RETRY_MS_MIN } from "../limits.ts";
+
+export interface Connection {
+  fetch: typeof fetch;
+  /** How long one question is pursued. */
+  patienceMs: number;
+  /** True if there is certainly no network, so that nobody waits to learn it. */
+  isOffline(): boolean;
+}
+
+export interface Call<T> {
+  path: string;
+  body?: Uint8Array | string;
+  /** Throws unless the answer is true, and answers this very call. */
+  verify(answer: Uint8Array): T;
+}
+
+/**
+ * Makes a call that is safe to repeat. Each URL is tried again and again, and the next joins in when
+ * the one before fails or has been silent for a while. Error 721 says that the outcome is unknown.
+ */
+export async function ask<T>(connection: Connection, urls: string[], call: Call<T>): Promise<T> {
+  const end = new AbortController();
+  const { signal } = end;
+  const timer = setTimeout(() => end.abort(), connection.patienceMs);
+  let tries = 0;
+  let quietUntil = 0;
+
+  const pursue = async (url: string, onFailure: () => void) => {
+    for (let pauseMs = RETRY_MS_MIN; !signal.aborted && !connection.isOffline();) {
+      try {
+        return call.verify(await fetchOnce(connection, url, call, tries++ > 0, signal));
+      } catch (error) {
+        // All gateways lead to the same mint, so one's overload holds for the others.
+        if (error instanceof Overloaded) quietUntil = Date.now() + jitter(error.retryAfterMs);
+        onFailure();
+      }
+      await sleep(Math.max(jitter(pauseMs), quietUntil - Date.now()), signal);
+      pauseMs = Math.min(2 * pauseMs, RETRY_MS_MAX);
+    }
+    onFailure();
+    throw signal.reason;
+  };
+
+  let turn = Promise.resolve();
+  const pursuits = urls.map((url) => {
+    const mine = turn;
+    let pass = () => {};
+    turn = new Promise((resolve) => (pass = resolve));
+    return mine.then(async () => {
+      await sleep(quietUntil - Date.now(), signal);
+      void sleep(NEXT_GATEWAY_AFTER_MS, signal).then(pass);
+      return pursue(url, pass);
+    });
+  });
+  try {
+    return await Promise.any(pursuits);
+  } catch {
+    throw new Problem(
+      Code.noAnswer,
+      "The mint cannot be reached, or gives no answer that can be believed.",
+    );
+  } finally {
+    clearTimeout(timer);
+    end.abort();
+  }
+}
+
+export const utf8 = (bytes: Uint8Array) => new TextDecoder().decode(bytes);
+
+class Overloaded {
+  constructor(readonly retryAfterMs: number) {}
+}
+
+async function fetchOnce(
+  connection: Connection,
+  url: string,
+  { path, body }: Call<unknown>,
+  isRetry: boolean,
+  signal: AbortSignal,
+): Promise<Uint8Array> {
+  const headers: Record<string, string> = {};
+  if (typeof body === "string") headers["Content-Type"] = "application/json";
+  else if (body && isRetry) headers["Harbormint-Retry"] = "1";
+  const response = await connection.fetch(url.replace(/\/$/, "") + path, {
+    method: body ? "POST" : "GET",
+    body: body as BodyInit | undefined,
+    headers,
+    signal,
+    cache: "no-store",
+    credentials: "omit",
+    referrerPolicy: "no-referrer",
+  });
+  const answer = await readBounded(response);
+  // The hint may be a lie, so it is capped.
+  const hint = response.ok ? null : /"retry_after_ms":\s*(\d+)/.exec(utf8(answer));
+  if (hint) throw new Overloaded(Math.min(Number(hint[1]), RETRY_MS_MAX));
+  believe(response.ok, "it is an error");
+  return answer;
+}
+
+async function readBounded(response: Response): Promise<Uint8Array> {
+  const reader = response.body?.getReader();
+  const chunks = [];
+  let size = 0;
+  for (let chunk; (chunk = (await reader?.read())?.value); chunks.push(chunk)) {
+    believe((size += chunk.length) <= ANSWER_BYTES_MAX, "it is too long");
+  }
+  return concatBytes(...chunks);
+}
+
+const jitter = (ms: number) => ms * (1 + Math.random());
+
+async function sleep(ms: number, signal: AbortSignal): Promise<void> {
+  if (ms <= 0 || signal.aborted) return;
+  await new Promise<void>((resolve) => {
+    const wake = () => (clearTimeout(timer), signal.removeEventListener("abort", wake), resolve());
+    const timer = setTimeout(wake, ms);
+    signal.addEventListener("abort", wake);
+  });
+}

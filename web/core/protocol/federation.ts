@@ -1,0 +1,97 @@
+// The federation file: the one thing that a wallet trusts, because its invite code pins it.
+
+import { Code, Problem } from "../errors.ts";
+import { DENOMINATIONS, GUARDIANS_MAX, GUARDIANS_MIN } from "../limits.ts";
+import { bytes, bytes32, list, named, string, struct, u32, u64, where } from "./borsh.ts";
+import type { Hex, Value } from "./borsh.ts";
+import { hash } from "./signing.ts";
+
+export const SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+export const KeysetId = bytes(8);
+
+const G2 = bytes(96);
+const Keyset = struct({
+  suite: named(SUITE),
+  denominations: list(struct({ mint: G2, shares: list(G2) })),
+});
+const Epochs = struct({ blocks_max: u64, batch_bytes_max: u64, segment_entries_min: u64 });
+export const Charter = struct({
+  name: string,
+  guardians: list(
+    struct({
+      name: string,
+      identity: bytes32,
+      peer_address: string,
+      client_address: string,
+      url: string,
+    }),
+  ),
+  reserve: struct({ identity: bytes32, url: string }),
+  epochs: Epochs,
+  note_fee: u64,
+});
+export const FederationFile = where(
+  struct({
+    version: where(u32, (version) => version === 1),
+    charter: Charter,
+    keysets: list(Keyset),
+  }),
+  ({ charter: { guardians, note_fee }, keysets }) => {
+    const mintKeys = keysets.flatMap(({ denominations }) => denominations.map(({ mint }) => mint));
+    return (
+      guardians.length >= GUARDIANS_MIN &&
+      guardians.length <= GUARDIANS_MAX &&
+      guardians.every(({ identity }, i) => identity > (guardians[i - 1]?.identity ?? "")) &&
+      note_fee <= 2n ** 32n &&
+      keysets.length > 0 &&
+      keysets.every(({ denominations }) => denominations.length === DENOMINATIONS) &&
+      new Set(mintKeys).size === mintKeys.length
+    );
+  },
+);
+export type FederationFile = Value<typeof FederationFile>;
+
+export class Federation {
+  readonly charter: FederationFile["charter"];
+  readonly id: Hex;
+  readonly fingerprint: Hex;
+  /** The keyset in which new notes are asked for. */
+  readonly keyset: Hex;
+  readonly n: number;
+  readonly f: number;
+  readonly t: number;
+  readonly #keysets: Map<Hex, Value<typeof Keyset>>;
+
+  constructor(readonly file: FederationFile) {
+    const { charter, keysets } = file;
+    this.charter = charter;
+    this.fingerprint = hash("federation-file", FederationFile.write(file));
+    this.id = hash(
+      "federation",
+      string.write(charter.name),
+      list(struct({ name: string, identity: bytes32 })).write(charter.guardians),
+      bytes32.write(charter.reserve.identity),
+      Epochs.write(charter.epochs),
+      u64.write(charter.note_fee),
+      list(Keyset).write(keysets.slice(0, 1)),
+    );
+    this.#keysets = new Map(
+      keysets.map((it) => [hash("keyset", Keyset.write(it)).slice(0, 16), it]),
+    );
+    this.keyset = [...this.#keysets.keys()].at(-1)!;
+    this.n = charter.guardians.length;
+    this.f = Math.floor((this.n - 1) / 3);
+    this.t = this.n - this.f;
+  }
+
+  /** What each new note costs. */
+  get noteFee(): bigint {
+    return this.charter.note_fee;
+  }
+
+  mintKey(keyset: Hex, denomination: number): Hex {
+    const key = this.#keysets.get(keyset)?.denominations[denomination]?.mint;
+    if (!key) throw new Problem(Code.unknownKeyset, "The mint has no such keys.");
+    return key;
+  }
+}

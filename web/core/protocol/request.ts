@@ -1,0 +1,38 @@
+// The one shape that reissues, deposits and redeems, and the mint's answer to it.
+
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { bytes32, list, oneOf, option, struct, type Hex, type Value } from "./borsh.ts";
+import { KeysetId } from "./federation.ts";
+import { Denomination, G1, Note } from "./notes.ts";
+import { hash, Signature } from "./signing.ts";
+import { AttestedDeposit, Deposit, FinalRefusal, Payout, Receipt } from "./statements.ts";
+
+const Inputs = oneOf({ notes: list(Note), deposit: AttestedDeposit });
+const Output = struct({ denomination: Denomination, blinded: G1 });
+const Terms = struct({
+  tag: bytes32,
+  keyset: KeysetId,
+  outputs: list(Output),
+  payout: option(Payout),
+});
+export const Request = struct({ inputs: Inputs, terms: Terms, witnesses: list(Signature) });
+export const Summary = struct({ inputsDigest: bytes32, terms: Terms });
+export const Issued = struct({ receipt: Receipt, signatures: list(G1) });
+export const Answer = oneOf({ issued: Issued, refused: FinalRefusal });
+
+export type Inputs = Value<typeof Inputs>;
+export type Request = Value<typeof Request>;
+export type Summary = Value<typeof Summary>;
+export type Issued = Value<typeof Issued>;
+
+const Spend = struct({ keyset: KeysetId, denomination: Denomination, serial: bytes32 });
+
+export function inputsDigest(inputs: Inputs): Hex {
+  return inputs.kind === "notes"
+    ? hash("inputs/notes", list(Spend).write(inputs.value))
+    : hash("inputs/deposit", Deposit.write(inputs.value.fact));
+}
+
+export function requestId(federationId: Hex, summary: Summary): Hex {
+  return hash("request", hexToBytes(federationId), Summary.write(summary));
+}

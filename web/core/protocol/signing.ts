@@ -1,0 +1,30 @@
+// Hashes that name their purpose, and the Ed25519 signatures on them.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { blake3 } from "@noble/hashes/blake3.js";
+import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytes, string, type Hex } from "./borsh.ts";
+
+export const Signature = bytes(64);
+
+/** `H(name, value)`, where the value is given as its encoded parts. */
+export function hash(name: string, ...parts: Uint8Array[]): Hex {
+  return bytesToHex(blake3(concatBytes(string.write(`harbormint/1/${name}`), ...parts)));
+}
+
+export function publicKey(secret: Hex): Hex {
+  return bytesToHex(ed25519.getPublicKey(hexToBytes(secret)));
+}
+
+export function sign(secret: Hex, digest: Hex): Hex {
+  return bytesToHex(ed25519.sign(message(digest), hexToBytes(secret)));
+}
+
+export function isSigned(key: Hex, digest: Hex, signature: Hex): boolean {
+  return ed25519.verify(hexToBytes(signature), message(digest), hexToBytes(key), { zip215: true });
+}
+
+/** The 43 bytes that a key signs in place of a hash. */
+export function message(digest: Hex): Uint8Array {
+  return concatBytes(utf8ToBytes("\x0aharbormint"), hexToBytes(digest));
+}

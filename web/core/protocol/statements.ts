@@ -1,0 +1,114 @@
+// What guardians say, and how many of them it takes before it is true.
+
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { believe } from "../errors.ts";
+import { PATH_DIGESTS_MAX, READ_ITEMS_MAX } from "../limits.ts";
+import { bool, bytes32, equal, list, oneOf, option, struct, u64, u8, where } from "./borsh.ts";
+import type { Codec, Hex, Value } from "./borsh.ts";
+import { KeysetId, type Federation } from "./federation.ts";
+import { Denomination, G1 } from "./notes.ts";
+import { hash, isSigned, Signature } from "./signing.ts";
+
+export const Payout = struct({ account: bytes32, amount: u64 });
+export const Deposit = struct({ transfer: bytes32, amount: u64, claim: bytes32 });
+export const Acceptance = struct({ id: bytes32, position: u64, payout: option(Payout) });
+export const Refusal = struct({
+  id: bytes32,
+  conflict: where(u8, (code) => code === 201 || code === 202),
+});
+export const Record = struct({
+  acceptance: Acceptance,
+  inputsDigest: bytes32,
+  keyset: KeysetId,
+  denominations: few(Denomination),
+});
+export const Statement = oneOf({
+  accepted: Acceptance,
+  refused: Refusal,
+  shares: struct({ id: bytes32, shares: few(G1) }),
+  deposited: Deposit,
+  checked: reading(bool),
+  found: reading(option(Record)),
+});
+
+const Header = struct({ guardian: u8, position: u64, head: bytes32 });
+const Attestation = struct({
+  header: Header,
+  path: where(list(bytes32), (path) => path.length <= PATH_DIGESTS_MAX),
+  signature: Signature,
+});
+export const Attested = struct({ statement: Statement, attestation: Attestation });
+export const Receipt = certificate(Acceptance);
+export const FinalRefusal = certificate(Refusal);
+export const AttestedDeposit = certificate(Deposit);
+
+export type Payout = Value<typeof Payout>;
+export type Deposit = Value<typeof Deposit>;
+export type Record = Value<typeof Record>;
+export type Statement = Value<typeof Statement>;
+export type Attested = Value<typeof Attested>;
+export type Receipt = Value<typeof Receipt>;
+export type FinalRefusal = Value<typeof FinalRefusal>;
+export type AttestedDeposit = Value<typeof AttestedDeposit>;
+type Attestation = Value<typeof Attestation>;
+
+/** Throws unless t guardians attest that the request `id` is saved, with this payout. */
+export function verifyReceipt(mint: Federation, receipt: Receipt, id: Hex, payout: Payout | null) {
+  const { fact, attestations } = receipt;
+  believe(
+    fact.id === id && equal(option(Payout), fact.payout, payout),
+    "another request's receipt",
+  );
+  verifyCertificate(mint, { kind: "accepted", value: fact }, attestations, mint.t);
+}
+
+/** Throws unless f+1 guardians attest that the request `id` can never be accepted. */
+export function verifyRefusal(mint: Federation, { fact, attestations }: FinalRefusal, id: Hex) {
+  believe(fact.id === id, "another request's refusal");
+  verifyCertificate(mint, { kind: "refused", value: fact }, attestations, mint.f + 1);
+}
+
+/** Throws unless t guardians attest this very deposit. */
+export function verifyDeposit(mint: Federation, attested: AttestedDeposit, deposit: Deposit) {
+  believe(equal(Deposit, attested.fact, deposit), "another deposit");
+  verifyCertificate(mint, { kind: "deposited", value: deposit }, attested.attestations, mint.t);
+}
+
+export function isAttested(mint: Federation, { statement, attestation }: Attested): boolean {
+  const { header, path, signature } = attestation;
+  const root = path.reduce(parent, hash("leaf", Statement.write(statement)));
+  const digest = hash("bulletin", hexToBytes(mint.id), Header.write(header), hexToBytes(root));
+  const guardian = mint.charter.guardians[header.guardian];
+  return guardian !== undefined && isSigned(guardian.identity, digest, signature);
+}
+
+function verifyCertificate(
+  mint: Federation,
+  statement: Statement,
+  by: Attestation[],
+  needed: number,
+) {
+  believe(by.length >= needed, "too few guardians signed");
+  let last = -1;
+  for (const attestation of by) {
+    believe(attestation.header.guardian > last, "a guardian is counted twice");
+    believe(isAttested(mint, { statement, attestation }), "a guardian's signature is forged");
+    last = attestation.header.guardian;
+  }
+}
+
+function parent(a: Hex, b: Hex): Hex {
+  return hash("node", hexToBytes(a < b ? a + b : b + a));
+}
+
+function certificate<Fact>(fact: Codec<Fact>) {
+  return struct({ fact, attestations: list(Attestation) });
+}
+
+function reading<Answer>(answer: Codec<Answer>) {
+  return struct({ nonce: bytes32, position: u64, items: few(struct({ key: bytes32, answer })) });
+}
+
+function few<T>(item: Codec<T>) {
+  return where(list(item), (items) => items.length <= READ_ITEMS_MAX);
+}

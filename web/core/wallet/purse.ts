@@ -1,0 +1,160 @@
+// All that a wallet keeps. It is plain data, and changes only as a whole.
+
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { COUNTER_LEAD_MAX } from "../limits.ts";
+import type { Transfer } from "../net/reserve.ts";
+import type { Hex } from "../protocol/borsh.ts";
+import type { FederationFile } from "../protocol/federation.ts";
+import type { Payee } from "../protocol/locks.ts";
+import { worth, type Note } from "../protocol/notes.ts";
+import type { AttestedDeposit, Payout, Receipt } from "../protocol/statements.ts";
+
+export interface Purse {
+  words: string;
+  file: FederationFile;
+  gateways: string[];
+  /** Of this device's address for locked notes. */
+  salt: Hex;
+  nextCounter: number;
+  /** The highest counter whose tag is known to be in the ledger, or -1. */
+  filedCounter: number;
+  /** A restore has begun, and has not yet written down what it found. */
+  isRestoring: boolean;
+  /** What can be spent. Every other note belongs to an operation. */
+  notes: Held[];
+  /** The serial of every note that this wallet has had. */
+  seen: Set<Hex>;
+  /** Oldest first. An operation's number is its place here. */
+  operations: Operation[];
+}
+
+/** A note and the means to spend it. With a tweak it is locked, and the secret is the payee's. */
+export interface Held extends Note {
+  secret: Hex;
+  tweak?: Hex;
+}
+
+export interface Operation {
+  number: number;
+  /** Counts its changes, so that of two tabs that take the same step only one records it. */
+  revision: number;
+  kind:
+    | "faucet"
+    | "deposit"
+    | "send"
+    | "lock"
+    | "receive"
+    | "receiveLocked"
+    | "redeem"
+    | "change"
+    | "restore";
+  /** `unclaimed` is a payment whose token has not been seen spent. */
+  status: "pending" | "unclaimed" | "done" | "takenBack" | "failed";
+  timeMs: number;
+  amount: bigint;
+  fee: bigint;
+  /** The worth of those of its notes that turned out to be spent. */
+  lost: bigint;
+  problem?: { code: number; message: string };
+  receipts: Receipt[];
+  /** The notes that it has yet to hand in, or those of its unclaimed token. */
+  notes: Held[];
+  token?: string;
+  /** The serials of the token. */
+  serials?: Hex[];
+  transfer?: Transfer;
+  payout?: Payout;
+  payee?: Payee;
+  /** Denominations that it must get, whatever else it asks for. */
+  wanted?: number[];
+  draft?: Draft;
+}
+
+/** With the operation and the 12 words, this fixes every byte of a request. */
+export interface Draft {
+  counter: number;
+  keyset: Hex;
+  /** Either the deposit, or this many of the operation's first notes. */
+  inputs: AttestedDeposit | number;
+  denominations: number[];
+}
+
+export interface Balance {
+  spendable: bigint;
+  /** On its way through the mint, and certainly this wallet's. */
+  pending: bigint;
+  /** Received but not reissued: whoever else knows these notes can still spend them. */
+  unconfirmed: bigint;
+}
+
+export const newSalt = (): Hex => bytesToHex(randomBytes(16));
+
+export function newPurse(
+  words: string,
+  file: FederationFile,
+  gateways: string[],
+  isRestoring: boolean,
+): Purse {
+  const counters = { nextCounter: 0, filedCounter: -1 };
+  return {
+    words,
+    file,
+    gateways,
+    salt: newSalt(),
+    ...counters,
+    isRestoring,
+    notes: [],
+    seen: new Set(),
+    operations: [],
+  };
+}
+
+export function begin(
+  purse: Purse,
+  fields: Pick<Operation, "kind" | "amount"> & Partial<Operation>,
+): Operation {
+  const fresh = { revision: 0, timeMs: Date.now(), fee: 0n, lost: 0n, receipts: [], notes: [] };
+  const operation: Operation = {
+    number: purse.operations.length,
+    status: "pending",
+    ...fresh,
+    ...fields,
+  };
+  purse.operations.push(operation);
+  return operation;
+}
+
+export function withdraw(purse: Purse, notes: Held[]): Held[] {
+  const taken = new Set(notes);
+  purse.notes = purse.notes.filter((note) => !taken.has(note));
+  return notes;
+}
+
+/** Returns the notes that are new to the wallet, and remembers them. */
+export function admit(purse: Purse, notes: Held[]): Held[] {
+  return notes.filter(({ serial }) => !purse.seen.has(serial) && purse.seen.add(serial));
+}
+
+/** It stays near the last one filed, since a restore looks only so far past that. */
+export function takeCounter(purse: Purse): number {
+  const counter = Math.min(purse.nextCounter, purse.filedCounter + COUNTER_LEAD_MAX);
+  purse.nextCounter = counter + 1;
+  return counter;
+}
+
+export function markFiled(purse: Purse, counter: number): void {
+  purse.filedCounter = Math.max(purse.filedCounter, counter);
+  purse.nextCounter = Math.max(purse.nextCounter, counter + 1);
+}
+
+export function balanceOf(purse: Purse): Balance {
+  const balance = { spendable: worth(purse.notes), pending: 0n, unconfirmed: 0n };
+  for (const { kind, status, notes, amount } of purse.operations) {
+    if (status !== "pending") continue;
+    if (kind === "receive" || kind === "send" || kind === "restore")
+      balance.unconfirmed += worth(notes);
+    else if (kind === "deposit") balance.pending += amount;
+    else balance.pending += worth(notes) - (kind === "redeem" || kind === "lock" ? amount : 0n);
+  }
+  return balance;
+}

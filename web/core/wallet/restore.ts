@@ -1,0 +1,112 @@
+// Finding a wallet's money from its 12 words. The steps are those of "Restoring" in `docs/wallet.md`.
+
+import { RESTORE_GAP_TAGS, RESTORE_PAGE_TAGS } from "../limits.ts";
+import type { Transfer } from "../net/reserve.ts";
+import type { Hex } from "../protocol/borsh.ts";
+import type { Payee } from "../protocol/locks.ts";
+import { worth } from "../protocol/notes.ts";
+import { inputsDigest, requestId } from "../protocol/request.ts";
+import { publicKey } from "../protocol/signing.ts";
+import { Outputs, type Outline } from "./outputs.ts";
+import { admit, begin, markFiled, newSalt, type Held, type Purse } from "./purse.ts";
+import { depositOf, type Context } from "./steps.ts";
+import { existing, update } from "./store.ts";
+import { handOver } from "./tokens.ts";
+
+/**
+ * Leaves what it finds as pending operations, which reissue the notes and claim the deposits.
+ * Tokens that were locked to one of the `payees` come back as unclaimed payments.
+ */
+export async function restore(context: Context, payees: Payee[]): Promise<void> {
+  const { store, secrets, gateways, mint } = context;
+  await update(store, (purse) => Object.assign(purse, { salt: newSalt(), isRestoring: true }));
+
+  const filed = await findRecords(context);
+  const requests = filed.map((outline) => ({
+    id: outline.id,
+    outputs: new Outputs(secrets, outline),
+  }));
+  const spent = await gateways.spent(requests.flatMap(({ outputs }) => outputs.serials));
+  const { seen } = existing(await store.read());
+  const isMissing = (serial: Hex) => !spent.has(serial) && !seen.has(serial);
+
+  const found: Held[] = [];
+  const locked: { payee: Payee; notes: Held[] }[] = [];
+  for (const { id, outputs } of requests.filter(({ outputs }) => outputs.serials.some(isMissing))) {
+    const notes = await collect(context, id, outputs, isMissing);
+    found.push(...(notes ?? []));
+    for (const payee of notes ? [] : payees) {
+      const notes = await collect(context, id, new Outputs(secrets, outputs.outline, payee));
+      if (notes && (await gateways.spent(notes.map(({ serial }) => serial))).size === 0)
+        locked.push({ payee, notes });
+    }
+  }
+  const deposits = await unclaimedDeposits(context, filed);
+
+  await update(store, (purse) => {
+    markFiled(purse, filed.at(-1)?.counter ?? -1);
+    purse.notes = purse.notes.filter(({ serial }) => !spent.has(serial));
+    const notes = admit(purse, found);
+    if (notes.length > 0) begin(purse, { kind: "restore", amount: worth(notes), notes });
+    for (const transfer of deposits) {
+      if (!isBeingClaimed(purse, transfer))
+        begin(purse, { kind: "deposit", amount: transfer.amount, transfer });
+    }
+    for (const { payee, notes } of locked) {
+      const payment = handOver(mint, notes, payee);
+      if (purse.operations.some(({ token }) => token === payment.token)) continue;
+      begin(purse, { kind: "lock", amount: worth(notes), payee, ...payment });
+    }
+    purse.isRestoring = false;
+  });
+}
+
+async function findRecords({ secrets, gateways }: Context) {
+  const filed: (Outline & { id: Hex })[] = [];
+  for (
+    let first = 0;
+    first <= (filed.at(-1)?.counter ?? -1) + RESTORE_GAP_TAGS;
+    first += RESTORE_PAGE_TAGS
+  ) {
+    const tags = Array.from({ length: RESTORE_PAGE_TAGS }, (_, i) =>
+      publicKey(secrets.tag(first + i)),
+    );
+    for (const [i, record] of (await gateways.records(tags)).entries()) {
+      if (record) filed.push({ counter: first + i, ...record, ...record.acceptance });
+    }
+  }
+  return filed;
+}
+
+/** Returns nothing if these were not the outputs of the request `id`. */
+async function collect(
+  { gateways, mint }: Context,
+  id: Hex,
+  outputs: Outputs,
+  isWanted?: (serial: Hex) => boolean,
+) {
+  const summary = outputs.summary();
+  if (requestId(mint.id, summary) !== id) return undefined;
+  return (await gateways.collect(summary, (signatures) => outputs.open(mint, signatures, isWanted)))
+    .notes;
+}
+
+async function unclaimedDeposits(
+  { reserve, secrets, mint }: Context,
+  filed: Outline[],
+): Promise<Transfer[]> {
+  const claimed = new Set(filed.map((outline) => outline.inputsDigest));
+  return (await reserve.transfersFrom(publicKey(secrets.account()))).filter((transfer) => {
+    if (transfer.to !== mint.id || !transfer.claim || transfer.amount <= 2n * mint.noteFee)
+      return false;
+    const digest = inputsDigest({
+      kind: "deposit",
+      value: { fact: depositOf(reserve, transfer), attestations: [] },
+    });
+    return !claimed.has(digest) && transfer.claim === publicKey(secrets.claim(transfer.nonce));
+  });
+}
+
+function isBeingClaimed(purse: Purse, { nonce }: Transfer): boolean {
+  return purse.operations.some(({ transfer }) => transfer?.nonce === nonce);
+}

@@ -1,0 +1,42 @@
+// Where a purse is kept.
+
+import { Code, Problem } from "../errors.ts";
+import type { Purse } from "./purse.ts";
+
+export interface Store {
+  read(): Promise<Purse | undefined>;
+
+  /**
+   * Replaces the purse with what `change` makes of a copy. It must resolve only once that would
+   * survive a crash, change nothing if `change` throws, and let no other write come between.
+   */
+  write(change: (purse: Purse | undefined) => Purse): Promise<void>;
+}
+
+/** Changes the purse in place, all at once or not at all. */
+export async function update<T>(store: Store, change: (purse: Purse) => T): Promise<T> {
+  let result!: T;
+  await store.write((purse) => {
+    result = change(existing(purse));
+    return purse!;
+  });
+  return result;
+}
+
+export function existing(purse: Purse | undefined): Purse {
+  if (!purse) throw new Problem(Code.noWallet, "There is no wallet here.");
+  return purse;
+}
+
+/** It forgets everything when the program ends, so it is for tests. */
+export class MemoryStore implements Store {
+  #purse: Purse | undefined;
+
+  async read() {
+    return structuredClone(this.#purse);
+  }
+
+  async write(change: (purse: Purse | undefined) => Purse) {
+    this.#purse = structuredClone(change(structuredClone(this.#purse)));
+  }
+}

@@ -1,0 +1,369 @@
+import { Code, Problem } from "../errors.ts";
+import {
+  AMOUNT_MAX,
+  CHANGE_ROUNDS_MAX,
+  INPUT_NOTES_MAX,
+  PATIENCE_MS,
+  TOKEN_NOTES_MAX,
+} from "../limits.ts";
+import { Gateways } from "../net/gateways.ts";
+import type { Connection } from "../net/http.ts";
+import { Reserve } from "../net/reserve.ts";
+import { random32 } from "../protocol/borsh.ts";
+import { Federation } from "../protocol/federation.ts";
+import { worth } from "../protocol/notes.ts";
+import { publicKey } from "../protocol/signing.ts";
+import { AccountText, PayeeText } from "../protocol/text.ts";
+import { firstTooLarge, price, upTo } from "./change.ts";
+import { beginChange, changeFor, choose, notEnough, type Need } from "./needs.ts";
+import { admit, balanceOf, begin, newPurse, withdraw } from "./purse.ts";
+import type { Balance, Held, Operation, Purse } from "./purse.ts";
+import { restore } from "./restore.ts";
+import { newWords, parseWords, Secrets } from "./secrets.ts";
+import { step, type Context } from "./steps.ts";
+import { existing, update, type Store } from "./store.ts";
+import { handOver, openToken, parsePayee } from "./tokens.ts";
+
+export interface Overview {
+  balance: Balance;
+  /** Oldest first. */
+  operations: Operation[];
+  /** This device's address for locked notes. A restore changes it. */
+  address: string;
+  isRestoring: boolean;
+}
+
+/**
+ * One member's money at one mint. Any number of these may share a store.
+ *
+ * A call that throws a `Problem` has paid nobody. One that returns an operation has written it down,
+ * and its `status` says how far it got. Never repeat one that is `pending`: `resume` carries it on.
+ */
+export class Wallet {
+  readonly mint: Federation;
+  readonly #context: Context;
+  readonly #running = new Map<number, Promise<Operation>>();
+
+  private constructor(store: Store, purse: Purse, connection: Connection) {
+    const mint = (this.mint = new Federation(purse.file));
+    this.#context = {
+      store,
+      mint,
+      secrets: new Secrets(purse.words, mint.id),
+      gateways: new Gateways(connection, mint, purse.gateways),
+      reserve: new Reserve(connection, mint.charter.reserve),
+    };
+  }
+
+  /** The wallet in the store, if there is one. It needs no network. */
+  static async open(store: Store, connection?: Partial<Connection>): Promise<Wallet | undefined> {
+    const purse = await store.read();
+    return purse && new Wallet(store, purse, { ...USUAL_CONNECTION, ...connection });
+  }
+
+  /**
+   * Makes a wallet. One that exists keeps its money, and takes the invite's addresses.
+   * With `words`, the next `resume` restores what they own.
+   */
+  static async join(
+    store: Store,
+    invite: string,
+    options: { words?: string } & Partial<Connection> = {},
+  ) {
+    const words = options.words === undefined ? undefined : parseWords(options.words);
+    const { mint, urls } = await Gateways.invitedBy({ ...USUAL_CONNECTION, ...options }, invite);
+    await store.write((purse) => {
+      if (!purse) return newPurse(words ?? newWords(), mint.file, urls, words !== undefined);
+      if (new Federation(purse.file).id !== mint.id) {
+        throw new Problem(Code.otherMintsWallet, "The wallet here belongs to another mint.");
+      }
+      if (words && words !== purse.words)
+        throw new Problem(Code.otherWords, "The wallet here has other words.");
+      return {
+        ...purse,
+        file: mint.file,
+        gateways: urls,
+        isRestoring: purse.isRestoring || words !== undefined,
+      };
+    });
+    return (await Wallet.open(store, options))!;
+  }
+
+  async overview(): Promise<Overview> {
+    const purse = await this.#read();
+    const address = PayeeText.format(this.#context.secrets.address(purse.salt));
+    return {
+      balance: balanceOf(purse),
+      operations: purse.operations,
+      address,
+      isRestoring: purse.isRestoring,
+    };
+  }
+
+  async words(): Promise<string> {
+    return (await this.#read()).words;
+  }
+
+  /** The member's account at the reserve. */
+  get account(): string {
+    return AccountText.format(this.#account);
+  }
+
+  reserveBalance(): Promise<bigint> {
+    return this.#context.reserve.balance(this.#account);
+  }
+
+  /** Fills the account with play money. */
+  async faucet(amount: bigint): Promise<Operation> {
+    checkAmount(amount);
+    const transfer = { from: null, to: this.#account, amount, claim: null, nonce: random32() };
+    return this.#run((purse) => begin(purse, { kind: "faucet", amount, transfer }));
+  }
+
+  /** Turns money in the account into notes. */
+  async deposit(amount: bigint): Promise<Operation> {
+    checkAmount(amount, 2n * this.mint.noteFee + 1n);
+    await this.#context.gateways.ping();
+    const nonce = random32();
+    const claim = publicKey(this.#context.secrets.claim(nonce));
+    const transfer = { from: this.#account, to: this.mint.id, amount, claim, nonce };
+    return this.#run((purse) => begin(purse, { kind: "deposit", amount, transfer }));
+  }
+
+  /** Makes a token that anyone can claim. It needs a network only if it must make change. */
+  async send(amount: bigint): Promise<Operation> {
+    checkAmount(amount);
+    const pay = (purse: Purse, notes: Held[]) =>
+      begin(purse, { kind: "send", amount, ...handOver(this.mint, notes) });
+    return this.#withNotes({ amount, isExact: true, countMax: TOKEN_NOTES_MAX }, pay);
+  }
+
+  /** Makes a token that only the payee can claim, and that cannot be taken back. */
+  async lock(amount: bigint, address: string): Promise<Operation> {
+    checkAmount(amount, this.mint.noteFee + 1n);
+    const payee = parsePayee(this.mint, address);
+    await this.#context.gateways.ping();
+    const need = {
+      amount: price(amount, this.mint.noteFee),
+      isExact: true,
+      countMax: INPUT_NOTES_MAX,
+    };
+    return this.finish(
+      await this.#withNotes(need, (purse, notes) =>
+        begin(purse, { kind: "lock", amount, payee, notes }),
+      ),
+    );
+  }
+
+  /** Has the reserve pay all of the amount, or nothing. */
+  async redeem(amount: bigint, to = this.account): Promise<Operation> {
+    checkAmount(amount);
+    const payout = { account: AccountText.parse(to), amount };
+    if (payout.account === this.mint.id)
+      throw new Problem(Code.badPayout, "That is the mint's own account.");
+    await this.#context.gateways.ping();
+    const need = { amount, isExact: false, countMax: INPUT_NOTES_MAX };
+    return this.finish(
+      await this.#withNotes(need, (purse, notes) =>
+        begin(purse, { kind: "redeem", amount, payout, notes }),
+      ),
+    );
+  }
+
+  /**
+   * Verifies a token and keeps it, with no network. The payment is final at once if its kind is
+   * `receiveLocked`. Otherwise **the payer can still spend it** until `finish` has reissued it.
+   * A token of this wallet's own is taken back.
+   */
+  async accept(token: string): Promise<Operation> {
+    const { notes, salt } = openToken(this.mint, this.#context.secrets, token);
+    return this.#update((purse) => {
+      if (salt && salt !== purse.salt) {
+        const message = "This token is for another address of your 12 words. It is no new payment.";
+        throw new Problem(Code.lockedToEarlierAddress, message);
+      }
+      const serials = notes.map(({ serial }) => serial).join();
+      const own = purse.operations.find((it) => canTakeBack(it) && it.serials?.join() === serials);
+      return own
+        ? startTakingBack(own)
+        : this.#keep(purse, salt ? "receiveLocked" : "receive", notes);
+    });
+  }
+
+  /** Accepts a token and reissues it. */
+  async receive(token: string): Promise<Operation> {
+    return this.finish(await this.accept(token));
+  }
+
+  /** Reissues a token that `accept` refuses with error 718. Another device may have counted on it. */
+  async recover(token: string): Promise<Operation> {
+    const { notes } = openToken(this.mint, this.#context.secrets, token);
+    await this.#context.gateways.ping();
+    return this.#run((purse) => this.#keep(purse, "restore", notes));
+  }
+
+  /** Ends as `takenBack`, or as `done` if the payee was first. */
+  async takeBack({ number }: Operation): Promise<Operation> {
+    await this.#context.gateways.ping();
+    return this.#run((purse) => startTakingBack(purse.operations[number]));
+  }
+
+  /** Asks whether a payment is claimed. That shows the mint that its notes belong together. */
+  async checkClaimed({ number, serials = [] }: Operation): Promise<Operation> {
+    const isClaimed = (await this.#context.gateways.spent(serials)).size === serials.length;
+    if (!isClaimed) return (await this.#read()).operations[number]!;
+    return this.#update(({ operations }) => {
+      const operation = operations[number]!;
+      if (operation.status !== "unclaimed") return operation;
+      return Object.assign(operation, { status: "done", notes: [], token: undefined });
+    });
+  }
+
+  /** Finds all that the 12 words own, and the unclaimed tokens that were locked to these addresses. */
+  async restore(addresses: string[] = []): Promise<void> {
+    const payees = addresses.map((address) => parsePayee(this.mint, address));
+    await this.#context.gateways.ping();
+    await restore(this.#context, payees);
+    await this.#finishAll();
+  }
+
+  /** Carries on with all that is pending, and makes the small notes that paying offline needs. */
+  async resume(): Promise<void> {
+    if ((await this.#read()).isRestoring) await this.restore();
+    if (!(await this.#finishAll())) return;
+    // Where notes cost a fee, the wallet does not spend it unasked.
+    while (this.mint.noteFee === 0n && firstTooLarge((await this.#read()).notes)) {
+      await this.#context.gateways.ping();
+      const change = await this.#update((purse) => {
+        const note = firstTooLarge(purse.notes);
+        return note && beginChange(purse, [note]);
+      });
+      if (!change || (await this.finish(change)).status !== "done") return;
+    }
+  }
+
+  /** Takes an operation as far as it will go. It is still `pending` if the mint gave no answer. */
+  finish(operation: Operation): Promise<Operation> {
+    const { number } = operation;
+    const run = async () => {
+      // The caller's copy may be old, or may have been changed.
+      let current = (await this.#read()).operations[number]!;
+      try {
+        while (current.status === "pending") current = await step(this.#context, current);
+      } catch (error) {
+        if (!(error instanceof Problem && error.code === Code.noAnswer)) throw error;
+      }
+      return current;
+    };
+    if (!this.#running.has(number))
+      this.#running.set(
+        number,
+        run().finally(() => this.#running.delete(number)),
+      );
+    return this.#running.get(number)!;
+  }
+
+  /** Hands `use` the notes that it needs, after making change or merging notes if it must. */
+  async #withNotes(
+    need: Need,
+    use: (purse: Purse, notes: Held[]) => Operation,
+  ): Promise<Operation> {
+    let mayWait = true;
+    for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
+      const operation = await this.#update((purse) => {
+        const { spendable, pending, unconfirmed } = balanceOf(purse);
+        if (spendable + pending + unconfirmed < need.amount) throw notEnough(purse);
+        const notes = choose(purse.notes, need);
+        return notes && use(purse, withdraw(purse, notes));
+      });
+      if (operation) return operation;
+
+      await this.#context.gateways.ping().catch(async () => {
+        const purse = await this.#read();
+        if (worth(purse.notes) < need.amount) throw notEnough(purse);
+        const nearest = worth(upTo(purse.notes, need.amount));
+        const message = `You lack the exact notes, and making change needs a network. You can pay ${nearest} now.`;
+        throw new Problem(Code.noExactNotes, message);
+      });
+      const change = await this.#update((purse) => {
+        // What is pending, here or in another tab, may bring the very notes that are needed.
+        const shouldWait = mayWait && purse.operations.some(({ status }) => status === "pending");
+        return shouldWait || choose(purse.notes, need)
+          ? undefined
+          : changeFor(purse, need, this.mint.noteFee);
+      });
+      if (!change) {
+        mayWait &&= await this.#finishAll();
+        continue;
+      }
+      const { status, problem } = await this.finish(change);
+      if (problem) throw new Problem(problem.code, problem.message);
+      if (status === "pending") break;
+    }
+    throw new Problem(
+      Code.unfinished,
+      "The mint has not made change yet, so nothing was paid. Try again later.",
+    );
+  }
+
+  #keep(purse: Purse, kind: Operation["kind"], notes: Held[]): Operation {
+    if (worth(notes) <= this.mint.noteFee)
+      throw new Problem(Code.badAmount, "The mint's fee would take all of this token.");
+    if (admit(purse, notes).length < notes.length) {
+      throw new Problem(
+        Code.seenBefore,
+        "This wallet has had this token before. It is no new payment.",
+      );
+    }
+    return begin(purse, { kind, amount: worth(notes), notes });
+  }
+
+  /** Returns whether all of them ended. */
+  async #finishAll(): Promise<boolean> {
+    let haveEnded = true;
+    for (const operation of (await this.#read()).operations) {
+      if (operation.status === "pending" && (await this.finish(operation)).status === "pending")
+        haveEnded = false;
+    }
+    return haveEnded;
+  }
+
+  async #run(start: (purse: Purse) => Operation): Promise<Operation> {
+    return this.finish(await this.#update(start));
+  }
+
+  #update<T>(change: (purse: Purse) => T): Promise<T> {
+    return update(this.#context.store, change);
+  }
+
+  async #read(): Promise<Purse> {
+    return existing(await this.#context.store.read());
+  }
+
+  get #account() {
+    return publicKey(this.#context.secrets.account());
+  }
+}
+
+export function canTakeBack(operation: Operation): boolean {
+  return operation.kind === "send" && operation.status === "unclaimed";
+}
+
+const USUAL_CONNECTION: Connection = {
+  fetch: (url, options) => fetch(url, options),
+  patienceMs: PATIENCE_MS,
+  isOffline: () => globalThis.navigator?.onLine === false,
+};
+
+function startTakingBack(operation: Operation | undefined): Operation {
+  if (!operation || !canTakeBack(operation))
+    throw new Problem(Code.notUnclaimed, "That payment cannot be taken back.");
+  operation.status = "pending";
+  return operation;
+}
+
+function checkAmount(amount: bigint, least = 1n): void {
+  if (amount < least) throw new Problem(Code.badAmount, `The amount must be at least ${least}.`);
+  if (amount > AMOUNT_MAX)
+    throw new Problem(Code.badAmount, `The amount must be at most ${AMOUNT_MAX}.`);
+}

@@ -1,0 +1,204 @@
+// The library against the bytes that the documents pin.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { Reserve } from "../core/net/reserve.ts";
+import { decode, decodeJson, struct, u64, type Codec } from "../core/protocol/borsh.ts";
+import { lock, signLocked } from "../core/protocol/locks.ts";
+import {
+  blind,
+  expand,
+  lengthen,
+  Note,
+  shorten,
+  unblind,
+  verifyNotes,
+} from "../core/protocol/notes.ts";
+import { Answer, inputsDigest, Request, requestId, Summary } from "../core/protocol/request.ts";
+import { isSigned, publicKey, sign } from "../core/protocol/signing.ts";
+import { Attested, isAttested, Receipt, Statement } from "../core/protocol/statements.ts";
+import { verifyDeposit, verifyReceipt, verifyRefusal } from "../core/protocol/statements.ts";
+import {
+  AccountText,
+  InviteText,
+  LockedTokenText,
+  PayeeText,
+  TokenText,
+} from "../core/protocol/text.ts";
+import { Secrets } from "../core/wallet/secrets.ts";
+import { exampleMint, repeated, vector } from "./example.ts";
+
+const mint = exampleMint();
+const read = <T>(codec: Codec<T>, name: string) => decode(codec, hexToBytes(vector(name)));
+
+test("the federation's ids", () => {
+  assert.equal(mint.keyset, vector("federation.keyset_id"));
+  assert.equal(mint.id, vector("federation.id"));
+  assert.equal(mint.fingerprint, vector("federation.fingerprint"));
+});
+
+test("each message is written as it was read, and with a byte more or less is malformed", () => {
+  const kinds = ["accepted", "refused", "shares", "deposited", "checked", "found"];
+  const messages: [Codec<unknown>, string[]][] = [
+    [Note, ["note"]],
+    [Request, ["request", "deposit.request"]],
+    [Summary, ["request.summary"]],
+    [Receipt, ["receipt"]],
+    [Attested, ["attested.first", "attested.last"]],
+    [Statement, kinds.map((kind) => `statement.${kind}`)],
+  ];
+  for (const [codec, names] of messages) {
+    for (const name of names) {
+      assert.equal(bytesToHex(codec.write(read(codec, name))), vector(name));
+      for (const damaged of [`${vector(name)}00`, vector(name).slice(0, -2)]) {
+        assert.throws(() => decode(codec, hexToBytes(damaged)), { code: 101 });
+      }
+    }
+  }
+});
+
+test("an output is blinded and unblinded", () => {
+  const { secret, factor } = expand(repeated("23"));
+  assert.equal(publicKey(secret), vector("output.serial"));
+  assert.equal(blind(vector("output.serial"), factor), vector("output.blinded"));
+  assert.equal(unblind(vector("output.blind_signature"), factor), vector("output.signature"));
+});
+
+test("a request's id and witnesses", () => {
+  const { inputs, terms, witnesses } = read(Request, "request");
+  assert.equal(inputsDigest(inputs), vector("request.inputs_digest"));
+  const id = requestId(mint.id, { inputsDigest: inputsDigest(inputs), terms });
+  assert.equal(id, vector("request.id"));
+  assert.deepEqual(witnesses, [sign(repeated("22"), id), sign(repeated("21"), id)]);
+});
+
+test("a deposit's id and certificate", () => {
+  const { inputs, terms } = read(Request, "deposit.request");
+  assert.equal(
+    requestId(mint.id, { inputsDigest: inputsDigest(inputs), terms }),
+    vector("deposit.id"),
+  );
+  assert(inputs.kind === "deposit");
+  verifyDeposit(mint, inputs.value, inputs.value.fact);
+  assert.throws(() => verifyDeposit(mint, inputs.value, { ...inputs.value.fact, amount: 99n }));
+});
+
+test("notes verify, and forged ones do not even if their errors cancel out", () => {
+  const eight = read(Note, "note");
+  const two = {
+    ...eight,
+    denomination: 1,
+    serial: vector("output.serial"),
+    signature: vector("output.signature"),
+  };
+  verifyNotes(mint, [eight, two]);
+
+  const { Point } = bls12_381.G1;
+  const shifted = (note: Note, by: typeof Point.BASE) => ({
+    ...note,
+    signature: Point.fromHex(note.signature).add(by).toHex(false),
+  });
+  const orderThree = `${"00".repeat(95)}02`;
+  for (const forged of [
+    [{ ...eight, denomination: 4 }],
+    [two, { ...eight, serial: two.serial }],
+    [shifted(eight, Point.BASE), shifted(two, Point.BASE.negate())],
+    [{ ...eight, signature: `40${"00".repeat(95)}` }],
+    [{ ...eight, signature: orderThree }],
+  ]) {
+    assert.throws(() => verifyNotes(mint, forged), { code: 111 });
+  }
+});
+
+test("a receipt takes t different guardians, and is for one request and payout", () => {
+  const receipt = read(Receipt, "receipt");
+  const { id, payout } = receipt.fact;
+  verifyReceipt(mint, receipt, id, payout);
+  const [a, b] = receipt.attestations;
+  for (const forged of [
+    { ...receipt, attestations: [a!, b!] },
+    { ...receipt, attestations: [a!, b!, b!] },
+    { ...receipt, fact: { ...receipt.fact, position: 9n } },
+  ]) {
+    assert.throws(() => verifyReceipt(mint, forged, id, payout), { code: 721 });
+  }
+  assert.throws(() => verifyReceipt(mint, receipt, repeated("00"), payout));
+  assert.throws(() => verifyReceipt(mint, receipt, id, null));
+});
+
+test("a refusal takes f+1 guardians, and a path leads to the signed root", () => {
+  const outcome = read(Answer, "outcome.refused");
+  assert(outcome.kind === "refused");
+  const { fact, attestations } = outcome.value;
+  verifyRefusal(mint, outcome.value, fact.id);
+  assert.throws(() => verifyRefusal(mint, { fact, attestations: attestations.slice(1) }, fact.id));
+  assert.throws(() => verifyRefusal(mint, outcome.value, repeated("00")));
+  assert(isAttested(mint, read(Attested, "attested.first")));
+  assert(isAttested(mint, read(Attested, "attested.last")));
+});
+
+test("text forms", () => {
+  assert.equal(InviteText.parse(vector("text.invite")).fingerprint, mint.fingerprint);
+  assert.equal(AccountText.format(publicKey(repeated("24"))), vector("text.address"));
+  const text = vector("text.token");
+  const token = TokenText.parse(` ${text.toUpperCase().replace(/.{60}/g, "$&\n")}`);
+  assert.equal(lengthen(token.notes[0]!.signature), vector("note.signature"));
+  assert.equal(TokenText.format(token), text);
+  assert.throws(() => TokenText.parse(vector("text.invite")), { code: 151 });
+  assert.throws(() => TokenText.parse(text.slice(0, -1)), { code: 152 });
+});
+
+test("a wallet's secrets", () => {
+  const secrets = new Secrets(`${"abandon ".repeat(11)}about`, repeated("01"));
+  const { secret, factor } = expand(secrets.outputSeed(7, repeated("02"), 1));
+  const derived = {
+    "account seed": secrets.account(),
+    "claim key": publicKey(secrets.claim(repeated("03"))),
+    tag: publicKey(secrets.tag(7)),
+    serial: publicKey(secret),
+    "blinded message": blind(publicKey(secret), factor),
+  };
+  const document = readFileSync("../docs/wallet.md", "utf8");
+  for (const [name, value] of Object.entries(derived))
+    assert.match(document, new RegExp(`^${name} +${value}$`, "m"));
+});
+
+test("a locked note, its witness and its token", () => {
+  const payee = { federation: mint.id, salt: "52".repeat(16), key: publicKey(repeated("51")) };
+  assert.equal(PayeeText.format(payee), vector("text.payee"));
+  const { secret: nonce, factor } = expand(repeated("53"));
+  const note = { keyset: mint.keyset, denomination: 3, nonce };
+  const { serial, tweak } = lock(payee, note);
+  assert.equal(serial, vector("locked.serial"));
+  assert.equal(blind(serial, factor), vector("locked.blinded"));
+  assert.equal(signLocked(repeated("51"), tweak, repeated("54")), vector("locked.witness"));
+  assert(isSigned(serial, repeated("54"), vector("locked.witness")));
+  const signature = shorten(vector("locked.signature"));
+  assert.deepEqual(LockedTokenText.parse(vector("text.locked")), {
+    payee,
+    notes: [{ ...note, signature }],
+  });
+  assert.throws(() => PayeeText.format({ ...payee, key: `01${"00".repeat(31)}` }));
+});
+
+test("a transfer's id, and an amount that a JSON number would round", () => {
+  const reserve = new Reserve(undefined as never, { identity: publicKey(repeated("01")), url: "" });
+  const transfer = {
+    from: null,
+    to: publicKey(repeated("02")),
+    amount: 1000n,
+    claim: null,
+    nonce: repeated("03"),
+  };
+  assert.equal(
+    reserve.transferId(transfer),
+    "f08d643a6d75cbdce83a9a19541748e72ba2b0ce6bfaa5e1ab5fe86bb4038080",
+  );
+  assert.equal(
+    decodeJson(struct({ amount: u64 }), '{"amount": 9007199254740993}').amount,
+    2n ** 53n + 1n,
+  );
+});
