@@ -2,7 +2,7 @@
 
 use std::{env, path::PathBuf, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, builder::RangedU64ValueParser};
 use harbormint_protocol::{
     Amount, Invite, NoteFee,
@@ -10,6 +10,8 @@ use harbormint_protocol::{
 };
 use harbormint_testkit::local::{Layout, Local, Node, Ports};
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::web_wallet;
 
 /// Run a whole federation on this machine, until Ctrl-C.
 #[derive(Args)]
@@ -71,6 +73,7 @@ impl Command {
 async fn watch(mut local: Local) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    web_wallet::spawn(local.ports().web_wallet()).context("cannot serve the web wallet")?;
     describe(&local);
     loop {
         tokio::select! {
@@ -98,6 +101,8 @@ fn describe(local: &Local) {
     println!("\nEach guardian's address shows its dashboard.");
     println!("The mint is open. Ctrl-C stops it. To become a member:\n");
     println!("  harbormint wallet join {invite}\n");
+    println!("Or open the web wallet:\n");
+    println!("  http://{}/#{invite}\n", local.ports().web_wallet());
 }
 
 fn guardian_count() -> RangedU64ValueParser<usize> {

@@ -14,6 +14,7 @@ mod reserve;
 mod status;
 mod verify_history;
 mod wallet;
+mod web_wallet;
 
 use std::process::ExitCode;
 

@@ -29,7 +29,8 @@ const BLOCK_PORTS: u16 = 128;
 const RESERVE_OFFSET: usize = 1;
 const GATEWAYS_OFFSET: usize = 2;
 const GUARDIANS_OFFSET: usize = GATEWAYS_OFFSET + GATEWAYS_MAX;
-const _: () = assert!(GUARDIANS_OFFSET + 3 * GUARDIANS_MAX < BLOCK_PORTS as usize);
+const WEB_WALLET_OFFSET: usize = GUARDIANS_OFFSET + 3 * GUARDIANS_MAX;
+const _: () = assert!(WEB_WALLET_OFFSET < BLOCK_PORTS as usize);
 
 impl Ports {
     /// Takes a block in which nothing listens.
@@ -89,6 +90,11 @@ impl Ports {
     /// Where the reserve listens.
     pub fn reserve(&self) -> SocketAddr {
         self.nth(RESERVE_OFFSET)
+    }
+
+    /// Where the web wallet is served. A browser keeps the money under this address, so it is fixed.
+    pub fn web_wallet(&self) -> SocketAddr {
+        self.nth(WEB_WALLET_OFFSET)
     }
 
     /// Takes the block that [`Self::assign`] gave to `charter`.

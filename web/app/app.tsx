@@ -1,0 +1,69 @@
+import { useEffect, useState } from "preact/hooks";
+import { InviteText, Wallet, type Overview } from "../core/index.ts";
+import { useRepeatedly, useRoute } from "./hooks.ts";
+import { Details } from "./screens/details.tsx";
+import { Home } from "./screens/home.tsx";
+import { Address, Receive } from "./screens/receive.tsx";
+import { Deposit, Redeem } from "./screens/reserve.tsx";
+import { Send } from "./screens/send.tsx";
+import { Settings } from "./screens/settings.tsx";
+import { Welcome } from "./screens/welcome.tsx";
+import type { WatchedStore } from "./watched-store.ts";
+
+/** What every screen of an open wallet is given. */
+export interface Props extends Overview {
+  wallet: Wallet;
+}
+
+const RESUME_PAUSE_MS = 3000;
+
+export function App({ store }: { store: WatchedStore }) {
+  const [wallet, setWallet] = useState<Wallet | null>();
+  const route = useRoute();
+  useEffect(() => {
+    if (wallet) return;
+    const open = () => void Wallet.open(store).then((opened) => setWallet(opened ?? null));
+    open();
+    return store.watch(open);
+  }, [wallet]);
+
+  const join = async (invite: string, words?: string) => {
+    setWallet(await Wallet.join(store, invite, { words }));
+    // Otherwise a browser that is short of space may throw the money away.
+    void navigator.storage?.persist();
+  };
+  if (wallet === undefined) return null;
+  if (wallet === null)
+    return <Welcome invite={InviteText.matches(route) ? route : ""} join={join} />;
+  return <Screens {...{ store, wallet, route, join }} />;
+}
+
+function Screens(given: {
+  store: WatchedStore;
+  wallet: Wallet;
+  route: string;
+  join(invite: string): Promise<void>;
+}) {
+  const { store, wallet, route, join } = given;
+  const [overview, setOverview] = useState<Overview>();
+  useEffect(() => {
+    const refresh = () => void wallet.overview().then(setOverview);
+    refresh();
+    return store.watch(refresh);
+  }, [wallet]);
+  useRepeatedly(() => wallet.resume(), RESUME_PAUSE_MS, [wallet]);
+
+  if (!overview) return null;
+  const props = { wallet, ...overview };
+  const [name, number] = route.split("/");
+  const operation = overview.operations[Number(number)];
+  if (name === "history" && operation)
+    return <Details key={number} {...props} operation={operation} />;
+  if (name === "send") return <Send {...props} />;
+  if (name === "receive") return <Receive {...props} />;
+  if (name === "address") return <Address {...props} />;
+  if (name === "deposit") return <Deposit {...props} />;
+  if (name === "redeem") return <Redeem {...props} />;
+  if (name === "settings") return <Settings {...props} join={join} />;
+  return <Home {...props} />;
+}

@@ -1,0 +1,92 @@
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import { useIsOnline, type Task } from "../hooks.ts";
+
+export function Screen({ title, children }: { title: string; children: ComponentChildren }) {
+  return (
+    <main>
+      <header>
+        <a class="round" href="#" aria-label="Back to the wallet">
+          <Icon name="back" />
+        </a>
+        <h1>{title}</h1>
+        <Offline />
+      </header>
+      {children}
+    </main>
+  );
+}
+
+export function Offline() {
+  return useIsOnline() ? null : <span class="badge offline">Offline</span>;
+}
+
+/** Fields, and the one button that acts on them. */
+export function Form(props: {
+  task: Task;
+  action: string;
+  isMinor?: boolean;
+  onSubmit(): Promise<unknown>;
+  children?: ComponentChildren;
+}) {
+  const { task, action, isMinor, onSubmit, children } = props;
+  return (
+    <form onSubmit={(event) => (event.preventDefault(), task.run(onSubmit))}>
+      {children}
+      {task.error && (
+        <p class="notice bad" role="alert">
+          {task.error.message}
+        </p>
+      )}
+      <button class={isMinor ? "" : "primary"} disabled={task.isBusy}>
+        {task.isBusy && <span class="spinner" />}
+        {action}
+      </button>
+    </form>
+  );
+}
+
+export function Copy({ text, label }: { text: string; label: string }) {
+  const [isCopied, setIsCopied] = useState(false);
+  const copy = async () => {
+    await navigator.clipboard.writeText(text);
+    setIsCopied(true);
+    setTimeout(() => setIsCopied(false), 2000);
+  };
+  return (
+    <div class="copy">
+      <input
+        readOnly
+        aria-label={label}
+        value={text}
+        onFocus={(event) => event.currentTarget.select()}
+      />
+      {navigator.clipboard && (
+        <button type="button" onClick={copy}>
+          {isCopied ? "Copied" : "Copy"}
+        </button>
+      )}
+    </div>
+  );
+}
+
+export function Icon({ name }: { name: keyof typeof ICONS }) {
+  return (
+    <svg class="icon" viewBox="0 0 24 24" aria-hidden="true">
+      <path d={ICONS[name]} />
+    </svg>
+  );
+}
+
+const ICONS = {
+  back: "M15 5l-7 7 7 7",
+  send: "M12 19V5M6 11l6-6 6 6",
+  receive: "M12 5v14M6 13l6 6 6-6",
+  deposit: "M12 5v14M5 12h14",
+  redeem: "M4 9l8-5 8 5zM6 12v5M12 12v5M18 12v5M4 20h16",
+  menu: "M5 7h14M5 12h14M5 17h14",
+  scan: "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5M8 12h8",
+  good: "M5 13l5 5 9-11",
+  wait: "M12 7v5l3 2M12 3a9 9 0 1 0 .01 0",
+  bad: "M6 6l12 12M18 6L6 18",
+};

@@ -1,0 +1,34 @@
+import { useEffect, useMemo, useState } from "preact/hooks";
+import { encodeQR } from "qr";
+import { split } from "../../core/index.ts";
+
+const FRAME_MS = 250;
+
+/** One QR code, or a loop of them if the text is long. */
+export function Qr({ text }: { text: string }) {
+  const parts = useMemo(() => split(text), [text]);
+  const [tick, setTick] = useState(0);
+  useEffect(() => {
+    if (parts.length === 1) return;
+    const timer = setInterval(() => setTick((tick) => tick + 1), FRAME_MS);
+    return () => clearInterval(timer);
+  }, [parts]);
+
+  const index = tick % parts.length;
+  const rows = encodeQR(parts[index]!, "raw", { ecc: "low", border: 4 });
+  const squares = rows.flatMap((row, y) =>
+    row.map((isDark, x) => (isDark ? `M${x} ${y}h1v1h-1z` : "")),
+  );
+  return (
+    <figure>
+      <svg role="img" aria-label="QR code" viewBox={`0 0 ${rows.length} ${rows.length}`}>
+        <path d={squares.join("")} />
+      </svg>
+      {parts.length > 1 && (
+        <figcaption>
+          Part {index + 1} of {parts.length}. Hold it still until all are read.
+        </figcaption>
+      )}
+    </figure>
+  );
+}

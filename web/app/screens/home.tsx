@@ -1,0 +1,100 @@
+import { useState } from "preact/hooks";
+import type { Operation } from "../../core/index.ts";
+import type { Props } from "../app.tsx";
+import { useIsOnline, useTask } from "../hooks.ts";
+import { Icon, Offline } from "../parts/layout.tsx";
+import { figure, signed, when, wordingOf } from "../wording.ts";
+
+const PAGE_ROWS = 30;
+const ACTIONS = { send: "Send", receive: "Receive", deposit: "Deposit", redeem: "Redeem" } as const;
+
+export function Home({ wallet, balance, operations, isRestoring }: Props) {
+  const [rows, setRows] = useState(PAGE_ROWS);
+  const history = operations.filter(isWorthShowing).reverse();
+  // Asking shows the mint who paid with these notes, so it is left to the member.
+  const unclaimed = history.filter(({ status }) => status === "unclaimed");
+  const [checking, isOnline] = [useTask(), useIsOnline()];
+  const check = async () => {
+    for (const payment of unclaimed) await wallet.checkClaimed(payment);
+  };
+  return (
+    <main>
+      <section class="hero">
+        <header>
+          <h1>{wallet.mint.charter.name}</h1>
+          <Offline />
+          <a class="round" href="#settings" aria-label="Backup and settings">
+            <Icon name="menu" />
+          </a>
+        </header>
+        <small>You can spend</small>
+        <output aria-label="Balance">{figure(balance.spendable)}</output>
+        {isRestoring && <p>Looking for your money…</p>}
+        {balance.pending > 0n && <p>{figure(balance.pending)} more once the mint is reached</p>}
+        {balance.unconfirmed > 0n && <p>{figure(balance.unconfirmed)} more is not final yet</p>}
+        <nav>
+          {Object.entries(ACTIONS).map(([name, label]) => (
+            <a href={`#${name}`}>
+              <span class="round">
+                <Icon name={name as keyof typeof ACTIONS} />
+              </span>
+              {label}
+            </a>
+          ))}
+        </nav>
+      </section>
+      <header>
+        <h2>History</h2>
+        {unclaimed.length > 0 && isOnline && (
+          <button class="link" disabled={checking.isBusy} onClick={() => checking.run(check)}>
+            {checking.isBusy && <span class="spinner" />}
+            See which are claimed
+          </button>
+        )}
+      </header>
+      {checking.error && <p class="notice bad">{checking.error.message}</p>}
+      {history.length === 0 ? (
+        <p class="quiet">
+          Nothing yet. <a href="#settings">Write down your 12 words</a>, then deposit or have
+          someone pay you.
+        </p>
+      ) : (
+        <ul class="card history">
+          {history.slice(0, rows).map((operation) => (
+            <Row key={operation.number} operation={operation} />
+          ))}
+        </ul>
+      )}
+      {history.length > rows && (
+        <button onClick={() => setRows(rows + PAGE_ROWS)}>Show older</button>
+      )}
+    </main>
+  );
+}
+
+function Row({ operation }: { operation: Operation }) {
+  const { title, badge, tone, change: principal } = wordingOf(operation);
+  const change = principal - operation.fee;
+  const shownBadge = operation.status === "unclaimed" ? "Not seen claimed" : badge;
+  return (
+    <li>
+      <a href={`#history/${operation.number}`}>
+        <span>
+          <b>{title}</b>
+          <small>
+            {when(operation.timeMs)}{" "}
+            {shownBadge && <span class={`badge ${tone}`}>{shownBadge}</span>}
+          </small>
+        </span>
+        <b class={change > 0n ? "gain" : change < 0n ? "" : "void"}>
+          {change === 0n ? figure(operation.amount) : signed(change)}
+        </b>
+      </a>
+    </li>
+  );
+}
+
+function isWorthShowing({ kind, status, fee }: Operation): boolean {
+  if (kind === "change") return status === "failed" || fee > 0n;
+  return kind !== "faucet" || status !== "done";
+}
