@@ -4,6 +4,8 @@
 //!
 //! It has no dependencies, so that it starts at once on a clean clone.
 
+mod web;
+
 use std::{
     env,
     path::{Path, PathBuf},
@@ -18,7 +20,7 @@ const USAGE: &str = "usage: cargo xtask test | lint | simulate [--seeds A..B] [-
 
 fn main() -> ExitCode {
     let outcome = match env::args().nth(1).as_deref() {
-        Some("test") => lint().and_then(|()| test()),
+        Some("test") => test(),
         Some("lint") => lint(),
         Some("simulate") => simulate(env::args().skip(2)),
         Some("fuzz") => fuzz(&env::args().skip(2).collect::<Vec<_>>()),
@@ -45,8 +47,22 @@ fn lint() -> Outcome {
 }
 
 fn test() -> Outcome {
-    step("tests", &mut cargo("test --workspace --locked --no-fail-fast"))?;
-    simulate(["--seeds", "0..200"].map(String::from))
+    let tests = "test --workspace --locked --no-fail-fast";
+    beside(web::prepare, || {
+        lint()?;
+        step("building", cargo(tests).arg("--no-run"))
+    })?;
+    beside(web::test_in_browser, || {
+        step("tests", &mut cargo(tests))?;
+        simulate(["--seeds", "0..200"].map(String::from))
+    })
+}
+
+/// Does both at once, and both to their end.
+fn beside(web: fn() -> Outcome, rust: impl FnOnce() -> Outcome) -> Outcome {
+    let web = thread::spawn(web);
+    let outcome = rust();
+    outcome.and(web.join().expect("no step panics"))
 }
 
 /// Built as the tests are: it keeps their assertions, and survives a guardian's panic.

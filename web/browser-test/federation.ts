@@ -1,0 +1,70 @@
+// A federation of real processes, as `harbormint dev` runs it, and the command-line wallet.
+
+import { execFile, spawn, type ChildProcess } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+/** It is there to end a hang, not to judge speed. */
+export const PATIENCE_MS = 300_000;
+const PROGRAM = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/harbormint");
+
+export class LocalFederation {
+  readonly folder = mkdtempSync(join(tmpdir(), "harbormint-web-"));
+  readonly #children: ChildProcess[] = [];
+  #printed = "";
+
+  async start(...options: string[]): Promise<void> {
+    const dev = this.spawn("dev", "--guardians", "4", "--folder", "mint", ...options);
+    dev.stdout.on("data", (text) => (this.#printed += text));
+    await until(() => {
+      if (dev.exitCode !== null) throw new Error(`harbormint dev has ended: ${this.#printed}`);
+      return /#hminvite\w+\n/.test(this.#printed);
+    });
+  }
+
+  /** With the invite code after its `#`. */
+  get walletUrl(): string {
+    return /http\S+#hminvite\w+/.exec(this.#printed)![0];
+  }
+
+  get invite(): string {
+    return this.walletUrl.split("#")[1]!;
+  }
+
+  node(name: string): { url: string; pid: number } {
+    const [, url, pid] = new RegExp(`${name} +(\\S+) +process (\\d+)`).exec(this.#printed)!;
+    return { url: url!, pid: Number(pid) };
+  }
+
+  /** Runs `harbormint wallet` for a member, and returns what it printed. */
+  async wallet(member: string, ...command: string[]): Promise<string> {
+    const all = ["wallet", "--folder", member, "--timeout", String(PATIENCE_MS / 1000), ...command];
+    return (await promisify(execFile)(PROGRAM, all, { cwd: this.folder })).stdout;
+  }
+
+  /** Starts a process that ends when this one does. */
+  spawn(...command: string[]) {
+    const child = spawn(PROGRAM, [...command, "--tethered"], {
+      cwd: this.folder,
+      stdio: ["pipe", "pipe", "inherit"],
+    });
+    this.#children.push(child);
+    return child;
+  }
+
+  async stop(): Promise<void> {
+    const running = this.#children.splice(0).filter((child) => child.kill());
+    await Promise.all(running.map((child) => once(child, "exit")));
+    rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });
+  }
+}
+
+export async function until(isDone: () => unknown): Promise<void> {
+  for (const start = Date.now(); !(await isDone()); await sleep(50)) {
+    if (Date.now() - start > PATIENCE_MS) throw new Error(`gave up waiting for ${isDone}`);
+  }
+}

@@ -1,0 +1,167 @@
+// The library in Node, as a shop would use it, at a mint that asks a fee.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import { MemoryStore, Wallet, type Purse, type Store } from "../core/index.ts";
+import { LocalFederation, PATIENCE_MS } from "./federation.ts";
+
+const mint = new LocalFederation();
+const patiently = { patienceMs: PATIENCE_MS };
+
+describe("the library", () => {
+  before(() => mint.start("--note-fee", "2"));
+  after(() => mint.stop());
+
+  test("every unit is in a wallet, at the reserve, or a fee in the history", async () => {
+    const [ada, shop] = [await member(3000n), await member()];
+    assert.equal((await shop.receive((await ada.send(777n)).token!)).status, "done");
+    const locked = await ada.lock(333n, (await shop.overview()).address);
+    assert.equal((await shop.receive(locked.token!)).amount, 333n);
+    assert.equal((await ada.takeBack(await ada.send(50n))).status, "takenBack");
+    assert.equal((await ada.redeem(101n)).status, "done");
+    assert.equal(await heldOrPaidInFees(shop), 777n + 333n);
+    assert.equal(await heldOrPaidInFees(ada), 3000n - 777n - 333n - 101n);
+    await assert.rejects(ada.send(3000n), { code: 712 });
+    await assert.rejects(ada.deposit(4n), { code: 711 });
+    assert.equal((await ada.deposit(5000n)).problem?.code, 602);
+  });
+
+  test("a crash before or after any write loses nothing", async () => {
+    for (const isWritten of [false, true]) {
+      const store = new MemoryStore();
+      const wallet = await Wallet.join(store, mint.invite, patiently);
+      await wallet.faucet(1000n);
+      let deposited = 0n;
+      for (let writes = 0, hasCrashed = true; hasCrashed; writes++) {
+        const doomed = (await Wallet.open(crashing(store, writes, isWritten), patiently))!;
+        hasCrashed = await doomed.deposit(20n).then(
+          () => false,
+          (error) => (assert.equal(error, CRASH), true),
+        );
+        await wallet.resume();
+        deposited = 1000n - (await wallet.reserveBalance());
+        assert.equal(await heldOrPaidInFees(wallet), deposited);
+      }
+      assert(deposited >= 60n);
+    }
+  });
+
+  test("a gateway that damages every first answer only delays it", async () => {
+    // The byte that is damaged lies in a blind signature, in a receipt, or in the fact attested.
+    for (const place of [-1, 150, 10]) {
+      const damaged = new Set<string>();
+      const lying: typeof fetch = async (url, options) => {
+        const response = await fetch(url, options);
+        const path = new URL(String(url)).pathname;
+        if (!["/submit", "/attest-deposit"].includes(path) || !response.ok || damaged.has(path))
+          return response;
+        damaged.add(path);
+        const bytes = new Uint8Array(await response.arrayBuffer());
+        bytes[(bytes.length + place) % bytes.length]! ^= 1;
+        return new Response(bytes);
+      };
+      let submits = 0;
+      const counting: typeof fetch = (url, options) => (
+        (submits += +String(url).endsWith("/submit")),
+        lying(url, options)
+      );
+      const wallet = await Wallet.join(new MemoryStore(), mint.invite, {
+        ...patiently,
+        fetch: counting,
+      });
+      await wallet.faucet(20n);
+      assert.equal((await wallet.deposit(20n)).status, "done");
+      assert(submits >= 2);
+      assert.equal((await wallet.redeem(16n)).status, "done");
+    }
+  });
+
+  test("of a token that is partly spent, the rest is kept", async () => {
+    const store = new MemoryStore();
+    const [ada, shop] = [await member(102n, store), await member()];
+    const twin = await copyOf(store);
+    const { token } = await ada.send(96n);
+    await twin.redeem(64n);
+    const { status, lost } = await shop.receive(token!);
+    assert.deepEqual([status, lost, await heldOrPaidInFees(shop)], ["done", 64n, 32n]);
+  });
+
+  test("two devices on one seed lose nothing, and an old address takes no payment", async () => {
+    const [payer, first] = [await member(500n), await member(102n)];
+    const { token } = await payer.lock(64n, (await first.overview()).address);
+    const second = await Wallet.join(new MemoryStore(), mint.invite, {
+      ...patiently,
+      words: await first.words(),
+    });
+    await second.resume();
+    assert.equal(await heldOrPaidInFees(second), 96n);
+    await assert.rejects(second.accept(token!), { code: 718 });
+    assert.equal((await second.recover(token!)).status, "done");
+
+    assert.equal((await first.redeem(96n)).problem?.code, 201);
+    await first.faucet(20n);
+    assert.equal(
+      (await first.deposit(20n)).status,
+      "done",
+      "its tags were used by the other device",
+    );
+    const balances = async () =>
+      (await first.overview()).balance.spendable + (await second.overview()).balance.spendable;
+    const together = await balances();
+    await first.restore();
+    const { operations, balance } = await first.overview();
+    assert.equal(balance.spendable + operations.at(-1)!.fee, together);
+  });
+
+  test("a restore claims a deposit that was cut short, and finds a lost locked token", async () => {
+    const store = new MemoryStore();
+    const [ada, shop] = [await member(102n, store), await member()];
+    const { address } = await shop.overview();
+    const { token } = await ada.lock(16n, address);
+    await ada.faucet(36n);
+    const { spendable } = (await ada.overview()).balance;
+    await assert.rejects((await Wallet.open(crashing(store, 1, false), patiently))!.deposit(36n));
+
+    const again = await Wallet.join(new MemoryStore(), mint.invite, {
+      ...patiently,
+      words: await ada.words(),
+    });
+    await again.restore([address]);
+    assert.equal(await heldOrPaidInFees(again), spendable + 36n);
+    assert.equal((await again.overview()).operations.at(-1)?.token, token);
+  });
+});
+
+async function member(deposit = 0n, store: Store = new MemoryStore()): Promise<Wallet> {
+  const wallet = await Wallet.join(store, mint.invite, patiently);
+  if (deposit > 0n) {
+    await wallet.faucet(deposit);
+    await wallet.deposit(deposit);
+  }
+  return wallet;
+}
+
+async function copyOf(store: Store): Promise<Wallet> {
+  const [copy, purse] = [new MemoryStore(), await store.read()];
+  await copy.write(() => purse!);
+  return (await Wallet.open(copy, patiently))!;
+}
+
+async function heldOrPaidInFees(wallet: Wallet): Promise<bigint> {
+  const { balance, operations } = await wallet.overview();
+  return operations.reduce((sum, { fee }) => sum + fee, balance.spendable);
+}
+
+const CRASH = new Error("the power is cut");
+
+/** Lets `writes` through, and crashes at the next. */
+function crashing(store: Store, writes: number, isWritten: boolean): Store {
+  return {
+    read: () => store.read(),
+    async write(change: (purse: Purse | undefined) => Purse) {
+      const isLast = writes-- <= 0;
+      if (!isLast || isWritten) await store.write(change);
+      if (isLast) throw CRASH;
+    },
+  };
+}

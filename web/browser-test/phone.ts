@@ -1,0 +1,134 @@
+// Chromium with a phone's screen, and what a member does on it.
+
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { chromium, type Browser, type Page } from "playwright-core";
+import { PATIENCE_MS, until } from "./federation.ts";
+
+export function launch(): Promise<Browser> {
+  const folders = (process.env["PATH"] ?? "").split(delimiter);
+  const paths = ["chromium", "chromium-browser", "google-chrome"].flatMap((name) =>
+    folders.map((folder) => join(folder, name)),
+  );
+  const executablePath = process.env["CHROMIUM"] ?? paths.find(existsSync);
+  if (!executablePath) throw new Error("install Chromium, or set CHROMIUM to its path");
+  // It may look up no name, so it reaches nothing but this machine.
+  const args = [
+    "--disable-gpu",
+    "--disable-quic",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+  ];
+  return chromium.launch({ executablePath, args, timeout: PATIENCE_MS });
+}
+
+/** Saves a picture into the folder `$SCREENSHOTS`, if that is set. */
+export async function photograph(page: Page, name: string): Promise<void> {
+  const folder = process.env["SCREENSHOTS"];
+  if (folder) await page.screenshot({ path: join(folder, `${name}.png`) });
+}
+
+export class Phone {
+  /** Every error that a page has thrown. */
+  static readonly errors: Error[] = [];
+
+  constructor(readonly page: Page) {
+    page.on("pageerror", (error) => Phone.errors.push(error));
+  }
+
+  /** A phone with nothing stored, at the link that `harbormint dev` prints. */
+  static async open(browser: Browser, url: string): Promise<Phone> {
+    const screen = { viewport: { width: 390, height: 760 }, isMobile: true, hasTouch: true };
+    const context = await browser.newContext({ ...screen, locale: "en-US" });
+    context.setDefaultTimeout(PATIENCE_MS);
+    const phone = new Phone(await context.newPage());
+    await phone.page.goto(url);
+    await phone.page.evaluate(async () => void (await navigator.serviceWorker.ready));
+    return phone;
+  }
+
+  async newTab(): Promise<Phone> {
+    const tab = new Phone(await this.page.context().newPage());
+    await tab.page.goto(this.page.url());
+    return tab;
+  }
+
+  setOffline(isOffline: boolean): Promise<void> {
+    return this.page.context().setOffline(isOffline);
+  }
+
+  press(name: string | RegExp): Promise<void> {
+    return this.page.getByRole("button", { name, exact: true }).click();
+  }
+
+  type(label: string, text: string): Promise<void> {
+    return this.page.getByRole("textbox", { name: label, exact: true }).fill(text);
+  }
+
+  read(label: string): Promise<string> {
+    return this.page.getByRole("textbox", { name: label, exact: true }).inputValue();
+  }
+
+  sees(text: string | RegExp): Promise<void> {
+    return this.page.getByText(text, { exact: true }).first().waitFor();
+  }
+
+  /** Goes to the first screen, and follows these links from there. */
+  async go(...links: (string | RegExp)[]): Promise<void> {
+    await this.page.evaluate(() => void (location.hash = ""));
+    await this.page.getByLabel("Balance").waitFor();
+    for (const name of links) await this.page.getByRole("link", { name }).first().click();
+  }
+
+  /** Waits until the first screen shows that this much can be spent. */
+  async holds(amount: string): Promise<void> {
+    await this.go();
+    await this.page.getByLabel("Balance").getByText(amount, { exact: true }).waitFor();
+  }
+
+  /** Returns the token. */
+  async send(amount: string, lockedTo?: string): Promise<string> {
+    await this.go("Send");
+    await this.type("Amount", amount);
+    if (lockedTo) {
+      await this.page.getByRole("checkbox").check();
+      await this.type("The payee's address", lockedTo);
+    }
+    await photograph(this.page, lockedTo ? "send-locked" : "send");
+    await this.press(/how the payment/);
+    return this.read("Token");
+  }
+
+  async receive(token: string, outcome: string | RegExp): Promise<void> {
+    await this.go("Receive");
+    await this.type("The payer's token", token);
+    await this.press("Receive");
+    await this.sees(outcome);
+  }
+
+  async address(): Promise<string> {
+    await this.go("Receive", "Show my address");
+    return this.read("Address");
+  }
+
+  /** Points the camera at another phone's QR code. It is given pictures of that screen, and no text. */
+  async scan(other: Phone): Promise<void> {
+    const camera = await this.page.evaluateHandle(() => {
+      const canvas = Object.assign(document.createElement("canvas"), { width: 800, height: 800 });
+      navigator.mediaDevices.getUserMedia = async () => canvas.captureStream();
+      return canvas.getContext("2d")!;
+    });
+    await this.press("Scan a QR code");
+    const viewfinder = this.page.locator("video");
+    await viewfinder.waitFor();
+    await until(async () => {
+      const picture = await other.page.screenshot({
+        clip: { x: 0, y: 120, width: 390, height: 440 },
+      });
+      await camera.evaluate(async (context, base64) => {
+        const bytes = Uint8Array.from(atob(base64), (letter) => letter.charCodeAt(0));
+        context.drawImage(await createImageBitmap(new Blob([bytes])), 45, 0, 709, 800);
+      }, picture.toString("base64"));
+      return !(await viewfinder.isVisible());
+    });
+  }
+}
