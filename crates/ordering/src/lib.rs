@@ -8,8 +8,9 @@
 //!
 //! [`initialize`] marks a new data folder, and [`start`] returns a [`Handle`] and the [`Events`].
 //! Behind them, `replica` keeps the lanes, the blocks and the `log`, and would serve any engine.
-//! `simplex` is the engine, and decides when this guardian may vote.
+//! `simplex` is the engine, and decides when this guardian may vote. `aleph` is its rival.
 
+mod aleph;
 mod anchor;
 mod batch;
 mod config;
@@ -29,6 +30,7 @@ pub mod wire;
 
 use std::time::{Duration, SystemTime};
 
+pub use aleph::start_aleph;
 pub use anchor::{Anchor, Cut, Digest, LaneName, Tip};
 pub use batch::{Header, SignedBatch, SignedHeader};
 pub use config::{Channels, Config, Runtime, Timing, channel_quotas};

@@ -13,6 +13,7 @@ mod open;
 mod own_lane;
 mod peers;
 mod serve;
+mod stow;
 
 use std::{
     mem::{Discriminant, discriminant},
@@ -42,6 +43,7 @@ pub(crate) use {
     needs::Awaited,
     open::{Task, recall},
     peers::Peers,
+    stow::Link,
 };
 
 pub(crate) struct Replica<V: Validator, S> {
