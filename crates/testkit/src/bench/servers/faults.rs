@@ -14,7 +14,7 @@ use crate::{
     bench::{
         folder::copy_data,
         results::{Rejoin, Struck},
-        workload::{Fault, FaultKind, Victims},
+        workload::{Fault, FaultKind, Role, Victims},
     },
     local::Node,
 };
@@ -69,7 +69,12 @@ impl Servers<'_> {
             Victims::Role(_) if fault.kind == FaultKind::Behind => {
                 Vec::from_iter(candidates.find(|guardian| fault.may_hit(*guardian)))
             }
-            Victims::Role(_) => Vec::from_iter(self.watch.leader_or_any()),
+            Victims::Role(Role::Leader) => Vec::from_iter(self.watch.leader_or_any()),
+            Victims::Role(Role::LeaderAndNext) => {
+                let n = self.setup.workload.guardians as u8;
+                let pair = |leader: GuardianId| vec![leader, GuardianId((leader.0 + 1) % n)];
+                self.watch.leader_or_any().map(pair).unwrap_or_default()
+            }
         };
         match fault.kind {
             FaultKind::Kill | FaultKind::Behind => self.processes.kill(&guardians)?,

@@ -30,7 +30,7 @@ pub struct Fault {
 
 /// Whom a fault hits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(untagged, expecting = "a list of guardians' numbers, or \"leader\"")]
+#[serde(untagged, expecting = "a list of guardians' numbers, \"leader\" or \"leader_and_next\"")]
 pub enum Victims {
     Listed(Vec<GuardianId>),
     Role(Role),
@@ -41,6 +41,8 @@ pub enum Victims {
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Leader,
+    /// The leader, and the guardian that would lead after it.
+    LeaderAndNext,
 }
 
 /// What a fault does.

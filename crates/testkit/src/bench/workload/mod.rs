@@ -8,13 +8,14 @@ mod mix;
 use std::{fs, ops::Range, path::Path, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
+use harbormint_guardian::Engine;
 use harbormint_protocol::{
     GuardianId,
     limits::{GUARDIANS_MAX, GUARDIANS_MIN, INPUTS_MAX, OUTPUTS_MAX},
 };
 use serde::{Deserialize, Serialize};
 
-pub use fault::{Fault, FaultKind, Victims};
+pub use fault::{Fault, FaultKind, Role, Victims};
 pub use mix::Kind;
 
 use super::limits::{RATE_MAX, RUN_SECONDS_MAX};
@@ -26,6 +27,8 @@ use super::limits::{RATE_MAX, RUN_SECONDS_MAX};
 pub struct Workload {
     pub name: String,
     pub guardians: usize,
+    #[serde(default)]
+    pub engine: Engine,
     #[serde(default = "default_members")]
     pub members: u64,
     #[serde(default)]
@@ -311,8 +314,10 @@ pub(crate) mod tests {
     #[test]
     fn every_workload_in_the_repository_is_valid() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        let paths = fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path());
-        let files: Vec<_> = paths.filter(|path| path.extension().unwrap() == "toml").collect();
+        let entries = [&folder, &folder.join("engines")].map(|it| fs::read_dir(it).unwrap());
+        let paths = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
+        let files: Vec<_> =
+            paths.filter(|path| path.extension().is_some_and(|it| it == "toml")).collect();
         assert!(!files.is_empty());
         for file in files {
             Workload::read(&file).unwrap();
