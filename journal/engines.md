@@ -66,7 +66,8 @@ All on one shared machine, at 300 requests a second. The history checker found n
 - The mint came back after all seven were killed at once, and a guardian that had missed two million
   notes caught up. An equivocator and a forger of batches were both convicted.
 - At loads of 140 to 320, most runs failed because the generator fell behind, and many left requests
-  unanswered. No run of `all_slow`, or of those in the point above, was free of that first failure.
+  unanswered. `all_slow`, the killing of all seven and the catching up ran only when the generator
+  fell behind, so none of them has a pass. The two cheats failed at such a load and passed at 80.
   Side by side at a load of 200, steady had a p99 of 21 s, against 4.8 s with Simplex.
 
 ## Known limits
