@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use harbormint_protocol::Invite;
+use harbormint_protocol::{Amount, Charter, Invite, NoteFee};
 use harbormint_testkit::local::{Layout, Local, Node, Ports};
 use serde_json::Value;
 
@@ -64,8 +64,13 @@ impl Member {
 }
 
 fn federation(folder: &Path) -> Local {
+    charging(folder, 0)
+}
+
+fn charging(folder: &Path, fee: u64) -> Local {
     let (layout, ports) = (Layout::new(folder.join("mint")), Ports::any().unwrap());
-    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| ()).unwrap();
+    let charge = |charter: &mut Charter| charter.note_fee = NoteFee(Amount(fee));
+    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, charge).unwrap();
     local.start_all().unwrap();
     local
 }
@@ -127,6 +132,59 @@ fn commands_that_run_at_once_and_are_killed_lose_no_money() {
     }
     alice.succeeds(&format!("redeem {}", alice.succeeds("balance")["balance"]["spendable"]));
     assert_eq!(alice.succeeds("account")["amount"], 100_000);
+}
+
+#[test]
+fn at_a_mint_with_a_fee_the_wallets_the_books_and_the_audit_agree_to_the_unit() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = charging(folder.path(), 3);
+    let [alice, bob] = ["alice", "bob"].map(|name| Member::join(&local, folder.path().join(name)));
+    let number = |value: &Value| value.as_u64().unwrap();
+    let spendable = |member: &Member| number(&member.succeeds("balance")["balance"]["spendable"]);
+    alice.succeeds("faucet 5000");
+    assert_eq!(alice.exits(1, "deposit 6")["error"]["code"], 710);
+    assert_eq!(alice.succeeds("deposit 100")["balance"]["spendable"], 64 + 16 + 8);
+    assert_eq!(alice.exits(1, "send 87 --timeout 600")["error"]["code"], 712);
+    assert_eq!(alice.exits(1, "send 3")["error"]["code"], 710);
+    alice.succeeds("deposit 4900");
+    for price in [4, 1234, 77, 77] {
+        let token = alice.token(&format!("send {price}"));
+        assert_eq!(bob.succeeds(&format!("receive {token}"))["operation"]["amount"], price);
+    }
+    let address = bob.succeeds("address")["address"].as_str().unwrap().to_owned();
+    let token = alice.token(&format!("lock 333 --to {address}"));
+    assert_eq!(bob.succeeds(&format!("receive {token}"))["operation"]["amount"], 333);
+    alice.succeeds("redeem 101");
+    assert_eq!(bob.succeeds(&format!("redeem {}", spendable(&bob)))["operation"]["fee"], 0);
+
+    let (mut fees, mut redeemed) = (0, 0);
+    for member in [&alice, &bob] {
+        let history = member.succeeds("history --last 1000");
+        fees += history["operations"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|op| number(&op["fee"]))
+            .sum::<u64>();
+        redeemed += number(&member.succeeds("account")["amount"]);
+    }
+    let (books, held) = (local.settled_status().unwrap(), spendable(&alice));
+    assert_eq!(held + redeemed + fees, 5000);
+    assert_eq!((books.fees, books.redeemed), (fees.into(), redeemed.into()));
+    assert!(books.outstanding.values().eq([&Amount(held)]));
+
+    let invite = Invite::new(local.federation(), Vec::new()).to_string();
+    let audit =
+        Command::new(PROGRAM).args(["audit", &invite, "--timeout", "600"]).output().unwrap();
+    let said = String::from_utf8(audit.stdout).unwrap();
+    let shows =
+        |row, amount| said.lines().any(|l| l.contains(row) && l.ends_with(&format!(" {amount}")));
+    assert!(audit.status.success() && shows("owed to members", held), "{said}");
+    assert!(shows("held at the reserve", held + fees) && shows("fees taken", fees), "{said}");
+
+    let (alice, _) = alice.restore(&local, "--direct");
+    let fee = local.settled_status().unwrap().fees - u128::from(fees);
+    assert_eq!(u128::from(held - spendable(&alice)), fee);
 }
 
 #[test]

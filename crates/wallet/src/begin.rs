@@ -9,7 +9,7 @@ use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
     Error, Kind, Network, Operation, Wallet,
-    change::{Selection, fewest, restock, select, surplus},
+    change::{Selection, fewest, price, restock, select, surplus},
     store::State,
     wallet::{check_amount, worth},
 };
@@ -35,6 +35,8 @@ impl Wallet {
         amount: Amount,
     ) -> Result<Operation, Error> {
         check_amount(amount)?;
+        // One for the deposit, and one for its first note.
+        self.check_outlasts_fees(amount, 2)?;
         let nonce = Nonce(rand::random());
         let transfer = Transfer {
             from: Some(self.address().0),
@@ -92,7 +94,7 @@ impl Wallet {
                 self.merge(network, taken).await?;
                 continue;
             }
-            let change = |surplus| Ok(restock(surplus, &left));
+            let change = |surplus| Ok(restock(surplus, &left, self.fee()));
             let payout = Some(Payout { account, amount });
             let operation = self.spend(Kind::Redeem(account), amount, &taken, change, payout)?;
             return self.succeed(network, operation).await;
@@ -120,7 +122,7 @@ impl Wallet {
         network.check(&[Serial(rand::random())]).await?;
         let notes = select(self.store.notes(State::Held)?, Amount::ZERO).left;
         let (largest, kept) = notes.split_at(1);
-        let split = |surplus| Ok(restock(surplus, kept));
+        let split = |surplus| Ok(restock(surplus, kept, self.fee()));
         let operation = self.spend(Kind::Change, worth(largest)?, largest, split, None)?;
         self.succeed(network, operation).await.map(Some)
     }
@@ -137,10 +139,14 @@ impl Wallet {
             if taken.len() > notes_max {
                 self.merge(network, taken).await?;
             } else if missing > Amount::ZERO {
-                // The largest note goes furthest in making up the small ones.
-                let (largest, kept) = left.split_at(1);
+                // The largest notes go furthest in making up the small ones.
+                let price = price(missing, self.fee())?;
+                let covers = |count: &usize| worth(&left[..*count]).is_ok_and(|sum| sum >= price);
+                let count = (1..=left.len().min(INPUTS_MAX)).find(covers);
+                let count = count.ok_or(Error::NoneLeftForFee(price.try_sub(missing)?))?;
+                let (largest, kept) = left.split_at(count);
                 let split = |surplus: Amount| {
-                    let others = restock(surplus.try_sub(missing)?, kept);
+                    let others = restock(surplus.try_sub(price)?, kept, self.fee());
                     Ok(others.into_iter().chain(missing.denominations()).collect())
                 };
                 let operation = self.spend(Kind::Change, worth(largest)?, largest, split, None)?;
@@ -158,7 +164,8 @@ impl Wallet {
         mut notes: Vec<Note>,
     ) -> Result<Operation, Error> {
         notes.truncate(INPUTS_MAX);
-        let operation = self.spend(Kind::Change, worth(&notes)?, &notes, fewest, None)?;
+        let merged = |surplus| Ok(fewest(surplus, self.fee()));
+        let operation = self.spend(Kind::Change, worth(&notes)?, &notes, merged, None)?;
         self.succeed(network, operation).await
     }
 
@@ -179,7 +186,7 @@ impl Wallet {
                 self.store.move_note(note.serial, State::Pending, operation.number)?;
             }
             let inputs = Inputs::Notes(notes.to_vec());
-            let wanted = divide(surplus(&inputs, payout)?)?;
+            let wanted = divide(surplus(&inputs, payout, self.fee())?)?;
             self.draft(&mut operation, inputs, wanted, payout)?;
             self.store.save(&operation)?;
             Ok(operation)

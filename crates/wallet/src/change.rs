@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use harbormint_protocol::{
-    Amount, Denomination, Inputs, Note, Overflow, Payout, limits::OUTPUTS_MAX,
+    Amount, Denomination, Inputs, Note, NoteFee, Overflow, Payout, limits::OUTPUTS_MAX,
 };
 
-use crate::limits::STOCK_NOTES;
+use crate::limits::{STOCK_FEE_PARTS, STOCK_NOTES};
 
 /// A wallet's notes, divided for a payment.
 pub(crate) struct Selection {
@@ -48,30 +48,57 @@ pub(crate) fn has_gap(notes: &[Note]) -> bool {
     held.last().is_some_and(|largest| held.len() <= usize::from(largest.exponent()))
 }
 
-/// What the new notes of a request are worth. This is the one place where a request is balanced.
-pub(crate) fn surplus(inputs: &Inputs, payout: Option<Payout>) -> Result<Amount, Overflow> {
-    inputs.amount()?.try_sub(payout.map_or(Amount::ZERO, |payout| payout.amount))
+/// What a request has to buy its new notes with. This is the one place where it is balanced.
+pub(crate) fn surplus(
+    inputs: &Inputs,
+    payout: Option<Payout>,
+    fee: NoteFee,
+) -> Result<Amount, Overflow> {
+    let for_deposit = fee.times(matches!(inputs, Inputs::Deposit(_)).into())?;
+    inputs.amount()?.try_sub(for_deposit)?.try_sub(payout.map_or(Amount::ZERO, |p| p.amount))
 }
 
-/// Divides `amount` into as few notes as can be.
-pub(crate) fn fewest(amount: Amount) -> Result<Vec<Denomination>, Overflow> {
-    Ok(amount.denominations().collect())
+/// What it costs to have exactly `amount` in new notes.
+pub(crate) fn price(amount: Amount, fee: NoteFee) -> Result<Amount, Overflow> {
+    amount.try_add(fee.times(amount.denominations().count())?)
 }
 
-/// Divides `amount` into new notes, first making up the small ones that `kept` lacks.
-pub(crate) fn restock(amount: Amount, kept: &[Note]) -> Vec<Denomination> {
-    let (mut wanted, mut rest) = (Vec::new(), amount);
-    for denomination in Denomination::all() {
-        let held = kept.iter().filter(|note| note.denomination == denomination).count();
-        for _ in held..STOCK_NOTES {
-            if let Ok(less) = rest.try_sub(denomination.amount()) {
-                wanted.push(denomination);
-                rest = less;
+/// Buys the largest note that fits, again and again. The rest is at most one fee, as it must be.
+pub(crate) fn fewest(mut budget: Amount, fee: NoteFee) -> Vec<Denomination> {
+    let mut wanted = Vec::new();
+    for denomination in Denomination::all().rev() {
+        while buy(&mut budget, denomination, fee) {
+            wanted.push(denomination);
+        }
+    }
+    wanted
+}
+
+/// Spends `budget` on new notes, first making up the small ones that `kept` lacks.
+pub(crate) fn restock(budget: Amount, kept: &[Note], fee: NoteFee) -> Vec<Denomination> {
+    let stock_max = (budget.0 / STOCK_FEE_PARTS).checked_div(fee.0.0).unwrap_or(u64::MAX);
+    let (mut wanted, mut rest) = (Vec::new(), budget);
+    // If fees allow only a few, one of each pays more prices than several of the smallest.
+    let rounds =
+        if fee == NoteFee::default() { STOCK_NOTES..=STOCK_NOTES } else { 1..=STOCK_NOTES };
+    for aim in rounds {
+        for denomination in Denomination::all() {
+            let all = kept.iter().map(|note| &note.denomination).chain(&wanted);
+            for _ in all.filter(|other| **other == denomination).count()..aim {
+                if (wanted.len() as u64) < stock_max && buy(&mut rest, denomination, fee) {
+                    wanted.push(denomination);
+                }
             }
         }
     }
-    wanted.extend(rest.denominations());
-    if wanted.len() > OUTPUTS_MAX { amount.denominations().collect() } else { wanted }
+    wanted.extend(fewest(rest, fee));
+    if wanted.len() > OUTPUTS_MAX { fewest(budget, fee) } else { wanted }
+}
+
+/// Takes a note's worth and its fee from `budget`, if they fit.
+fn buy(budget: &mut Amount, denomination: Denomination, NoteFee(fee): NoteFee) -> bool {
+    let rest = budget.try_sub(denomination.amount()).and_then(|rest| rest.try_sub(fee));
+    rest.map(|rest| *budget = rest).is_ok()
 }
 
 #[cfg(test)]
@@ -82,6 +109,8 @@ mod tests {
 
     use super::*;
     use crate::limits::AMOUNT_MAX;
+
+    const FREE: NoteFee = NoteFee(Amount::ZERO);
 
     fn notes(denominations: impl IntoIterator<Item = Denomination>) -> Vec<Note> {
         let (keyset, serial, signature) =
@@ -116,14 +145,24 @@ mod tests {
 
         #[test]
         fn new_notes_add_up_and_fit_a_request(kept in denominations(60, 39), amount in 0..=AMOUNT_MAX.0) {
-            let wanted = restock(Amount(amount), &notes(kept));
+            let wanted = restock(Amount(amount), &notes(kept), FREE);
             prop_assert!(wanted.len() < OUTPUTS_MAX);
             prop_assert_eq!(wanted.iter().map(|d| d.amount()).try_sum(), Ok(Amount(amount)));
         }
 
         #[test]
+        fn new_notes_leave_a_fee_that_the_mint_takes(
+            kept in denominations(60, 39), budget in 0..=AMOUNT_MAX.0, fee in 0..=1u64 << 32, scales in [0..45, 0..33],
+        ) {
+            let (budget, fee) = (Amount(budget >> scales[0]), NoteFee(Amount(fee >> scales[1])));
+            let wanted = restock(budget, &notes(kept), fee);
+            let paid = budget.try_sub(wanted.iter().map(|d| d.amount()).try_sum().unwrap()).unwrap();
+            prop_assert!(wanted.len() < OUTPUTS_MAX && fee.is_met(wanted.len(), paid));
+        }
+
+        #[test]
         fn a_deposit_pays_any_three_small_prices(prices in [1..=10_000u64, 1..=10_000, 1..=10_000]) {
-            let mut held = notes(restock(Amount(50_000), &[]));
+            let mut held = notes(restock(Amount(50_000), &[], FREE));
             for price in prices {
                 let Selection { left, missing, .. } = select(held, Amount(price));
                 prop_assert_eq!(missing, Amount::ZERO);
@@ -135,6 +174,6 @@ mod tests {
     #[test]
     fn the_largest_request_is_not_made_larger() {
         let amount = Amount(Denomination::LARGEST.amount().0 * OUTPUTS_MAX as u64);
-        assert_eq!(restock(amount, &[]), [Denomination::LARGEST; OUTPUTS_MAX]);
+        assert_eq!(restock(amount, &[], FREE), [Denomination::LARGEST; OUTPUTS_MAX]);
     }
 }

@@ -32,6 +32,10 @@ pub enum Error {
     BadAmount,
     #[error("the wallet can spend only {0}")]
     InsufficientFunds(Amount),
+    #[error("the wallet has that much, but not the mint's fee of {0} for the change as well")]
+    NoneLeftForFee(Amount),
+    #[error("the mint's fee would take all of it: the amount must be more than {0}")]
+    BelowFee(Amount),
     #[error("the wallet lacks the exact notes, and needs the mint to make change")]
     NoChange,
     #[error("the token or address is from another mint")]
@@ -80,8 +84,9 @@ impl Error {
             Self::InUse(_) => 703,
             Self::Storage(_) => 704,
             Self::OtherWords(_) => 705,
+            Self::BelowFee(_) => 710,
             Self::BadAmount => 711,
-            Self::InsufficientFunds(_) => 712,
+            Self::InsufficientFunds(_) | Self::NoneLeftForFee(_) => 712,
             Self::NoChange => 713,
             Self::OtherMint => 714,
             Self::SeenBefore => 715,

@@ -165,6 +165,7 @@ impl Wallet {
 
     /// Stores the notes of an accepted request.
     fn keep(&self, operation: &mut Operation, sent: InFlight, issued: Issued) -> Result<(), Error> {
+        operation.fee = operation.fee.try_add(sent.request.fee()?)?;
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
         let denominations = terms.outputs.iter().map(|output| output.denomination);
         if let Kind::Lock(payee) = operation.kind {
@@ -225,7 +226,8 @@ impl Wallet {
 
     /// Writes down a request that turns all of `inputs` into notes.
     fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
-        let wanted = restock(surplus(&inputs, None)?, &self.store.notes(State::Held)?);
+        let fee = self.fee();
+        let wanted = restock(surplus(&inputs, None, fee)?, &self.store.notes(State::Held)?, fee);
         self.commit(operation, |operation| self.draft(operation, inputs, wanted, None))
     }
 

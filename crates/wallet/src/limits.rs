@@ -15,6 +15,9 @@ pub const ABSENT_TAGS_MIN: u64 = 100;
 /// Questions that are under way together, when there are many to ask.
 pub const QUESTIONS_AT_ONCE_MAX: usize = 32;
 
+/// At a mint with a fee, that stock may cost one part in so many of a request's new notes.
+pub const STOCK_FEE_PARTS: u64 = 100;
+
 /// How far the counter may run ahead of the last one whose tag is in the ledger.
 ///
 /// A restore stops after [`ABSENT_TAGS_MIN`]. Spent tokens, which anyone can hand to a wallet, must not

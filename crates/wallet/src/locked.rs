@@ -9,7 +9,8 @@ use harbormint_protocol::{Amount, LockedSecret, LockedToken, Payee, Terms, limit
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Error, Kind, Network, Operation, Status, Wallet, change::fewest, finish::foreign, store::State,
+    Error, Kind, Network, Operation, Status, Wallet, change::price, finish::foreign, store::State,
+    wallet::check_amount,
 };
 
 impl Wallet {
@@ -28,9 +29,12 @@ impl Wallet {
         if payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
         }
+        self.check_outlasts_fees(amount, 1)?;
+        check_amount(amount)?;
         // Change in the same request could not be restored without the payee's address.
-        let exact = self.gather(network, amount, INPUTS_MAX).await?;
-        let operation = self.spend(Kind::Lock(payee), amount, &exact, fewest, None)?;
+        let exact = self.gather(network, price(amount, self.fee())?, INPUTS_MAX).await?;
+        let wanted = |_| Ok(amount.denominations().collect());
+        let operation = self.spend(Kind::Lock(payee), amount, &exact, wanted, None)?;
         let operation = self.succeed(network, operation).await?;
         let token = self.locked_token(operation.number)?;
         Ok((operation, token))
@@ -105,6 +109,7 @@ impl Wallet {
 
     fn take_locked(&self, token: &LockedToken, kind: Kind) -> Result<Operation, Error> {
         let amount = self.verify_locked(token)?;
+        self.check_outlasts_fees(amount, 1)?;
         let state = State::incoming(kind);
         self.store.transact(|| {
             let operation = self.store.add_operation(kind, amount)?;

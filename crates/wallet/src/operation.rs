@@ -23,6 +23,8 @@ pub struct Operation {
     pub status: Status,
     /// What it handed in that turned out to be spent already.
     pub lost: Amount,
+    /// What its accepted requests left to the mint.
+    pub fee: Amount,
     /// One for each of its requests that was accepted.
     pub receipts: Vec<Receipt>,
     /// The request whose outcome is unknown.
@@ -101,6 +103,7 @@ impl Operation {
             amount,
             status: if kind == Kind::Send { Status::Unclaimed } else { Status::Pending },
             lost: Amount::ZERO,
+            fee: Amount::ZERO,
             receipts: Vec::new(),
             in_flight: None,
         }

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use harbormint_crypto::bls;
 use harbormint_protocol::{
-    Account, Address, Amount, Federation, FederationId, Note, Overflow, OwnedNote, Rejection,
-    Token, TrySum, limits::TOKEN_NOTES_MAX,
+    Account, Address, Amount, Federation, FederationId, Note, NoteFee, Overflow, OwnedNote,
+    Rejection, Token, TrySum, limits::TOKEN_NOTES_MAX,
 };
 
 use crate::{
@@ -78,6 +78,11 @@ impl Wallet {
         &self.federation
     }
 
+    /// What each new note costs at its mint.
+    pub fn fee(&self) -> NoteFee {
+        self.federation.charter().note_fee
+    }
+
     /// The URLs of the gateways that its invite named.
     pub fn gateways(&self) -> &[String] {
         &self.gateways
@@ -113,8 +118,10 @@ impl Wallet {
     }
 
     /// Whether a small denomination has run out, which [`Self::restock`] would mend.
+    ///
+    /// At a mint with a fee it never has: the wallet does not spend the member's money unasked.
     pub fn is_short_of_change(&self) -> Result<bool, Error> {
-        Ok(has_gap(&self.store.notes(State::Held)?))
+        Ok(self.fee() == NoteFee::default() && has_gap(&self.store.notes(State::Held)?))
     }
 
     /// The last `count` operations, newest first.
@@ -129,6 +136,7 @@ impl Wallet {
 
     /// Puts exactly `amount` in a token. After [`Error::NoChange`], call [`Self::make_change`].
     pub fn send(&mut self, amount: Amount) -> Result<(Operation, Token), Error> {
+        self.check_outlasts_fees(amount, 1)?;
         let Selection { taken, missing, .. } = select(self.spendable(amount)?, amount);
         if missing > Amount::ZERO || taken.len() > TOKEN_NOTES_MAX {
             return Err(Error::NoChange);
@@ -171,6 +179,7 @@ impl Wallet {
     /// Until then the payer can still spend its notes, and may have done so already.
     pub fn receive_offline(&mut self, token: &Token) -> Result<Operation, Error> {
         let amount = self.verify(token)?;
+        self.check_outlasts_fees(amount, 1)?;
         self.store.transact(|| {
             let operation = self.store.add_operation(Kind::Receive, amount)?;
             for owned in &token.notes {
@@ -206,6 +215,12 @@ impl Wallet {
             return Err(Rejection::ForgedNote.into());
         }
         Ok(worth(notes)?)
+    }
+
+    /// Refuses an amount of which nothing would be left after so many fees.
+    pub(crate) fn check_outlasts_fees(&self, amount: Amount, count: usize) -> Result<(), Error> {
+        let fees = self.fee().times(count)?;
+        (fees == Amount::ZERO || amount > fees).then_some(()).ok_or(Error::BelowFee(fees))
     }
 
     /// All the notes that are free to spend, if they are worth at least `amount`.

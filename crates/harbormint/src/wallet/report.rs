@@ -232,6 +232,8 @@ pub fn history(newest_first: &[Operation]) -> Report {
     };
     let rows = newest_first.iter().rev().map(|op| {
         let status = op.failure().map_or(status(op).into(), |error| format!("failed: {error}"));
+        let status =
+            if op.fee == Amount::ZERO { status } else { format!("{status}, fee {}", op.fee) };
         row(&op.number.to_string(), &ago(op.began_at_s), kind(op), &op.amount.to_string(), &status)
     });
     Report {
@@ -245,9 +247,11 @@ pub fn history(newest_first: &[Operation]) -> Report {
 fn short_of_change(wallet: &Wallet) -> Result<Option<String>, Error> {
     let reach = wallet.reach()?;
     Ok((reach < wallet.balance()?.spendable).then(|| {
-        format!(
-            "Offline, some prices above {reach} cannot be paid. `harbormint wallet check` gets change."
-        )
+        let remedy = match wallet.fee().0 {
+            Amount::ZERO => "`harbormint wallet check` gets change",
+            _ => "Online, the wallet makes change for a fee",
+        };
+        format!("Offline, some prices above {reach} cannot be paid. {remedy}.")
     }))
 }
 
@@ -257,7 +261,7 @@ fn sentence(operation: &Operation) -> String {
     if let Some(error) = operation.failure() {
         return format!("FAILED to {} {amount}: {error}.", kind(operation));
     }
-    match operation.kind {
+    let what = match operation.kind {
         Kind::Faucet(_) => format!("The faucet put {amount} in your account at the reserve."),
         Kind::Deposit(_) => format!("Deposited {amount}."),
         Kind::Lock(_) if operation.status == Status::Unclaimed => {
@@ -268,6 +272,10 @@ fn sentence(operation: &Operation) -> String {
         Kind::Receive | Kind::Accept => format!("Received {amount}."),
         Kind::Redeem(account) => format!("The reserve paid {amount} to {}.", Address(account)),
         Kind::Change => format!("Made change for {amount}."),
+    };
+    match operation.fee {
+        Amount::ZERO => what,
+        fee => format!("{what} The mint's fee was {fee}."),
     }
 }
 
@@ -317,6 +325,7 @@ fn operation_json(operation: &Operation) -> Value {
         "time": operation.began_at_s,
         "kind": kind(operation),
         "amount": operation.amount,
+        "fee": operation.fee,
         "status": status(operation),
         "error": operation.failure().as_ref().map(error_json),
         "receipts": receipts.collect::<Value>(),
