@@ -15,7 +15,7 @@ A ceremony happens once, with every operator present. So it needs all n, and all
   guardian acknowledges one commitment from each dealer. All n also sign the result.
 - **A cheat** can stop the ceremony, and is named by the guardian who saw it. The others get that
   guardian's word, not a proof. One who only falls silent shows up in the log as awaited.
-- **A restart** makes everyone start over. Nothing is kept on disk.
+- **A restart** makes everyone start over. Only the identity and the charter carry over.
 
 We thought of deriving each dealer's polynomial from its identity key, so that a restarted guardian
 could carry on. But a second ceremony would then make the same keys, and notes spent under the first
@@ -32,9 +32,22 @@ would be good again in an empty ledger.
 ## Leaving
 
 A guardian that has all n signatures stays until every peer has acknowledged its own, or for two
-minutes. Without that wait, two tests strand a guardian. Two gaps remain: a guardian cut off for
-longer than that at the last step, and one that crashes between finishing and saving its keys.
-So operators compare the fingerprint before opening the mint, and otherwise hold a new ceremony.
+minutes. Without that wait, two tests strand a guardian.
+
+At first that left two gaps: a guardian cut off for longer at the last step, and one that crashed
+between finishing and saving its keys. Either meant a new ceremony. Now a guardian saves its keys
+*before* it signs, so if anyone has finished, every honest guardian has them on disk. It cannot know
+by itself whether the others finished or started over, so its operator tells it the fingerprint that
+they printed. Operators compare that in any case: it is what shows that no code was swapped on its way.
+
+## The key file
+
+It holds the federation file too. Otherwise a guardian that is rebuilt from its backup would have to
+trust whoever hands it one. A newer file may be given, but only with the same id.
+
+For the passphrase we first looked at the `age` crate, whose files a standard tool can open. Its
+0.13 needs ML-KEM, P-256, HPKE and a translation framework even for passphrases alone. Argon2id with
+the ChaCha20-Poly1305 that we had already added four small crates, and about twenty lines of ours.
 
 ## Time
 

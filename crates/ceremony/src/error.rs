@@ -27,6 +27,9 @@ pub enum Error {
         /// For what.
         offence: Offence,
     },
+    /// The result could not be stored, so this guardian has not signed it.
+    #[error("cannot save the keys: {0}")]
+    Unsaved(std::io::Error),
     /// The runtime is shutting down, or the network could not listen.
     #[error("the ceremony's network has stopped")]
     Stopped,

@@ -15,6 +15,7 @@ mod limits;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
 
 use commonware_p2p::{Receiver, Sender};
@@ -43,18 +44,28 @@ pub struct Config {
     pub listen: SocketAddr,
 }
 
+/// Stores a result durably, in place of any earlier one. Nobody has finished with that one, since
+/// all n have taken part again.
+pub trait Save: FnMut(&Federation, &GuardianKeys) -> io::Result<()> {}
+
+impl<F: FnMut(&Federation, &GuardianKeys) -> io::Result<()>> Save for F {}
+
 /// Holds the ceremony, waiting for the other guardians for as long as it takes.
 ///
-/// It returns once all n have signed the same federation file. A guardian that crashes after that,
-/// and before it has saved its keys, has lost them. So operators should compare the file's
-/// fingerprint before they open the mint, and hold a new ceremony unless all n have it.
-pub async fn hold<E>(context: E, config: Config) -> Result<(Federation, GuardianKeys), Error>
+/// It returns once all n have signed the same federation file. A guardian signs only what it has
+/// been able to `save`. So if any guardian returns, every honest one has its keys, even one that
+/// crashed or was cut off at the last moment.
+pub async fn hold<E>(
+    context: E,
+    config: Config,
+    save: impl Save,
+) -> Result<(Federation, GuardianKeys), Error>
 where
     E: Spawner + Clock + CryptoRng + Network + Resolver + Metrics,
 {
     config.charter.check()?;
     let (sender, receiver, network) = connect(context.child("network"), &config)?;
-    let result = run(context.child("rounds"), &config, sender, receiver).await;
+    let result = run(context.child("rounds"), &config, sender, receiver, save).await;
     network.abort();
     // The listener closes a moment later, and the caller may want its port for the guardian.
     let deadline = context.current() + limits::PORT_RELEASE_TIMEOUT;
@@ -90,6 +101,7 @@ async fn run<E, S, R>(
     config: &Config,
     sender: S,
     receiver: R,
+    mut save: impl Save,
 ) -> Result<(Federation, GuardianKeys), Error>
 where
     E: Spawner + Clock + CryptoRng,
@@ -99,7 +111,7 @@ where
     let mut rng = ChaCha20Rng::from_rng(&mut context.child("rng"));
     let mut exchange = Exchange::new(context, config, sender, receiver)?;
     loop {
-        match attempt(&mut exchange, config, ChaCha20Rng::from_rng(&mut rng)).await {
+        match attempt(&mut exchange, config, ChaCha20Rng::from_rng(&mut rng), &mut save).await {
             Ok(result) => return Ok(result),
             Err(Stop::StartOver) => {}
             Err(Stop::Failed(error)) => return Err(error),
@@ -113,6 +125,7 @@ async fn attempt<E, S, R>(
     exchange: &mut Exchange<E, S, R>,
     config: &Config,
     rng: ChaCha20Rng,
+    save: &mut impl Save,
 ) -> Result<(Federation, GuardianKeys), Stop>
 where
     E: Spawner + Clock + CryptoRng,
@@ -140,6 +153,7 @@ where
     let shares = BTreeMap::from([(federation.active_keyset().id(), shares)]);
     let keys = GuardianKeys { identity: config.identity.clone(), shares };
     assert!(keys.owner(&federation).is_some(), "our shares must match their public keys");
+    save(&federation, &keys).map_err(|error| Stop::Failed(Error::Unsaved(error)))?;
 
     let result = hash("harbormint/1/ceremony-result", &(attempt, federation.fingerprint()));
     let signature = Message::new(config.identity.sign(&result.0).0.to_vec());

@@ -8,6 +8,8 @@ use std::{io, path::PathBuf};
 pub enum Error {
     #[error("cannot read {0}: {1}")]
     File(PathBuf, io::Error),
+    #[error("cannot use {0}: {1}")]
+    Secret(PathBuf, &'static str),
     #[error("{0}")]
     Config(String),
     #[error("the key file does not match any guardian in the federation file")]

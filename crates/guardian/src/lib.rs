@@ -55,7 +55,7 @@ pub use docket::Conviction;
 pub use error::Error;
 pub use folder::initialize_folder;
 pub use misconduct::Misconduct;
-pub use process::{Config, dashboard, initialize, initialize_from, serve};
+pub use process::{Config, dashboard, initialize, initialize_from, secrets, serve};
 pub use report::{Report, Totals};
 pub use run::{Channels, Engine, Runtime, Setup, connect, run, run_on};
 pub use status::{Monitor, Phase, Status};

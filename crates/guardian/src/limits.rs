@@ -62,6 +62,11 @@ pub const PEER_LAG_BLOCKS_MAX: u64 = 64;
 /// Guesses at the password are not slowed, so it has to be long.
 pub const PASSWORD_CHARS_MIN: usize = 16;
 
+// The key file.
+
+/// Whoever steals a backup can guess at its passphrase for ever.
+pub const PASSPHRASE_CHARS_MIN: usize = 16;
+
 // Watches.
 
 /// Requests watched in each of two generations. A flood ages the older one out early.

@@ -8,10 +8,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use harbormint_crypto::ed25519::SigningKey;
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
-use zeroize::Zeroizing;
 
 /// Reads a file, and names it if that fails.
 pub fn read(path: &Path) -> Result<Vec<u8>> {
@@ -23,13 +21,6 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_slice(&read(path)?).with_context(|| cannot("use", path))
 }
 
-/// Reads an identity file: the 32 bytes of an Ed25519 seed.
-pub fn read_identity(path: &Path) -> Result<SigningKey> {
-    let bytes = Zeroizing::new(read(path)?);
-    let seed = bytes.as_slice().try_into();
-    Ok(SigningKey::from_seed(seed.with_context(|| format!("{} is no identity", path.display()))?))
-}
-
 /// Creates a file that only its owner can read. It never replaces one: that could destroy a key.
 pub fn create_secret(path: &Path, contents: &[u8]) -> Result<()> {
     let create = || {
@@ -39,13 +30,14 @@ pub fn create_secret(path: &Path, contents: &[u8]) -> Result<()> {
     create().with_context(|| cannot("create", path))
 }
 
+/// Creates or replaces a file that only its owner can read.
+pub fn replace_secret(path: &Path, contents: &[u8]) -> Result<()> {
+    replace(path, contents, 0o600).with_context(|| cannot("write", path))
+}
+
 /// Creates or replaces a file that anyone may read.
-pub fn write_public(path: &Path, contents: &[u8]) -> Result<()> {
-    let write = || {
-        draft(path, contents, 0o644)?.persist(path)?;
-        sync_folder(path)
-    };
-    write().with_context(|| cannot("write", path))
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    replace(path, &serde_json::to_vec_pretty(value)?, 0o644).with_context(|| cannot("write", path))
 }
 
 /// Renames a file within its folder, durably.
@@ -57,6 +49,11 @@ pub fn rename(from: &Path, to: &Path) -> Result<()> {
 pub fn check_writable(path: &Path) -> Result<()> {
     let inside = if path.is_dir() { &path.join("probe") } else { path };
     draft(inside, &[], 0o600).map(drop).with_context(|| cannot("write", path))
+}
+
+fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
+    draft(path, contents, mode)?.persist(path)?;
+    sync_folder(path)
 }
 
 /// A finished file beside `path`, which is deleted unless it is given a name.

@@ -2,7 +2,6 @@
 
 mod audit;
 mod bench;
-mod ceremony;
 mod cheat;
 mod demo;
 mod dev;
@@ -11,6 +10,7 @@ mod guardian;
 mod process;
 mod proof;
 mod reserve;
+mod setup;
 mod status;
 mod verify_history;
 mod wallet;
@@ -44,7 +44,7 @@ enum Command {
     Wallet(wallet::Command),
     Audit(audit::Command),
     #[command(subcommand)]
-    Ceremony(ceremony::Command),
+    Setup(setup::Command),
     Guardian(guardian::Command),
     Status(status::Command),
     Gateway(harbormint_gateway::Config),
@@ -74,7 +74,7 @@ fn run() -> Result<ExitCode> {
         Command::Dev(command) => command.run()?,
         Command::Wallet(command) => return Ok(command.run()),
         Command::Audit(command) => return Ok(command.run()),
-        Command::Ceremony(command) => command.run()?,
+        Command::Setup(command) => command.run()?,
         Command::Guardian(command) => command.run()?,
         Command::Status(command) => return command.run(),
         Command::Gateway(config) => harbormint_gateway::serve(config)?,

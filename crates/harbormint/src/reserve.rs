@@ -23,7 +23,7 @@ pub struct Command {
     #[arg(long = "mint", value_name = "FILE", required_unless_present = "print_identity")]
     mints: Vec<PathBuf>,
 
-    /// Only print its public key, which a charter needs.
+    /// Only print its public key, which `harbormint setup run` needs.
     #[arg(long)]
     print_identity: bool,
 }

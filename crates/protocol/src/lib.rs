@@ -51,5 +51,5 @@ pub use reserve::{Account, Deposit, Paid, Payout, TransferId};
 pub use statement::{
     Acceptance, Conflict, Nonce, Position, Reading, Record, Refusal, Shares, Statement,
 };
-pub use text::{Address, Invite, TextError, TextKind, Token};
+pub use text::{Address, GuardianCode, Invite, TextError, TextKind, Token};
 pub use verify::{Verified, verify_all};

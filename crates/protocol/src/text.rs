@@ -8,7 +8,10 @@ use std::{fmt, str::FromStr};
 
 use bech32::{Bech32m, Checksum, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_crypto::{bls::CompressedPoint, ed25519::SigningKey};
+use harbormint_crypto::{
+    bls::CompressedPoint,
+    ed25519::{PublicKey, SigningKey},
+};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -41,6 +44,17 @@ pub struct Token {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address(pub Account);
 
+/// What the founders of a federation hand each other. It holds no secret.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GuardianCode {
+    /// The guardian's identity key.
+    pub identity: PublicKey,
+    /// The organization that runs it.
+    pub name: String,
+    /// `host:port` for the other guardians. The next two ports are for clients and for HTTP.
+    pub address: String,
+}
+
 /// Why some text is not what it should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -64,6 +78,7 @@ pub enum TextKind {
     Address,
     Payee,
     LockedToken,
+    GuardianCode,
 }
 
 impl Invite {
@@ -199,6 +214,20 @@ impl FromStr for LockedToken {
     }
 }
 
+impl fmt::Display for GuardianCode {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        TextKind::GuardianCode.write(f, self)
+    }
+}
+
+impl FromStr for GuardianCode {
+    type Err = TextError;
+
+    fn from_str(text: &str) -> Result<Self, TextError> {
+        TextKind::GuardianCode.read(text)
+    }
+}
+
 const VERSION: u8 = 1;
 
 /// A token leaves out the serial, which follows from the key, and compresses the signature.
@@ -223,6 +252,7 @@ impl TextKind {
             Self::Address => "hmaddr",
             Self::Payee => "hmpayee",
             Self::LockedToken => "hmlocked",
+            Self::GuardianCode => "hmguardian",
         }
     }
 
@@ -233,6 +263,7 @@ impl TextKind {
             Self::Address => "address",
             Self::Payee => "payee's address",
             Self::LockedToken => "locked token",
+            Self::GuardianCode => "guardian's code",
         }
     }
 
@@ -243,6 +274,7 @@ impl TextKind {
             Self::Address => "an address",
             Self::Payee => "a payee's address",
             Self::LockedToken => "a locked token",
+            Self::GuardianCode => "a guardian's code",
         }
     }
 

@@ -70,7 +70,7 @@ where
                 let (sender, inbox, _network) = connect(context.child("network"), &config)?;
                 let roster = config.charter.guardians.iter();
                 let roster = roster.map(|g| keys::to_peer(&g.identity).unwrap()).collect();
-                run(context, &config, sender, Filtered { inbox, roster, keep }).await
+                run(context, &config, sender, Filtered { inbox, roster, keep }, forget).await
             })
         };
         let endings = join_all(configs.into_iter().enumerate().map(guardian)).await;
@@ -96,6 +96,10 @@ fn assert_succeeded(endings: Vec<Ending>) {
     }
 }
 
+fn forget(_: &Federation, _: &GuardianKeys) -> std::io::Result<()> {
+    Ok(())
+}
+
 fn errors(endings: Vec<Ending>) -> Vec<String> {
     endings.into_iter().map(|ending| ending.map(drop).unwrap_err().to_string()).collect()
 }
@@ -107,7 +111,7 @@ fn seven_guardians_make_their_keys_over_real_sockets() {
     let guardian = |config: Config| {
         let take_part = |context| async move {
             let listen = config.listen;
-            let ending = hold(context, config).await;
+            let ending = hold(context, config, forget).await;
             TcpListener::bind(listen).expect("the port is free for the guardian");
             ending
         };
@@ -153,7 +157,7 @@ fn a_guardian_may_restart_in_the_middle() {
         let mut configs = configs(1..=4);
         let config = configs.remove(0);
         let others: Vec<_> = (configs.into_iter().enumerate())
-            .map(|(n, config)| context.child("other").with_attribute("n", n).spawn(|context| hold(context, config)))
+            .map(|(n, config)| context.child("other").with_attribute("n", n).spawn(|context| hold(context, config, forget)))
             .collect();
 
         // Its first life deals, acknowledges, and is then kept from finishing until it is killed.
@@ -161,13 +165,13 @@ fn a_guardian_may_restart_in_the_middle() {
         let roster = config.charter.guardians.iter().map(|g| keys::to_peer(&g.identity).unwrap()).collect();
         let keep = Box::new(|_, frame: &mut Frame| !matches!(frame.message, Some((LOGS, _))));
         select! {
-            _ = run(context.child("run"), &config, sender, Filtered { inbox, roster, keep }) => unreachable!(),
+            _ = run(context.child("run"), &config, sender, Filtered { inbox, roster, keep }, forget) => unreachable!(),
             () = context.sleep(Duration::from_secs(10)) => network.abort(),
         }
 
         // Guardian 0 only dials, so it can take a new port, as a simulated restart must.
         let config = Config { listen: ([127, 0, 0, 1], 5).into(), ..config };
-        let mut endings = vec![hold(context.child("second"), config).await];
+        let mut endings = vec![hold(context.child("second"), config, forget).await];
         endings.extend(join_all(others).await.into_iter().map(Result::unwrap));
         assert_succeeded(endings);
     });
@@ -217,4 +221,25 @@ fn a_different_charter_is_named() {
         errors.iter().all(|error| error.ends_with("1 (org-1) has a different charter")),
         "{errors:?}"
     );
+}
+
+#[test]
+fn nobody_finishes_while_one_guardian_cannot_save_its_keys() {
+    Runner::default().start(|context| async move {
+        let guardian = |(number, config): (usize, Config)| {
+            let save = move |_: &_, _: &_| match number {
+                0 => Err(std::io::ErrorKind::StorageFull.into()),
+                _ => Ok(()),
+            };
+            let context = context.child("guardian").with_attribute("number", number);
+            context.spawn(move |context| hold(context, config, save))
+        };
+        let mut guardians: Vec<_> =
+            configs(7000..7004).into_iter().enumerate().map(guardian).collect();
+        assert!(matches!(guardians.remove(0).await.unwrap(), Err(Error::Unsaved(_))));
+        select! {
+            _ = futures::future::select_all(guardians) => panic!("one has finished"),
+            () = context.sleep(2 * crate::limits::LEAVE_TIMEOUT) => {},
+        }
+    });
 }

@@ -11,27 +11,34 @@ use std::{
 
 use harbormint_crypto::bls;
 use harbormint_ordering::Timing;
-use harbormint_protocol::{Federation, GuardianKeys};
+use harbormint_protocol::{Federation, FederationId};
 use harbormint_reserve::HttpReserve;
 use harbormint_store::transfer::DONATE_BYTES_PER_S;
 use harbormint_transport::descriptors_max;
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
-use super::dashboard::Door;
+use super::{
+    dashboard::Door,
+    secrets::{self, Passphrase},
+};
 use crate::{Engine, Error, Monitor, Setup, limits::SESSIONS_MAX};
 
 /// A guardian's folders and addresses.
 #[derive(Clone, Debug, Default, Deserialize, clap::Args)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// The federation file.
+    /// The federation file [default: the one from the ceremony, which the key file holds].
     #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
-    pub federation: PathBuf,
+    pub federation: Option<PathBuf>,
 
     /// This guardian's key file: the one thing to back up.
     #[arg(long, env = "HARBORMINT_KEYS", value_name = "FILE")]
     pub keys: PathBuf,
+
+    /// A file with the key file's passphrase, if it has one. `/dev/stdin` will do.
+    #[arg(long, env = "HARBORMINT_PASSPHRASE_FILE", value_name = "FILE")]
+    pub passphrase_file: Option<PathBuf>,
 
     /// The data folder. If it is empty or old, the guardian catches up from the others.
     #[arg(long, env = "HARBORMINT_DATA", value_name = "FOLDER")]
@@ -77,10 +84,12 @@ pub struct Config {
 impl Config {
     /// Reads the files. Also returns where to serve HTTP.
     pub(super) fn load(&self) -> Result<(Setup<HttpReserve>, SocketAddr), Error> {
-        let federation: Federation = serde_json::from_slice(&read(&self.federation)?)
-            .map_err(|error| Error::File(self.federation.clone(), error.into()))?;
-        let keys = GuardianKeys::from_bytes(&Zeroizing::new(read(&self.keys)?))
-            .ok_or(Error::ForeignKeys)?;
+        let passphrase = self.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
+        let (founded, keys) = secrets::read_keys(&self.keys, passphrase.as_ref())?;
+        let federation = match &self.federation {
+            Some(path) => read_federation(path, founded.id())?,
+            None => founded,
+        };
         let me = keys.owner(&federation).ok_or(Error::ForeignKeys)?;
         let guardians = &federation.charter().guardians;
         let public = &guardians[me.index()];
@@ -117,6 +126,13 @@ impl Config {
             None => Ok(Door::ThisMachine),
         }
     }
+}
+
+/// Only addresses may differ from the ceremony's file. Other rules would mean another ledger.
+fn read_federation(path: &Path, id: FederationId) -> Result<Federation, Error> {
+    let federation: Federation = serde_json::from_slice(&read(path)?)
+        .map_err(|error| Error::File(path.to_owned(), error.into()))?;
+    (federation.id() == id).then_some(federation).ok_or(Error::ForeignKeys)
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, Error> {

@@ -4,6 +4,7 @@ mod auditors;
 mod config;
 pub mod dashboard;
 mod http;
+pub mod secrets;
 
 use std::{convert::Infallible, path::Path};
 

@@ -8,6 +8,7 @@ use std::{
 
 use axum::{Router, extract, routing::get};
 use harbormint_guardian::Certified;
+use harbormint_guardian::secrets::read_keys;
 use harbormint_protocol::*;
 use harbormint_reserve::Reserve;
 use harbormint_testkit::local::{Local, Node};
@@ -47,8 +48,7 @@ async fn pass_epoch(local: &Local, member: &Member, epoch: u64) {
 async fn rob(local: &Local, member: &Member, position: Position, amount: u64) {
     let fact = Acceptance { id: RequestId(rand::random()), position, payout: Some(payout(amount)) };
     let attest = |number| {
-        let file = fs::read(local.layout().keys(guardian(number))).unwrap();
-        let keys = GuardianKeys::from_bytes(&file).unwrap();
+        let (_, keys) = read_keys(&local.layout().keys(guardian(number)), None).unwrap();
         let mark = Mark { position, head: Digest([0; 32]) };
         let (id, header) = (member.federation.id(), Header { guardian: GuardianId(number), mark });
         Bulletin::sign(&keys.identity, id, header, vec![fact.statement()]).attestation(0)

@@ -19,4 +19,6 @@ mod outages;
 mod races;
 mod rates;
 mod relay;
+mod setup;
+mod shell;
 mod theft;

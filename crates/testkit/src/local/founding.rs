@@ -10,7 +10,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::{Charter, Dealt, EpochRules, Guardian, GuardianId, NoteFee, ReserveInfo};
+use harbormint_guardian::secrets::key_file;
+use harbormint_protocol::{
+    Charter, Dealt, EpochRules, Guardian, GuardianCode, GuardianId, NoteFee, ReserveInfo,
+};
 
 use super::{Layout, Local, Node, Ports, arguments, poll, process::Process, read_federation};
 
@@ -68,7 +71,7 @@ impl Layout {
         create(self)?;
         harbormint_reserve::save_identity(&self.data(Node::Reserve), &dealt.reserve)?;
         for (id, keys) in federation.guardian_ids().zip(&dealt.guardians) {
-            write_secret(&self.keys(Node::Guardian(id)), &keys.to_bytes())?;
+            write_secret(&self.keys(Node::Guardian(id)), &key_file(federation, keys))?;
         }
         Ok(fs::write(self.federation(), serde_json::to_vec_pretty(federation)?)?)
     }
@@ -93,9 +96,16 @@ fn create(layout: &Layout) -> Result<()> {
 }
 
 fn make_identity(program: &Path, file: &Path) -> Result<PublicKey> {
-    let output = Command::new(program).args(["ceremony", "identity"]).arg(file).output()?;
+    // Only the key is taken from the code. The charter gets its names and addresses from us.
+    let arguments = arguments! {
+        "setup code",
+        "--name" = "guardian",
+        "--address" = "localhost",
+        "--identity" = file,
+    };
+    let output = Command::new(program).args(arguments).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    Ok(String::from_utf8(output.stdout)?.trim().parse()?)
+    Ok(String::from_utf8(output.stdout)?.parse::<GuardianCode>()?.identity)
 }
 
 fn charter(guardians: Vec<PublicKey>, reserve: PublicKey) -> Charter {
@@ -131,7 +141,7 @@ fn hold_ceremony(
     for (id, identity) in (0..).map(GuardianId).zip(identities) {
         let node = Node::Guardian(id);
         let arguments = arguments! {
-            "ceremony run",
+            "setup run",
             "--charter" = charter_file,
             "--identity" = identity,
             "--listen" = ports.guardian(id)[0].to_string(),

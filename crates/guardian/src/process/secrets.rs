@@ -1,0 +1,106 @@
+//! Files that hold a guardian's secrets, in the clear or under a passphrase.
+//!
+//! A sealed file is the line `harbormint sealed 1`, a random salt, and the contents under
+//! ChaCha20-Poly1305. The key is Argon2id of the passphrase and the salt.
+
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use argon2::{Algorithm, Argon2, Params, Version};
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
+use harbormint_protocol::{Federation, GuardianKeys, decode, encode};
+use rand_core::CryptoRng;
+use zeroize::Zeroizing;
+
+use crate::{Error, limits::PASSPHRASE_CHARS_MIN};
+
+/// What a secret file is sealed with.
+pub struct Passphrase(Zeroizing<Vec<u8>>);
+
+const KEYS: &[u8] = b"harbormint keys 1\n";
+const SEALED: &[u8] = b"harbormint sealed 1\n";
+const SALT_BYTES: usize = 16;
+
+/// The contents of a key file. It holds the federation file too, so a guardian needs nothing else.
+pub fn key_file(federation: &Federation, keys: &GuardianKeys) -> Zeroizing<Vec<u8>> {
+    let public = serde_json::to_vec(federation).expect("the file is JSON");
+    let body = Zeroizing::new(encode(&(public, keys.to_bytes().as_slice())));
+    Zeroizing::new([KEYS, &body].concat())
+}
+
+/// Reads a [`key_file`], and checks every share in it.
+pub fn read_keys(
+    path: &Path,
+    passphrase: Option<&Passphrase>,
+) -> Result<(Federation, GuardianKeys), Error> {
+    let parse = |bytes: &[u8]| {
+        let (public, secret): (Vec<u8>, Vec<u8>) = decode(bytes.strip_prefix(KEYS)?).ok()?;
+        let keys = GuardianKeys::from_bytes(&Zeroizing::new(secret))?;
+        let federation = serde_json::from_slice(&public).ok()?;
+        keys.owner(&federation).map(|_| (federation, keys))
+    };
+    parse(&read(path, passphrase)?).ok_or_else(|| unusable(path, "it is damaged, or no key file"))
+}
+
+/// Reads a secret file, and opens it if it is sealed.
+pub fn read(path: &Path, passphrase: Option<&Passphrase>) -> Result<Zeroizing<Vec<u8>>, Error> {
+    let failed = |error| Error::File(path.to_owned(), error);
+    // The group's rights are let be, since systemd hands out credentials through them.
+    if fs::metadata(path).map_err(failed)?.permissions().mode() & 0o007 != 0 {
+        return Err(unusable(path, "it is open to every user of this machine: chmod 600 it"));
+    }
+    let bytes = Zeroizing::new(fs::read(path).map_err(failed)?);
+    let contents = match (bytes.strip_prefix(SEALED), passphrase) {
+        (None, None) => Ok(bytes),
+        (None, Some(_)) => Err("it is not under a passphrase, but one was given"),
+        (Some(_), None) => Err("it is under a passphrase: give --passphrase-file"),
+        (Some(sealed), Some(passphrase)) => {
+            passphrase.open(sealed).ok_or("the passphrase is wrong, or the file is damaged")
+        }
+    };
+    contents.map_err(|why| unusable(path, why))
+}
+
+impl Passphrase {
+    /// Reads all of a file but the white space at its end.
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        let bytes = fs::read(path).map_err(|error| Error::File(path.to_owned(), error))?;
+        let passphrase = Zeroizing::new(Zeroizing::new(bytes).trim_ascii_end().to_vec());
+        if String::from_utf8_lossy(&passphrase).chars().count() < PASSPHRASE_CHARS_MIN {
+            let need = format!("a passphrase needs {PASSPHRASE_CHARS_MIN} characters");
+            return Err(Error::Config(need));
+        }
+        Ok(Self(passphrase))
+    }
+
+    /// What to write in place of `contents`.
+    pub fn seal(&self, contents: &[u8], rng: &mut impl CryptoRng) -> Vec<u8> {
+        let mut salt = [0; SALT_BYTES];
+        rng.fill_bytes(&mut salt);
+        // Each salt makes a key that is used once, so the nonce may be constant.
+        let sealed = self.cipher(&salt).encrypt(&Nonce::default(), contents);
+        [SEALED, &salt, &sealed.expect("a file is short enough")].concat()
+    }
+
+    fn open(&self, sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        let (salt, sealed) = sealed.split_first_chunk()?;
+        self.cipher(salt).decrypt(&Nonce::default(), sealed).ok().map(Zeroizing::new)
+    }
+
+    /// The costs are the second choice of RFC 9106: 64 MiB, three passes and four lanes.
+    fn cipher(&self, salt: &[u8; SALT_BYTES]) -> ChaCha20Poly1305 {
+        let costs = Params::new(64 << 10, 3, 4, None).expect("the costs are valid");
+        let mut key = Zeroizing::new([0; 32]);
+        Argon2::new(Algorithm::Argon2id, Version::V0x13, costs)
+            .hash_password_into(&self.0, salt, &mut *key)
+            .expect("the lengths are valid");
+        ChaCha20Poly1305::new((&*key).into())
+    }
+}
+
+fn unusable(path: impl Into<PathBuf>, why: &'static str) -> Error {
+    Error::Secret(path.into(), why)
+}

@@ -1,0 +1,149 @@
+//! `harbormint setup`: founding a federation, and keeping its file up to date.
+
+mod founder;
+mod roster;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_guardian::secrets::{self, Passphrase};
+use harbormint_protocol::{Federation, GuardianCode, Invite};
+use zeroize::Zeroizing;
+
+use crate::files;
+use roster::Site;
+
+/// Found a federation, together with the other guardians.
+#[derive(Subcommand)]
+pub enum Command {
+    /// Step 1: make this guardian's identity, and print the code to send to the others.
+    Code {
+        /// The organization that runs this guardian.
+        #[arg(long, value_parser = roster::parse_name)]
+        name: String,
+
+        /// Where the other guardians reach it, on port 7400 if none is given. It takes the next two
+        /// ports too, for clients and for HTTP.
+        #[arg(long, value_name = "HOST[:PORT]")]
+        address: Site,
+
+        #[command(flatten)]
+        identity: Identity,
+    },
+    /// Step 2: make the mint's keys with the others. If it is cut short, run it again.
+    Run(Box<founder::Founder>),
+    /// Step 3: print the invite code with which members join.
+    Invite {
+        /// A gateway for members to use. May be repeated.
+        #[arg(long = "gateway", value_name = "URL")]
+        gateways: Vec<String>,
+
+        #[command(flatten)]
+        file: FederationFile,
+    },
+    /// Later: give a guardian a new address. The federation's id stays the same.
+    Move {
+        /// The guardian that moves.
+        #[arg(long)]
+        name: String,
+
+        /// Where it is now.
+        #[arg(long, value_name = "HOST[:PORT]")]
+        address: Site,
+
+        #[command(flatten)]
+        file: FederationFile,
+    },
+}
+
+#[derive(Args)]
+pub struct Identity {
+    /// This guardian's identity, until the key file takes it over.
+    #[arg(long = "identity", id = "identity", value_name = "FILE", default_value = "identity.key")]
+    path: PathBuf,
+
+    /// A file with a passphrase to keep the secrets under. `/dev/stdin` will do.
+    #[arg(long, env = "HARBORMINT_PASSPHRASE_FILE", value_name = "FILE")]
+    passphrase_file: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct FederationFile {
+    /// The federation file.
+    #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
+    #[arg(default_value = "federation.json")]
+    federation: PathBuf,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Code { name, address, identity } => {
+                let identity = identity.make_or_read()?.public();
+                println!("{}", GuardianCode { identity, name, address: address.to_string() });
+                eprintln!(
+                    "\nSend this code to the other guardians. It holds no secret.\n\
+                     When you have all of theirs, go on with `harbormint setup run`."
+                );
+            }
+            Self::Run(founder) => founder.run()?,
+            Self::Invite { gateways, file } => println!("{}", Invite::new(&file.read()?, gateways)),
+            Self::Move { name, address, file } => file.move_guardian(&name, &address)?,
+        }
+        Ok(())
+    }
+}
+
+impl Identity {
+    fn make_or_read(&self) -> Result<SigningKey> {
+        let passphrase = self.passphrase()?;
+        if self.path.exists() {
+            return self.read(passphrase.as_ref());
+        }
+        let key = SigningKey::random(&mut rand::rng());
+        files::create_secret(&self.path, &protect(key.seed(), passphrase.as_ref()))?;
+        Ok(key)
+    }
+
+    fn read(&self, passphrase: Option<&Passphrase>) -> Result<SigningKey> {
+        let seed = secrets::read(&self.path, passphrase)?.as_slice().try_into();
+        let seed = seed.with_context(|| format!("{} is no identity", self.path.display()))?;
+        Ok(SigningKey::from_seed(seed))
+    }
+
+    fn passphrase(&self) -> Result<Option<Passphrase>> {
+        Ok(self.passphrase_file.as_deref().map(Passphrase::read).transpose()?)
+    }
+}
+
+impl FederationFile {
+    fn read(&self) -> Result<Federation> {
+        files::read_json(&self.federation)
+    }
+
+    fn move_guardian(&self, name: &str, site: &Site) -> Result<()> {
+        let old = self.read()?;
+        let mut charter = old.charter().clone();
+        let guardian = charter.guardians.iter_mut().find(|guardian| guardian.name == name);
+        let guardian = guardian.with_context(|| format!("no guardian is called {name}"))?;
+        *guardian = site.guardian(name, guardian.identity);
+        let new = Federation::new(charter, old.keyset_specs().to_vec())?;
+        ensure!(new.id() == old.id(), "this would be another federation");
+        files::write_json(&self.federation, &new)?;
+
+        println!("{name} is now at {site}. The federation is still\n\n  {}\n", new.id());
+        println!("Its file has a new fingerprint:\n\n  {}\n", new.fingerprint());
+        println!("Restart guardians and gateways with it, and publish a new invite code.");
+        Ok(())
+    }
+}
+
+/// What to write in a secret file.
+fn protect(secret: &[u8], passphrase: Option<&Passphrase>) -> Zeroizing<Vec<u8>> {
+    Zeroizing::new(match passphrase {
+        Some(passphrase) => passphrase.seal(secret, &mut rand::rng()),
+        None => secret.to_vec(),
+    })
+}

@@ -1,0 +1,79 @@
+//! From the guardians' codes to the roster. A code comes from a stranger, so all of it is checked.
+
+use std::{collections::BTreeSet, fmt, net::Ipv6Addr, str::FromStr};
+
+use anyhow::{Context, Error, Result, ensure};
+use harbormint_crypto::ed25519::PublicKey;
+use harbormint_protocol::{Guardian, GuardianCode};
+
+/// A host, and the first of a guardian's three ports.
+#[derive(Clone, Debug)]
+pub struct Site {
+    host: String,
+    pub port: u16,
+}
+
+const PORT_DEFAULT: u16 = 7400;
+const NAME_CHARS_MAX: usize = 32;
+
+/// The order of the codes does not matter, so that all who have the same ones get one roster.
+pub fn from_codes(codes: &[GuardianCode]) -> Result<Vec<Guardian>> {
+    let (mut guardians, mut names) = (Vec::new(), BTreeSet::new());
+    for (number, GuardianCode { identity, name, address }) in (1..).zip(codes) {
+        let read = || anyhow::Ok(address.parse::<Site>()?.guardian(&parse_name(name)?, *identity));
+        guardians.push(read().with_context(|| format!("cannot use code number {number}"))?);
+        // A cheat is named, so it must not be able to borrow a name.
+        ensure!(names.insert(name.to_lowercase()), "two of the codes are for {name}");
+    }
+    guardians.sort_by_key(|guardian| guardian.identity);
+    Ok(guardians)
+}
+
+/// Names are printed in terminals and logs.
+pub fn parse_name(name: &str) -> Result<String> {
+    let is_plain = |c: char| c.is_alphanumeric() || " .,&'-_".contains(c);
+    ensure!(
+        (1..=NAME_CHARS_MAX).contains(&name.chars().count())
+            && name.chars().all(is_plain)
+            && name.trim() == name,
+        "a name is up to {NAME_CHARS_MAX} letters, digits, inner spaces and marks among .,&'-_"
+    );
+    Ok(name.into())
+}
+
+impl Site {
+    pub fn guardian(&self, name: &str, identity: PublicKey) -> Guardian {
+        let Self { host, port } = self;
+        Guardian {
+            name: name.into(),
+            identity,
+            peer_address: self.to_string(),
+            client_address: format!("{host}:{}", port + 1),
+            url: format!("http://{host}:{}", port + 2),
+        }
+    }
+}
+
+impl FromStr for Site {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (host, port) = match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
+            Some((host, port)) => (host, port.parse().context("the port is no number")?),
+            None => (text, PORT_DEFAULT),
+        };
+        let is_host = match host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
+            Some(numbers) => numbers.parse::<Ipv6Addr>().is_ok(),
+            None => host.chars().all(|c| c.is_ascii_alphanumeric() || ".-".contains(c)),
+        };
+        ensure!(is_host && !host.is_empty(), "expected a name, an IPv4 address or [an IPv6 one]");
+        ensure!((1..=u16::MAX - 2).contains(&port), "there is no room for three ports");
+        Ok(Self { host: host.into(), port })
+    }
+}
+
+impl fmt::Display for Site {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.host, self.port)
+    }
+}

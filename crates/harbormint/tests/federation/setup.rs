@@ -1,0 +1,191 @@
+//! A federation that is founded and kept by hand, as `docs/operating.md` says.
+
+use std::{
+    fs::{self, Permissions},
+    io::Read,
+    os::unix::fs::PermissionsExt,
+};
+
+use harbormint_protocol::{Federation, GuardianCode, GuardianId};
+use harbormint_testkit::local::Ports;
+
+use crate::shell::{Running, Shell, wait_until};
+
+const PASSPHRASE: &str = "--passphrase-file passphrase";
+
+#[test]
+fn a_federation_is_founded_run_rebuilt_and_moved_by_hand() {
+    let founders = Founders::new();
+    let Founders { shell, ports, .. } = &founders;
+
+    // Guardian 3 is late. Guardian 2 restarts meanwhile, and need not be given the codes again.
+    let found = |n: u8| shell.start(&format!("{} {}", founders.run(n), founders.terms("A")), &[]);
+    let mut running = Vec::from([0, 1, 2].map(found));
+    wait_until(|| {
+        let log = shell.log();
+        let is_for_org3 = |line: &&str| line.ends_with("(org3)") && !line.contains(',');
+        log.lines().filter(is_for_org3).count() >= 3
+    });
+    running.pop();
+    running.extend([shell.start(&founders.run(2), &[]), found(3)]);
+    let printed: Vec<_> = running.into_iter().map(output).collect();
+    let fingerprint = founders.federation().fingerprint().to_string();
+    assert!(printed.iter().all(|text| text.contains(&fingerprint)), "{printed:?}");
+    for keys in ["0/keys", "1/keys"] {
+        assert_eq!(fs::metadata(shell.path(keys)).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    assert!(!shell.path("0/identity").exists());
+
+    // As if guardian 1 had crashed just after signing. It finishes without the others.
+    fs::rename(shell.path("1/keys"), shell.path("1/keys.unfinished")).unwrap();
+    fs::remove_dir_all(shell.path("1/data")).unwrap();
+    let finish = |fingerprint: &str| format!("{} --finished {fingerprint}", founders.run(1));
+    assert!(shell.fail(&finish(&"0".repeat(64))).contains("not for that fingerprint"));
+    shell.succeed(&finish(&fingerprint));
+    assert!(shell.fail(&founders.run(1)).contains("its ceremony is over"));
+
+    // Only guardian 0 has a passphrase.
+    let sealed = "guardian --keys 0/keys --data 0/data";
+    fs::write(shell.path("wrong"), "correct horse battery stable").unwrap();
+    assert!(shell.fail(sealed).contains("it is under a passphrase"));
+    assert!(shell.fail(&format!("{sealed} --passphrase-file wrong")).contains("is wrong"));
+    let shows_its_contents =
+        |keys| fs::read(shell.path(keys)).unwrap().windows(4).any(|w| w == b"org3");
+    assert!(!shows_its_contents("0/keys") && shows_its_contents("1/keys"));
+
+    // Each of the three ways to give options has to work.
+    let config = "federation = '2/federation.json'\nkeys = '2/keys'\ndata = '2/data'\n";
+    fs::write(shell.path("typo.toml"), format!("{config}thread = 2")).unwrap();
+    assert!(shell.fail("guardian --config typo.toml").contains("no option `thread`"));
+    let overridden = "threads = 2\nlisten_http = '192.0.2.1:1'";
+    fs::write(shell.path("2.toml"), format!("{config}{overridden}")).unwrap();
+    let environment = [
+        ("HARBORMINT_FEDERATION", "1/federation.json"),
+        ("HARBORMINT_KEYS", "1/keys"),
+        ("HARBORMINT_DATA", "1/data"),
+    ];
+    let guardian = |options: &str, site: u8, environment: &[(&str, &str)]| {
+        let [peers, clients, http] = ports.guardian(GuardianId(site));
+        let listen =
+            format!("--listen-peers {peers} --listen-clients {clients} --listen-http {http}");
+        shell.start(&format!("guardian {options}{listen}"), environment)
+    };
+    let first_three = || {
+        let flags =
+            format!("--federation 0/federation.json --keys 0/keys --data 0/data {PASSPHRASE} ");
+        [
+            guardian(&flags, 0, &[]),
+            guardian("", 1, &environment),
+            guardian("--config 2.toml ", 2, &[]),
+        ]
+    };
+    let reserve = "reserve --data reserve --mint 3/federation.json --listen";
+    let _reserve = shell.start(&format!("{reserve} {}", ports.reserve()), &[]);
+    let three = first_three();
+    let invite = || shell.succeed("setup invite --federation 0/federation.json");
+    for command in [&format!("join {}", invite()), "faucet 9", "deposit 9", "redeem 4"] {
+        shell.wallet("carol", command).unwrap();
+    }
+
+    // Guardian 3 loses all but a copy of its key file, and comes back from that.
+    fs::copy(shell.path("3/keys"), shell.path("backup")).unwrap();
+    fs::remove_dir_all(shell.path("3")).unwrap();
+    let from_backup = "--keys backup --data new ";
+    fs::set_permissions(shell.path("backup"), Permissions::from_mode(0o644)).unwrap();
+    assert!(shell.fail(format!("guardian {from_backup}").trim()).contains("chmod 600"));
+    fs::set_permissions(shell.path("backup"), Permissions::from_mode(0o600)).unwrap();
+    let is_live = |site| {
+        let ready = format!("http://{}/ready", ports.guardian(GuardianId(site))[2]);
+        ureq::get(ready).config().proxy(None).build().call().is_ok()
+    };
+    let rebuilt = guardian(from_backup, 3, &[]);
+    wait_until(|| is_live(3));
+
+    // It moves. With guardian 2 down, nothing works unless it is found at its new address.
+    drop((rebuilt, three));
+    let (id, site) = (founders.federation().id(), ports.guardian(GuardianId(4))[0]);
+    for n in 0..3 {
+        shell.succeed(&format!(
+            "setup move --name org3 --address {site} --federation {n}/federation.json"
+        ));
+    }
+    assert_eq!(founders.federation().id(), id);
+    let [_zero, _one, two] = first_three();
+    drop(two);
+    let _moved = guardian(&format!("--federation 0/federation.json {from_backup}"), 4, &[]);
+    for command in [&format!("join {}", invite()), "faucet 2", "deposit 2"] {
+        shell.wallet("dan", command).unwrap();
+    }
+    let token = shell.wallet("carol", "send 5").unwrap()["token"].as_str().unwrap().to_owned();
+    shell.wallet("dan", &format!("receive {token}")).unwrap();
+    assert_eq!(shell.wallet("dan", "balance").unwrap()["balance"]["spendable"], 7);
+}
+
+#[test]
+fn a_bad_code_is_refused_and_a_founder_with_other_terms_is_named() {
+    let founders = Founders::new();
+    let Founders { shell, codes, .. } = &founders;
+    let with =
+        |extra: &str| shell.fail(&format!("{} {} {extra}", founders.run(1), founders.terms("A")));
+    let code: GuardianCode = codes[0].parse().unwrap();
+    let named = |name: &str| GuardianCode { name: name.into(), ..code.clone() }.to_string();
+    assert!(with(&named("ORG1")).contains("two of the codes are for ORG1"));
+    assert!(with(&named("\x1b[2J")).contains("cannot use code number 5"));
+
+    let mut honest = shell.start(&format!("{} {}", founders.run(1), founders.terms("A")), &[]);
+    let _cheat = shell.start(&format!("{} {}", founders.run(2), founders.terms("B")), &[]);
+    assert!(!honest.succeeds());
+    assert!(shell.log().contains("(org2) has a different charter"), "{}", shell.log());
+    assert!(!shell.path("1/keys").exists());
+}
+
+/// Four operators who have made their codes, each in a folder of their own.
+struct Founders {
+    shell: Shell,
+    ports: Ports,
+    codes: [String; 4],
+    reserve: String,
+}
+
+impl Founders {
+    fn new() -> Self {
+        let (shell, ports) = (Shell::new(), Ports::any().unwrap());
+        fs::write(shell.path("passphrase"), "correct horse battery staple\n").unwrap();
+        let codes = [0, 1, 2, 3].map(|n| {
+            let (port, identity) = (ports.guardian(GuardianId(n))[0].port(), identity(n));
+            shell
+                .succeed(&format!("setup code --name org{n} --address localhost:{port} {identity}"))
+        });
+        let reserve = shell.succeed("reserve --data reserve --print-identity");
+        Self { shell, ports, codes, reserve }
+    }
+
+    fn run(&self, n: u8) -> String {
+        let (listen, identity) = (self.ports.guardian(GuardianId(n))[0], identity(n));
+        format!(
+            "setup run --listen {listen} {identity} --charter {n}/charter.json \
+             --federation {n}/federation.json --keys {n}/keys --data {n}/data"
+        )
+    }
+
+    fn terms(&self, mint: &str) -> String {
+        let Self { ports, codes, reserve, .. } = self;
+        format!("--mint {mint} --reserve {reserve},http://{} {}", ports.reserve(), codes.join(" "))
+    }
+
+    fn federation(&self) -> Federation {
+        serde_json::from_slice(&fs::read(self.shell.path("0/federation.json")).unwrap()).unwrap()
+    }
+}
+
+fn identity(n: u8) -> String {
+    let identity = format!("--identity {n}/identity");
+    if n == 0 { format!("{identity} {PASSPHRASE}") } else { identity }
+}
+
+fn output(mut running: Running) -> String {
+    assert!(running.succeeds());
+    let mut text = String::new();
+    running.0.stdout.take().unwrap().read_to_string(&mut text).unwrap();
+    text
+}
