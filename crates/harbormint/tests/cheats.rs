@@ -49,6 +49,7 @@ fn a_liar_is_named_through_a_gateway_and_the_proofs_hold_offline() {
     let metrics = local.get(JUDGE, "/metrics").unwrap();
     assert!(metrics.contains(r#"convictions{guardian="2",offence="bad_share"} 1"#));
     assert!(local.get(JUDGE, "/status").unwrap().contains(r#""convicted":[2]"#));
+    assert_alerts_name_real_metrics(&(metrics + &local.get(Node::Gateway(0), "/metrics").unwrap()));
     let status = run(&format!("status {}", local.url(JUDGE))).unwrap();
     assert!(status.contains("guardian-2 signed for a share that its key did not make"), "{status}");
     let log = fs::read_to_string(local.layout().log(JUDGE)).unwrap();
@@ -127,6 +128,20 @@ async fn a_lying_gateway_only_delays_a_wallet() {
         assert_eq!(wallet.balance().unwrap().spendable, Amount(balance), "{lie:?}");
     }
     assert_eq!(honest.reserve_balance(wallet.address()).await.unwrap(), Amount(1000 - balance));
+}
+
+/// A rule with a mistyped name never fires. Some metrics appear only with traffic and a conviction.
+fn assert_alerts_name_real_metrics(metrics: &str) {
+    let rules = include_str!("../../../deploy/alerts.yml");
+    let expressions = rules.lines().filter_map(|line| line.trim().strip_prefix("expr:"));
+    let words = expressions.flat_map(|it| it.split(|c: char| !c.is_alphanumeric() && c != '_'));
+    let others =
+        ["histogram_quantile", "predict_linear", "node_filesystem_avail_bytes", "turned_away"];
+    let names: Vec<_> = words.filter(|word| word.contains('_') && !others.contains(word)).collect();
+    assert!(!names.is_empty());
+    for name in names {
+        assert!(metrics.lines().any(|line| line.split(['{', ' ']).next() == Some(name)), "{name}");
+    }
 }
 
 fn federation(folder: &Path) -> Local {

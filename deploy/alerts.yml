@@ -1,0 +1,83 @@
+# Prometheus rules. They expect the jobs `guardian` and `gateway`, each scraping /metrics.
+# docs/operating.md says what to do about each.
+
+groups:
+  - name: harbormint
+    rules:
+      - alert: ReserveShort
+        expr: harbormint_health_shortfall > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The reserve holds {{ $value }} less than the notes are worth." }
+
+      - alert: QuorumLost
+        expr: harbormint_health_voting < harbormint_health_quorum
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} hears only {{ $value }} guardians that vote." }
+
+      - alert: NoGuardianToSpare
+        expr: harbormint_health_voting == harbormint_health_quorum
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "One more failure stops the mint." }
+
+      - alert: GuardianConvicted
+        expr: harbormint_convictions > 0
+        labels: { severity: page }
+        annotations: { summary: "There is proof of {{ $labels.offence }} by guardian {{ $labels.guardian }}." }
+
+      - alert: ProcessDown
+        expr: up{job=~"guardian|gateway"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} does not answer." }
+
+      - alert: GuardianNotLive
+        expr: harbormint_live == 0
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has not caught up." }
+
+      - alert: PeerAbsent
+        expr: harbormint_health_absent > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} guardians do not vote. `harbormint status` names them." }
+
+      - alert: ReserveUnreachable
+        expr: harbormint_health_reserve_up == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Deposits and payouts wait for the reserve." }
+
+      - alert: PayoutsPilingUp
+        expr: harbormint_health_unpaid > 5000
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} payouts wait. At 10,000, redemptions are turned away." }
+
+      - alert: Overloaded
+        expr: rate(harbormint_requests_total{fate="turned_away"}[5m]) > 10
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} turns requests away." }
+
+      - alert: OrderingSlow
+        expr: histogram_quantile(0.99, rate(harbormint_stage_seconds_bucket{stage="order"}[5m])) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The slowest 1% of batches take over a second to be ordered." }
+
+      - alert: MembersWaiting
+        expr: histogram_quantile(0.99, rate(submit_seconds_bucket{job="gateway"}[5m])) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The slowest 1% of requests at {{ $labels.instance }} take over a second." }
+
+      # This one needs the node exporter, and the data folder's own mount point.
+      - alert: DiskFilling
+        expr: predict_linear(node_filesystem_avail_bytes{mountpoint="/var/lib/harbormint"}[6h], 7 * 86400) < 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "At this rate the disk is full in a week, and so are the other guardians'." }
