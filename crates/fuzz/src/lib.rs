@@ -56,9 +56,9 @@ impl Target {
         Self { check_every: count, ..self }
     }
 
-    /// Tries this many times fewer inputs, if decoding itself takes curve arithmetic.
+    /// Has a plain `cargo test` try this many times fewer inputs, if decoding is slow.
     pub fn fewer(self, times: u64) -> Self {
-        Self { inputs: self.inputs.div_ceil(times), ..self }
+        Self { inputs: setting("FUZZ_INPUTS", INPUTS_DEFAULT / times), ..self }
     }
 
     /// Allows for Borsh, which sets aside up to 1 MiB for a byte string before it finds it missing.
