@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use commonware_runtime::{Blob, IoBuf, ReadOptions, Storage, WriteOptions};
 use commonware_utils::sync::Mutex;
+use futures::future::try_join;
 use tokio::sync::{mpsc, watch};
 use tracing::{debug, warn};
 
@@ -38,6 +39,24 @@ impl<B: Blob> Reader<B> {
     /// The first offset that has not been pruned.
     pub fn start(&self) -> u64 {
         self.0.lock().keys().next().copied().unwrap_or_default()
+    }
+
+    /// Deletes the sections wholly `below` an offset. Oldest first, so that a crash leaves no hole.
+    async fn prune(
+        &self,
+        storage: &impl Storage,
+        mut below: watch::Receiver<u64>,
+    ) -> Result<(), Error> {
+        while below.changed().await.is_ok() {
+            let Some((keep, _)) = self.section(*below.borrow()) else { continue };
+            while self.start() < keep {
+                let start = self.start();
+                self.0.lock().remove(&start);
+                storage.remove(PARTITION, Some(&start.to_be_bytes())).await.map_err(Error::disk)?;
+                debug!(start, "pruned a section of the ordering log");
+            }
+        }
+        Ok(())
     }
 
     fn section(&self, offset: u64) -> Option<(u64, Arc<B>)> {
@@ -103,11 +122,24 @@ impl<B: Blob> Writer<B> {
         self.sections.clone()
     }
 
+    /// Deleting an epoch's sections takes long, so it goes on beside the writes that votes wait for.
     pub async fn run(
-        mut self,
+        self,
         storage: impl Storage<Blob = B>,
+        queued: mpsc::UnboundedReceiver<Write>,
+        synced: watch::Sender<u64>,
+    ) -> Result<(), Error> {
+        let (sections, (obsolete, below)) = (self.reader(), watch::channel(0));
+        let writes = self.write_all(&storage, queued, synced, obsolete);
+        try_join(writes, sections.prune(&storage, below)).await.map(drop)
+    }
+
+    async fn write_all(
+        mut self,
+        storage: &impl Storage<Blob = B>,
         mut queued: mpsc::UnboundedReceiver<Write>,
         synced: watch::Sender<u64>,
+        obsolete: watch::Sender<u64>,
     ) -> Result<(), Error> {
         while let Some(mut write) = queued.recv().await {
             while let Ok(more) = queued.try_recv() {
@@ -115,12 +147,14 @@ impl<B: Blob> Writer<B> {
                 write.prune_below = write.prune_below.max(more.prune_below);
             }
             if !write.chunks.is_empty() {
-                self.write(&storage, write.chunks).await?;
+                self.write(storage, write.chunks).await?;
                 synced.send_replace(self.end);
                 self.watermark.set(self.end).await?;
             }
-            self.pruned_below = self.pruned_below.max(write.prune_below);
-            self.prune(&storage, write.prune_below).await?;
+            if write.prune_below > 0 {
+                self.pruned_below = self.pruned_below.max(write.prune_below);
+                obsolete.send_replace(self.pruned_below);
+            }
         }
         Ok(())
     }
@@ -140,18 +174,6 @@ impl<B: Blob> Writer<B> {
         written.map_err(Error::disk)?;
         blob.sync().await.map_err(Error::disk)?;
         self.end += size as u64;
-        Ok(())
-    }
-
-    /// Oldest first, so that a crash leaves no hole.
-    async fn prune(&self, storage: &impl Storage, below: u64) -> Result<(), Error> {
-        let Some((keep, _)) = self.sections.section(below) else { return Ok(()) };
-        while self.sections.start() < keep {
-            let start = self.sections.start();
-            self.sections.0.lock().remove(&start);
-            storage.remove(PARTITION, Some(&start.to_be_bytes())).await.map_err(Error::disk)?;
-            debug!(start, "pruned a section of the ordering log");
-        }
         Ok(())
     }
 
