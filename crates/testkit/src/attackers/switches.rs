@@ -1,7 +1,7 @@
 //! Turns attacks on and off, and counts what they did.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
     time::SystemTime,
 };
@@ -21,6 +21,8 @@ pub type Deeds = BTreeMap<Attack, BTreeMap<String, u64>>;
 pub struct Switches {
     orders: Arc<Mutex<Orders>>,
     deeds: Arc<Mutex<Deeds>>,
+    /// Attacks that end with their next deed.
+    once: Arc<Mutex<BTreeSet<Attack>>>,
     pub(super) first_lie: Arc<OnceLock<SystemTime>>,
 }
 
@@ -28,6 +30,11 @@ impl Switches {
     /// Begins `attack`, or changes its share.
     pub fn turn_on(&self, attack: Attack, share: f64) {
         self.orders.lock().insert(attack, share);
+    }
+
+    /// Has `attack` end by itself with its next deed.
+    pub fn only_once(&self, attack: Attack) {
+        self.once.lock().insert(attack);
     }
 
     /// Ends `attack`.
@@ -56,5 +63,8 @@ impl Switches {
 
     pub(super) fn count(&self, attack: Attack, deed: &str) {
         *self.deeds.lock().entry(attack).or_default().entry(deed.into()).or_default() += 1;
+        if self.once.lock().remove(&attack) {
+            self.turn_off(attack);
+        }
     }
 }

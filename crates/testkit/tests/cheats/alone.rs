@@ -78,7 +78,7 @@ fn one_late_lie_is_proved_within_a_second() {
     simulate(4, async |world| {
         // Its shares are never among the first three.
         world.delay(CHEAT, Duration::from_millis(200));
-        world.cheat(CHEAT, BadShares, 0.05);
+        world.cheat_once(CHEAT, BadShares, 0.05);
         while world.deeds(CHEAT, BadShares).is_empty() {
             assert_eq!(world.client.convictions(), []);
             world.pay_promptly(1).await;

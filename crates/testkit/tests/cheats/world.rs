@@ -62,6 +62,12 @@ impl World {
         self.switches[usize::from(guardian)].turn_on(attack, share);
     }
 
+    /// Like [`Self::cheat`], until the first deed. Asked the same again, it tells the truth.
+    pub fn cheat_once(&mut self, guardian: u8, attack: Attack, share: f64) {
+        self.switches[usize::from(guardian)].only_once(attack);
+        self.cheat(guardian, attack, share);
+    }
+
     /// Has every member make `rounds` payments. Returns the longest wait for any answer.
     pub async fn pay(&mut self, rounds: usize) -> Duration {
         let waits = join_all(self.members.iter_mut().map(|member| member.pay(rounds))).await;
