@@ -10,7 +10,7 @@ use harbormint_protocol::{
 };
 use harbormint_transport::session::{self, Receiver, Sender};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tracing::debug;
+use tracing::{debug, warn};
 
 use crate::{
     Direction, Runtime, Tap,
@@ -66,10 +66,12 @@ impl Link {
         let namespace = self.federation.id().0;
         let unread = Arc::new(Semaphore::new(UNREAD_FRAMES_MAX));
         let mut delay = REDIAL_DELAY_MIN;
+        let mut is_version_reported = false;
         loop {
             let (dialer, bytes_max) = (context.child("dial"), FRAME_BYTES_MAX as u32);
             match session::dial(dialer, &namespace, &self.address, identity, bytes_max).await {
                 Ok((sender, receiver)) => {
+                    is_version_reported = false;
                     let steady_at = context.current() + REDIAL_DELAY_MAX;
                     let end = self.converse(&context, sender, receiver, &unread).await;
                     debug!(%guardian, %end, "session ended");
@@ -80,6 +82,12 @@ impl Link {
                 }
                 Err(error) => {
                     debug!(%guardian, %error, "cannot reach guardian");
+                    // Unlike most failures, this one lasts until somebody acts.
+                    if let harbormint_transport::Error::Version(mismatch) = error
+                        && !std::mem::replace(&mut is_version_reported, true)
+                    {
+                        warn!("refusing guardian {guardian}: {mismatch}");
+                    }
                     self.report(News::Unreachable);
                 }
             }

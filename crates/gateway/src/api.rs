@@ -14,6 +14,9 @@ pub const GUARDIAN_HEADER: &str = "harbormint-guardian";
 /// Present on an [`Attempt::Later`], with any value.
 pub const RETRY_HEADER: &str = "harbormint-retry";
 
+/// The version of the protocol that the caller speaks. Without it, that is version 1.
+pub const VERSION_HEADER: &str = "harbormint-version";
+
 /// What a call says in its headers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Hints {

@@ -10,13 +10,13 @@ use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
     decode, encode,
 };
-use harbormint_transport::tls;
+use harbormint_transport::{tls, version::VERSION};
 use reqwest::{Client, RequestBuilder, redirect};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::{
-    Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER,
+    Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
     limits::{CALL_TIMEOUT, CONNECT_TIMEOUT, POOL_TIMEOUT, RESPONSE_BYTES_MAX},
     line::{Failure, Line},
 };
@@ -72,6 +72,7 @@ impl Gateway {
     ) -> Result<Response, Error> {
         let mut headers = HeaderMap::new();
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
+        headers.insert(VERSION_HEADER, VERSION.into());
         if let Some(guardian) = first {
             headers.insert(GUARDIAN_HEADER, u16::from(guardian.0).into());
         }

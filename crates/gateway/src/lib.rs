@@ -15,7 +15,9 @@ mod routes;
 mod screen;
 mod server;
 
-pub use api::{Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER};
+pub use api::{
+    Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
+};
 pub use client::{Gateway, Response};
 pub use config::{Config, GuardianAddress};
 pub use rate::RateLimit;

@@ -25,11 +25,12 @@ use harbormint_protocol::{
     GuardianId, Rejection, decode, encode,
     limits::{FRAME_BYTES_MAX, REQUEST_BYTES_MAX},
 };
+use harbormint_transport::version::VERSION;
 use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER,
+    Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
     limits::{self, BODY_TIMEOUT},
     rate::Limiter,
     screen::{Screen, Visitor},
@@ -120,10 +121,12 @@ impl Desk {
         request: Request,
     ) -> Result<Vec<u8>, Error> {
         let (quorum, Hints { first, attempt }) = (&self.quorum, hints(request.headers()));
+        let version = check_version(request.headers());
         let bytes_max =
             if endpoint == Endpoint::Accuse { FRAME_BYTES_MAX } else { REQUEST_BYTES_MAX };
         // Also of a call that is turned away, so that its connection can carry the next.
         let body = read(request.into_body(), bytes_max).await?;
+        version?;
         self.charge(visitor, body.len())?;
         match endpoint {
             Endpoint::Submit => {
@@ -180,6 +183,18 @@ async fn read(body: Body, bytes_max: usize) -> Result<Vec<u8>, Error> {
 /// Takes the body, so that it is not kept while the call waits.
 fn parse<T: BorshDeserialize>(body: Vec<u8>) -> Result<T, Rejection> {
     decode(&body)
+}
+
+/// It is no rejection: the bytes may be sound, and another gateway may take them.
+fn check_version(headers: &HeaderMap) -> Result<(), Error> {
+    let given = headers.get(VERSION_HEADER).map(|value| value.to_str().ok()?.parse().ok());
+    match given.unwrap_or(Some(1)).ok_or(Rejection::Malformed)? {
+        VERSION => Ok(()),
+        theirs => Err(Error::Unknown(format!(
+            "this gateway speaks protocol version {VERSION}, and its caller version {theirs}: \
+             upgrade the older one"
+        ))),
+    }
 }
 
 fn hints(headers: &HeaderMap) -> Hints {

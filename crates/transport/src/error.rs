@@ -19,6 +19,9 @@ pub enum Error {
     /// The other side hung up, has another key, or belongs to another federation.
     #[error("the handshake failed (is this the right guardian and federation?): {0}")]
     Handshake(#[from] sake::Error),
+    /// The other side says that it speaks another version.
+    #[error(transparent)]
+    Version(#[from] crate::version::Mismatch),
     /// The other side took too long.
     #[error("the other side did not answer in time")]
     Timeout,

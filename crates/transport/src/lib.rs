@@ -18,6 +18,7 @@ pub mod runtime;
 pub mod session;
 mod suspects;
 pub mod tls;
+pub mod version;
 mod watchdog;
 
 pub use descriptors::descriptors_max;

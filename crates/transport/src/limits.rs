@@ -40,6 +40,9 @@ pub const HANDSHAKES_PER_SECOND_MAX: NonZeroU32 = NZU32!(32);
 /// More than one subnet can hold open, at its rate, until they time out.
 pub const HANDSHAKES_OPEN_MAX: NonZeroU32 = NZU32!(768);
 
+/// How often the log says that one peer, or any caller, speaks another version.
+pub const MISMATCH_REPORT_INTERVAL: Duration = Duration::from_secs(60);
+
 // Suspects.
 
 /// A bad piece of work takes this many sound ones to make up for.

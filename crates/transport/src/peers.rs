@@ -19,7 +19,7 @@ use rand_core::CryptoRng;
 use crate::handshake::handshake;
 use crate::keys::{self, PeerKey};
 use crate::watchdog::Watchdog;
-use crate::{Error, address, limits};
+use crate::{Error, address, limits, version};
 
 /// One guardian's view of the network.
 #[derive(Clone, Debug)]
@@ -61,7 +61,7 @@ where
     let handshakes = Quota::per_second(limits::HANDSHAKES_PER_SECOND_MAX);
     let settings = lookup::Config {
         handshake: Watchdog::new(context.child("watchdog"), handshake(&config.identity)),
-        namespace: [b"harbormint peers ", config.namespace.as_slice()].concat(),
+        namespace: version::bind(&[b"harbormint peers ", config.namespace.as_slice()].concat()),
         listen: config.listen,
         allow_private_ips: true,
         allow_dns: true,

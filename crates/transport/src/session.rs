@@ -9,12 +9,13 @@
 use bytes::Bytes;
 use commonware_p2p::Ingress;
 use commonware_runtime::{Clock, IoBufs, Network, Resolver, Sink, SinkOf, Stream, StreamOf};
-use commonware_stream::{Upgrader, cups};
+use commonware_stream::{Upgrader, cups, sake};
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use rand_core::CryptoRng;
 
 use crate::handshake::{Cipher, before, handshake};
 use crate::limits::{DIAL_TIMEOUT, HANDSHAKE_TIMEOUT};
+use crate::version::{self, Greeted, Verdict};
 use crate::{Error, address, keys};
 
 /// Opens a session with the guardian at `address` (`host:port`), who must hold the key `guardian`.
@@ -31,10 +32,12 @@ pub async fn dial<E: Clock + CryptoRng + Network + Resolver>(
     let guardian = keys::to_peer(&guardian)?;
     let anonymous = handshake(&SigningKey::random(&mut context));
     before(context.sleep(DIAL_TIMEOUT), async {
-        let (sink, stream) = connect(&context, &address).await?;
+        let (mut sink, stream) = connect(&context, &address).await?;
+        let (stream, verdict) = version::greet(&mut sink, stream).await;
         let (sender, receiver) = anonymous
             .dial(context, &scoped(namespace), max_message_bytes, guardian, stream, sink)
-            .await?;
+            .await
+            .map_err(|error| explain(error, &verdict))?;
         Ok::<_, Error>((Sender(sender), Receiver(receiver)))
     })
     .await
@@ -47,14 +50,24 @@ pub async fn accept<O: Sink, I: Stream>(
     context: impl Clock + CryptoRng,
     namespace: &[u8],
     identity: &SigningKey,
-    sink: O,
+    mut sink: O,
     stream: I,
     max_message_bytes: u32,
 ) -> Result<(Sender<O>, Receiver<I>), Error> {
     let deadline = context.sleep(HANDSHAKE_TIMEOUT);
     let (namespace, anyone) = (scoped(namespace), |_| async { true });
-    let answer =
-        handshake(identity).listen(context, &namespace, max_message_bytes, anyone, stream, sink);
+    let answer = async {
+        let (stream, verdict) = version::greet(&mut sink, stream).await;
+        let answer = handshake(identity).listen(
+            context,
+            &namespace,
+            max_message_bytes,
+            anyone,
+            stream,
+            sink,
+        );
+        answer.await.map_err(|error| explain(error, &verdict))
+    };
     let (_, sender, receiver) = before(deadline, answer).await?;
     Ok((Sender(sender), Receiver(receiver)))
 }
@@ -78,7 +91,7 @@ impl<O: Sink> Sender<O> {
 }
 
 /// The receiving half. After an error or a cancelled call, drop the session.
-pub struct Receiver<I>(cups::Receiver<Cipher, I>);
+pub struct Receiver<I>(cups::Receiver<Cipher, Greeted<I>>);
 
 impl<I: Stream> Receiver<I> {
     /// The next whole message. One over the limit is refused before any of it is read.
@@ -106,5 +119,9 @@ async fn connect<E: Network + Resolver>(
 
 /// Keeps a handshake with a client apart from one between peers.
 fn scoped(namespace: &[u8]) -> Vec<u8> {
-    [b"harbormint session ", namespace].concat()
+    version::bind(&[b"harbormint session ", namespace].concat())
+}
+
+fn explain(error: sake::Error, verdict: &Verdict) -> Error {
+    verdict.get().map_or(error.into(), |mismatch| Error::Version(*mismatch))
 }

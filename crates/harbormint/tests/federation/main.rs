@@ -22,3 +22,4 @@ mod relay;
 mod setup;
 mod shell;
 mod theft;
+mod versions;

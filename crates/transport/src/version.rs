@@ -1,0 +1,70 @@
+//! The first bytes on every connection say which version of the protocol their sender speaks.
+//!
+//! They come before the handshake, which a later version may change, and their form never will.
+//! Nobody waits for them before sending, so they cost no round trip. Anyone on the way can alter
+//! them, so they only explain a refusal: the version is in the handshake's namespace too.
+
+use std::sync::{Arc, OnceLock};
+
+use commonware_runtime::{Error as IoError, IoBufs, Sink, Stream};
+
+/// It goes up with any change that a program of the version before would misread.
+pub const VERSION: u32 = 1;
+
+/// The other side speaks this other version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it speaks protocol version {0}, and this program version {VERSION}: upgrade the older one"
+)]
+pub struct Mismatch(pub u32);
+
+/// A stream that fails unless it begins with our own greeting.
+pub(crate) struct Greeted<I> {
+    stream: I,
+    /// Until the greeting has been read.
+    verdict: Option<Verdict>,
+}
+
+/// Says afterwards whether a [`Greeted`] failed for its version.
+pub(crate) type Verdict = Arc<OnceLock<Mismatch>>;
+
+const MAGIC: [u8; 4] = *b"hmnt";
+
+/// Sends our greeting. The other side's is checked at the first read.
+pub(crate) async fn greet<I>(sink: &mut impl Sink, stream: I) -> (Greeted<I>, Verdict) {
+    // A sink that has failed fails again, and the handshake reports that.
+    let _ = sink.send(greeting()).await;
+    let verdict = Verdict::default();
+    (Greeted { stream, verdict: Some(verdict.clone()) }, verdict)
+}
+
+/// A handshake's namespace that no other version has.
+pub(crate) fn bind(namespace: &[u8]) -> Vec<u8> {
+    [namespace, &greeting()].concat()
+}
+
+fn greeting() -> Vec<u8> {
+    [MAGIC, VERSION.to_le_bytes()].concat()
+}
+
+impl<I: Stream> Stream for Greeted<I> {
+    async fn recv(&mut self, len: usize) -> Result<IoBufs, IoError> {
+        if let Some(verdict) = &self.verdict {
+            let ours = greeting();
+            let theirs = self.stream.recv(ours.len()).await?.coalesce();
+            if theirs.as_ref() != ours {
+                let version = theirs.as_ref().strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk);
+                if let Some(version) = version {
+                    verdict.get_or_init(|| Mismatch(u32::from_le_bytes(*version)));
+                }
+                return Err(IoError::Closed);
+            }
+            self.verdict = None;
+        }
+        self.stream.recv(len).await
+    }
+
+    fn peek(&self, max_len: usize) -> &[u8] {
+        if self.verdict.is_some() { &[] } else { self.stream.peek(max_len) }
+    }
+}
