@@ -98,9 +98,12 @@ test("the web wallet", async (suite) => {
     await bo.holds("527");
   });
 
-  await step("tokens pass to the command line and back", async () => {
-    await cy("receive", await ada.send("23"));
-    await bo.receive(tokenIn(await cy("send", "73")), "Done");
+  await step("locked notes pass to the command line and back", async () => {
+    const token = await ada.send("23", tokenIn(await cy("address")));
+    await cy("receive", "--offline", token);
+    await cy("check");
+    await ada.sees("The payee has claimed it.");
+    await bo.receive(tokenIn(await cy("lock", "73", "--to", await bo.address())), "Done");
     await bo.holds("600");
   });
 

@@ -28,6 +28,7 @@ import {
   PayeeText,
   TokenText,
 } from "../core/protocol/text.ts";
+import { Outputs, serialsOf } from "../core/wallet/outputs.ts";
 import { Secrets } from "../core/wallet/secrets.ts";
 import { exampleMint, repeated, vector } from "./example.ts";
 
@@ -151,14 +152,25 @@ test("text forms", () => {
   assert.throws(() => TokenText.parse(text.slice(0, -1)), { code: 152 });
 });
 
-test("a wallet's secrets", () => {
+test("a wallet's secrets", async () => {
   const secrets = new Secrets(`${"abandon ".repeat(11)}about`, repeated("01"));
   const { secret, factor } = expand(secrets.outputSeed(7, repeated("02"), 1));
+  const payee = secrets.address("04".repeat(16));
+  const outline = {
+    counter: 7,
+    inputsDigest: repeated("02"),
+    keyset: "05".repeat(8),
+    denominations: [0, 4],
+    payout: null,
+  };
+  const locked = new Outputs(secrets, outline, payee);
   const derived = {
+    "payee key": payee.key,
+    "locked, blinded": locked.summary().terms.outputs[1]?.blinded,
     "account seed": secrets.account(),
     "claim key": publicKey(secrets.claim(repeated("03"))),
     tag: publicKey(secrets.tag(7)),
-    serial: publicKey(secret),
+    serial: (await serialsOf(secrets, outline))[1],
     "blinded message": blind(publicKey(secret), factor),
   };
   const document = readFileSync("../docs/wallet.md", "utf8");

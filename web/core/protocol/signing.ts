@@ -3,6 +3,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { base64urlnopad } from "@scure/base";
 import { bytes, string, type Hex } from "./borsh.ts";
 
 export const Signature = bytes(64);
@@ -14,6 +15,16 @@ export function hash(name: string, ...parts: Uint8Array[]): Hex {
 
 export function publicKey(secret: Hex): Hex {
   return bytesToHex(ed25519.getPublicKey(hexToBytes(secret)));
+}
+
+/** The same as `publicKey` on each. The platform's Ed25519, where there is one, is four times faster. */
+export async function publicKeys(secrets: Hex[]): Promise<Hex[]> {
+  const native = async (secret: Hex) => {
+    const wrapped = hexToBytes(PKCS8_PREFIX + secret);
+    const key = await crypto.subtle.importKey("pkcs8", wrapped, "Ed25519", true, ["sign"]);
+    return bytesToHex(base64urlnopad.decode((await crypto.subtle.exportKey("jwk", key)).x!));
+  };
+  return Promise.all(secrets.map(native)).catch(() => secrets.map(publicKey));
 }
 
 export function sign(secret: Hex, digest: Hex): Hex {
@@ -28,3 +39,6 @@ export function isSigned(key: Hex, digest: Hex, signature: Hex): boolean {
 export function message(digest: Hex): Uint8Array {
   return concatBytes(utf8ToBytes("\x0aharbormint"), hexToBytes(digest));
 }
+
+/** What comes before an Ed25519 secret in RFC 8410. */
+const PKCS8_PREFIX = "302e020100300506032b657004220420";

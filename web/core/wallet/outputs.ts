@@ -5,7 +5,7 @@ import type { Federation } from "../protocol/federation.ts";
 import { lock, type Payee } from "../protocol/locks.ts";
 import { blind, expand, unblind, verifyNotes } from "../protocol/notes.ts";
 import type { Summary } from "../protocol/request.ts";
-import { publicKey } from "../protocol/signing.ts";
+import { publicKey, publicKeys } from "../protocol/signing.ts";
 import type { Payout } from "../protocol/statements.ts";
 import type { Held } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
@@ -25,7 +25,7 @@ export class Outputs {
   /** With a payee, each note's `secret` is its nonce, which spends nothing. */
   constructor(
     private readonly secrets: Secrets,
-    readonly outline: Outline,
+    private readonly outline: Outline,
     payee?: Payee,
   ) {
     const { counter, inputsDigest, keyset, denominations } = outline;
@@ -36,10 +36,6 @@ export class Outputs {
         : publicKey(secret);
       return { note: { keyset, denomination, serial, secret }, factor };
     });
-  }
-
-  get serials(): Hex[] {
-    return this.#outputs.map(({ note }) => note.serial);
   }
 
   summary(): Summary {
@@ -61,4 +57,16 @@ export class Outputs {
     verifyNotes(mint, notes);
     return notes;
   }
+}
+
+/** The serials of outputs that are not locked. A restore needs thousands, and little else of them. */
+export function serialsOf(
+  secrets: Secrets,
+  { counter, inputsDigest, denominations }: Outline,
+): Promise<Hex[]> {
+  return publicKeys(
+    denominations.map(
+      (_, index) => expand(secrets.outputSeed(counter, inputsDigest, index)).secret,
+    ),
+  );
 }

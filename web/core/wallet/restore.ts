@@ -6,8 +6,8 @@ import type { Hex } from "../protocol/borsh.ts";
 import type { Payee } from "../protocol/locks.ts";
 import { worth } from "../protocol/notes.ts";
 import { inputsDigest, requestId } from "../protocol/request.ts";
-import { publicKey } from "../protocol/signing.ts";
-import { Outputs, type Outline } from "./outputs.ts";
+import { publicKey, publicKeys } from "../protocol/signing.ts";
+import { Outputs, serialsOf, type Outline } from "./outputs.ts";
 import { admit, begin, markFiled, newSalt, type Held, type Purse } from "./purse.ts";
 import { depositOf, type Context } from "./steps.ts";
 import { existing, update } from "./store.ts";
@@ -22,21 +22,18 @@ export async function restore(context: Context, payees: Payee[]): Promise<void> 
   await update(store, (purse) => Object.assign(purse, { salt: newSalt(), isRestoring: true }));
 
   const filed = await findRecords(context);
-  const requests = filed.map((outline) => ({
-    id: outline.id,
-    outputs: new Outputs(secrets, outline),
-  }));
-  const spent = await gateways.spent(requests.flatMap(({ outputs }) => outputs.serials));
+  const serials = await Promise.all(filed.map((outline) => serialsOf(secrets, outline)));
+  const spent = await gateways.spent(serials.flat());
   const { seen } = existing(await store.read());
   const isMissing = (serial: Hex) => !spent.has(serial) && !seen.has(serial);
 
   const found: Held[] = [];
   const locked: { payee: Payee; notes: Held[] }[] = [];
-  for (const { id, outputs } of requests.filter(({ outputs }) => outputs.serials.some(isMissing))) {
-    const notes = await collect(context, id, outputs, isMissing);
+  for (const outline of filed.filter((_, i) => serials[i]!.some(isMissing))) {
+    const notes = await collect(context, outline.id, new Outputs(secrets, outline), isMissing);
     found.push(...(notes ?? []));
     for (const payee of notes ? [] : payees) {
-      const notes = await collect(context, id, new Outputs(secrets, outputs.outline, payee));
+      const notes = await collect(context, outline.id, new Outputs(secrets, outline, payee));
       if (notes && (await gateways.spent(notes.map(({ serial }) => serial))).size === 0)
         locked.push({ payee, notes });
     }
@@ -68,8 +65,8 @@ async function findRecords({ secrets, gateways }: Context) {
     first <= (filed.at(-1)?.counter ?? -1) + RESTORE_GAP_TAGS;
     first += RESTORE_PAGE_TAGS
   ) {
-    const tags = Array.from({ length: RESTORE_PAGE_TAGS }, (_, i) =>
-      publicKey(secrets.tag(first + i)),
+    const tags = await publicKeys(
+      Array.from({ length: RESTORE_PAGE_TAGS }, (_, i) => secrets.tag(first + i)),
     );
     for (const [i, record] of (await gateways.records(tags)).entries()) {
       if (record) filed.push({ counter: first + i, ...record, ...record.acceptance });

@@ -1,0 +1,65 @@
+# The web wallet
+
+It was written from `docs/` alone, without reading the Rust client or wallet. So it tests the documents.
+The vectors passed at the first run, and so did the first deposit, payment, lock and restore against
+real guardians. No byte in the documents was wrong.
+
+## Where the documents fell short
+
+| Place | What was missing | Now |
+|---|---|---|
+| `reserve.md` | It cited `hash(domain, value)` from `protocol.md`, which has only `H(name, value)` and adds the prefix itself. | It says how the two relate. |
+| `reserve.md` | No web page could call the reserve, so no browser could deposit. | It allows any origin, and says so. |
+| `protocol.md`, guardians | The way round a bad gateway is plain TCP, which a browser lacks. | Said: a browser needs one honest gateway. |
+| `protocol.md`, locked notes | Whether the prefix hashes the tweak before or after it is reduced. | Said: before. The vector agrees. |
+| `protocol.md`, text forms | No form for a token that is too long for one QR code. | Added. |
+| `wallet.md`, a refusal | A refusal takes f+1 guardians and "unspent" takes t, so the read after a refusal can show nothing spent. | Said: ask again. |
+| `wallet.md`, restoring | A restore can find the notes of the wallet's own pending request, which would then count them again. | Said: count a serial once. |
+
+The last two came from reasoning, and were not seen to happen.
+
+## Choices
+
+**One value in one transaction, and no lock.** A Web Lock around each operation would have made an offline
+payment wait for another tab's request that cannot finish. Instead each step is one IndexedDB transaction,
+and is recorded only if its operation has not changed. Two tabs may send the same request, which is
+harmless. The price is that the whole history is rewritten at each step.
+
+**Served apart from the gateway.** One origin would have spared the reserve its CORS header. But whoever
+serves the code can take the money, and a gateway must not be trusted with that.
+
+**Plain numbered QR parts.** A missed part costs one more loop, at 4 parts a second, and a token of 7 notes has
+3 parts. Fountain codes would help only with much larger tokens. They were not tried.
+
+**The built files are committed.** So cargo needs no Node. A test fails if they are out of date.
+
+## Speed
+
+On one core of a busy server, in Node 20: hashing to G1 took 4.3 ms, a multiplication 2.6 ms, a whole pairing
+25 ms, and a Miller loop with a prepared key 6 ms. So notes are verified together under random weights,
+with one Miller loop for each denomination.
+
+A restore is mostly Ed25519 public keys, one for every note that the wallet ever had. In Chromium one took
+0.40 ms with `@noble/curves` and 0.087 ms with WebCrypto, which the restore now uses where it can.
+
+| 1,000 requests, 17,000 serials, 7 guardians, in Chromium | three runs | load on 32 cores |
+|---|---|---|
+| `@noble/curves` only | 14.2, 11.4, 12.9 s | about 135 |
+| WebCrypto for the serials | 10.4, 9.5, 9.8 s | about 80 |
+
+The time runs from the button to a spendable balance, so it includes reissuing some 120 notes. The
+requests were made by the command-line wallet, and had 17 outputs on average, twice the retail shape.
+No phone was measured, and one will be slower.
+
+## What the screenshots showed
+
+- The 12 words were broken in the middle, like the codes in the same kind of field. Codes now have one line.
+- Payments that had long been claimed said "Tap to check". Checking by itself would tell the gateway who
+  paid offline, so there is now one button for it.
+- A spent token was listed as "Received", with "Failed" beside it.
+- The deposit form came before the empty account that it draws on.
+
+## Not tested
+
+A real camera: the test gives the scanner pictures of the other page. Any browser but Chromium. A power cut
+during a write to IndexedDB: the tests reload the page, and crash the library around each write of a deposit.
