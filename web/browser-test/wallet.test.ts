@@ -110,17 +110,22 @@ test("the web wallet", async (suite) => {
   await step("a page that dies before the answer comes loses nothing", async () => {
     await ada.go("Redeem");
     await ada.type("Amount", "300");
-    let isAccepted = false;
-    await ada.page.route(
-      "**/submit",
-      async (route) => void (isAccepted = (await route.fetch()).ok()),
-    );
+    // Requests reach the mint, but the page gets no answer for as long as it lives.
+    let isDead = false;
+    await ada.page.route("**/submit", async (route) => {
+      await (isDead ? route.continue() : route.fetch()).catch(() => {});
+    });
     await ada.press("Redeem");
-    await until(() => isAccepted);
-    await ada.page.unrouteAll({ behavior: "ignoreErrors" });
+    const status = `${mint.node("guardian-0").url}/status`;
+    await until(async () => (await (await fetch(status)).json()).redeemed === 300);
+    await ada.go();
+    await ada.sees("Waiting");
+    isDead = true;
     await ada.page.reload();
+    await ada.go("Redeem");
     await ada.sees("5,300");
     await ada.holds("4,000");
+    await ada.page.getByText("Waiting").waitFor({ state: "detached" });
     await ada.press("See which are claimed");
     await ada.page.getByText("See which are claimed").waitFor({ state: "detached" });
     await photograph(ada.page, "home");
