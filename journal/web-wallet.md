@@ -46,6 +46,7 @@ A restore is mostly Ed25519 public keys, one for every note that the wallet ever
 |---|---|---|
 | `@noble/curves` only | 14.2, 11.4, 12.9 s | about 135 |
 | WebCrypto for the serials | 10.4, 9.5, 9.8 s | about 80 |
+| the same | 9.2, 11.4, 9.7 s | about 14 |
 
 The time runs from the button to a spendable balance, so it includes reissuing some 120 notes. The
 requests were made by the command-line wallet, and had 17 outputs on average, twice the retail shape.
@@ -58,6 +59,13 @@ No phone was measured, and one will be slower.
   paid offline, so there is now one button for it.
 - A spent token was listed as "Received", with "Failed" beside it.
 - The deposit form came before the empty account that it draws on.
+
+## A test that was wrong
+
+The test of a page that dies in mid-request hung once, on two cores. It lifted its hold on the request
+before it reloaded, so the answer could arrive and the page move to another screen. A pause of 2 s there
+made it fail. The hung run's ledger, with the redemption made once, fits that. Now the page never gets an
+answer, and must show the redemption as waiting before it is reloaded.
 
 ## Not tested
 
