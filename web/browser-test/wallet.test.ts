@@ -120,7 +120,9 @@ test("the web wallet", async (suite) => {
     await until(async () => (await (await fetch(status)).json()).redeemed === 300);
     await ada.go();
     await ada.sees("Waiting");
-    isDead = true;
+    ada.page.once("framenavigated", () => {
+      isDead = true;
+    });
     await ada.page.reload();
     await ada.go("Redeem");
     await ada.sees("5,300");
