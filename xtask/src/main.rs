@@ -48,10 +48,7 @@ fn lint() -> Outcome {
 
 fn test() -> Outcome {
     let tests = "test --workspace --locked --no-fail-fast";
-    beside(web::prepare, || {
-        lint()?;
-        step("building", cargo(tests).arg("--no-run"))
-    })?;
+    beside(web::prepare, || beside(lint, || step("building", cargo(tests).arg("--no-run"))))?;
     beside(web::test_in_browser, || {
         step("tests", &mut cargo(tests))?;
         simulate(["--seeds", "0..200"].map(String::from))
@@ -59,10 +56,10 @@ fn test() -> Outcome {
 }
 
 /// Does both at once, and both to their end.
-fn beside(web: fn() -> Outcome, rust: impl FnOnce() -> Outcome) -> Outcome {
-    let web = thread::spawn(web);
-    let outcome = rust();
-    outcome.and(web.join().expect("no step panics"))
+fn beside(background: fn() -> Outcome, foreground: impl FnOnce() -> Outcome) -> Outcome {
+    let background = thread::spawn(background);
+    let outcome = foreground();
+    outcome.and(background.join().expect("no step panics"))
 }
 
 /// Built as the tests are: it keeps their assertions, and survives a guardian's panic.
