@@ -77,6 +77,9 @@ of seven real guardians, at 1,500 a second, took 823 and 652 µs with no liar, 7
 lying, and 726 with guardian 0. It named them in 0.02 to 0.10 s. Those guardians were short of cores, and
 all five runs missed their p99.
 
+Across machines, the gateways spent 401 µs a request in `peak_liar.toml` and 339 to 409 without a liar.
+At 25,000 a second it was 330 with one and 360 without.
+
 ## When to hand a request on
 
 A guardian gets 1.5 times the median of the guardians' recent latencies. But silence may also mean that

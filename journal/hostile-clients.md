@@ -73,52 +73,52 @@ it finds that the bytes are missing. No request, query or reply has a byte strin
 
 | decoder | inputs | decoded | checked |
 |---|--:|--:|--:|
-| address | 10,000,000 | 7,808,487 | 7,808,487 |
-| answer | 10,000,000 | 5,124,518 | 102,487 |
-| attested deposit | 10,000,000 | 5,191,599 | 103,828 |
-| batch entries | 10,000,000 | 4,576,547 | 228,823 |
-| ceremony frame † | 10,000,000 | 5,442,342 | 5,442,342 |
-| certificate | 10,000,000 | 5,081,387 | 50,811 |
-| charter | 10,000,000 | 882,565 | 882,565 |
-| checkpoint file | 10,000,000 | 5,483,494 | 109,667 |
-| checkpoint message † | 10,000,000 | 5,627,115 | 56,269 |
-| gateway error | 10,000,000 | 2,460,950 | 2,460,950 |
-| history event † | 10,000,000 | 4,995,626 | 4,995,626 |
-| invite † | 10,000,000 | 2,921,719 | 2,921,719 |
-| key file | 10,000,000 | 5,187,769 | 5,185 |
-| keyset | 10,000,000 | 1,371,177 | 1,371,177 |
-| log frame | 10,000,000 | 4,946,799 | 4,946,799 |
-| ordering, bulk † | 10,000,000 | 5,016,907 | 100,333 |
-| ordering, control † | 10,000,000 | 5,574,406 | 5,574,406 |
-| pasted text | 10,000,000 | 282,129 | 282,129 |
-| proof | 10,000,000 | 5,029,317 | 50,289 |
-| proof file † | 10,000,000 | 5,129,972 | 51,296 |
-| published proofs | 10,000,000 | 3,074,438 | 3,074,438 |
-| queries | 10,000,000 | 4,698,078 | 4,698,078 |
-| readings | 10,000,000 | 5,086,145 | 101,718 |
-| reply | 10,000,000 | 4,953,878 | 247,690 |
-| request | 10,000,000 | 4,190,292 | 83,802 |
-| reserve, balance | 10,000,000 | 956,252 | 95,621 |
-| reserve, deposited | 10,000,000 | 803,411 | 80,337 |
-| reserve, error | 10,000,000 | 2,074,675 | 207,464 |
-| reserve, page | 10,000,000 | 635,593 | 63,556 |
-| reserve, paid | 10,000,000 | 1,194,224 | 119,418 |
-| reserve, payouts | 10,000,000 | 2,876,745 | 287,670 |
-| reserve, transfer | 10,000,000 | 764,410 | 76,437 |
-| reserve, verdict | 10,000,000 | 1,242,576 | 124,254 |
-| segment page | 10,000,000 | 9,266,687 | 9,266,687 |
-| token | 10,000,000 | 5,032,288 | 10,061 |
-| transfer message † | 10,000,000 | 7,117,413 | 7,117,413 |
-| vote | 10,000,000 | 7,765,456 | 7,765,456 |
-| workload | 10,000,000 | 490,855 | 490,855 |
-| whole workload file | 200,000 | 33,113 | 33,113 |
-| whole federation file | 20,000 | 3,019 | 3,019 |
-| acknowledgement | 400 | 329 | 6 |
-| dealer's log | 400 | 145 | 2 |
-| dealing | 400 | 38 | 0 |
+| acknowledgement | 10,000,312 | 7,996,066 | 159,731 |
+| address | 10,000,312 | 7,806,676 | 7,806,676 |
+| answer | 10,000,312 | 5,103,897 | 101,883 |
+| attested deposit | 10,000,312 | 5,196,387 | 103,735 |
+| batch entries | 10,000,312 | 4,607,301 | 230,187 |
+| ceremony frame † | 10,000,312 | 5,444,482 | 5,444,482 |
+| certificate | 10,000,312 | 5,078,898 | 50,594 |
+| charter | 10,000,312 | 864,170 | 864,170 |
+| checkpoint file | 10,000,312 | 5,465,002 | 109,119 |
+| checkpoint message † | 10,000,312 | 5,619,416 | 56,003 |
+| dealer's log | 10,000,312 | 3,624,201 | 72,296 |
+| dealing | 10,000,312 | 1,236,160 | 24,528 |
+| gateway error | 10,000,312 | 2,459,524 | 2,459,524 |
+| history event † | 10,000,312 | 5,029,524 | 5,029,524 |
+| invite † | 10,000,312 | 2,923,494 | 2,923,494 |
+| key file | 10,000,312 | 5,188,759 | 5,095 |
+| keyset | 10,000,312 | 1,370,471 | 1,370,471 |
+| log frame | 10,000,312 | 4,946,561 | 4,946,561 |
+| ordering, bulk † | 10,000,312 | 5,018,157 | 100,163 |
+| ordering, control † | 10,000,312 | 5,564,877 | 5,564,877 |
+| pasted text | 10,000,312 | 273,821 | 273,821 |
+| proof | 10,000,312 | 5,066,309 | 50,475 |
+| proof file † | 10,000,312 | 5,133,221 | 51,127 |
+| published proofs | 10,000,312 | 3,157,677 | 3,157,677 |
+| queries | 10,000,312 | 4,760,843 | 4,760,843 |
+| readings | 10,000,312 | 5,089,573 | 101,594 |
+| reply | 10,000,312 | 4,960,824 | 247,865 |
+| request | 10,000,312 | 4,231,196 | 84,427 |
+| reserve, balance | 10,000,312 | 954,707 | 95,290 |
+| reserve, deposited | 10,000,312 | 803,385 | 80,164 |
+| reserve, error | 10,000,312 | 2,072,725 | 207,101 |
+| reserve, page | 10,000,312 | 633,657 | 63,198 |
+| reserve, paid | 10,000,312 | 1,195,491 | 119,368 |
+| reserve, payouts | 10,000,312 | 2,872,575 | 287,090 |
+| reserve, transfer | 10,000,312 | 763,765 | 76,201 |
+| reserve, verdict | 10,000,312 | 1,236,992 | 123,533 |
+| segment page | 10,000,312 | 9,265,579 | 9,265,579 |
+| token | 10,000,312 | 4,133,441 | 8,108 |
+| transfer message † | 10,000,312 | 7,112,351 | 7,112,351 |
+| vote | 10,000,312 | 7,766,802 | 7,766,802 |
+| whole federation file | 10,000,312 | 1,420,212 | 1,420,212 |
+| whole workload file | 10,000,312 | 1,653,262 | 1,653,262 |
+| workload | 10,000,312 | 397,530 | 397,530 |
 
-The rows with fewer inputs are slow to decode, and the ceremony's three have had only the tests' short
-run. All of this was before points travelled uncompressed, and only the short run was repeated since.
+That is commit `e3c5308`, on 49 machines: `cargo xtask fuzz --inputs 204082 --threads 8 --seed N`, for N
+from 104 to 152. The decoders of setup codes, audit reports and AlephBFT's messages have no target yet.
 
 Not fuzzed: commonware's handshake, resolver and journals, hyper's HTTP, SQLite's files and the
 guardian's TOML options, which are other people's decoders, and the benchmark's results. Nor are

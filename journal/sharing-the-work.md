@@ -61,4 +61,6 @@ guardian with nice threads would starve beside any other busy program.
   view showed it. We had blamed the scheduler, which is why three rows above try priorities. Now a leader
   proposes only what f+1 have vouched for, or what is valid and 100 ms old.
 - That the bumps in p99 every 20 s were the disk, at an epoch's end. No fsync took over 30 ms. The trace
-  showed the same waits for vouchers, only longer. A bump of about 80 ms remains, whose cause we have not isolated.
+  showed the same waits for vouchers, only longer. A bump of about 80 ms remains.
+- That this last bump was the log's writer deleting an epoch's 17 files between two writes. It now
+  deletes beside them, and the bump is still there. We have not isolated its cause.

@@ -115,8 +115,11 @@ Three of these needed an ordeal.
 
 ## What 10,000 seeds reached
 
-Since the fixes for hurried epochs, mixed seeds 0 to 1,999 have passed, and 100 to 300 seeds of each ordeal.
-Guardians now jump in 32% of mixed seeds, where it was 37%.
+At commit `e3c5308`, mixed seeds 0 to 9,999 all passed, and so did seeds 0 to 95 of each of the six ordeals.
+We added up what 9,875 of the mixed seeds reached. Each kind of fault struck in 1,561 to 2,395 of them,
+and the attackers did 43 kinds of deed, the rarest in 9. A guardian jumped to a checkpoint in 2,993,
+recovered from a lost disk in 3,647, and cut a torn log in 755. A leader was deposed in 6,826, a client
+proved a lie in 1,776, and a donor gave wrong bytes in 14.
 
 The sweeps below are older, and had the rarer floods and replays.
 The first sweep of seeds 0 to 9,999 failed once, at 8693. After that fix, all passed, in 17 minutes on 16 threads.
