@@ -45,9 +45,8 @@ the 60 runs. Times are in ms. p50, CPU and memory are medians, and the worst req
   away and backed off, and have not checked.
 
 **Simplex stays the default.** Its steady p99 is 340 ms against 510, and peak allows 500. It also
-runs in the simulator, which has found every stall that we know of. AlephBFT is clearly better when
-leaders fail or are hunted: its stalls are a quarter as long or less, and its p99 under a hunter is
-570 ms against 1,460.
+runs in the simulator. AlephBFT is clearly better when leaders fail or are hunted: its stalls are far
+shorter, and its p99 under a hunter is 570 ms against 1,460.
 
 **Not done.** We want no stall over 500 ms when any two guardians die. Simplex stalled for 433 to 473 ms
 in the clean runs with two killed, which leaves no slack, and for up to 1,163 ms with two paused.
