@@ -19,6 +19,9 @@ fn a_guardian_far_behind_fetches_only_the_gap_and_is_a_full_guardian_again() {
     play(7, SHORT_EPOCHS, |stage| {
         stage.pass_epochs(6, 1);
         stage.kill(&[6]);
+        // Peers keep the blocks that it lacks until it has been silent for 2 s. While they do, it
+        // is not far behind, and rightly fetches no checkpoint.
+        thread::sleep(Duration::from_secs(3));
         stage.under_load(|stage| {
             stage.pass_epochs(0, 5);
             stage.start(&[6]);
