@@ -118,7 +118,7 @@ it finds that the bytes are missing. No request, query or reply has a byte strin
 | workload | 10,000,312 | 397,530 | 397,530 |
 
 That is commit `e3c5308`, on 49 machines: `cargo xtask fuzz --inputs 204082 --threads 8 --seed N`, for N
-from 104 to 152. The decoders of setup codes, audit reports and AlephBFT's messages have no target yet.
+from 104 to 152. The decoders of setup codes and audit reports have no target yet.
 
 Not fuzzed: commonware's handshake, resolver and journals, hyper's HTTP, SQLite's files and the
 guardian's TOML options, which are other people's decoders, and the benchmark's results. Nor are

@@ -57,5 +57,5 @@ pub use folder::initialize_folder;
 pub use misconduct::Misconduct;
 pub use process::{Config, dashboard, initialize, initialize_from, secrets, serve};
 pub use report::{Report, Totals};
-pub use run::{Channels, Engine, Runtime, Setup, connect, run, run_on};
+pub use run::{Channels, Runtime, Setup, connect, run, run_on};
 pub use status::{Monitor, Phase, Status};

@@ -21,7 +21,6 @@ use harbormint_transport::{
     peers,
 };
 use rand_core::CryptoRng;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex as AsyncMutex, RwLock, Semaphore, mpsc, watch};
 
 use crate::{
@@ -80,25 +79,12 @@ pub struct Setup<R> {
     pub cores: NonZeroUsize,
     /// How many clients may be connected at once.
     pub sessions_max: usize,
-    /// What orders the batches.
-    pub engine: Engine,
     /// Ordering's timeouts.
     pub timing: Timing,
     /// The most that it sends to guardians that are catching up.
     pub donate_bytes_per_s: NonZeroU64,
     /// Where it shows how it is doing.
     pub monitor: Monitor,
-}
-
-/// A consensus engine. All guardians of a federation must run the same one, from its first day.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Engine {
-    /// Simplex, with a stable leader.
-    #[default]
-    Simplex,
-    /// AlephBFT, with no leader. It is here to be compared.
-    Aleph,
 }
 
 /// A guardian's channels to its peers.
@@ -195,11 +181,8 @@ pub async fn run_on<E: Runtime>(
     };
     let (queue, unvalidated) = validate::Queue::new(federation.n(), setup.cores.get());
     let validator = Validator { guardian: guardian.clone(), queue: Arc::new(queue) };
-    let (child, lanes) = (context.child("ordering"), channels.ordering);
-    let (ordering, events) = match setup.engine {
-        Engine::Simplex => ordering::start(child, config, validator, lanes).await?,
-        Engine::Aleph => ordering::start_aleph(child, config, validator, lanes).await?,
-    };
+    let (ordering, events) =
+        ordering::start(context.child("ordering"), config, validator, channels.ordering).await?;
     let metrics = Arc::downgrade(&guardian.metrics);
     guardian.monitor.attach(Instruments { metrics, heard: ordering.heard() });
 

@@ -10,7 +10,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use harbormint_guardian::Engine;
 use harbormint_testkit::{
     bench::{Hosts, Machine, Part, Report, Results, Run, Seed, Setup, Workload, highest_rate},
     local::Ports,
@@ -28,10 +27,6 @@ pub struct Command {
     /// Replace the rate of every phase.
     #[arg(long, value_name = "REQUESTS_PER_S")]
     rate: Option<f64>,
-
-    /// Replace the file's consensus engine, which by default is Simplex.
-    #[arg(long)]
-    engine: Option<Engine>,
 
     /// Repeat the keys, notes and arrivals of an earlier run [default: new ones].
     #[arg(long)]
@@ -133,7 +128,6 @@ impl Command {
         if let Some(rate) = self.rate {
             workload = workload.at_rate(rate)?;
         }
-        workload.engine = self.engine.unwrap_or(workload.engine);
         if !self.machines.parts.is_empty() {
             return self.play_parts(workload);
         }

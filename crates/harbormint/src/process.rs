@@ -11,7 +11,7 @@ use tracing_subscriber::EnvFilter;
 ///
 /// The consensus engine warns of each bad message, with which a peer could fill the disk.
 const LOG_DEFAULT: &str =
-    "warn,harbormint=info,commonware_consensus=error,commonware_resolver=error,AlephBFT=error";
+    "warn,harbormint=info,commonware_consensus=error,commonware_resolver=error";
 
 /// Sets up logging, and the two ways in which a process ends without being asked to.
 pub fn prepare(tethered: bool) {

@@ -7,10 +7,9 @@
 //! Guardians are numbered from 0 by their place in the roster, which is sorted by identity key.
 //!
 //! [`initialize`] marks a new data folder, and [`start`] returns a [`Handle`] and the [`Events`].
-//! Behind them, `replica` keeps the lanes, the blocks and the `log`, and would serve any engine.
-//! `simplex` is the engine, and decides when this guardian may vote. `aleph` is its rival.
+//! Behind them, `replica` keeps the lanes, the blocks and the `log`, and knows nothing of votes.
+//! `simplex` is the engine, and decides when this guardian may vote.
 
-mod aleph;
 mod anchor;
 mod batch;
 mod config;
@@ -30,7 +29,6 @@ pub mod wire;
 
 use std::time::{Duration, SystemTime};
 
-pub use aleph::start_aleph;
 pub use anchor::{Anchor, Cut, Digest, LaneName, Tip};
 pub use batch::{Header, SignedBatch, SignedHeader};
 pub use config::{Channels, Config, Runtime, Timing, channel_quotas};

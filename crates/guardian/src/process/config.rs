@@ -22,7 +22,7 @@ use super::{
     dashboard::Door,
     secrets::{self, Passphrase},
 };
-use crate::{Engine, Error, Monitor, Setup, limits::SESSIONS_MAX};
+use crate::{Error, Monitor, Setup, limits::SESSIONS_MAX};
 
 /// A guardian's folders and addresses.
 #[derive(Clone, Debug, Default, Deserialize, clap::Args)]
@@ -75,10 +75,6 @@ pub struct Config {
     /// The most to send each second to guardians that are catching up [default: 40000000].
     #[arg(long, env = "HARBORMINT_DONATE_BYTES_PER_S", value_name = "BYTES")]
     pub donate_bytes_per_s: Option<NonZeroU64>,
-
-    /// The consensus engine, which must be the same at every guardian [default: simplex].
-    #[arg(long, env = "HARBORMINT_ENGINE")]
-    pub engine: Option<Engine>,
 }
 
 impl Config {
@@ -110,7 +106,6 @@ impl Config {
             cores: self.threads.unwrap_or_else(all_cores),
             // The rest is for the status pages, the peers and the disk.
             sessions_max: SESSIONS_MAX.min(descriptors_max() / 4 * 3),
-            engine: self.engine.unwrap_or_default(),
             timing: Timing::default(),
             donate_bytes_per_s: self.donate_bytes_per_s.unwrap_or(DONATE_BYTES_PER_S),
             monitor: Monitor::new(&federation),

@@ -194,7 +194,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     }
 
     /// Makes sure that a batch is in the log, and stays until the block at `height` is decided.
-    pub(super) fn log_batch(&mut self, author: u8, tip: &Tip, height: u64) -> Location {
+    fn log_batch(&mut self, author: u8, tip: &Tip, height: u64) -> Location {
         let held = self.lanes[usize::from(author)].get_mut(tip).expect("it is on a path");
         let logged = held.logged.get_or_insert_with(|| {
             let record = Record::Batch(held.batch.signed);

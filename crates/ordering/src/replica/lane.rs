@@ -141,12 +141,6 @@ impl<C> Lane<C> {
         });
     }
 
-    /// Keeps all that is in the log there, until the block at `height` is decided.
-    pub fn keep_logged(&mut self, height: u64) {
-        let logged = self.batches.values_mut().filter_map(|held| held.logged.as_mut());
-        logged.for_each(|logged| logged.height = height);
-    }
-
     /// The first byte of the log that this lane needs.
     pub fn first_offset(&self) -> Option<u64> {
         self.batches.values().filter_map(|held| Some(held.logged?.location.offset)).min()

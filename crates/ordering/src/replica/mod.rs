@@ -13,7 +13,6 @@ mod open;
 mod own_lane;
 mod peers;
 mod serve;
-mod stow;
 
 use std::{
     mem::{Discriminant, discriminant},
@@ -43,7 +42,6 @@ pub(crate) use {
     needs::Awaited,
     open::{Task, recall},
     peers::Peers,
-    stow::Link,
 };
 
 pub(crate) struct Replica<V: Validator, S> {

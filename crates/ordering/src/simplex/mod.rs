@@ -45,7 +45,6 @@ use fuse::Fuse;
 use questions::Questions;
 use standing::Standing;
 pub use standing::initialize;
-pub(crate) use standing::{is_marked_new, unmark};
 use timeouts::Timeouts;
 pub(crate) use votes::double_voter;
 pub use votes::{Vote, vote_domain};

@@ -52,18 +52,6 @@ pub async fn initialize(context: impl Runtime) -> Result<(), Error> {
     Ok(())
 }
 
-/// Whether [`initialize`] has marked the folder. For the other engine, which then calls [`unmark`].
-pub(crate) async fn is_marked_new(context: impl Runtime) -> Result<bool, Error> {
-    match open_store(context).await {
-        Err(Error::Damaged(_)) => Ok(false),
-        store => Ok(store?.get(&KEY) == Some(&encode(&Mark::Intact { floor: None }))),
-    }
-}
-
-pub(crate) async fn unmark(context: &impl Runtime) -> Result<(), Error> {
-    context.remove(PARTITION, None).await.map_err(Error::disk)
-}
-
 pub(super) struct Standing<E: Runtime> {
     scheme: Scheme,
     store: Option<Store<E>>,

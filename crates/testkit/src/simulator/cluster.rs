@@ -111,7 +111,6 @@ impl Cluster {
             listen_clients: me.client_address.parse().expect("it is numeric"),
             peers: roster.iter().map(|peer| peer.peer_address.clone()).collect(),
             cores: NonZeroUsize::new(2).expect("it is not zero"),
-            engine: Default::default(),
             timing: scenario.timing,
             sessions_max: 1024,
             donate_bytes_per_s: NonZeroU64::new(1 << 20).expect("it is not zero"),

@@ -232,7 +232,6 @@ impl World {
             listen_clients: me.client_address.parse().unwrap(),
             peers: roster.iter().map(|peer| peer.peer_address.clone()).collect(),
             cores: NonZeroUsize::new(2).unwrap(),
-            engine: Default::default(),
             timing: Timing::default(),
             sessions_max: 1024,
             donate_bytes_per_s: NonZeroU64::new(1 << 20).unwrap(),

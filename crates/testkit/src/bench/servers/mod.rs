@@ -8,7 +8,6 @@ mod processes;
 use std::{collections::BTreeSet, thread, time::Instant};
 
 use anyhow::{Context, Result, ensure};
-use harbormint_guardian::Engine;
 use harbormint_protocol::{Amount, GuardianId};
 use harbormint_reserve::{Accounts, HttpReserve};
 use tokio::{net::TcpListener, runtime::Runtime};
@@ -78,10 +77,6 @@ impl<'a> Servers<'a> {
         };
         let has = |kind| setup.workload.faults.iter().any(|fault| fault.kind == kind);
         for guardian in parts.iter().filter_map(Part::guardian) {
-            if setup.workload.engine == Engine::Aleph {
-                let command_line = servers.processes.local.command_line(Node::Guardian(guardian));
-                command_line.extend(["--engine".into(), "aleph".into()]);
-            }
             if network != Network::default() || has(FaultKind::Partition) || has(FaultKind::Slow) {
                 servers.proxy_peers(guardian)?;
             }

@@ -8,7 +8,6 @@ mod mix;
 use std::{fs, ops::Range, path::Path, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
-use harbormint_guardian::Engine;
 use harbormint_protocol::{
     GuardianId,
     limits::{GUARDIANS_MAX, GUARDIANS_MIN, INPUTS_MAX, OUTPUTS_MAX},
@@ -27,8 +26,6 @@ use super::limits::{RATE_MAX, RUN_SECONDS_MAX};
 pub struct Workload {
     pub name: String,
     pub guardians: usize,
-    #[serde(default)]
-    pub engine: Engine,
     #[serde(default = "default_members")]
     pub members: u64,
     #[serde(default)]
