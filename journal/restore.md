@@ -20,7 +20,7 @@ device. So locking may take two requests.
 find it in the reserve's journal, but that grows with everyone's transfers. An index serves it now.
 
 **Show no more tags than needed.** Each read ends 100 past the last record, though 256 would fit. That
-is 11 reads for 1,000 requests, and it keeps the future requests that guardians can recognize to 100.
+is 11 rounds for 1,000 requests. Guardians can then recognize 100 future requests of a device still in use.
 
 ## Time
 
@@ -48,14 +48,26 @@ showed otherwise. Two devices at the same counter, given the same token, made th
 The mint took the second for a retry, and both were told that they had the money. None is destroyed,
 but a shop with two such tills would give goods twice.
 
+The requests must differ, and a restore must still rebuild their outputs from a record. We weighed
+these on paper, and built the last.
+
 | option | |
 |---|---|
 | Skip counters at random. | A payer can move a till's counter with spent tokens, until the two meet. |
-| Ask first whether the token is spent. | One more round trip, and a race remains. `recover` does this. |
-| Give each device its own tags or blinding factors. | Sound, but a restore must then search for the devices too. |
+| Ask first whether the token is spent. | One more round trip for every payment, and a race remains. |
+| Shuffle the inputs or the outputs. | The payer chooses the token, and one note has one order. |
+| Hand in a note of the till's own as well. | An empty till has none. |
+| Reissue twice, first with random blinding. | Certain, but twice the requests, and a device lost between them loses the money. |
+| A blinding factor for each device, which a restore guesses against the record's id. | Every request that locked notes matches no guess, so it costs the whole search. |
+| **A series of counters for each device,** found by its first tag. | 1,023 more tags in a restore, which is four reads, and 100 for each series in use. |
 
-`receive` does none of these yet, and the documents say to give each till its own words. Locked tokens
-are safe, since only one device accepts them.
+The device that made the words has series 0, and a restore avoids the series that it sees. So chance
+comes in only between devices that were restored and have made no request yet: one in 1,023 for a pair.
+It is drawn once, so a payer cannot try again. Even then the token must be the first request of both,
+since any other meets a used tag, and its device moves on. A copy of the files is not covered until it
+is restored. A test in each wallet had both tills paid before this change.
+
+It helps privacy too. A restored device no longer goes on to the 100 tags that it has just shown.
 
 ## Do the tests notice?
 

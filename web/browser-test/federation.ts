@@ -46,6 +46,25 @@ export class LocalFederation {
     return (await promisify(execFile)(PROGRAM, all, { cwd: this.folder })).stdout;
   }
 
+  /** Makes a member's command-line wallet from 12 words. */
+  async restore(member: string, words: string): Promise<void> {
+    const running = promisify(execFile)(
+      PROGRAM,
+      [
+        "wallet",
+        "--folder",
+        member,
+        "--timeout",
+        String(PATIENCE_MS / 1000),
+        "restore",
+        this.invite,
+      ],
+      { cwd: this.folder },
+    );
+    running.child.stdin!.end(words);
+    await running;
+  }
+
   /** Starts a process that ends when this one does. */
   spawn(...command: string[]) {
     const child = spawn(PROGRAM, [...command, "--tethered"], {

@@ -113,6 +113,27 @@ describe("the library", () => {
     assert.equal(balance.spendable + operations.at(-1)!.fee, together);
   });
 
+  test("one token pays only one of the tills that share words", async () => {
+    const [payer, first] = [await member(500n), await member()];
+    const words = await first.words();
+    const second = await Wallet.join(new MemoryStore(), mint.invite, { ...patiently, words });
+    await second.resume();
+    for (const [winner, loser] of [
+      [first, second],
+      [second, first],
+    ] as const) {
+      const { token } = await payer.send(18n);
+      assert.equal((await winner.receive(token!)).status, "done");
+      assert.equal((await loser.receive(token!)).problem?.code, 201);
+    }
+
+    // Each wallet must find what the other wrote, on whichever device.
+    await mint.restore("heir", words);
+    assert.match(await mint.wallet("heir", "balance"), /\b26\b/);
+    await first.restore();
+    assert.equal((await first.overview()).operations.at(-1)?.amount, 26n);
+  });
+
   test("a restore claims a deposit that was cut short, and finds a lost locked token", async () => {
     const store = new MemoryStore();
     const [ada, shop] = [await member(102n, store), await member()];

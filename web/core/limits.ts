@@ -11,6 +11,8 @@ export const PATH_DIGESTS_MAX = 12;
 export const AMOUNT_MAX = 2n ** 45n;
 export const COUNTER_LEAD_MAX = 64;
 export const RESTORE_GAP_TAGS = 100;
+export const SERIES_COUNT = 1024;
+export const SERIES_LENGTH = 2 ** 32;
 
 // This wallet's own.
 export const STOCK_PER_DENOMINATION = 3;
@@ -23,4 +25,3 @@ export const READS_AT_ONCE_MAX = 4;
 /** Half of what a request may spend, so that its outputs fit whatever the inputs are worth. */
 export const INPUT_NOTES_MAX = 128;
 export const CHANGE_ROUNDS_MAX = 64;
-export const RESTORE_PAGE_TAGS = 128;

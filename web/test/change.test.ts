@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { worth } from "../core/protocol/notes.ts";
 import { atLeast, fewest, firstTooLarge, outputsFor, upTo } from "../core/wallet/change.ts";
-import { markFiled, takeCounter, type Purse } from "../core/wallet/purse.ts";
+import { markFiled, takeCounter } from "../core/wallet/counters.ts";
+import type { Purse } from "../core/wallet/purse.ts";
 
 const notes = (denominations: number[]) => denominations.map((denomination) => ({ denomination }));
 

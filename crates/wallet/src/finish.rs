@@ -15,10 +15,10 @@ use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
 use crate::{
     Error, Kind, Network, Operation, Party, Status, Wallet,
     change::{restock, surplus},
-    limits::COUNTER_GAP_MAX,
+    counters::Counters,
     locked,
     operation::InFlight,
-    store::{Counters, State},
+    store::State,
 };
 
 impl Wallet {
@@ -72,9 +72,7 @@ impl Wallet {
         mut wanted: Vec<Denomination>,
         payout: Option<Payout>,
     ) -> Result<(), Error> {
-        let Counters { next, recorded } = self.store.counters()?;
-        let counter = next.min(recorded + COUNTER_GAP_MAX);
-        self.store.mark_used(counter)?;
+        let counter = self.store.count(Counters::take)?;
 
         // Any other order could show which outputs are the payment and which the change.
         wanted.sort_unstable();
@@ -189,13 +187,13 @@ impl Wallet {
             self.store.move_note(note.serial, State::Spent, operation.number)?;
         }
         operation.receipts.push(issued.receipt);
-        Ok(self.store.mark_recorded(counter)?)
+        Ok(self.store.count(|counters| counters.mark_recorded(counter))?)
     }
 
-    /// Asks for the same again, under another tag than the one that a copy of this wallet took.
+    /// Asks for the same again, under another tag than the one that another device took.
     fn redraft(&self, operation: &mut Operation, sent: InFlight) -> Result<(), Error> {
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
-        self.store.mark_recorded(counter)?;
+        self.store.count(|counters| counters.give_way(counter))?;
         let wanted = terms.outputs.iter().map(|output| output.denomination).collect();
         self.draft(operation, inputs, wanted, terms.payout)
     }

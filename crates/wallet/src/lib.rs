@@ -10,6 +10,7 @@
 mod begin;
 mod change;
 mod check;
+mod counters;
 mod error;
 mod finish;
 mod join;

@@ -12,6 +12,9 @@ pub const STOCK_NOTES: usize = 3;
 /// Tags in a row that must have no record before a restore stops looking.
 pub const ABSENT_TAGS_MIN: u64 = 100;
 
+/// Series of counters. A restore asks for the first tag of each, and a device draws one of them.
+pub const SERIES_COUNT: u64 = 1024;
+
 /// Questions that are under way together, when there are many to ask.
 pub const QUESTIONS_AT_ONCE_MAX: usize = 32;
 

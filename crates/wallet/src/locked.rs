@@ -81,12 +81,6 @@ impl Wallet {
         token: &LockedToken,
     ) -> Result<Operation, Error> {
         self.check_payee(&token.payee)?;
-        // Another device on these words may have made the very request that this one would. The
-        // mint would take that for a retry, and say yes to both.
-        let spent = self.check_locked(network, token).await?;
-        if spent == token.amount()? {
-            return Err(Error::Spent { lost: spent, kept: Amount::ZERO });
-        }
         let operation = self.take_locked(token, Kind::Receive)?;
         self.succeed(network, operation).await
     }

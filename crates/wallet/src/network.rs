@@ -107,14 +107,12 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         issued.await
     }
 
-    /// The record under each tag. They must fit one read.
+    /// The record under each tag.
     pub(crate) async fn find(&self, tags: &[Tag]) -> Result<Vec<Option<Record>>, Error> {
-        let records = self.mint.ask(self.timeout, |mint| async move {
-            let nonce = Nonce(rand::random());
-            let readings = mint.find(nonce, tags.to_vec()).await?;
-            readings.records(&self.federation, nonce, tags).ok_or_else(forged)
-        });
-        records.await
+        let parts: Vec<_> = (tags.chunks(READ_ITEMS_MAX))
+            .map(|part| self.mint.ask(self.timeout, move |mint| self.look_up(mint, part)))
+            .collect();
+        Ok(at_once(parts).await?.concat())
     }
 
     /// Whether each note is spent.
@@ -137,6 +135,12 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             spent.ok_or_else(|| Miss::new("some guardians are behind"))
         });
         spent.await
+    }
+
+    async fn look_up(&self, mint: &M, tags: &[Tag]) -> Result<Vec<Option<Record>>, Miss> {
+        let nonce = Nonce(rand::random());
+        let readings = mint.find(nonce, tags.to_vec()).await?;
+        readings.records(&self.federation, nonce, tags).ok_or_else(forged)
     }
 
     async fn read(&self, mint: &M, serials: &[Serial]) -> Result<Vec<bool>, Miss> {

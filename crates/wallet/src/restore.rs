@@ -3,7 +3,12 @@
 //! The search only reads, and writes down what it has found in one transaction. From there on the
 //! notes are reissued as a token's are, since a payee or another device may have them too.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+    ops::Range,
+    path::Path,
+};
 
 use harbormint_client::Mint;
 use harbormint_protocol::{
@@ -13,8 +18,13 @@ use harbormint_protocol::{
 use harbormint_reserve::{Accounts, Reserve, Transfer};
 
 use crate::{
-    Error, Keys, Kind, Network, Operation, Seed, Status, Wallet, finish::foreign,
-    limits::ABSENT_TAGS_MIN, locked, network::at_once, store::State,
+    Error, Keys, Kind, Network, Operation, Seed, Status, Wallet,
+    counters::{Counters, first_of, series_of},
+    finish::foreign,
+    limits::{ABSENT_TAGS_MIN, SERIES_COUNT},
+    locked,
+    network::at_once,
+    store::State,
 };
 
 impl Wallet {
@@ -25,7 +35,7 @@ impl Wallet {
         gateways: &[String],
         seed: &Seed,
     ) -> Result<Self, Error> {
-        let wallet = Self::join(folder, federation, gateways, seed)?;
+        let wallet = Self::join_at(folder, federation, gateways, seed, Counters::draw(&[].into()))?;
         let is_same = wallet.seed().words() == seed.words();
         is_same.then_some(wallet).ok_or_else(|| Error::OtherWords(folder.into()))
     }
@@ -81,10 +91,9 @@ impl Wallet {
         let found = at_once(wanted.map(|past| collecting.collect(network, past, &unknown))).await?;
 
         self.commit(operation, |operation| {
-            if let Some(last) = past.last() {
-                self.store.mark_used(last.counter)?;
-                self.store.mark_recorded(last.counter)?;
-            }
+            // Even a wallet that is in use moves on: these files may be a copy.
+            let taken = past.iter().map(|past| series_of(past.counter)).collect();
+            self.store.count(|counters| *counters = Counters::draw(&taken))?;
             let asked: BTreeSet<_> = past.iter().flat_map(|past| &past.serials).collect();
             let mut gone = self.store.notes(State::Held)?;
             gone.retain(|note| asked.contains(&note.serial) && !unspent.contains(&note.serial));
@@ -100,25 +109,29 @@ impl Wallet {
         })
     }
 
-    /// Every request that the ledger has accepted from these words, by ascending counter.
+    /// Every request that the ledger has accepted from these words.
     async fn look_up(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Past>, Error> {
         // No tag is shown before it must be: the guardians will know it when it is used.
-        let (mut past, mut counters) = (Vec::new(), 0..ABSENT_TAGS_MIN);
-        while !counters.is_empty() {
-            let tags: Vec<_> = counters.clone().map(|c| Tag::of(&self.keys.tag(c))).collect();
-            let (records, mut end) = (network.find(&tags).await?, counters.end);
-            for ((counter, tag), record) in counters.clone().zip(tags).zip(records) {
+        let others = (1..SERIES_COUNT).map(first_of).map(|first| first..first + 1);
+        let mut ranges: Vec<_> = iter::once(0..ABSENT_TAGS_MIN).chain(others).collect();
+        let mut past = Vec::new();
+        while !ranges.is_empty() {
+            let counters: Vec<_> = ranges.iter().cloned().flatten().collect();
+            let tags: Vec<_> = counters.iter().map(|c| Tag::of(&self.keys.tag(*c))).collect();
+            let (records, mut ends) = (network.find(&tags).await?, BTreeMap::new());
+            for ((counter, tag), record) in counters.into_iter().zip(tags).zip(records) {
                 let Some(record) = record else { continue };
                 let denominations = record.denominations.iter().copied();
                 let secrets = self.keys.outputs(counter, record.inputs_digest, denominations);
                 let serials = secrets.iter().map(OutputSecret::serial).collect();
                 past.push(Past { counter, tag, record, serials });
-                end = counter + 1 + ABSENT_TAGS_MIN;
+                ends.insert(series_of(counter), counter + 1 + ABSENT_TAGS_MIN);
             }
-            counters = counters.end..end;
+            let further = |range: &Range<_>| Some(range.end..*ends.get(&series_of(range.start))?);
+            ranges = ranges.iter().filter_map(further).collect();
         }
         Ok(past)
     }

@@ -17,7 +17,7 @@ use rusqlite::{
 };
 use zeroize::Zeroizing;
 
-use crate::{Error, Kind, Operation, Seed, Status};
+use crate::{Error, Kind, Operation, Seed, Status, counters::Counters};
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
@@ -54,14 +54,6 @@ impl State {
     pub fn incoming(kind: Kind) -> Self {
         if kind == Kind::Accept { Self::Locked } else { Self::Received }
     }
-}
-
-/// Both are counters of recovery tags.
-pub(crate) struct Counters {
-    /// One more than the last that was used.
-    pub next: u64,
-    /// One more than the highest that is known to be in the ledger.
-    pub recorded: u64,
 }
 
 const FILE: &str = "wallet.sqlite";
@@ -170,17 +162,15 @@ impl Store {
         self.write("UPDATE wallet SET federation = ?, gateways = ?", (file, encode(gateways)))
     }
 
-    pub fn counters(&self) -> Result<Counters> {
+    /// Reads the counters, and writes what `change` leaves of them.
+    pub fn count<T>(&self, change: impl FnOnce(&mut Counters) -> T) -> Result<T> {
         let parse = |row: &Row| Ok(Counters { next: row.get(0)?, recorded: row.get(1)? });
-        self.connection.query_row("SELECT next_counter, recorded_counter FROM wallet", (), parse)
-    }
-
-    pub fn mark_used(&self, counter: u64) -> Result<()> {
-        self.write("UPDATE wallet SET next_counter = max(next_counter, ? + 1)", [counter])
-    }
-
-    pub fn mark_recorded(&self, counter: u64) -> Result<()> {
-        self.write("UPDATE wallet SET recorded_counter = max(recorded_counter, ? + 1)", [counter])
+        let query = "SELECT next_counter, recorded_counter FROM wallet";
+        let mut counters = self.connection.query_row(query, (), parse)?;
+        let result = change(&mut counters);
+        let query = "UPDATE wallet SET next_counter = ?, recorded_counter = ?";
+        self.write(query, (counters.next, counters.recorded))?;
+        Ok(result)
     }
 
     pub fn add_operation(&self, kind: Kind, amount: Amount) -> Result<Operation> {

@@ -11,6 +11,7 @@ use harbormint_protocol::{
 use crate::{
     Error, Keys, Kind, Operation, Seed, Status,
     change::{Selection, has_gap, reach, select},
+    counters::Counters,
     limits::AMOUNT_MAX,
     store::{Membership, State, Store},
 };
@@ -40,7 +41,7 @@ pub struct Balance {
 }
 
 impl Wallet {
-    /// Makes a wallet from `seed` in `folder`.
+    /// Makes a wallet in `folder`, from a `seed` that is new. Old words go to [`Self::recall`].
     ///
     /// If this mint's wallet is there already, it keeps its own seed and takes the new addresses.
     pub fn join(
@@ -49,6 +50,17 @@ impl Wallet {
         gateways: &[String],
         seed: &Seed,
     ) -> Result<Self, Error> {
+        Self::join_at(folder, federation, gateways, seed, Counters::default())
+    }
+
+    /// [`Self::join`], where a new wallet begins with these counters.
+    pub(crate) fn join_at(
+        folder: &Path,
+        federation: &Federation,
+        gateways: &[String],
+        seed: &Seed,
+        start: Counters,
+    ) -> Result<Self, Error> {
         let store = Store::open(folder)?;
         store.transact(|| {
             // The id leaves out later keysets, and an invite must not bring in keys of its own.
@@ -56,7 +68,10 @@ impl Wallet {
                 old.id() == federation.id() && old.keyset_specs() == federation.keyset_specs()
             };
             match store.membership()? {
-                None => store.found(seed)?,
+                None => {
+                    store.found(seed)?;
+                    store.count(|counters| *counters = start)?;
+                }
                 Some(old) if is_same(&old.federation) => {}
                 Some(_) => return Err(Error::OtherWallet(folder.into())),
             }

@@ -1,23 +1,20 @@
 // All that a wallet keeps. It is plain data, and changes only as a whole.
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import { COUNTER_LEAD_MAX } from "../limits.ts";
 import type { Transfer } from "../net/reserve.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { FederationFile } from "../protocol/federation.ts";
 import type { Payee } from "../protocol/locks.ts";
 import { worth, type Note } from "../protocol/notes.ts";
 import type { AttestedDeposit, Payout, Receipt } from "../protocol/statements.ts";
+import { drawSeries, startOf, type Counters } from "./counters.ts";
 
-export interface Purse {
+export interface Purse extends Counters {
   words: string;
   file: FederationFile;
   gateways: string[];
   /** Of this device's address for locked notes. */
   salt: Hex;
-  nextCounter: number;
-  /** The highest counter whose tag is known to be in the ledger, or -1. */
-  filedCounter: number;
   /** A restore has begun, and has not yet written down what it found. */
   isRestoring: boolean;
   /** What can be spent. Every other note belongs to an operation. */
@@ -95,7 +92,7 @@ export function newPurse(
   gateways: string[],
   isRestoring: boolean,
 ): Purse {
-  const counters = { nextCounter: 0, filedCounter: -1 };
+  const counters = isRestoring ? drawSeries(new Set()) : startOf(0);
   return {
     words,
     file,
@@ -133,18 +130,6 @@ export function withdraw(purse: Purse, notes: Held[]): Held[] {
 /** Returns the notes that are new to the wallet, and remembers them. */
 export function admit(purse: Purse, notes: Held[]): Held[] {
   return notes.filter(({ serial }) => !purse.seen.has(serial) && purse.seen.add(serial));
-}
-
-/** It stays near the last one filed, since a restore looks only so far past that. */
-export function takeCounter(purse: Purse): number {
-  const counter = Math.min(purse.nextCounter, purse.filedCounter + COUNTER_LEAD_MAX);
-  purse.nextCounter = counter + 1;
-  return counter;
-}
-
-export function markFiled(purse: Purse, counter: number): void {
-  purse.filedCounter = Math.max(purse.filedCounter, counter);
-  purse.nextCounter = Math.max(purse.nextCounter, counter + 1);
 }
 
 export function balanceOf(purse: Purse): Balance {

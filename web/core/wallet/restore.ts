@@ -1,14 +1,15 @@
 // Finding a wallet's money from its 12 words. The steps are those of "Restoring" in `docs/wallet.md`.
 
-import { RESTORE_GAP_TAGS, RESTORE_PAGE_TAGS } from "../limits.ts";
+import { RESTORE_GAP_TAGS, SERIES_COUNT, SERIES_LENGTH } from "../limits.ts";
 import type { Transfer } from "../net/reserve.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Payee } from "../protocol/locks.ts";
 import { worth } from "../protocol/notes.ts";
 import { inputsDigest, requestId } from "../protocol/request.ts";
 import { publicKey, publicKeys } from "../protocol/signing.ts";
+import { drawSeries, seriesOf } from "./counters.ts";
 import { Outputs, serialsOf, type Outline } from "./outputs.ts";
-import { admit, begin, markFiled, newSalt, type Held, type Purse } from "./purse.ts";
+import { admit, begin, newSalt, type Held, type Purse } from "./purse.ts";
 import { depositOf, type Context } from "./steps.ts";
 import { existing, update } from "./store.ts";
 import { handOver } from "./tokens.ts";
@@ -41,7 +42,8 @@ export async function restore(context: Context, payees: Payee[]): Promise<void> 
   const deposits = await unclaimedDeposits(context, filed);
 
   await update(store, (purse) => {
-    markFiled(purse, filed.at(-1)?.counter ?? -1);
+    // Even a wallet that is in use moves on: this purse may be a copy.
+    Object.assign(purse, drawSeries(new Set(filed.map(({ counter }) => seriesOf(counter)))));
     purse.notes = purse.notes.filter(({ serial }) => !spent.has(serial));
     const notes = admit(purse, found);
     if (notes.length > 0) begin(purse, { kind: "restore", amount: worth(notes), notes });
@@ -60,17 +62,25 @@ export async function restore(context: Context, payees: Payee[]): Promise<void> 
 
 async function findRecords({ secrets, gateways }: Context) {
   const filed: (Outline & { id: Hex })[] = [];
-  for (
-    let first = 0;
-    first <= (filed.at(-1)?.counter ?? -1) + RESTORE_GAP_TAGS;
-    first += RESTORE_PAGE_TAGS
-  ) {
-    const tags = await publicKeys(
-      Array.from({ length: RESTORE_PAGE_TAGS }, (_, i) => secrets.tag(first + i)),
-    );
-    for (const [i, record] of (await gateways.records(tags)).entries()) {
-      if (record) filed.push({ counter: first + i, ...record, ...record.acceptance });
+  const span = (from: number, to: number) => Array.from({ length: to - from }, (_, i) => from + i);
+  // No tag is shown before it must be: the guardians will know it when it is used.
+  let counters = [
+    ...span(0, RESTORE_GAP_TAGS),
+    ...span(1, SERIES_COUNT).map((it) => it * SERIES_LENGTH),
+  ];
+  while (counters.length > 0) {
+    const records = await gateways.records(await publicKeys(counters.map((it) => secrets.tag(it))));
+    const [asked, hits] = [new Map<number, number>(), new Map<number, number>()];
+    for (const [i, counter] of counters.entries()) {
+      asked.set(seriesOf(counter), counter);
+      const record = records[i];
+      if (!record) continue;
+      hits.set(seriesOf(counter), counter);
+      filed.push({ counter, ...record, ...record.acceptance });
     }
+    counters = [...hits].flatMap(([series, last]) =>
+      span(asked.get(series)! + 1, last + 1 + RESTORE_GAP_TAGS),
+    );
   }
   return filed;
 }

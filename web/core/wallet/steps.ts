@@ -16,16 +16,9 @@ import { inputsDigest, requestId, type Inputs } from "../protocol/request.ts";
 import { sign } from "../protocol/signing.ts";
 import type { AttestedDeposit, Deposit } from "../protocol/statements.ts";
 import { fewest, outputsFor } from "./change.ts";
+import { giveWay, markFiled, takeCounter } from "./counters.ts";
 import { Outputs } from "./outputs.ts";
-import {
-  admit,
-  markFiled,
-  takeCounter,
-  type Draft,
-  type Held,
-  type Operation,
-  type Purse,
-} from "./purse.ts";
+import { admit, type Draft, type Held, type Operation, type Purse } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
 import { update, type Store } from "./store.ts";
 import { handOver } from "./tokens.ts";
@@ -150,7 +143,7 @@ function accepted(
 
 function tagUsed(draft: Draft): Consequence {
   return (purse, operation) => {
-    markFiled(purse, draft.counter);
+    giveWay(purse, draft.counter);
     operation.draft = { ...draft, counter: takeCounter(purse) };
   };
 }

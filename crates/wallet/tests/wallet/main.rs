@@ -31,12 +31,14 @@ struct Member {
 
 impl Member {
     fn new(world: &World) -> Self {
-        Self::with_seed(world, &Seed::random(&mut rand::rng()))
+        let (folder, seed) = (tempfile::tempdir().unwrap(), Seed::random(&mut rand::rng()));
+        let wallet = Wallet::join(folder.path(), &world.dealt.federation, &[], &seed).unwrap();
+        Self { wallet, folder }
     }
 
     fn with_seed(world: &World, seed: &Seed) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let wallet = Wallet::join(folder.path(), &world.dealt.federation, &[], seed).unwrap();
+        let wallet = Wallet::recall(folder.path(), &world.dealt.federation, &[], seed).unwrap();
         Self { wallet, folder }
     }
 

@@ -143,7 +143,7 @@ async fn a_restore_that_dies_at_any_moment_loses_no_money() {
         }
         again.prove(&world, 29).await;
         if !died {
-            assert_eq!(moment, 20);
+            assert_eq!(moment, 28);
             break;
         }
     }
@@ -181,6 +181,42 @@ async fn two_devices_that_take_the_money_from_each_other_lose_none() {
     assert_eq!(phone.holds(), spendable(125));
     laptop.restore(&network, None).await.unwrap();
     laptop.prove(&world, 125).await;
+}
+
+/// The tills are alike in all that a payer can see or change: both are empty, and equally old.
+#[tokio::test(start_paused = true)]
+async fn one_token_pays_only_one_of_the_tills_that_share_words() {
+    let world = World::new(1);
+    let (network, mut first) = (world.honest(), Member::new(&world));
+    let mut second = restored(&world, first.seed(), None).await;
+    let [one, other] = [(); 2].map(|()| token(&world, &[0]));
+    first.receive(&network, &one).await.unwrap();
+    assert_eq!(second.receive(&network, &one).await.unwrap_err().code(), 201);
+    second.receive(&network, &other).await.unwrap();
+    assert_eq!(first.receive(&network, &other).await.unwrap_err().code(), 201);
+
+    // A restore makes a copy of the files into a device of its own.
+    let (mut third, payment) = (second.copy(), token(&world, &[3]));
+    third.restore(&network, None).await.unwrap();
+    third.receive(&network, &payment).await.unwrap();
+    for till in [&mut first, &mut second] {
+        assert_eq!(till.receive(&network, &payment).await.unwrap_err().code(), 201);
+    }
+    restored(&world, first.seed(), None).await.prove(&world, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_whose_first_requests_were_refused_is_found_and_so_is_a_copy_of_it() {
+    let world = World::new(1);
+    let (network, words) = (world.honest(), Seed::random(&mut rand::rng()));
+    let mut phone = restored(&world, &words, None).await;
+    let spent = token(&world, &[0]);
+    world.state().spent.insert(spent.notes[0].note.serial.ledger_key());
+    phone.receive(&network, &spent).await.unwrap_err();
+    let mut copy = phone.copy();
+    phone.receive(&network, &token(&world, &[1])).await.unwrap();
+    copy.receive(&network, &token(&world, &[2])).await.unwrap();
+    restored(&world, &words, None).await.prove(&world, 6).await;
 }
 
 #[tokio::test(start_paused = true)]
