@@ -36,6 +36,12 @@ fn a_disk_that_is_slower_than_the_epochs_still_serves() {
 }
 
 #[test]
+fn checkpoints_are_certified_without_the_cheat_though_one_guardian_lags() {
+    // In seed 6, the slowest disk falls further and further behind.
+    endure(Ordeal::Unsigned, 5..8, "attack: BadCheckpoints false_heading");
+}
+
+#[test]
 fn two_twins_and_a_partition_cannot_fork_the_ledger() {
     endure(Ordeal::SplitBrain, 0..2, "fault: SplitBrain");
 }

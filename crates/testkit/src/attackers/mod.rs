@@ -7,6 +7,7 @@
 //! [`run`] starts a cheat on any runtime, and its [`Switches`] turn each [`Attack`] on and off.
 //! [`serve`] does the same for a process, which takes its [`Orders`] from a file.
 
+mod bad_checkpoints;
 mod bad_segments;
 mod bad_shares;
 mod censor;
@@ -23,6 +24,7 @@ mod rig;
 mod stale_reads;
 mod steal;
 mod switches;
+mod withhold_checkpoints;
 mod withhold_shares;
 
 use std::fmt;
@@ -76,11 +78,15 @@ pub enum Attack {
     Replay,
     /// Accuses honest guardians, and speaks in their names.
     Frame,
+    /// Signs no true checkpoint, and shows the endorsements that only it can make too late.
+    BadCheckpoints,
+    /// Gives nobody a checkpoint's bytes.
+    WithholdCheckpoints,
 }
 
 impl Attack {
     /// Every attack.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 17] = [
         Self::BadShares,
         Self::CancellingShares,
         Self::ColludingShares,
@@ -96,12 +102,15 @@ impl Attack {
         Self::Flood,
         Self::Replay,
         Self::Frame,
+        Self::BadCheckpoints,
+        Self::WithholdCheckpoints,
     ];
 
-    /// Whether it signs something false. The others must never lead to a conviction.
+    /// Whether there is a proof for what it signs. The others must never lead to a conviction.
     pub fn is_provable(self) -> bool {
         use Attack::*;
-        !matches!(self, WithholdShares | Censor | Dawdle | BadSegments | Replay | Frame)
+        let as_donor = matches!(self, BadSegments | BadCheckpoints | WithholdCheckpoints);
+        !as_donor && !matches!(self, WithholdShares | Censor | Dawdle | Replay | Frame)
     }
 
     fn attacker(self) -> Box<dyn Attacker> {
@@ -123,6 +132,8 @@ impl Attack {
             Self::Flood => Box::new(flood::Flood::default()),
             Self::Replay => Box::new(replay::Replay::default()),
             Self::Frame => Box::new(frame::Frame::default()),
+            Self::BadCheckpoints => Box::new(bad_checkpoints::BadCheckpoints::default()),
+            Self::WithholdCheckpoints => Box::new(withhold_checkpoints::WithholdCheckpoints),
         }
     }
 }

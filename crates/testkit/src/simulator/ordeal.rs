@@ -20,6 +20,8 @@ pub enum Ordeal {
     FleetingTail,
     /// Epochs end faster than its disk syncs, and its shares are needed.
     SlowDisk,
+    /// As in one of those three, and no checkpoint is certified without its signature.
+    Unsigned,
     /// Two of seven guardians run twice, one of each on either side of a partition.
     SplitBrain,
     /// Guardians restart with many blocks to read back from a slow disk, and clients are near.
@@ -48,6 +50,13 @@ impl Ordeal {
                 scenario.epochs.segment_entries_min = 8;
                 scenario.sync_times_max[3] = ms(128 << (seed % 3));
                 scenario.faults = vec![Fault::CrashOne, Fault::Freeze];
+                scenario
+            }
+            Self::Unsigned => {
+                let like = [Self::SlowDisk, Self::BadDonor, Self::FleetingTail][seed as usize % 3];
+                let mut scenario = like.draw(seed / 3);
+                let orders = scenario.cheats.values_mut();
+                orders.for_each(|orders| _ = orders.insert(Attack::BadCheckpoints, 1.0));
                 scenario
             }
             Self::SplitBrain => Scenario { n: 7, faults: vec![Fault::SplitBrain], ..plain(seed) },

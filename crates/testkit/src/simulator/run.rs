@@ -71,6 +71,12 @@ impl Run {
             self.begin(errand);
         }
         self.finish_errands().await?;
+        // Until then nothing is pruned, so cheats that could prevent it could fill the disks.
+        let epoch = self.latest_epoch();
+        self.wait("the present epoch to be certified without the cheats", |run| {
+            run.statuses().all(|status| status.is_some_and(|it| it.certified_epoch >= epoch))
+        })
+        .await?;
         self.cluster.end_attacks();
         let epoch = self.end_an_epoch(scenario).await?;
         self.wait("every honest guardian to be live, level and without debts", |run| {
@@ -152,16 +158,19 @@ impl Run {
     /// Makes blocks until one more epoch must have ended, and returns its number. Without this,
     /// guardians whose epochs had stopped ending would seem to have certified them all.
     async fn end_an_epoch(&mut self, scenario: &Scenario) -> Result<u64, String> {
-        let latest = |run: &Self| run.statuses().flatten().map(|status| status.epoch).max();
-        let next = latest(self).unwrap_or_default() + 1;
+        let next = self.latest_epoch() + 1;
         for _ in 0..scenario.epochs.blocks_max {
-            if latest(self) >= Some(next) {
+            if self.latest_epoch() >= next {
                 break;
             }
             self.begin(Errand::Deposit);
             self.finish_errands().await?;
         }
         Ok(next)
+    }
+
+    fn latest_epoch(&self) -> u64 {
+        self.statuses().flatten().map(|status| status.epoch).max().unwrap_or_default()
     }
 
     /// That of each honest guardian, unless it is off.

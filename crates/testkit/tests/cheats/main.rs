@@ -6,6 +6,7 @@
 #![allow(clippy::unwrap_used, reason = "these are tests")]
 
 mod alone;
+mod checkpoints;
 mod floods;
 mod leaders;
 mod member;

@@ -194,7 +194,7 @@ impl World {
         self.runtime.sleep(duration).await;
     }
 
-    async fn wait_until_live(&self) {
+    pub async fn wait_until_live(&self) {
         let deadline = self.runtime.current() + Duration::from_secs(30);
         while let Some(late) =
             self.honest().into_iter().find(|it| self.status(*it).phase != Phase::Live)
