@@ -23,6 +23,7 @@ use crate::{
     guardian::Guardian,
     limits::{
         FOLLOW_INTERVAL, JUMP_EPOCHS_MIN, JUMP_PATIENCE, JUMP_POSITIONS_MIN, LIVE_LAG_BLOCKS_MAX,
+        OFFER_PATIENCE,
     },
     metrics::show,
 };
@@ -43,6 +44,10 @@ struct Follower<E: Runtime, S: Sender> {
     chase: Option<(u64, SystemTime)>,
     /// How long they get. It doubles while jumps leave us behind again, as on a slow disk.
     chase_patience: Duration,
+    /// Until when the blocks get their turn, because no peer sent the newest checkpoint.
+    blocks_until: Option<SystemTime>,
+    /// How long peers get for that.
+    offer_patience: Duration,
     /// The height that would have made us live a while ago, and how far behind it we were then.
     goal: Option<(u64, u64)>,
 }
@@ -73,6 +78,8 @@ pub(crate) async fn run<E: Runtime, S: Sender>(
         stuck_since: None,
         chase: None,
         chase_patience: JUMP_PATIENCE,
+        blocks_until: None,
+        offer_patience: OFFER_PATIENCE,
         goal: None,
     };
     let mut tick = pin!(guardian.context.sleep(FOLLOW_INTERVAL));
@@ -145,7 +152,12 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
     async fn take_stock(&mut self) -> Result<(), Error> {
         if self.is_far_behind() {
             self.enter(Phase::CatchingUp { done_bytes: 0, total_bytes: 0, seconds_left: None });
-            self.place = Place::after(&self.catch_up.run(None).await?);
+            if let Some(checkpoint) = self.catch_up.run(None, self.offer_patience).await? {
+                self.place = Place::after(&checkpoint);
+            } else {
+                self.blocks_until = Some(self.guardian.context.current() + self.offer_patience);
+                self.offer_patience *= 2;
+            }
             (self.stuck_since, self.goal) = (None, None);
             self.show();
         }
@@ -158,11 +170,15 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
     fn is_far_behind(&mut self) -> bool {
         let newest = self.catch_up.desk.newest().map(|newest| newest.heading);
         let Some(newest) = newest.filter(|newest| newest.height > self.place.height) else {
-            self.chase_patience = JUMP_PATIENCE;
+            (self.chase_patience, self.offer_patience) = (JUMP_PATIENCE, OFFER_PATIENCE);
             return false;
         };
         let position = self.guardian.monitor.read(|status| status.mark.position);
         let now = self.guardian.context.current();
+        let needs_jump = self.ordering.borrow().needs_jump;
+        if !needs_jump && self.blocks_until.is_some_and(|until| now < until) {
+            return false;
+        }
         self.chase.take_if(|(height, _)| *height <= self.place.height);
         // Epochs may be so short that a jump itself takes several, so they alone are no reason.
         if newest.epoch >= self.place.epoch + JUMP_EPOCHS_MIN {
@@ -172,7 +188,7 @@ impl<E: Runtime, S: Sender> Follower<E, S> {
             self.chase_patience *= 2;
             return true;
         }
-        self.ordering.borrow().needs_jump
+        needs_jump
             || newest.position.0.saturating_sub(position.0) >= JUMP_POSITIONS_MIN
             || now >= *self.stuck_since.get_or_insert(now) + JUMP_PATIENCE
     }

@@ -153,8 +153,14 @@ pub const UNPAID_MAX: usize = 10_000;
 pub const NEWS_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a guardian asks itself whether it is behind.
 pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
-/// Recent checkpoints of which votes are remembered.
-pub const CHECKPOINTS_REMEMBERED_MAX: usize = 4;
+/// Checkpoints that may wait to be written before the next block has to wait.
+pub const SNAPSHOTS_QUEUED_MAX: usize = 4;
+/// A guardian signs a checkpoint for this many epochs, if it is not certified sooner.
+pub const SIGNING_EPOCHS: u64 = 4;
+/// That doubles for each factor of two in the epoch's number, up to this many times.
+pub const SIGNING_DOUBLINGS_MAX: u32 = 14;
+/// So it signs no more than this many at once.
+pub const SIGNED_CHECKPOINTS_MAX: usize = 32;
 /// Endorsements that are remembered, for a guardian that reaches their epochs late.
 pub const ENDORSEMENTS_REMEMBERED_MAX: usize = 256;
 /// Certified checkpoints kept on disk, with their files and the blocks after them.
@@ -175,6 +181,8 @@ pub const JUMP_POSITIONS_MIN: u64 = 50_000;
 pub const JUMP_PATIENCE: Duration = Duration::from_secs(2);
 /// or it is this many epochs ahead and not reached in that time. Repeated requests change nothing.
 pub const JUMP_EPOCHS_MIN: u64 = 4;
+/// How long peers get to send a checkpoint, before the blocks get as long. It doubles each time.
+pub const OFFER_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a fetch goes on once a newer checkpoint is known. It doubles each time that it runs out.
 pub const SUPERSEDED_PATIENCE: Duration = Duration::from_secs(1);
 /// A guardian goes live when it is at most this many blocks behind its peers.

@@ -19,7 +19,7 @@ use super::{Certified, Checkpoint, notary::Desk, shelf::Shelf};
 use crate::{
     Error, Phase, Runtime,
     guardian::Guardian,
-    limits::{NEWS_INTERVAL, SUPERSEDED_PATIENCE},
+    limits::{NEWS_INTERVAL, OFFER_PATIENCE, SUPERSEDED_PATIENCE},
 };
 
 pub(crate) struct CatchUp<E: Runtime, S: Sender> {
@@ -37,15 +37,29 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
             shelf.show(&self.guardian);
             shelf.kept.back().cloned()
         };
-        match newest {
-            None => Ok(Checkpoint::genesis(&self.guardian.federation)),
-            Some(own) if self.install(&own.checkpoint).await? => Ok(own.checkpoint),
-            Some(own) => self.run(Some(own)).await,
+        let Some(own) = newest else { return Ok(Checkpoint::genesis(&self.guardian.federation)) };
+        if self.install(&own.checkpoint).await? {
+            return Ok(own.checkpoint);
+        }
+        let mut offer_patience = OFFER_PATIENCE;
+        loop {
+            match self.run(Some(own.clone()), offer_patience).await? {
+                Some(checkpoint) => return Ok(checkpoint),
+                None => offer_patience *= 2,
+            }
         }
     }
 
     /// Moves to `target`, or else to the newest certified checkpoint.
-    pub async fn run(&self, mut target: Option<Certified>) -> Result<Checkpoint, Error> {
+    ///
+    /// Returns `None`, with the state as it was, if no peer sends that within `offer_patience`. A
+    /// cheat can keep an endorsement back until they have dropped its checkpoint, and no later one
+    /// may be certified without us.
+    pub async fn run(
+        &self,
+        mut target: Option<Certified>,
+        offer_patience: Duration,
+    ) -> Result<Option<Checkpoint>, Error> {
         let mut shelf = self.shelf.lock().await;
         let mut patience = SUPERSEDED_PATIENCE;
         let certified = loop {
@@ -57,9 +71,12 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
             let fetch = async {
                 let certified = match target.take() {
                     Some(target) => target,
-                    None => self.desk.download(endorsement).await?,
+                    None => select! {
+                        certified = self.desk.download(endorsement) => certified?,
+                        () = self.guardian.context.sleep(offer_patience) => return Ok(None),
+                    },
                 };
-                self.fetch(&certified.checkpoint).await.map(|()| certified)
+                self.fetch(&certified.checkpoint).await.map(|()| Some(certified))
             };
             let certified = select! {
                 certified = fetch => certified?,
@@ -68,6 +85,10 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
                     patience *= 2;
                     continue;
                 },
+            };
+            let Some(certified) = certified else {
+                tracing::warn!(epoch, "no peer sends the newest checkpoint");
+                return Ok(None);
             };
             if self.install(&certified.checkpoint).await? {
                 break certified;
@@ -78,7 +99,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         shelf.keep(&self.guardian, certified).await?;
         shelf.ordering.jump(checkpoint.anchor.clone());
         tracing::info!(epoch = checkpoint.epoch, position = %checkpoint.books.mark().position, "caught up to a checkpoint");
-        Ok(checkpoint)
+        Ok(Some(checkpoint))
     }
 
     /// Returns false, and changes nothing, if a file is missing or damaged.

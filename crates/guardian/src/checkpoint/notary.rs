@@ -28,7 +28,10 @@ use super::{
 use crate::{
     Error, Runtime,
     guardian::Guardian,
-    limits::{CHECKPOINTS_REMEMBERED_MAX, ENDORSEMENTS_REMEMBERED_MAX, NEWS_INTERVAL},
+    limits::{
+        ENDORSEMENTS_REMEMBERED_MAX, NEWS_INTERVAL, SIGNED_CHECKPOINTS_MAX, SIGNING_DOUBLINGS_MAX,
+        SIGNING_EPOCHS, SNAPSHOTS_QUEUED_MAX,
+    },
 };
 
 /// A checkpoint of our own, ready once its files are fsynced.
@@ -99,7 +102,7 @@ pub(crate) async fn open<E: Runtime, S: Sender<PublicKey = PeerKey>>(
     };
     let endorsements = kept.iter().map(|kept| kept.endorsement.clone()).collect();
     let hearsay = Arc::new(Mutex::new(Hearsay { heights: vec![None; roster.len()], endorsements }));
-    let (snapshots, snapshots_queued) = mpsc::channel(CHECKPOINTS_REMEMBERED_MAX);
+    let (snapshots, snapshots_queued) = mpsc::channel(SNAPSHOTS_QUEUED_MAX);
     let (downloads, downloads_queued) = mpsc::channel(1);
     let (endorsed, to_shelve) = watch::channel(None);
     let notary = Notary {
@@ -170,7 +173,8 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
     fn add_own(&mut self, checkpoint: Checkpoint) {
         let heading = checkpoint.heading();
         self.offers.lock().add(&checkpoint);
-        remember(&mut self.own, (heading, checkpoint), CHECKPOINTS_REMEMBERED_MAX);
+        self.own.retain(|(earlier, _)| is_still_signed(earlier.epoch, heading.epoch));
+        self.own.push_back((heading, checkpoint));
         self.tell();
     }
 
@@ -226,7 +230,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
         self.hearsay.lock().heights[peer] = Some(height);
         self.offers.lock().hear(peer, height, self.guardian.context.current());
 
-        votes.truncate(CHECKPOINTS_REMEMBERED_MAX);
+        votes.truncate(SIGNED_CHECKPOINTS_MAX);
         votes.retain(|vote @ (heading, signature)| {
             self.votes[peer].contains(vote)
                 || heading.is_signed(federation, GuardianId(peer as u8), signature)
@@ -254,7 +258,11 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
     }
 
     fn note(&self, newest: Endorsement) {
-        remember(&mut self.hearsay.lock().endorsements, newest, ENDORSEMENTS_REMEMBERED_MAX);
+        let endorsements = &mut self.hearsay.lock().endorsements;
+        if endorsements.len() >= ENDORSEMENTS_REMEMBERED_MAX {
+            endorsements.pop_front();
+        }
+        endorsements.push_back(newest);
     }
 
     /// Sends the newest of our own checkpoints that is endorsed to the shelf.
@@ -281,9 +289,26 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
     }
 }
 
-fn remember<T>(recent: &mut VecDeque<T>, item: T, len_max: usize) {
-    if recent.len() >= len_max {
-        recent.pop_front();
+/// Whether a guardian that has ended the epoch `latest` still signs the checkpoint of `epoch`.
+///
+/// If cheats sign nothing, every honest guardian is needed, the slowest too. So the rounder an
+/// epoch's number, the longer it is signed, and two guardians that are far apart still meet in one.
+fn is_still_signed(epoch: u64, latest: u64) -> bool {
+    latest - epoch < SIGNING_EPOCHS << epoch.trailing_zeros().min(SIGNING_DOUBLINGS_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn few_checkpoints_are_signed_and_a_laggard_soon_reaches_one() {
+        for latest in (1..400_000).step_by(9_973) {
+            let signed = (1..=latest).filter(|epoch| is_still_signed(*epoch, latest));
+            assert!(signed.count() <= SIGNED_CHECKPOINTS_MAX);
+            for lag in [1, 4, 5, 100, 3_000, 60_000] {
+                assert!((latest..=latest + lag).any(|epoch| is_still_signed(epoch, epoch + lag)));
+            }
+        }
     }
-    recent.push_back(item);
 }
