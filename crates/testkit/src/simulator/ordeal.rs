@@ -22,6 +22,8 @@ pub enum Ordeal {
     SlowDisk,
     /// As in one of those three, and no checkpoint is certified without its signature.
     Unsigned,
+    /// Two neighbours of seven put forged notes in their lanes, and vouch for each other.
+    Forgers,
     /// Two of seven guardians run twice, one of each on either side of a partition.
     SplitBrain,
     /// Guardians restart with many blocks to read back from a slow disk, and clients are near.
@@ -58,6 +60,12 @@ impl Ordeal {
                 let orders = scenario.cheats.values_mut();
                 orders.for_each(|orders| _ = orders.insert(Attack::BadCheckpoints, 1.0));
                 scenario
+            }
+            Self::Forgers => {
+                let forger = |step| GuardianId(((seed + step) % 7) as u8);
+                let cheats =
+                    [0, 1].map(|step| (forger(step), [(Attack::ForgedBatches, 0.3)].into()));
+                Scenario { n: 7, cheats: cheats.into(), ..plain(seed) }
             }
             Self::SplitBrain => Scenario { n: 7, faults: vec![Fault::SplitBrain], ..plain(seed) },
             Self::Unsynced => Scenario {
