@@ -71,7 +71,7 @@ fn simulate(arguments: impl IntoIterator<Item = String>) -> Outcome {
 /// Runs every test in a module named `fuzz`, one at a time and each on all the threads.
 fn fuzz(arguments: &[String]) -> Outcome {
     let mut tests = cargo(
-        "test --workspace --locked --no-fail-fast --lib --test fuzz -- \
+        "test --workspace --locked --no-fail-fast --lib --bins --test fuzz -- \
          fuzz:: --test-threads 1 --nocapture --quiet",
     );
     let cores = thread::available_parallelism().map_or(1, usize::from);

@@ -90,3 +90,57 @@ impl Journal {
         Error::Unsound { number: self.length + 1, flaw }
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use harbormint_crypto::ed25519::SigningKey;
+    use harbormint_fuzz::Target;
+    use harbormint_guardian::Totals;
+    use harbormint_protocol::{
+        Acceptance, Account, Amount, Bulletin, Dealt, Digest, Fact, GuardianId, Header, Mark,
+        Payout, Receipt, decode, encode,
+    };
+    use harbormint_reserve::Transfer;
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::Reckoning;
+
+    /// A lying reserve and a lying guardian together. The pages' JSON is tried with the reserve.
+    #[test]
+    fn journals() {
+        let Dealt { federation, guardians, reserve, .. } =
+            Dealt::new(4, &mut StdRng::seed_from_u64(0), |_| ()).unwrap();
+        let (mint, member, position) =
+            (federation.id(), SigningKey::from_seed([1; 32]), Position(2));
+        let deposit =
+            Transfer::deposit(member.public(), federation.account(), Amount(9), member.public());
+        let payout = Some(Payout { account: Account([3; 32]), amount: Amount(4) });
+        let fact = Acceptance { id: RequestId([4; 32]), position, payout };
+        let attest = |guardian: GuardianId| {
+            let header = Header { guardian, mark: Mark { position, head: Digest([5; 32]) } };
+            let identity = &guardians[guardian.index()].identity;
+            Bulletin::sign(identity, mint, header, vec![fact.statement()]).attestation(0)
+        };
+        let receipt = Receipt::new(fact, federation.guardian_ids().take(3).map(attest).collect());
+        let movements = vec![
+            Movement::Transfer(deposit.sign(&reserve.public(), &member)),
+            Movement::Payout { mint, receipt },
+        ];
+        let totals = Totals { position, deposited: 9, redeemed: 4, fees: 0, outstanding: 5 };
+
+        let audit = |(totals, movements): (Totals, Vec<Movement>)| {
+            let mut journal = Journal::default();
+            if movements.iter().all(|movement| journal.post(&federation, movement).is_ok()) {
+                assert!(
+                    journal.deposits <= 9 && journal.payouts.iter().all(|it| *it == (position, 4))
+                );
+                assert!(journal.payouts.len() <= 1);
+                journal.disown_payouts_after(totals.position);
+                Reckoning::new(totals, &journal).shortfall();
+            }
+        };
+        let target = Target::new("audited journal", [encode(&(totals, movements))]);
+        target.check_every(20).run(|bytes| decode(bytes).ok(), audit);
+    }
+}

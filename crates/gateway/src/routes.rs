@@ -221,3 +221,22 @@ fn problem(error: &Error) -> Response {
         Error::Unknown(_) => (StatusCode::GATEWAY_TIMEOUT, body).into_response(),
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use axum::http::HeaderValue;
+    use harbormint_fuzz::Target;
+
+    use super::*;
+
+    #[test]
+    fn headers() {
+        let decode = |bytes: &[u8]| {
+            let (value, mut headers) = (HeaderValue::from_bytes(bytes).ok()?, HeaderMap::new());
+            headers.insert(VERSION_HEADER, value.clone());
+            headers.insert(GUARDIAN_HEADER, value);
+            (check_version(&headers).is_ok() | hints(&headers).first.is_some()).then_some(())
+        };
+        Target::new("gateway's headers", ["1", "255"]).text().run(decode, drop);
+    }
+}

@@ -56,3 +56,17 @@ fn as_flag(value: &Value) -> String {
         other => other.to_string(),
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use harbormint_fuzz::Target;
+
+    use super::*;
+
+    #[test]
+    fn config_files() {
+        let seed = "keys = 'guardian.keys'\nthreads = 8\npeers = ['a:1', 'b:2']\n";
+        let check = |file: Table| file.values().map(as_flag).for_each(drop);
+        Target::new("config file", [seed]).text().run(|bytes| toml::from_slice(bytes).ok(), check);
+    }
+}

@@ -149,3 +149,23 @@ fn harmless(line: &str) -> String {
         |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
     line.replace(steers, "\u{fffd}")
 }
+
+#[cfg(test)]
+mod fuzz {
+    use harbormint_fuzz::Target;
+
+    use super::*;
+
+    #[test]
+    fn overviews() {
+        let seed = r#"{"mint":"a","fingerprint":"HASH","version":"1","me":0,"quorum":3,"health":"well",
+            "headline":"b","status":{"phase":"live","mark":{"position":1,"head":"HASH"},"height":1,
+            "epoch":1,"certified_epoch":1,"leader":0,"deposited":5,"redeemed":1,"fees":0,
+            "outstanding":{"0011223344556677":4},"unpaid":0,"convicted":[1]},
+            "guardians":[{"name":"c","state":"up","lag_blocks":1,"silent_ms":2}],
+            "backing":{"balance":4,"shortfall":0},"charges":[{"guardian":1,"offence":"d","deed":"e"}],
+            "history":[{"decided_per_s":9,"turned_away_per_s":0,"order_mean_ms":7}]}"#;
+        let target = Target::new("overview", [seed.replace("HASH", &"01".repeat(32))]).text();
+        target.run(|bytes| serde_json::from_slice(bytes).ok(), |it| drop(describe(&it)));
+    }
+}

@@ -29,3 +29,15 @@ mod tests {
         }
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use harbormint_fuzz::Target;
+
+    #[test]
+    fn addresses() {
+        let target =
+            Target::new("network address", ["10.0.0.1:7000", "[::1]:7000", "a.b-c.org:7000"]);
+        target.text().run(|bytes| super::parse(str::from_utf8(bytes).ok()?).ok(), drop);
+    }
+}

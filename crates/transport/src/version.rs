@@ -68,3 +68,39 @@ impl<I: Stream> Stream for Greeted<I> {
         if self.verdict.is_some() { &[] } else { self.stream.peek(max_len) }
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use futures::FutureExt;
+    use harbormint_fuzz::Target;
+
+    use super::*;
+
+    struct Recorded(Vec<u8>);
+
+    impl Stream for Recorded {
+        async fn recv(&mut self, len: usize) -> Result<IoBufs, IoError> {
+            let rest = self.0.split_off(len.min(self.0.len()));
+            let bytes = std::mem::replace(&mut self.0, rest);
+            if bytes.len() == len { Ok(bytes.into()) } else { Err(IoError::RecvFailed) }
+        }
+
+        fn peek(&self, max_len: usize) -> &[u8] {
+            &self.0[..max_len.min(self.0.len())]
+        }
+    }
+
+    #[test]
+    fn greetings() {
+        let decode = |bytes: &[u8]| {
+            let (stream, verdict) = (Recorded(bytes.to_vec()), Verdict::default());
+            let mut greeted = Greeted { stream, verdict: Some(verdict.clone()) };
+            assert!(greeted.peek(1).is_empty());
+            let read = greeted.recv(0).now_or_never().expect("the bytes are there");
+            assert_eq!(read.is_ok(), bytes.starts_with(&greeting()));
+            assert_ne!(verdict.get(), Some(&Mismatch(VERSION)));
+            read.ok()
+        };
+        Target::new("greeting", [[greeting(), vec![1; 4]].concat()]).run(decode, drop);
+    }
+}

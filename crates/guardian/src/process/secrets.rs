@@ -37,8 +37,7 @@ pub fn read_keys(
     passphrase: Option<&Passphrase>,
 ) -> Result<(Federation, GuardianKeys), Error> {
     let parse = |bytes: &[u8]| {
-        let (public, secret): (Vec<u8>, Vec<u8>) = decode(bytes.strip_prefix(KEYS)?).ok()?;
-        let keys = GuardianKeys::from_bytes(&Zeroizing::new(secret))?;
+        let (public, keys) = split(bytes)?;
         let federation = serde_json::from_slice(&public).ok()?;
         keys.owner(&federation).map(|_| (federation, keys))
     };
@@ -57,9 +56,8 @@ pub fn read(path: &Path, passphrase: Option<&Passphrase>) -> Result<Zeroizing<Ve
         (None, None) => Ok(bytes),
         (None, Some(_)) => Err("it is not under a passphrase, but one was given"),
         (Some(_), None) => Err("it is under a passphrase: give --passphrase-file"),
-        (Some(sealed), Some(passphrase)) => {
-            passphrase.open(sealed).ok_or("the passphrase is wrong, or the file is damaged")
-        }
+        (Some(sealed), Some(passphrase)) => open(sealed, |salt| passphrase.cipher(salt))
+            .ok_or("the passphrase is wrong, or the file is damaged"),
     };
     contents.map_err(|why| unusable(path, why))
 }
@@ -85,11 +83,6 @@ impl Passphrase {
         [SEALED, &salt, &sealed.expect("a file is short enough")].concat()
     }
 
-    fn open(&self, sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
-        let (salt, sealed) = sealed.split_first_chunk()?;
-        self.cipher(salt).decrypt(&Nonce::default(), sealed).ok().map(Zeroizing::new)
-    }
-
     /// The costs are the second choice of RFC 9106: 64 MiB, three passes and four lanes.
     fn cipher(&self, salt: &[u8; SALT_BYTES]) -> ChaCha20Poly1305 {
         let costs = Params::new(64 << 10, 3, 4, None).expect("the costs are valid");
@@ -101,6 +94,47 @@ impl Passphrase {
     }
 }
 
+/// The federation file that a key file holds, and the keys.
+fn split(key_file: &[u8]) -> Option<(Vec<u8>, GuardianKeys)> {
+    let (public, secret): (Vec<u8>, Vec<u8>) = decode(key_file.strip_prefix(KEYS)?).ok()?;
+    Some((public, GuardianKeys::from_bytes(&Zeroizing::new(secret))?))
+}
+
+fn open(
+    sealed: &[u8],
+    cipher: impl FnOnce(&[u8; SALT_BYTES]) -> ChaCha20Poly1305,
+) -> Option<Zeroizing<Vec<u8>>> {
+    let (salt, sealed) = sealed.split_first_chunk()?;
+    cipher(salt).decrypt(&Nonce::default(), sealed).ok().map(Zeroizing::new)
+}
+
 fn unusable(path: impl Into<PathBuf>, why: &'static str) -> Error {
     Error::Secret(path.into(), why)
+}
+
+#[cfg(test)]
+mod fuzz {
+    use harbormint_crypto::ed25519::SigningKey;
+    use harbormint_fuzz::Target;
+    use harbormint_protocol::hash;
+
+    use super::*;
+
+    /// The two parts inside have targets of their own.
+    #[test]
+    fn key_files() {
+        let keys = GuardianKeys { identity: SigningKey::from_seed([1; 32]), shares: [].into() };
+        let seed = [KEYS, &encode(&(b"{}".as_slice(), keys.to_bytes().as_slice()))].concat();
+        Target::new("whole key file", [seed]).with_byte_strings().run(split, drop);
+    }
+
+    /// A hash stands in for Argon2, which is slow on purpose and sees only the salt's 16 bytes.
+    #[test]
+    fn sealed_files() {
+        let cipher = |salt: &[u8; SALT_BYTES]| ChaCha20Poly1305::new(&hash("salt", salt).0.into());
+        let (salt, contents) = ([1; SALT_BYTES], [2; 40]);
+        let sealed = cipher(&salt).encrypt(&Nonce::default(), contents.as_slice()).unwrap();
+        let target = Target::new("sealed file", [[&salt[..], &sealed].concat()]);
+        target.run(|bytes| open(bytes, cipher), |opened| assert_eq!(*opened, contents));
+    }
 }

@@ -77,3 +77,31 @@ impl fmt::Display for Site {
         write!(f, "{}:{}", self.host, self.port)
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use harbormint_fuzz::Target;
+    use harbormint_protocol::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn codes() {
+        let code = |name: &str, address: &str| GuardianCode {
+            identity: PublicKey([1; 32]),
+            name: name.into(),
+            address: address.into(),
+        };
+        let seeds = [vec![code("Quay", "quay.org"), code("Café & Co.", "[::1]:65533")]];
+        let target =
+            Target::new("roster of codes", seeds.map(|it| encode(&it))).with_byte_strings();
+        // Behind the decoder, since an error may take a backtrace.
+        let check = |codes: Vec<GuardianCode>| {
+            for Guardian { name, peer_address, url, .. } in from_codes(&codes).unwrap_or_default() {
+                assert!(!name.contains(char::is_control) && url.matches('/').count() == 2);
+                assert_eq!(peer_address.parse::<Site>().unwrap().to_string(), peer_address);
+            }
+        };
+        target.run(|bytes| decode(bytes).ok(), check);
+    }
+}

@@ -43,3 +43,14 @@ fn parse(bytes: &[u8]) -> Option<u64> {
     let offset = u64::from_le_bytes(*bytes.first_chunk()?);
     (bytes == note(offset)).then_some(offset)
 }
+
+#[cfg(test)]
+mod fuzz {
+    use harbormint_fuzz::Target;
+
+    #[test]
+    fn notes() {
+        Target::new("watermark", [super::note(7)])
+            .run(super::parse, |offset| assert_eq!(offset, 7));
+    }
+}

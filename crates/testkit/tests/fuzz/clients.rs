@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use harbormint_client::{Answer, Issued, Readings};
 use harbormint_fuzz::Target;
-use harbormint_gateway::{Problem, PublishedProof};
+use harbormint_gateway::{GuardianAddress, Problem, PublishedProof};
+use harbormint_guardian::{Report, Totals};
 use harbormint_protocol::*;
 
 use crate::samples::*;
@@ -132,4 +133,27 @@ fn published_proofs() {
     let decode = |bytes: &[u8]| serde_json::from_slice::<Vec<PublishedProof>>(bytes).ok();
     let target = Target::new("published proofs", [serde_json::to_vec(&[seed]).unwrap()]);
     target.text().run(decode, |all| all.iter().for_each(|it| drop(it.decode())));
+}
+
+#[test]
+fn audit_reports() {
+    let totals =
+        Totals { position: Position(9), deposited: 7, redeemed: 2, fees: 1, outstanding: 4 };
+    let report = Report::sign(&DEALT.guardians[0].identity, federation(), NONCE, totals, 3);
+    target("audit report", [report]).check_every(50).run(canonical, |it: Report| {
+        assert_eq!(it.verify(federation(), GuardianId(0), NONCE), it == report);
+    });
+}
+
+/// Ids and nonces in the paths of URLs are all read by this code.
+#[test]
+fn hexadecimal_ids() {
+    let decode = |bytes: &[u8]| str::from_utf8(bytes).ok()?.parse::<Nonce>().ok();
+    Target::new("hexadecimal id", [NONCE.to_string()]).run(decode, drop);
+}
+
+#[test]
+fn guardian_addresses() {
+    let decode = |bytes: &[u8]| str::from_utf8(bytes).ok()?.parse::<GuardianAddress>().ok();
+    Target::new("gateway's address of a guardian", ["3=quay:7401"]).text().run(decode, drop);
 }

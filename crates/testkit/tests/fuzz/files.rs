@@ -1,23 +1,34 @@
 //! What people paste, and the files that a program is given.
 
-use std::{fmt::Display, str::FromStr};
+use std::{fmt::Display, str::FromStr, sync::Arc};
 
 use bech32::{Bech32m, Checksum, Hrp, primitives::decode::CheckedHrpstring};
+use harbormint_crypto::tweak::BaseKey;
 use harbormint_fuzz::Target;
 use harbormint_protocol::*;
 use harbormint_testkit::{bench::Workload, history::Event};
+use harbormint_wallet::{Kind, Operation, Seed, Status};
 
 use crate::samples::*;
 
 #[test]
 fn pasted_text() {
-    let seeds = [token().to_string(), invite().to_string(), Address(Account([1; 32])).to_string()];
+    let address = Address(Account([1; 32]));
+    let seeds: [&dyn Display; _] =
+        [&token(), &invite(), &address, &locked_token(), &payee(), &code()];
     let any = |bytes: &[u8]| {
         let text = String::from_utf8_lossy(bytes);
-        let (invite, address) = (text.parse::<Invite>(), text.parse::<Address>());
-        (text.parse::<Token>().is_ok() || invite.is_ok() || address.is_ok()).then_some(())
+        let kinds = [
+            is::<Token>,
+            is::<Invite>,
+            is::<Address>,
+            is::<LockedToken>,
+            is::<Payee>,
+            is::<GuardianCode>,
+        ];
+        kinds.iter().any(|is| is(&text)).then_some(())
     };
-    Target::new("pasted text", seeds).run(any, drop);
+    Target::new("pasted text", seeds.map(ToString::to_string)).run(any, drop);
 }
 
 #[test]
@@ -31,6 +42,50 @@ fn tokens() {
         );
         it.amount().unwrap();
     });
+}
+
+#[test]
+fn locked_tokens() {
+    let genuine = locked_token();
+    let (target, decode) = behind_the_checksum("locked token", &genuine);
+    target.check_every(500).run(decode, |it: LockedToken| {
+        for note in it.plain_notes().into_iter().take(2) {
+            let is_ours = it.payee == genuine.payee && genuine.plain_notes() == [note];
+            assert_eq!(note.verify(federation()).is_ok(), is_ours);
+        }
+        it.amount().unwrap();
+    });
+}
+
+#[test]
+fn payees() {
+    let (target, decode) = behind_the_checksum("payee", &payee());
+    let lock = locked_token().notes[0].lock;
+    target.check_every(20).run(decode, |it: Payee| _ = it.serial(&lock));
+}
+
+#[test]
+fn guardian_codes() {
+    let (target, decode) = behind_the_checksum("guardian's code", &code());
+    target.with_byte_strings().run(decode, drop::<GuardianCode>);
+}
+
+#[test]
+fn recovery_words() {
+    let decode = |bytes: &[u8]| Seed::from_words(str::from_utf8(bytes).ok()?);
+    let seeds = [Seed::random(&mut rng()).words().to_string()];
+    Target::new("recovery words", seeds).text().run(decode, |it| drop(it.words()));
+}
+
+/// A row of the wallet's database. The other rows hold parts of this, or of a token.
+#[test]
+fn wallet_operations() {
+    let row = |kind: Kind, in_flight: Option<(u64, Arc<Request>)>| {
+        let (amount, receipts) = (Amount(3), vec![certify(acceptance())]);
+        (1u64, 2u64, kind, amount, Status::Spent, amount, amount, receipts, in_flight)
+    };
+    let seeds = [row(Kind::Receive, Some((1, spend()))), row(Kind::Restore(Some(payee())), None)];
+    target("wallet operation", seeds).run(canonical, |it: Operation| drop(it.failure()));
 }
 
 #[test]
@@ -96,6 +151,26 @@ fn history_files() {
 
 fn token() -> Token {
     Token { federation: federation().id(), notes: notes() }
+}
+
+fn payee() -> Payee {
+    let key = BaseKey::decode(key(12).public()).unwrap();
+    Payee { federation: federation().id(), salt: Salt([1; 16]), key }
+}
+
+fn locked_token() -> LockedToken {
+    let Note { keyset, denomination, .. } = notes()[0].note;
+    let (payee, lock) = (payee(), Lock { keyset, denomination, nonce: NONCE });
+    let signature = DEALT.mint_keys[0].sign_message(&payee.serial(&lock).0);
+    LockedToken { payee, notes: vec![LockedNote { lock, signature }] }
+}
+
+fn code() -> GuardianCode {
+    GuardianCode { identity: key(1).public(), name: "Quay".into(), address: "quay:7400".into() }
+}
+
+fn is<T: FromStr>(text: &str) -> bool {
+    text.parse::<T>().is_ok()
 }
 
 fn invite() -> Invite {

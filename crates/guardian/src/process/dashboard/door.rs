@@ -118,3 +118,22 @@ mod tests {
         assert!(!admits(door, "127.0.0.1", &[("host", "localhost")]));
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use axum::http::HeaderValue;
+    use harbormint_fuzz::Target;
+
+    use super::*;
+
+    #[test]
+    fn headers() {
+        let seeds = ["Basic bWU6c2VjcmV0", "localhost:7402", "[::1]:7402"];
+        let decode = |bytes: &[u8]| {
+            let value = HeaderValue::from_bytes(bytes).ok()?;
+            let headers = HeaderMap::from_iter([(HOST, value.clone()), (AUTHORIZATION, value)]);
+            (is_meant_for_us(&headers) | offered(&headers).is_some()).then_some(())
+        };
+        Target::new("dashboard's headers", seeds).run(decode, drop);
+    }
+}
