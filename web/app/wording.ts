@@ -58,7 +58,7 @@ export function wordingOf(operation: Operation): Wording {
       kind === "lock"
         ? "Only the payee can claim this, and needs no network to be sure of it."
         : "Let the payee scan this. Whoever reads it first can claim the money.";
-    return { title, badge: "Not claimed yet", tone: "wait", explanation, change };
+    return { title, badge: "Not seen claimed", tone: "wait", explanation, change };
   }
   if (status === "pending") return { title, ...pending, change };
   if (lost > 0n && kind !== "send") {
@@ -81,7 +81,7 @@ const KINDS: Record<
   {
     title: string;
     sign: bigint;
-    pending: Pick<Wording, "badge" | "tone" | "explanation">;
+    pending: Pick<Wording, "badge" | "tone" | "explanation"> & { title?: string };
     done: string;
   }
 > = {
@@ -111,16 +111,17 @@ const KINDS: Record<
   },
   restore: { title: "Restored", sign: 1n, pending: WAITING, done: YOURS },
   send: {
-    title: "Payment",
+    title: "Sent",
     sign: -1n,
     pending: { ...WAITING, badge: "Taking back" },
     done: CLAIMED,
   },
-  lock: { title: "Locked payment", sign: -1n, pending: WAITING, done: CLAIMED },
+  lock: { title: "Sent, locked", sign: -1n, pending: WAITING, done: CLAIMED },
   receive: {
     title: "Received",
     sign: 1n,
     pending: {
+      title: "Not received yet",
       badge: "Not final",
       tone: "wait",
       explanation:

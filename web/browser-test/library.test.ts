@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { MemoryStore, Wallet, type Purse, type Store } from "../core/index.ts";
+import { InviteText, MemoryStore, Wallet, type Purse, type Store } from "../core/index.ts";
+import { decodeJson } from "../core/protocol/borsh.ts";
+import { Federation, FederationFile } from "../core/protocol/federation.ts";
 import { LocalFederation, PATIENCE_MS } from "./federation.ts";
 
 const mint = new LocalFederation();
@@ -132,6 +134,48 @@ describe("the library", () => {
     assert.match(await mint.wallet("heir", "balance"), /\b26\b/);
     await first.restore();
     assert.equal((await first.overview()).operations.at(-1)?.amount, 26n);
+  });
+
+  test("an invite cannot bring in keys of its own", async () => {
+    const store = new MemoryStore();
+    const shop = await member(0n, store);
+    // The mint's id covers only its first keyset. With a second, a payer could sign its own notes.
+    const file = await (await fetch(`${mint.node("gateway-0").url}/federation`)).json();
+    const denominations = file.keysets[0].denominations.map(({ shares }: { shares: string[] }) => {
+      return { mint: shares[0], shares };
+    });
+    const forged = JSON.stringify({
+      ...file,
+      keysets: [...file.keysets, { ...file.keysets[0], denominations }],
+    });
+    const { id, fingerprint } = new Federation(decodeJson(FederationFile, forged));
+    assert.equal(id, shop.mint.id);
+    const invite = InviteText.format({ fingerprint, gateways: ["thief"], guardians: [] });
+    const joining = Wallet.join(store, invite, { fetch: async () => new Response(forged) });
+    await assert.rejects(joining, { code: 702 });
+    await Wallet.join(store, mint.invite, patiently);
+  });
+
+  test("a shop's own token pays it only if nobody has claimed that", async () => {
+    const [shop, customer] = [await member(500n), await member()];
+    const [claimed, unclaimed] = [await shop.send(18n), await shop.send(18n)];
+    await customer.receive(claimed.token!);
+    assert.equal((await shop.receive(claimed.token!)).problem?.code, 201);
+    assert.equal((await shop.receive(unclaimed.token!)).status, "done");
+    await assert.rejects(shop.receive(unclaimed.token!), { code: 715 });
+    assert.equal(await heldOrPaidInFees(shop), 500n - 18n);
+  });
+
+  test("no token is made that the fee would take all of", async () => {
+    await assert.rejects((await member(500n)).send(2n), { code: 711 });
+  });
+
+  test("an address that is shown while a restore goes on stays good", async () => {
+    const [payer, words] = [await member(102n), await (await member()).words()];
+    const till = await Wallet.join(new MemoryStore(), mint.invite, { ...patiently, words });
+    const { token } = await payer.lock(16n, (await till.overview()).address);
+    await till.resume();
+    assert.equal((await till.accept(token!)).kind, "receiveLocked");
   });
 
   test("a restore claims a deposit that was cut short, and finds a lost locked token", async () => {

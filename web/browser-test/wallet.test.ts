@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { lock } from "../core/protocol/locks.ts";
+import { LockedTokenText } from "../core/protocol/text.ts";
 import { LocalFederation, until } from "./federation.ts";
 import { launch, Phone, photograph } from "./phone.ts";
 
@@ -51,6 +53,7 @@ test("the web wallet", async (suite) => {
     const token = await ada.send("250");
     assert.match(await cy("receive", token), /250/);
     await ada.setOffline(false);
+    await ada.press("See if it is claimed");
     await ada.sees("The payee has claimed it.");
     await ada.holds("4,750");
   });
@@ -99,10 +102,18 @@ test("the web wallet", async (suite) => {
   });
 
   await step("locked notes pass to the command line and back", async () => {
+    const sent: Buffer[] = [];
+    ada.page.on("request", (request) => sent.push(request.postDataBuffer() ?? Buffer.of()));
     const token = await ada.send("23", tokenIn(await cy("address")));
     await cy("receive", "--offline", token);
     await cy("check");
+    // A serial would tell the gateway whom Ada has paid, so it leaves only when she asks.
+    const { payee, notes } = LockedTokenText.parse(token);
+    const isShown = () => Buffer.concat(sent).includes(lock(payee, notes[0]!).serial, "hex");
+    assert(!isShown());
+    await ada.press("See if it is claimed");
     await ada.sees("The payee has claimed it.");
+    assert(isShown());
     await bo.receive(tokenIn(await cy("lock", "73", "--to", await bo.address())), "Done");
     await bo.holds("600");
   });

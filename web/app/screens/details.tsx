@@ -1,6 +1,7 @@
 // One operation: its token while that is unclaimed, and otherwise its outcome and receipts.
 
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { useState } from "preact/hooks";
 import {
   AccountText,
   canTakeBack,
@@ -9,19 +10,22 @@ import {
   type Operation,
 } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useRepeatedly, useTask } from "../hooks.ts";
+import { useTask } from "../hooks.ts";
 import { Copy, Form, Icon, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
-import { figure, when, wordingOf } from "../wording.ts";
-
-const CLAIM_PAUSE_MS = 2000;
+import { figure, signed, when, wordingOf } from "../wording.ts";
 
 export function Details({ wallet, operation }: Props & { operation: Operation }) {
   const { title, badge, tone, explanation, change } = wordingOf(operation);
   const { status, amount, fee, timeMs, receipts } = operation;
   const token = status === "unclaimed" ? operation.token : undefined;
-  const task = useTask();
-  useRepeatedly(async () => token && wallet.checkClaimed(operation), CLAIM_PAUSE_MS, [token]);
+  const [takingBack, checking] = [useTask(), useTask()];
+  const [isStillThere, setIsStillThere] = useState(false);
+  // Asking shows the gateway who paid with these notes, so it is left to the member.
+  const check = async () => {
+    setIsStillThere(false);
+    setIsStillThere((await wallet.checkClaimed(operation)).status === "unclaimed");
+  };
   return (
     <Screen title={title}>
       <section class="outcome">
@@ -30,7 +34,9 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
             <Icon name={tone} />
           </span>
         )}
-        <output aria-label="Amount">{figure(change > 0n ? change : amount)}</output>
+        <output aria-label="Amount">
+          {token || change === 0n ? figure(amount) : signed(change)}
+        </output>
         <span role="status" class={`badge ${tone}`}>
           {badge ?? "Done"}
         </span>
@@ -38,9 +44,14 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
         <p>{explanation}</p>
       </section>
       {token && <Copy label="Token" text={token} />}
+      {token && (
+        <Form task={checking} action="See if it is claimed" isMinor onSubmit={check}>
+          {isStillThere && <small class="centred">Nobody has claimed it yet.</small>}
+        </Form>
+      )}
       {canTakeBack(operation) && (
         <Form
-          task={task}
+          task={takingBack}
           action="Take it back"
           isMinor
           onSubmit={() => wallet.takeBack(operation)}

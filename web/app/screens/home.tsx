@@ -75,15 +75,13 @@ export function Home({ wallet, balance, operations, isRestoring }: Props) {
 function Row({ operation }: { operation: Operation }) {
   const { title, badge, tone, change: principal } = wordingOf(operation);
   const change = principal - operation.fee;
-  const shownBadge = operation.status === "unclaimed" ? "Not seen claimed" : badge;
   return (
     <li>
       <a href={`#history/${operation.number}`}>
         <span>
           <b>{title}</b>
           <small>
-            {when(operation.timeMs)}{" "}
-            {shownBadge && <span class={`badge ${tone}`}>{shownBadge}</span>}
+            {when(operation.timeMs)} {badge && <span class={`badge ${tone}`}>{badge}</span>}
           </small>
         </span>
         <b class={change > 0n ? "gain" : change < 0n ? "" : "void"}>

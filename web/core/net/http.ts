@@ -16,12 +16,13 @@ export interface Call<T> {
   path: string;
   body?: Uint8Array | string;
   /** Throws unless the answer is true, and answers this very call. */
-  verify(answer: Uint8Array): T;
+  verify(answer: Uint8Array): T | Promise<T>;
 }
 
 /**
  * Makes a call that is safe to repeat. Each URL is tried again and again, and the next joins in when
- * the one before fails or has been silent for a while. Error 721 says that the outcome is unknown.
+ * the one before fails or has been silent for a while. The one that answers moves to the front of
+ * `urls`. Error 721 says that the outcome is unknown.
  */
 export async function ask<T>(connection: Connection, urls: string[], call: Call<T>): Promise<T> {
   const end = new AbortController();
@@ -29,11 +30,17 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   const timer = setTimeout(() => end.abort(), connection.patienceMs);
   let tries = 0;
   let quietUntil = 0;
+  // However many gateways stall or claim to be busy, the last gets its turn in good time.
+  const turnMs = Math.min(NEXT_GATEWAY_AFTER_MS, connection.patienceMs / (3 * urls.length));
 
   const pursue = async (url: string, onFailure: () => void) => {
     for (let pauseMs = RETRY_MS_MIN; !signal.aborted && !connection.isOffline();) {
       try {
-        return call.verify(await fetchOnce(connection, url, call, tries++ > 0, signal));
+        const answer = await call.verify(
+          await fetchOnce(connection, url, call, tries++ > 0, signal),
+        );
+        urls.unshift(...urls.splice(urls.indexOf(url), 1));
+        return answer;
       } catch (error) {
         // All gateways lead to the same mint, so one's overload holds for the others.
         if (error instanceof Overloaded) quietUntil = Date.now() + jitter(error.retryAfterMs);
@@ -52,8 +59,8 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
     let pass = () => {};
     turn = new Promise((resolve) => (pass = resolve));
     return mine.then(async () => {
-      await sleep(quietUntil - Date.now(), signal);
-      void sleep(NEXT_GATEWAY_AFTER_MS, signal).then(pass);
+      await sleep(Math.min(quietUntil - Date.now(), turnMs), signal);
+      void sleep(turnMs, signal).then(pass);
       return pursue(url, pass);
     });
   });

@@ -2,7 +2,7 @@
 
 import { Code, Problem } from "../errors.ts";
 import { DENOMINATIONS, GUARDIANS_MAX, GUARDIANS_MIN } from "../limits.ts";
-import { bytes, bytes32, list, named, string, struct, u32, u64, where } from "./borsh.ts";
+import { bytes, bytes32, equal, list, named, string, struct, u32, u64, where } from "./borsh.ts";
 import type { Hex, Value } from "./borsh.ts";
 import { hash } from "./signing.ts";
 
@@ -87,6 +87,11 @@ export class Federation {
   /** What each new note costs. */
   get noteFee(): bigint {
     return this.charter.note_fee;
+  }
+
+  /** Whether the other file is this one, addresses aside. */
+  hasKeysOf(other: Federation): boolean {
+    return this.id === other.id && equal(list(Keyset), this.file.keysets, other.file.keysets);
   }
 
   mintKey(keyset: Hex, denomination: number): Hex {

@@ -14,14 +14,17 @@ import { depositOf, type Context } from "./steps.ts";
 import { existing, update } from "./store.ts";
 import { handOver } from "./tokens.ts";
 
+/** This purse may be a backup, which has forgotten tokens that its address accepted. */
+export function beginRestore(purse: Purse): void {
+  Object.assign(purse, { salt: newSalt(), isRestoring: true });
+}
+
 /**
  * Leaves what it finds as pending operations, which reissue the notes and claim the deposits.
  * Tokens that were locked to one of the `payees` come back as unclaimed payments.
  */
-export async function restore(context: Context, payees: Payee[]): Promise<void> {
+export async function search(context: Context, payees: Payee[]): Promise<void> {
   const { store, secrets, gateways, mint } = context;
-  await update(store, (purse) => Object.assign(purse, { salt: newSalt(), isRestoring: true }));
-
   const filed = await findRecords(context);
   const serials = await Promise.all(filed.map((outline) => serialsOf(secrets, outline)));
   const spent = await gateways.spent(serials.flat());

@@ -18,7 +18,7 @@ import { firstTooLarge, price, upTo } from "./change.ts";
 import { beginChange, changeFor, choose, notEnough, type Need } from "./needs.ts";
 import { admit, balanceOf, begin, newPurse, withdraw } from "./purse.ts";
 import type { Balance, Held, Operation, Purse } from "./purse.ts";
-import { restore } from "./restore.ts";
+import { beginRestore, search } from "./restore.ts";
 import { newWords, parseWords, Secrets } from "./secrets.ts";
 import { step, type Context } from "./steps.ts";
 import { existing, update, type Store } from "./store.ts";
@@ -43,6 +43,8 @@ export class Wallet {
   readonly mint: Federation;
   readonly #context: Context;
   readonly #running = new Map<number, Promise<Operation>>();
+  /** The newest search for the words' money, which is too much work to do twice at once. */
+  #search = Promise.resolve();
 
   private constructor(store: Store, purse: Purse, connection: Connection) {
     const mint = (this.mint = new Federation(purse.file));
@@ -74,17 +76,14 @@ export class Wallet {
     const { mint, urls } = await Gateways.invitedBy({ ...USUAL_CONNECTION, ...options }, invite);
     await store.write((purse) => {
       if (!purse) return newPurse(words ?? newWords(), mint.file, urls, words !== undefined);
-      if (new Federation(purse.file).id !== mint.id) {
+      // The id leaves out later keysets, and an invite must not bring in keys of its own.
+      if (!new Federation(purse.file).hasKeysOf(mint)) {
         throw new Problem(Code.otherMintsWallet, "The wallet here belongs to another mint.");
       }
       if (words && words !== purse.words)
         throw new Problem(Code.otherWords, "The wallet here has other words.");
-      return {
-        ...purse,
-        file: mint.file,
-        gateways: urls,
-        isRestoring: purse.isRestoring || words !== undefined,
-      };
+      if (words) beginRestore(purse);
+      return { ...purse, file: mint.file, gateways: urls };
     });
     return (await Wallet.open(store, options))!;
   }
@@ -132,7 +131,7 @@ export class Wallet {
 
   /** Makes a token that anyone can claim. It needs a network only if it must make change. */
   async send(amount: bigint): Promise<Operation> {
-    checkAmount(amount);
+    checkAmount(amount, this.mint.noteFee + 1n);
     const pay = (purse: Purse, notes: Held[]) =>
       begin(purse, { kind: "send", amount, ...handOver(this.mint, notes) });
     return this.#withNotes({ amount, isExact: true, countMax: TOKEN_NOTES_MAX }, pay);
@@ -173,7 +172,7 @@ export class Wallet {
   /**
    * Verifies a token and keeps it, with no network. The payment is final at once if its kind is
    * `receiveLocked`. Otherwise **the payer can still spend it** until `finish` has reissued it.
-   * A token of this wallet's own is taken back.
+   * An unclaimed token of this wallet's own is no different: its holder may have spent it.
    */
   async accept(token: string): Promise<Operation> {
     const { notes, salt } = openToken(this.mint, this.#context.secrets, token);
@@ -184,9 +183,10 @@ export class Wallet {
       }
       const serials = notes.map(({ serial }) => serial).join();
       const own = purse.operations.find((it) => canTakeBack(it) && it.serials?.join() === serials);
-      return own
-        ? startTakingBack(own)
-        : this.#keep(purse, salt ? "receiveLocked" : "receive", notes);
+      if (!own) return this.#keep(purse, salt ? "receiveLocked" : "receive", notes);
+      const returned = begin(purse, { kind: "receive", amount: own.amount, notes: own.notes });
+      markClaimed(own);
+      return returned;
     });
   }
 
@@ -214,8 +214,7 @@ export class Wallet {
     if (!isClaimed) return (await this.#read()).operations[number]!;
     return this.#update(({ operations }) => {
       const operation = operations[number]!;
-      if (operation.status !== "unclaimed") return operation;
-      return Object.assign(operation, { status: "done", notes: [], token: undefined });
+      return operation.status === "unclaimed" ? markClaimed(operation) : operation;
     });
   }
 
@@ -223,13 +222,15 @@ export class Wallet {
   async restore(addresses: string[] = []): Promise<void> {
     const payees = addresses.map((address) => parsePayee(this.mint, address));
     await this.#context.gateways.ping();
-    await restore(this.#context, payees);
+    await this.#update(beginRestore);
+    await (this.#search = search(this.#context, payees));
     await this.#finishAll();
   }
 
   /** Carries on with all that is pending, and makes the small notes that paying offline needs. */
   async resume(): Promise<void> {
-    if ((await this.#read()).isRestoring) await this.restore();
+    await this.#search.catch(() => {});
+    if ((await this.#read()).isRestoring) await (this.#search = search(this.#context, []));
     if (!(await this.#finishAll())) return;
     // Where notes cost a fee, the wallet does not spend it unasked.
     while (this.mint.noteFee === 0n && firstTooLarge((await this.#read()).notes)) {
@@ -360,6 +361,10 @@ function startTakingBack(operation: Operation | undefined): Operation {
     throw new Problem(Code.notUnclaimed, "That payment cannot be taken back.");
   operation.status = "pending";
   return operation;
+}
+
+function markClaimed(payment: Operation): Operation {
+  return Object.assign(payment, { status: "done", notes: [], token: undefined });
 }
 
 function checkAmount(amount: bigint, least = 1n): void {
