@@ -10,13 +10,12 @@ process.chdir(import.meta.dirname);
 
 if (process.argv.includes("--tests")) {
   rmSync(".build", { recursive: true, force: true });
-  const entryPoints = ["test/*.test.ts", "browser-test/*.test.ts"];
+  const entryPoints = ["test/*.test.ts", "browser-test/*.test.ts", "browser-test/restoring.ts"];
   const forNode = { platform: "node", format: "esm", packages: "external", sourcemap: "inline" };
   await build({ entryPoints, outdir: ".build", outbase: ".", bundle: true, ...forNode });
 } else {
-  const files = await bundle(
-    ["app/main.tsx", "app/style.css"].map((file) => ({ in: file, out: "wallet" })),
-  );
+  const wallet = ["app/main.tsx", "app/style.css"].map((file) => ({ in: file, out: "wallet" }));
+  const files = await bundle([...wallet, { in: "app/crew.ts", out: "crew" }]);
   for (const name of readdirSync("app/static").sort())
     files.set(name, readFileSync(`app/static/${name}`));
   // A browser fetches the files again only when the worker's bytes change, so they hold a hash.

@@ -1,5 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
-import { InviteText, Wallet, type Overview } from "../core/index.ts";
+import { BrowserCrew, InviteText, Wallet, type Overview } from "../core/index.ts";
 import { useRepeatedly, useRoute } from "./hooks.ts";
 import { Details } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
@@ -16,19 +16,21 @@ export interface Props extends Overview {
 }
 
 const RESUME_PAUSE_MS = 3000;
+const crew = new BrowserCrew("crew.js");
 
 export function App({ store }: { store: WatchedStore }) {
   const [wallet, setWallet] = useState<Wallet | null>();
   const route = useRoute();
   useEffect(() => {
     if (wallet) return;
-    const open = () => void Wallet.open(store).then((opened) => setWallet(opened ?? null));
+    const open = () =>
+      void Wallet.open(store, { crew }).then((opened) => setWallet(opened ?? null));
     open();
     return store.watch(open);
   }, [wallet]);
 
   const join = async (invite: string, words?: string) => {
-    setWallet(await Wallet.join(store, invite, { words }));
+    setWallet(await Wallet.join(store, invite, { words, crew }));
     // Otherwise a browser that is short of space may throw the money away.
     void navigator.storage?.persist();
   };

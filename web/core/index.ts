@@ -3,6 +3,8 @@
 // It is written from `docs/`, shares no code with the Rust client, and knows nothing of screens.
 // `protocol/` is bytes and proofs, `net/` asks and verifies, and `wallet/` keeps the money.
 
+export { BrowserCrew, serveJobs } from "./browser-crew.ts";
+export type { Crew } from "./crew.ts";
 export { Code, Problem } from "./errors.ts";
 export type { Connection } from "./net/http.ts";
 export type { Federation } from "./protocol/federation.ts";
@@ -12,4 +14,4 @@ export { AccountText, InviteText, PayeeText } from "./protocol/text.ts";
 export { BrowserStore } from "./wallet/browser-store.ts";
 export type { Balance, Operation, Purse } from "./wallet/purse.ts";
 export { MemoryStore, type Store } from "./wallet/store.ts";
-export { canTakeBack, Wallet, type Overview } from "./wallet/wallet.ts";
+export { canTakeBack, Wallet, type Options, type Overview } from "./wallet/wallet.ts";

@@ -21,7 +21,12 @@ export const NEXT_GATEWAY_AFTER_MS = 2000;
 export const RETRY_MS_MIN = 250;
 export const RETRY_MS_MAX = 5000;
 export const PATIENCE_MS = 30_000;
-export const READS_AT_ONCE_MAX = 4;
+export const READS_AT_ONCE_MAX = 12;
+export const COLLECTIONS_AT_ONCE_MAX = 32;
+export const CREW_WORKERS_MAX = 16;
+/** Fewer are not worth a job of their own. */
+export const PART_NOTES_MIN = 8;
+export const PART_KEYS_MIN = 200;
 /** Half of what a request may spend, so that its outputs fit whatever the inputs are worth. */
 export const INPUT_NOTES_MAX = 128;
 export const CHANGE_ROUNDS_MAX = 64;

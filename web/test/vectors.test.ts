@@ -11,6 +11,7 @@ import { lock, signLocked } from "../core/protocol/locks.ts";
 import {
   blind,
   expand,
+  hashToG1,
   lengthen,
   Note,
   shorten,
@@ -28,7 +29,9 @@ import {
   PayeeText,
   TokenText,
 } from "../core/protocol/text.ts";
-import { Outputs, serialsOf } from "../core/wallet/outputs.ts";
+import { ALONE } from "../core/crew.ts";
+import { serialsOf } from "../core/protocol/outputs.ts";
+import { Outputs, seedsOf } from "../core/wallet/outputs.ts";
 import { Secrets } from "../core/wallet/secrets.ts";
 import { exampleMint, repeated, vector } from "./example.ts";
 
@@ -64,8 +67,11 @@ test("each message is written as it was read, and with a byte more or less is ma
 test("an output is blinded and unblinded", () => {
   const { secret, factor } = expand(repeated("23"));
   assert.equal(publicKey(secret), vector("output.serial"));
-  assert.equal(blind(vector("output.serial"), factor), vector("output.blinded"));
-  assert.equal(unblind(vector("output.blind_signature"), factor), vector("output.signature"));
+  assert.equal(blind(hashToG1(vector("output.serial")), factor), vector("output.blinded"));
+  assert.equal(
+    unblind(vector("output.blind_signature"), factor).toHex(false),
+    vector("output.signature"),
+  );
 });
 
 test("a request's id and witnesses", () => {
@@ -163,15 +169,15 @@ test("a wallet's secrets", async () => {
     denominations: [0, 4],
     payout: null,
   };
-  const locked = new Outputs(secrets, outline, payee);
+  const locked = await Outputs.of({ crew: ALONE, secrets }, outline, payee);
   const derived = {
     "payee key": payee.key,
-    "locked, blinded": locked.summary().terms.outputs[1]?.blinded,
+    "locked, blinded": locked.summary.terms.outputs[1]?.blinded,
     "account seed": secrets.account(),
     "claim key": publicKey(secrets.claim(repeated("03"))),
     tag: publicKey(secrets.tag(7)),
-    serial: (await serialsOf(secrets, outline))[1],
-    "blinded message": blind(publicKey(secret), factor),
+    serial: (await serialsOf(seedsOf(secrets, outline)))[1],
+    "blinded message": blind(hashToG1(publicKey(secret)), factor),
   };
   const document = readFileSync("../docs/wallet.md", "utf8");
   for (const [name, value] of Object.entries(derived))
@@ -185,7 +191,7 @@ test("a locked note, its witness and its token", () => {
   const note = { keyset: mint.keyset, denomination: 3, nonce };
   const { serial, tweak } = lock(payee, note);
   assert.equal(serial, vector("locked.serial"));
-  assert.equal(blind(serial, factor), vector("locked.blinded"));
+  assert.equal(blind(hashToG1(serial), factor), vector("locked.blinded"));
   assert.equal(signLocked(repeated("51"), tweak, repeated("54")), vector("locked.witness"));
   assert(isSigned(serial, repeated("54"), vector("locked.witness")));
   const signature = shorten(vector("locked.signature"));

@@ -30,10 +30,11 @@ macro_rules! built {
     };
 }
 
-const FILES: [(&str, &str, &[u8]); 6] = [
+const FILES: [(&str, &str, &[u8]); 7] = [
     ("/", "text/html", built!("index.html")),
     ("/wallet.js", "text/javascript", built!("wallet.js")),
     ("/wallet.css", "text/css", built!("wallet.css")),
+    ("/crew.js", "text/javascript", built!("crew.js")),
     ("/worker.js", "text/javascript", built!("worker.js")),
     ("/icon.svg", "image/svg+xml", built!("icon.svg")),
     ("/manifest.webmanifest", "application/manifest+json", built!("manifest.webmanifest")),

@@ -1,5 +1,6 @@
 // The mint, as its gateways show it. Nothing is returned that has not been verified.
 
+import { ALONE, atOnce, type Crew } from "../crew.ts";
 import { believe, Code, Problem } from "../errors.ts";
 import { READ_ITEMS_MAX, READS_AT_ONCE_MAX } from "../limits.ts";
 import {
@@ -12,21 +13,15 @@ import {
   type Hex,
 } from "../protocol/borsh.ts";
 import { Federation, FederationFile } from "../protocol/federation.ts";
-import { settleCheck, settleFind, type Question } from "../protocol/readings.ts";
+import type { Question } from "../protocol/readings.ts";
 import { Answer, inputsDigest, Issued, Request, requestId, Summary } from "../protocol/request.ts";
-import {
-  Attested,
-  AttestedDeposit,
-  verifyDeposit,
-  verifyReceipt,
-  verifyRefusal,
-} from "../protocol/statements.ts";
+import { AttestedDeposit, verifyDeposit, verifyRefusal } from "../protocol/statements.ts";
 import type { Deposit, Receipt, Record } from "../protocol/statements.ts";
 import { InviteText } from "../protocol/text.ts";
 import { ask, utf8, type Connection } from "./http.ts";
 
 /** Turns blind signatures into notes, or throws. A gateway that sends bad ones is passed over. */
-type Open<Notes> = (blindSignatures: Hex[]) => Notes;
+type Open<Notes> = (blindSignatures: Hex[]) => Promise<Notes>;
 
 export interface Accepted<Notes> {
   receipt: Receipt;
@@ -38,6 +33,7 @@ export class Gateways {
     readonly connection: Connection,
     readonly mint: Federation,
     readonly urls: string[],
+    readonly crew: Crew = ALONE,
   ) {}
 
   /** Fetches the federation file that the invite code pins. */
@@ -66,7 +62,7 @@ export class Gateways {
     open: Open<Notes>,
   ): Promise<Accepted<Notes> | { conflict: number }> {
     const summary = { inputsDigest: inputsDigest(request.inputs), terms: request.terms };
-    return this.#post("/submit", Request.write(request), (bytes) => {
+    return this.#post("/submit", Request.write(request), async (bytes) => {
       const answer = decode(Answer, bytes);
       if (answer.kind === "issued") return this.#accepted(summary, answer.value, open);
       verifyRefusal(this.mint, answer.value, requestId(this.mint.id, summary));
@@ -91,48 +87,58 @@ export class Gateways {
   /** Those of the serials that are spent. They are sorted first, so that their order says nothing. */
   async spent(serials: Hex[]): Promise<Set<Hex>> {
     const sorted = serials.toSorted();
-    const answers = await this.#read("/check", sorted, settleCheck);
+    const answers = await this.#check(sorted);
     return new Set(sorted.filter((_, i) => answers[i]));
   }
 
   records(tags: Hex[]): Promise<(Record | null)[]> {
-    return this.#read("/find", tags, settleFind);
+    return this.#read("/find", tags, (question, bytes) =>
+      this.crew.run("readFind", this.mint.roster, question, bytes),
+    );
   }
 
   /** Throws unless a quorum answers. It is asked before money is tied up in a request. */
   async ping(): Promise<void> {
-    await this.#read("/check", [random32()], settleCheck);
+    await this.#check([random32()]);
+  }
+
+  #check(serials: Hex[]): Promise<boolean[]> {
+    return this.#read("/check", serials, (question, bytes) =>
+      this.crew.run("readCheck", this.mint.roster, question, bytes),
+    );
   }
 
   async #read<T>(
     path: string,
     keys: Hex[],
-    settle: (m: Federation, q: Question, a: Attested[]) => T[],
+    settle: (question: Question, bytes: Uint8Array) => Promise<T[]>,
   ) {
-    const pages: T[][] = [];
-    let next = 0;
-    const work = async () => {
-      for (let page; (page = next++) * READ_ITEMS_MAX < keys.length;) {
-        const question = {
-          nonce: random32(),
-          keys: keys.slice(page * READ_ITEMS_MAX, (page + 1) * READ_ITEMS_MAX),
-        };
-        const verify = (bytes: Uint8Array) =>
-          settle(this.mint, question, decode(list(Attested), bytes));
-        pages[page] = await this.#post(path, Read.write(question), verify);
-      }
-    };
-    await Promise.all(Array.from({ length: READS_AT_ONCE_MAX }, work));
+    const questions = Array.from(
+      { length: Math.ceil(keys.length / READ_ITEMS_MAX) },
+      (_, page) => ({
+        nonce: random32(),
+        keys: keys.slice(page * READ_ITEMS_MAX, (page + 1) * READ_ITEMS_MAX),
+      }),
+    );
+    const pages = await atOnce(READS_AT_ONCE_MAX, questions, (question) =>
+      this.#post(path, Read.write(question), (bytes) => settle(question, bytes)),
+    );
     return pages.flat() as T[];
   }
 
-  #accepted<Notes>(summary: Summary, { receipt, signatures }: Issued, open: Open<Notes>) {
-    verifyReceipt(this.mint, receipt, requestId(this.mint.id, summary), summary.terms.payout);
-    believe(signatures.length === summary.terms.outputs.length, "a wrong number of signatures");
-    return { receipt, notes: open(signatures) };
+  async #accepted<Notes>(summary: Summary, { receipt, signatures }: Issued, open: Open<Notes>) {
+    const [{ outputs, payout }, id] = [summary.terms, requestId(this.mint.id, summary)];
+    believe(signatures.length === outputs.length, "a wrong number of signatures");
+    const verified = this.crew.run("verifyReceipt", this.mint.roster, receipt, id, payout);
+    const [, notes] = await Promise.all([verified, open(signatures)]);
+    return { receipt, notes };
   }
 
-  #post<T>(path: string, body: Uint8Array, verify: (answer: Uint8Array) => T): Promise<T> {
+  #post<T>(
+    path: string,
+    body: Uint8Array,
+    verify: (answer: Uint8Array) => T | Promise<T>,
+  ): Promise<T> {
     return ask(this.connection, this.urls, { path, body, verify });
   }
 }

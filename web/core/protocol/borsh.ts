@@ -43,7 +43,12 @@ export const random32 = (): Hex => bytesToHex(randomBytes(32));
 
 export const u64 = unsigned(8);
 export const u32 = convert(unsigned(4), Number, BigInt);
-export const u8 = convert(unsigned(1), Number, BigInt);
+export const u8: Codec<number> = {
+  ...convert(unsigned(1), Number, BigInt),
+  // A restore reads and writes a million of these, which is too many for big integers.
+  write: (byte) => (expect((byte & 255) === byte), Uint8Array.of(byte)),
+  read: (take) => take(1)[0]!,
+};
 export const bool = convert(u8, (byte) => (expect(byte <= 1), byte === 1), Number);
 export const bytes32 = bytes(32);
 

@@ -51,6 +51,9 @@ export const FederationFile = where(
 );
 export type FederationFile = Value<typeof FederationFile>;
 
+/** What it takes to check the guardians' statements. It is plain data. */
+export type Roster = Pick<Federation, "id" | "charter" | "n" | "f" | "t">;
+
 export class Federation {
   readonly charter: FederationFile["charter"];
   readonly id: Hex;
@@ -82,6 +85,11 @@ export class Federation {
     this.n = charter.guardians.length;
     this.f = Math.floor((this.n - 1) / 3);
     this.t = this.n - this.f;
+  }
+
+  get roster(): Roster {
+    const { id, charter, n, f, t } = this;
+    return { id, charter, n, f, t };
   }
 
   /** What each new note costs. */

@@ -1,5 +1,6 @@
 // Blind BLS signatures: hiding a serial from the mint, and checking the note that comes back.
 
+import { mulAddUnsafe } from "@noble/curves/abstract/curve.js";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { blake3 } from "@noble/hashes/blake3.js";
@@ -31,45 +32,73 @@ export function expand(seed: Hex): { secret: Hex; factor: bigint } {
   return { secret: bytesToHex(stream.subarray(0, 32)), factor };
 }
 
-export function blind(serial: Hex, factor: bigint): Hex {
-  return hashToG1(serial).multiply(factor).toHex(false);
+/** A serial as a point. It is dear to compute, so it is kept from blinding until verifying. */
+export type Hashed = { x: bigint; y: bigint };
+
+export function hashToG1(serial: Hex): Hashed {
+  return bls12_381.G1.hashToCurve(hexToBytes(serial), { DST: SUITE }).toAffine();
 }
 
-/** The result is not money until it has passed `verifyNotes`. */
-export function unblind(blindSignature: Hex, factor: bigint): Hex {
-  return point(blindSignature).multiply(Fr.inv(factor)).toHex(false);
+export function blind(hashed: Hashed, factor: bigint): Hex {
+  return toG1(Point.fromAffine(hashed).multiply(factor));
+}
+
+/** The result is not money until it has passed `verifySigned`. */
+export function unblind(blindSignature: Hex, factor: bigint): Point {
+  return point(blindSignature).multiply(Fr.inv(factor));
+}
+
+/** For a point of our own making. The library's `toHex` would spend 1 ms on checking its subgroup. */
+export function toG1(point: Point): Hex {
+  const { x, y } = point.toAffine();
+  return bytesToHex(Fp.toBytes(x)) + bytesToHex(Fp.toBytes(y));
 }
 
 export const shorten = (signature: Hex): Hex => point(signature).toHex(true);
 export const lengthen = (signature: Hex): Hex => point(signature).toHex(false);
 
-/**
- * Throws unless the mint has signed every one of the notes.
- *
- * Each note gets a random weight, so that errors cannot cancel out. Then one Miller loop for each
- * mint key will do, in place of two pairings for each note.
- */
+/** Throws unless the mint has signed every one of the notes. */
 export function verifyNotes(mint: Federation, notes: readonly Note[]): void {
-  if (notes.length === 0) return;
-  let signatures = Point.ZERO;
-  const messages = new Map<Hex, Point>();
-  for (const { keyset, denomination, serial, signature } of notes) {
-    const key = mint.mintKey(keyset, denomination);
-    const weight = bytesToNumberBE(randomBytes(16)) + 1n;
-    signatures = signatures.add(point(signature).multiplyUnsafe(weight));
-    messages.set(
-      key,
-      hashToG1(serial)
-        .multiplyUnsafe(weight)
-        .add(messages.get(key) ?? Point.ZERO),
+  verifySigned(
+    notes.map(({ keyset, denomination, serial, signature }) => ({
+      key: mint.mintKey(keyset, denomination),
+      signature: point(signature),
+      hashed: hashToG1(serial),
+    })),
+  );
+}
+
+/**
+ * Each signature gets a secret random weight, so that errors cannot cancel out. Then one Miller loop
+ * for each mint key will do, in place of two pairings for each note.
+ */
+export function verifySigned(signed: { key: Hex; hashed: Hashed; signature: Point }[]): void {
+  if (signed.length === 0) return;
+  const weighted = signed.map((it) => ({ ...it, weight: bytesToNumberBE(randomBytes(8)) + 1n }));
+  const sum = (some: typeof weighted, of: (it: (typeof signed)[0]) => Point) =>
+    mulAddUnsafe(
+      Point,
+      some.map(of),
+      some.map(({ weight }) => weight),
     );
-  }
-  const pairs = [...messages, [G2_GENERATOR, signatures.negate()] as const];
-  const loops = pairs.map(([key, g1]): Loop => [prepared(key), g1.toAffine().x, g1.toAffine().y]);
+  const pairs = [...new Set(signed.map(({ key }) => key))].map((key): [Hex, Point] => {
+    return [
+      key,
+      sum(
+        weighted.filter((it) => it.key === key),
+        ({ hashed }) => Point.fromAffine(hashed),
+      ),
+    ];
+  });
+  pairs.push([G2_GENERATOR, sum(weighted, ({ signature }) => signature).negate()]);
+  const loops = pairs.map(([key, g1]): Loop => {
+    const { x, y } = g1.toAffine();
+    return [prepared(key), x, y];
+  });
   if (!Fp12.eql(Fp12.finalExponentiate(bls12_381.millerLoopBatch(loops)), Fp12.ONE)) throw forged();
 }
 
-const { Fr, Fp12 } = bls12_381.fields;
+const { Fp, Fr, Fp12 } = bls12_381.fields;
 const { Point } = bls12_381.G1;
 type Point = typeof Point.BASE;
 type Loop = Parameters<typeof bls12_381.millerLoopBatch>[0][number];
@@ -86,10 +115,6 @@ function prepared(key: Hex): Loop[0] {
     preparedKeys.set(key, (lines = bls12_381.utils.calcPairingPrecomputes(g2)));
   }
   return lines;
-}
-
-function hashToG1(serial: Hex): Point {
-  return bls12_381.G1.hashToCurve(hexToBytes(serial), { DST: SUITE });
 }
 
 /** The library checks the curve and the subgroup. Infinity and a second encoding are left to us. */

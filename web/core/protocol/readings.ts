@@ -2,9 +2,9 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { believe } from "../errors.ts";
-import { bool, option, type Codec, type Hex } from "./borsh.ts";
-import type { Federation } from "./federation.ts";
-import { isAttested, Record, type Attested, type Statement } from "./statements.ts";
+import { bool, decode, list, option, type Codec, type Hex } from "./borsh.ts";
+import type { Roster } from "./federation.ts";
+import { Attested, isAttested, Record, type Statement } from "./statements.ts";
 
 /** The serials or tags that were asked about, and the nonce that makes the answers fresh. */
 export interface Question {
@@ -13,18 +13,28 @@ export interface Question {
 }
 
 /** Whether each serial is spent. Throws if the answers leave any of them open. */
-export function settleCheck(mint: Federation, question: Question, answers: Attested[]): boolean[] {
+export function settleCheck(mint: Roster, question: Question, answers: Attested[]): boolean[] {
   return settle(mint, question, answers, bool, (it) => (it.kind === "checked" ? it.value : null));
 }
 
 /** The record under each tag, if any. Throws if the answers leave any of them open. */
-export function settleFind(mint: Federation, question: Question, answers: Attested[]) {
+export function settleFind(mint: Roster, question: Question, answers: Attested[]) {
   const reading = (it: Statement) => (it.kind === "found" ? it.value : null);
   return settle(mint, question, answers, option(Record), reading);
 }
 
+/** `settleCheck` on the bytes that a gateway sent. */
+export function readCheck(mint: Roster, question: Question, bytes: Uint8Array) {
+  return settleCheck(mint, question, decode(list(Attested), bytes));
+}
+
+/** `settleFind` on the bytes that a gateway sent. */
+export function readFind(mint: Roster, question: Question, bytes: Uint8Array) {
+  return settleFind(mint, question, decode(list(Attested), bytes));
+}
+
 function settle<Answer>(
-  mint: Federation,
+  mint: Roster,
   { nonce, keys }: Question,
   answers: Attested[],
   codec: Codec<Answer>,

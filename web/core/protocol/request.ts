@@ -3,8 +3,9 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { bytes32, list, oneOf, option, struct, type Hex, type Value } from "./borsh.ts";
 import { KeysetId } from "./federation.ts";
+import { signLocked } from "./locks.ts";
 import { Denomination, G1, Note } from "./notes.ts";
-import { hash, Signature } from "./signing.ts";
+import { hash, sign, Signature } from "./signing.ts";
 import { AttestedDeposit, Deposit, FinalRefusal, Payout, Receipt } from "./statements.ts";
 
 const Inputs = oneOf({ notes: list(Note), deposit: AttestedDeposit });
@@ -35,4 +36,11 @@ export function inputsDigest(inputs: Inputs): Hex {
 
 export function requestId(federationId: Hex, summary: Summary): Hex {
   return hash("request", hexToBytes(federationId), Summary.write(summary));
+}
+
+/** The witnesses of a request. A secret with a tweak is the payee's, of a locked note. */
+export function signAll(signers: { secret: Hex; tweak?: Hex }[], id: Hex): Hex[] {
+  return signers.map(({ secret, tweak }) =>
+    tweak ? signLocked(secret, tweak, id) : sign(secret, id),
+  );
 }

@@ -5,7 +5,7 @@ import { believe } from "../errors.ts";
 import { PATH_DIGESTS_MAX, READ_ITEMS_MAX } from "../limits.ts";
 import { bool, bytes32, equal, list, oneOf, option, struct, u64, u8, where } from "./borsh.ts";
 import type { Codec, Hex, Value } from "./borsh.ts";
-import { KeysetId, type Federation } from "./federation.ts";
+import { KeysetId, type Roster } from "./federation.ts";
 import { Denomination, G1 } from "./notes.ts";
 import { hash, isSigned, Signature } from "./signing.ts";
 
@@ -53,7 +53,7 @@ export type AttestedDeposit = Value<typeof AttestedDeposit>;
 type Attestation = Value<typeof Attestation>;
 
 /** Throws unless t guardians attest that the request `id` is saved, with this payout. */
-export function verifyReceipt(mint: Federation, receipt: Receipt, id: Hex, payout: Payout | null) {
+export function verifyReceipt(mint: Roster, receipt: Receipt, id: Hex, payout: Payout | null) {
   const { fact, attestations } = receipt;
   believe(
     fact.id === id && equal(option(Payout), fact.payout, payout),
@@ -63,18 +63,18 @@ export function verifyReceipt(mint: Federation, receipt: Receipt, id: Hex, payou
 }
 
 /** Throws unless f+1 guardians attest that the request `id` can never be accepted. */
-export function verifyRefusal(mint: Federation, { fact, attestations }: FinalRefusal, id: Hex) {
+export function verifyRefusal(mint: Roster, { fact, attestations }: FinalRefusal, id: Hex) {
   believe(fact.id === id, "another request's refusal");
   verifyCertificate(mint, { kind: "refused", value: fact }, attestations, mint.f + 1);
 }
 
 /** Throws unless t guardians attest this very deposit. */
-export function verifyDeposit(mint: Federation, attested: AttestedDeposit, deposit: Deposit) {
+export function verifyDeposit(mint: Roster, attested: AttestedDeposit, deposit: Deposit) {
   believe(equal(Deposit, attested.fact, deposit), "another deposit");
   verifyCertificate(mint, { kind: "deposited", value: deposit }, attested.attestations, mint.t);
 }
 
-export function isAttested(mint: Federation, { statement, attestation }: Attested): boolean {
+export function isAttested(mint: Roster, { statement, attestation }: Attested): boolean {
   const { header, path, signature } = attestation;
   const root = path.reduce(parent, hash("leaf", Statement.write(statement)));
   const digest = hash("bulletin", hexToBytes(mint.id), Header.write(header), hexToBytes(root));
@@ -82,12 +82,7 @@ export function isAttested(mint: Federation, { statement, attestation }: Atteste
   return guardian !== undefined && isSigned(guardian.identity, digest, signature);
 }
 
-function verifyCertificate(
-  mint: Federation,
-  statement: Statement,
-  by: Attestation[],
-  needed: number,
-) {
+function verifyCertificate(mint: Roster, statement: Statement, by: Attestation[], needed: number) {
   believe(by.length >= needed, "too few guardians signed");
   let last = -1;
   for (const attestation of by) {

@@ -1,11 +1,13 @@
 // A request's outputs. They follow from the 12 words, so they are rebuilt and never stored.
 
+import { inParts, type Crew } from "../crew.ts";
+import { PART_NOTES_MIN } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
-import { lock, type Payee } from "../protocol/locks.ts";
-import { blind, expand, unblind, verifyNotes } from "../protocol/notes.ts";
+import type { Payee } from "../protocol/locks.ts";
+import type { Blinded } from "../protocol/outputs.ts";
 import type { Summary } from "../protocol/request.ts";
-import { publicKey, publicKeys } from "../protocol/signing.ts";
+import { publicKey } from "../protocol/signing.ts";
 import type { Payout } from "../protocol/statements.ts";
 import type { Held } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
@@ -20,53 +22,55 @@ export interface Outline {
 }
 
 export class Outputs {
-  readonly #outputs;
+  private constructor(
+    private readonly crew: Crew,
+    private readonly outputs: Blinded[],
+    readonly summary: Summary,
+  ) {}
 
   /** With a payee, each note's `secret` is its nonce, which spends nothing. */
-  constructor(
-    private readonly secrets: Secrets,
-    private readonly outline: Outline,
+  static async of(
+    { crew, secrets }: { crew: Crew; secrets: Secrets },
+    outline: Outline & { tag?: Hex },
     payee?: Payee,
-  ) {
-    const { counter, inputsDigest, keyset, denominations } = outline;
-    this.#outputs = denominations.map((denomination, index) => {
-      const { secret, factor } = expand(secrets.outputSeed(counter, inputsDigest, index, payee));
-      const serial = payee
-        ? lock(payee, { keyset, denomination, nonce: secret }).serial
-        : publicKey(secret);
-      return { note: { keyset, denomination, serial, secret }, factor };
-    });
-  }
-
-  summary(): Summary {
-    const { counter, inputsDigest, keyset, payout } = this.outline;
-    const outputs = this.#outputs.map(({ note: { denomination, serial }, factor }) => {
-      return { denomination, blinded: blind(serial, factor) };
-    });
-    return {
-      inputsDigest,
-      terms: { tag: publicKey(this.secrets.tag(counter)), keyset, outputs, payout },
-    };
+  ): Promise<Outputs> {
+    const { counter, inputsDigest, keyset, denominations, payout } = outline;
+    const wanted = seedsOf(secrets, outline, payee).map((seed, i) => ({
+      seed,
+      denomination: denominations[i]!,
+    }));
+    const blinded = await inParts(crew, wanted, PART_NOTES_MIN, (part) =>
+      crew.run("blindAll", part, keyset, payee),
+    );
+    const outputs = blinded.map(({ denomination, blinded }) => ({ denomination, blinded }));
+    const tag = outline.tag ?? publicKey(secrets.tag(counter));
+    return new Outputs(crew, blinded, { inputsDigest, terms: { tag, keyset, outputs, payout } });
   }
 
   /** Unblinds the notes that are wanted, and throws unless they all verify. */
-  open(mint: Federation, blindSignatures: Hex[], isWanted = (_serial: Hex) => true): Held[] {
-    const notes = this.#outputs.flatMap(({ note, factor }, i) =>
-      isWanted(note.serial) ? { ...note, signature: unblind(blindSignatures[i]!, factor) } : [],
+  async open(
+    mint: Federation,
+    blindSignatures: Hex[],
+    isWanted = (_serial: Hex) => true,
+  ): Promise<Held[]> {
+    const [{ crew }, { keyset }] = [this, this.summary.terms];
+    const wanted = this.outputs
+      .map((it, i) => ({
+        ...it,
+        key: mint.mintKey(keyset, it.denomination),
+        blindSignature: blindSignatures[i]!,
+      }))
+      .filter(({ serial }) => isWanted(serial));
+    const signatures = await inParts(crew, wanted, PART_NOTES_MIN, (part) =>
+      crew.run("unblindAll", part),
     );
-    verifyNotes(mint, notes);
-    return notes;
+    return wanted.map(({ denomination, serial, secret }, i) => {
+      return { keyset, denomination, serial, secret, signature: signatures[i]! };
+    });
   }
 }
 
-/** The serials of outputs that are not locked. A restore needs thousands, and little else of them. */
-export function serialsOf(
-  secrets: Secrets,
-  { counter, inputsDigest, denominations }: Outline,
-): Promise<Hex[]> {
-  return publicKeys(
-    denominations.map(
-      (_, index) => expand(secrets.outputSeed(counter, inputsDigest, index)).secret,
-    ),
-  );
+export function seedsOf(secrets: Secrets, outline: Outline, payee?: Payee): Hex[] {
+  const { counter, inputsDigest, denominations } = outline;
+  return denominations.map((_, index) => secrets.outputSeed(counter, inputsDigest, index, payee));
 }

@@ -1,14 +1,21 @@
 // Finding a wallet's money from its 12 words. The steps are those of "Restoring" in `docs/wallet.md`.
 
-import { RESTORE_GAP_TAGS, SERIES_COUNT, SERIES_LENGTH } from "../limits.ts";
+import { atOnce, inParts } from "../crew.ts";
+import {
+  COLLECTIONS_AT_ONCE_MAX,
+  PART_KEYS_MIN,
+  RESTORE_GAP_TAGS,
+  SERIES_COUNT,
+  SERIES_LENGTH,
+} from "../limits.ts";
 import type { Transfer } from "../net/reserve.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Payee } from "../protocol/locks.ts";
 import { worth } from "../protocol/notes.ts";
 import { inputsDigest, requestId } from "../protocol/request.ts";
-import { publicKey, publicKeys } from "../protocol/signing.ts";
+import { publicKey } from "../protocol/signing.ts";
 import { drawSeries, seriesOf } from "./counters.ts";
-import { Outputs, serialsOf, type Outline } from "./outputs.ts";
+import { Outputs, seedsOf, type Outline } from "./outputs.ts";
 import { admit, begin, newSalt, type Held, type Purse } from "./purse.ts";
 import { depositOf, type Context } from "./steps.ts";
 import { existing, update } from "./store.ts";
@@ -24,25 +31,29 @@ export function beginRestore(purse: Purse): void {
  * Tokens that were locked to one of the `payees` come back as unclaimed payments.
  */
 export async function search(context: Context, payees: Payee[]): Promise<void> {
-  const { store, secrets, gateways, mint } = context;
+  const { store, secrets, gateways, reserve, mint } = context;
+  // Before the records, so that a deposit which is claimed meanwhile is seen to be.
+  const transfers = await reserve.transfersFrom(publicKey(secrets.account()));
   const filed = await findRecords(context);
-  const serials = await Promise.all(filed.map((outline) => serialsOf(secrets, outline)));
-  const spent = await gateways.spent(serials.flat());
+  const spent = await gateways.spent(filed.flatMap(({ serials }) => serials));
   const { seen } = existing(await store.read());
   const isMissing = (serial: Hex) => !spent.has(serial) && !seen.has(serial);
 
   const found: Held[] = [];
   const locked: { payee: Payee; notes: Held[] }[] = [];
-  for (const outline of filed.filter((_, i) => serials[i]!.some(isMissing))) {
-    const notes = await collect(context, outline.id, new Outputs(secrets, outline), isMissing);
+  const wanted = filed.filter(({ serials }) => serials.some(isMissing));
+  await atOnce(COLLECTIONS_AT_ONCE_MAX, wanted, async (record) => {
+    const notes = await collect(context, record, undefined, isMissing);
     found.push(...(notes ?? []));
     for (const payee of notes ? [] : payees) {
-      const notes = await collect(context, outline.id, new Outputs(secrets, outline, payee));
+      const notes = await collect(context, record, payee);
       if (notes && (await gateways.spent(notes.map(({ serial }) => serial))).size === 0)
         locked.push({ payee, notes });
     }
-  }
-  const deposits = await unclaimedDeposits(context, filed);
+  });
+  // In the order of their requests, they would show which request made which.
+  found.sort((a, b) => (a.serial < b.serial ? -1 : 1));
+  const deposits = unclaimedDeposits(context, transfers, filed);
 
   await update(store, (purse) => {
     // Even a wallet that is in use moves on: this purse may be a copy.
@@ -63,8 +74,15 @@ export async function search(context: Context, payees: Payee[]): Promise<void> {
   });
 }
 
-async function findRecords({ secrets, gateways }: Context) {
-  const filed: (Outline & { id: Hex })[] = [];
+/** An accepted request. Unless it locked its notes to a payee, they have these serials. */
+interface Filed extends Outline {
+  id: Hex;
+  tag: Hex;
+  serials: Hex[];
+}
+
+async function findRecords({ secrets, gateways, crew }: Context): Promise<Filed[]> {
+  const filed: Promise<Filed[]>[] = [];
   const span = (from: number, to: number) => Array.from({ length: to - from }, (_, i) => from + i);
   // No tag is shown before it must be: the guardians will know it when it is used.
   let counters = [
@@ -72,41 +90,59 @@ async function findRecords({ secrets, gateways }: Context) {
     ...span(1, SERIES_COUNT).map((it) => it * SERIES_LENGTH),
   ];
   while (counters.length > 0) {
-    const records = await gateways.records(await publicKeys(counters.map((it) => secrets.tag(it))));
+    const keys = counters.map((counter) => secrets.tag(counter));
+    const tags = await inParts(crew, keys, PART_KEYS_MIN, (part) => crew.run("publicKeys", part));
+    const records = await gateways.records(tags);
+    const round: Omit<Filed, "serials">[] = [];
     const [asked, hits] = [new Map<number, number>(), new Map<number, number>()];
     for (const [i, counter] of counters.entries()) {
       asked.set(seriesOf(counter), counter);
       const record = records[i];
       if (!record) continue;
       hits.set(seriesOf(counter), counter);
-      filed.push({ counter, ...record, ...record.acceptance });
+      round.push({ counter, tag: tags[i]!, ...record, ...record.acceptance });
     }
+    // The next round need not wait for these.
+    filed.push(withSerials(round));
     counters = [...hits].flatMap(([series, last]) =>
       span(asked.get(series)! + 1, last + 1 + RESTORE_GAP_TAGS),
     );
   }
-  return filed;
+  return (await Promise.all(filed)).flat();
+
+  async function withSerials(records: Omit<Filed, "serials">[]): Promise<Filed[]> {
+    const seeds = records.flatMap((record) => seedsOf(secrets, record));
+    const serials = await inParts(crew, seeds, PART_KEYS_MIN, (part) =>
+      crew.run("serialsOf", part),
+    );
+    return records.map((record) => ({
+      ...record,
+      serials: serials.splice(0, record.denominations.length),
+    }));
+  }
 }
 
-/** Returns nothing if these were not the outputs of the request `id`. */
+/** Returns nothing if the request's outputs were not for this payee, or for none. */
 async function collect(
-  { gateways, mint }: Context,
-  id: Hex,
-  outputs: Outputs,
+  context: Context,
+  record: Filed,
+  payee?: Payee,
   isWanted?: (serial: Hex) => boolean,
 ) {
-  const summary = outputs.summary();
-  if (requestId(mint.id, summary) !== id) return undefined;
-  return (await gateways.collect(summary, (signatures) => outputs.open(mint, signatures, isWanted)))
-    .notes;
+  const { gateways, mint } = context;
+  const outputs = await Outputs.of(context, record, payee);
+  if (requestId(mint.id, outputs.summary) !== record.id) return undefined;
+  const open = (signatures: Hex[]) => outputs.open(mint, signatures, isWanted);
+  return (await gateways.collect(outputs.summary, open)).notes;
 }
 
-async function unclaimedDeposits(
+function unclaimedDeposits(
   { reserve, secrets, mint }: Context,
+  transfers: Transfer[],
   filed: Outline[],
-): Promise<Transfer[]> {
+): Transfer[] {
   const claimed = new Set(filed.map((outline) => outline.inputsDigest));
-  return (await reserve.transfersFrom(publicKey(secrets.account()))).filter((transfer) => {
+  return transfers.filter((transfer) => {
     if (transfer.to !== mint.id || !transfer.claim || transfer.amount <= 2n * mint.noteFee)
       return false;
     const digest = inputsDigest({

@@ -4,16 +4,15 @@
 // - An answer is recorded only if the operation is still as it was, so any tab may take any step.
 // - Notes leave an operation only on a receipt or a final refusal.
 
+import { inParts, type Crew } from "../crew.ts";
 import { believe, Code } from "../errors.ts";
-import { INPUT_NOTES_MAX } from "../limits.ts";
+import { INPUT_NOTES_MAX, PART_NOTES_MIN } from "../limits.ts";
 import type { Accepted, Gateways } from "../net/gateways.ts";
 import type { Reserve, Transfer } from "../net/reserve.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
-import { signLocked } from "../protocol/locks.ts";
 import { worth } from "../protocol/notes.ts";
 import { inputsDigest, requestId, type Inputs } from "../protocol/request.ts";
-import { sign } from "../protocol/signing.ts";
 import type { AttestedDeposit, Deposit } from "../protocol/statements.ts";
 import { fewest, outputsFor } from "./change.ts";
 import { giveWay, markFiled, takeCounter } from "./counters.ts";
@@ -29,6 +28,7 @@ export interface Context {
   mint: Federation;
   gateways: Gateways;
   reserve: Reserve;
+  crew: Crew;
 }
 
 /** Takes one step, and returns the operation as it then is. Throws 721 if no answer comes. */
@@ -88,7 +88,7 @@ function draft(
 }
 
 async function submit(context: Context, operation: Operation, draft: Draft): Promise<Consequence> {
-  const { gateways, secrets, mint } = context;
+  const { gateways, secrets, mint, crew } = context;
   const notes = typeof draft.inputs === "number" ? operation.notes.slice(0, draft.inputs) : [];
   const inputs: Inputs =
     typeof draft.inputs === "number"
@@ -99,14 +99,14 @@ async function submit(context: Context, operation: Operation, draft: Draft): Pro
     inputsDigest: inputsDigest(inputs),
     payout: operation.payout ?? null,
   };
-  const outputs = new Outputs(secrets, outline, operation.payee);
-  const summary = outputs.summary();
+  const outputs = await Outputs.of(context, outline, operation.payee);
+  const { summary } = outputs;
 
   const id = requestId(mint.id, summary);
-  const witnesses = [sign(secrets.tag(draft.counter), id)];
-  if (operation.transfer) witnesses.push(sign(secrets.claim(operation.transfer.nonce), id));
-  witnesses.push(
-    ...notes.map(({ secret, tweak }) => (tweak ? signLocked(secret, tweak, id) : sign(secret, id))),
+  const claim = operation.transfer ? [{ secret: secrets.claim(operation.transfer.nonce) }] : [];
+  const signers = [{ secret: secrets.tag(draft.counter) }, ...claim, ...notes];
+  const witnesses = await inParts(crew, signers, PART_NOTES_MIN, (part) =>
+    crew.run("signAll", part, id),
   );
 
   const request = { inputs, terms: summary.terms, witnesses };

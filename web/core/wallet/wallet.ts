@@ -1,3 +1,4 @@
+import { ALONE, type Crew } from "../crew.ts";
 import { Code, Problem } from "../errors.ts";
 import {
   AMOUNT_MAX,
@@ -24,6 +25,11 @@ import { step, type Context } from "./steps.ts";
 import { existing, update, type Store } from "./store.ts";
 import { handOver, openToken, parsePayee } from "./tokens.ts";
 
+export interface Options extends Partial<Connection> {
+  /** Without one, the arithmetic is done on the caller's thread. */
+  crew?: Crew;
+}
+
 export interface Overview {
   balance: Balance;
   /** Oldest first. */
@@ -43,35 +49,31 @@ export class Wallet {
   readonly mint: Federation;
   readonly #context: Context;
   readonly #running = new Map<number, Promise<Operation>>();
-  /** The newest search for the words' money, which is too much work to do twice at once. */
-  #search = Promise.resolve();
 
-  private constructor(store: Store, purse: Purse, connection: Connection) {
+  private constructor(store: Store, purse: Purse, { crew = ALONE, ...given }: Options) {
+    const connection = { ...USUAL_CONNECTION, ...given };
     const mint = (this.mint = new Federation(purse.file));
     this.#context = {
       store,
+      crew,
       mint,
       secrets: new Secrets(purse.words, mint.id),
-      gateways: new Gateways(connection, mint, purse.gateways),
+      gateways: new Gateways(connection, mint, purse.gateways, crew),
       reserve: new Reserve(connection, mint.charter.reserve),
     };
   }
 
   /** The wallet in the store, if there is one. It needs no network. */
-  static async open(store: Store, connection?: Partial<Connection>): Promise<Wallet | undefined> {
+  static async open(store: Store, options: Options = {}): Promise<Wallet | undefined> {
     const purse = await store.read();
-    return purse && new Wallet(store, purse, { ...USUAL_CONNECTION, ...connection });
+    return purse && new Wallet(store, purse, options);
   }
 
   /**
    * Makes a wallet. One that exists keeps its money, and takes the invite's addresses.
    * With `words`, the next `resume` restores what they own.
    */
-  static async join(
-    store: Store,
-    invite: string,
-    options: { words?: string } & Partial<Connection> = {},
-  ) {
+  static async join(store: Store, invite: string, options: { words?: string } & Options = {}) {
     const words = options.words === undefined ? undefined : parseWords(options.words);
     const { mint, urls } = await Gateways.invitedBy({ ...USUAL_CONNECTION, ...options }, invite);
     await store.write((purse) => {
@@ -223,14 +225,15 @@ export class Wallet {
     const payees = addresses.map((address) => parsePayee(this.mint, address));
     await this.#context.gateways.ping();
     await this.#update(beginRestore);
-    await (this.#search = search(this.#context, payees));
+    await inTurn(this.#context.store, () => search(this.#context, payees));
     await this.#finishAll();
   }
 
   /** Carries on with all that is pending, and makes the small notes that paying offline needs. */
   async resume(): Promise<void> {
-    await this.#search.catch(() => {});
-    if ((await this.#read()).isRestoring) await (this.#search = search(this.#context, []));
+    await inTurn(this.#context.store, async () => {
+      if ((await this.#read()).isRestoring) await search(this.#context, []);
+    });
     if (!(await this.#finishAll())) return;
     // Where notes cost a fee, the wallet does not spend it unasked.
     while (this.mint.noteFee === 0n && firstTooLarge((await this.#read()).notes)) {
@@ -355,6 +358,15 @@ const USUAL_CONNECTION: Connection = {
   patienceMs: PATIENCE_MS,
   isOffline: () => globalThis.navigator?.onLine === false,
 };
+
+const searches = new WeakMap<Store, Promise<void>>();
+
+/** Two searches at once would be safe, but would each take twice as long. */
+function inTurn(store: Store, work: () => Promise<void>): Promise<void> {
+  const turn = (searches.get(store) ?? Promise.resolve()).then(work, work);
+  searches.set(store, turn);
+  return turn;
+}
 
 function startTakingBack(operation: Operation | undefined): Operation {
   if (!operation || !canTakeBack(operation))
