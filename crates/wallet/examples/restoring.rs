@@ -1,6 +1,9 @@
-//! Times restores at a running federation, after two kinds of past.
+//! Makes a past of 1,000 requests at a running federation, and times its restore.
 //!
-//! `cargo run --release -p harbormint-wallet --example restoring -- INVITE [REQUESTS]`
+//! `cargo run --release -p harbormint-wallet --example restoring -- INVITE spender|saver [--words]`
+//!
+//! A spender has used up most of its notes. A saver has every one left, which is the worst case.
+//! With `--words` it prints the 12 words instead of restoring, for another wallet to be timed.
 
 use std::{
     env,
@@ -11,39 +14,38 @@ use std::{
 use harbormint_protocol::{Amount, Invite};
 use harbormint_wallet::{Network, Seed, Wallet, fetch_federation};
 
-const TIMEOUT: Duration = Duration::from_secs(30);
+const REQUESTS: u64 = 1000;
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
     let invite: Invite = env::args().nth(1).ok_or("give an invite code")?.parse()?;
-    let requests: u64 = env::args().nth(2).map_or(Ok(1000), |text| text.parse())?;
+    let is_given = |word: &str| env::args().any(|argument| argument == word);
     let federation = fetch_federation(&invite, TIMEOUT).await?;
-    let folder = tempfile::tempdir()?;
-    let open = |name: &str, seed: &Seed| {
-        Wallet::recall(&folder.path().join(name), &federation, &invite.gateways, seed)
-    };
+    let (folder, seed) = (tempfile::tempdir()?, Seed::random(&mut rand::rng()));
 
-    // A spender has used up most of its notes. A saver has every one left, which is the worst case.
-    for name in ["spender", "saver"] {
-        let seed = Seed::random(&mut rand::rng());
-        let mut wallet = open(name, &seed)?;
-        let network = Network::over(wallet.federation(), &invite.gateways, TIMEOUT);
-        wallet.faucet(&network, Amount(requests << 20)).await?;
-        wallet.deposit(&network, Amount(requests << 16)).await?;
-        for _ in 1..requests {
-            let price = Amount(rand::random_range(100..1 << 16));
-            match name {
-                "spender" => wallet.redeem(&network, price, wallet.address()).await?,
-                _ => wallet.deposit(&network, price).await?,
-            };
+    let mut wallet = Wallet::join(&folder.path().join("old"), &federation, &[], &seed)?;
+    let network = Network::over(wallet.federation(), &invite.gateways, TIMEOUT);
+    wallet.faucet(&network, Amount(REQUESTS << 20)).await?;
+    wallet.deposit(&network, Amount(REQUESTS << 16)).await?;
+    for _ in 1..REQUESTS {
+        let price = Amount(rand::random_range(100..1 << 16));
+        if is_given("saver") {
+            wallet.deposit(&network, price).await?;
+        } else {
+            wallet.redeem(&network, price, wallet.address()).await?;
         }
-
-        let began = Instant::now();
-        let mut restored = open(&format!("{name}-restored"), &seed)?;
-        let network = Network::over(restored.federation(), &invite.gateways, TIMEOUT);
-        let reissues = restored.restore(&network, None).await?.receipts.len();
-        println!("{name}: {:.2?}, with {reissues} reissues", began.elapsed());
-        assert_eq!(restored.balance()?, wallet.balance()?);
     }
+    if is_given("--words") {
+        println!("{}", *seed.words());
+        return Ok(());
+    }
+
+    let began = Instant::now();
+    let mut restored = Wallet::recall(&folder.path().join("new"), &federation, &[], &seed)?;
+    let network = Network::over(restored.federation(), &invite.gateways, TIMEOUT);
+    let reissues = restored.restore(&network, None).await?.receipts.len();
+    println!("{:.2?}, with {reissues} reissues", began.elapsed());
+    assert_eq!(restored.balance()?, wallet.balance()?);
     Ok(())
 }

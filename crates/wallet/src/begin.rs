@@ -9,7 +9,7 @@ use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
     Error, Kind, Network, Operation, Wallet,
-    change::{Selection, fewest, price, restock, select, surplus},
+    change::{Selection, choose_split, fewest, price, restock, select, surplus},
     store::State,
     wallet::{check_amount, worth},
 };
@@ -88,6 +88,7 @@ impl Wallet {
             let Selection { mut taken, mut left, missing } =
                 select(self.spendable(amount)?, amount);
             if missing > Amount::ZERO {
+                choose_split(&mut left, amount);
                 taken.push(left.remove(0));
             }
             if taken.len() > INPUTS_MAX {
@@ -135,21 +136,21 @@ impl Wallet {
         notes_max: usize,
     ) -> Result<Vec<Note>, Error> {
         loop {
-            let Selection { taken, left, missing } = select(self.spendable(amount)?, amount);
+            let Selection { taken, mut left, missing } = select(self.spendable(amount)?, amount);
             if taken.len() > notes_max {
                 self.merge(network, taken).await?;
             } else if missing > Amount::ZERO {
-                // The largest notes go furthest in making up the small ones.
+                choose_split(&mut left, amount);
                 let price = price(missing, self.fee())?;
                 let covers = |count: &usize| worth(&left[..*count]).is_ok_and(|sum| sum >= price);
                 let count = (1..=left.len().min(INPUTS_MAX)).find(covers);
                 let count = count.ok_or(Error::NoneLeftForFee(price.try_sub(missing)?))?;
-                let (largest, kept) = left.split_at(count);
+                let (whole, kept) = left.split_at(count);
                 let split = |surplus: Amount| {
                     let others = restock(surplus.try_sub(price)?, kept, self.fee());
                     Ok(others.into_iter().chain(missing.denominations()).collect())
                 };
-                let operation = self.spend(Kind::Change, worth(largest)?, largest, split, None)?;
+                let operation = self.spend(Kind::Change, worth(whole)?, whole, split, None)?;
                 self.succeed(network, operation).await?;
             } else {
                 return Ok(taken);

@@ -1,12 +1,13 @@
 //! Which notes to hand over, and which to ask for. Nothing here touches a disk or a network.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, iter};
 
 use harbormint_protocol::{
-    Amount, Denomination, Inputs, Note, NoteFee, Overflow, Payout, limits::OUTPUTS_MAX,
+    Amount, Denomination, Inputs, Note, NoteFee, Overflow, Payout,
+    limits::{INPUTS_MAX, OUTPUTS_MAX},
 };
 
-use crate::limits::{STOCK_FEE_PARTS, STOCK_NOTES};
+use crate::limits::{AMOUNT_MAX, STOCK_FEE_PARTS, STOCK_NOTES};
 
 /// A wallet's notes, divided for a payment.
 pub(crate) struct Selection {
@@ -27,6 +28,27 @@ pub(crate) fn select(mut notes: Vec<Note>, amount: Amount) -> Selection {
         missing.try_sub(note.denomination.amount()).map(|rest| missing = rest).is_ok()
     });
     Selection { taken, left, missing }
+}
+
+/// Moves the note that is best split for a payment of `amount` to the front of `left`.
+///
+/// That is the smallest whose change also makes up the stock below that amount, or else the largest.
+/// Always taking the largest would grind savings into hundreds of notes, which are slow to restore.
+pub(crate) fn choose_split(left: &mut [Note], amount: Amount) {
+    let ample = amount.0.saturating_mul(2 * (STOCK_NOTES as u64 + 1));
+    if let Some(last) = left.iter().rposition(|note| note.denomination.amount().0 >= ample) {
+        left[..=last].rotate_right(1);
+    }
+}
+
+/// Divides `notes` into the inputs of requests whose outputs fit too, whatever the fee.
+pub(crate) fn portions(mut notes: &[Note]) -> impl Iterator<Item = &[Note]> {
+    iter::from_fn(move || {
+        let mut room = AMOUNT_MAX.0 * 2;
+        let fits = |note: &Note| room.checked_sub(note.denomination.amount().0).map(|r| room = r);
+        let count = notes.iter().take(INPUTS_MAX).map_while(fits).count();
+        notes.split_off(..count).filter(|portion| !portion.is_empty())
+    })
 }
 
 /// The largest amount up to which `notes` can pay every price exactly.
@@ -108,7 +130,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::limits::AMOUNT_MAX;
 
     const FREE: NoteFee = NoteFee(Amount::ZERO);
 

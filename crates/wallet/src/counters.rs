@@ -31,10 +31,14 @@ impl Counters {
 
     /// The counter for a new request. A restore must find it even if all before it were refused.
     pub fn take(&mut self) -> u64 {
-        let is_hidden = self.recorded > 0 && self.recorded == first_of(series_of(self.recorded));
-        let counter = self.next.min(self.recorded + if is_hidden { 0 } else { COUNTER_GAP_MAX });
+        let counter = self.next.min(self.last());
         self.next = self.next.max(counter + 1);
         counter
+    }
+
+    /// How many requests can have a counter each, before one of them is in the ledger.
+    pub fn room(&self) -> usize {
+        self.last().saturating_sub(self.next) as usize + 1
     }
 
     /// Our request with this counter is in the ledger. It may be from a series that we have left.
@@ -52,6 +56,11 @@ impl Counters {
             ours if ours == series_of(counter) => *self = Self::draw(&[ours].into()),
             _ => {}
         }
+    }
+
+    fn last(&self) -> u64 {
+        let is_hidden = self.recorded > 0 && self.recorded == first_of(series_of(self.recorded));
+        self.recorded + if is_hidden { 0 } else { COUNTER_GAP_MAX }
     }
 }
 

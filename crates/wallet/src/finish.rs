@@ -4,19 +4,23 @@
 //! transaction. Only a signed answer changes anything. Without one, notes stay set aside and the same
 //! request is sent next time, because a cheat may say no today and have it ordered tomorrow.
 
+use std::mem;
+
 use harbormint_client::{Answer, Issued, Mint};
 use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::{
     Conflict, Denomination, Inputs, LockedSecret, OutputSecret, Payout, Request, RequestId, Serial,
-    Tag, Terms, limits::INPUTS_MAX,
+    Tag, Terms,
 };
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
 
 use crate::{
     Error, Kind, Network, Operation, Party, Status, Wallet,
-    change::{restock, surplus},
+    change::{portions, restock, surplus},
     counters::Counters,
+    limits::QUESTIONS_AT_ONCE_MAX,
     locked,
+    network::at_once,
     operation::InFlight,
     store::State,
 };
@@ -97,7 +101,7 @@ impl Wallet {
         let request = Request { inputs, terms, witnesses };
         // A request that no guardian would take could never be refused either, nor its notes freed.
         request.check_shape(&self.federation)?;
-        operation.in_flight = Some(InFlight { counter, request });
+        operation.in_flight.push(InFlight { counter, request });
         Ok(())
     }
 
@@ -113,17 +117,16 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         operation: &mut Operation,
     ) -> Result<(), Error> {
-        if let Some(sent) = operation.in_flight.take() {
-            return match network.submit(&sent.request).await? {
-                Answer::Issued(issued) => self.commit(operation, |op| self.keep(op, sent, issued)),
-                Answer::Refused(refusal) if refusal.fact.conflict == Conflict::TagUsed => {
-                    self.commit(operation, |op| self.redraft(op, sent))
-                }
-                Answer::Refused(_) => {
-                    let spent = network.which_are_spent(sent.request.inputs.notes()).await?;
-                    self.commit(operation, |op| self.release(op, &sent.request.inputs, &spent))
-                }
-            };
+        if !operation.in_flight.is_empty() {
+            let sent = mem::take(&mut operation.in_flight);
+            let outcomes = at_once(sent.iter().map(|sent| outcome(network, &sent.request))).await?;
+            return self.commit(operation, |op| {
+                sent.into_iter().zip(outcomes).try_for_each(|(sent, outcome)| match outcome {
+                    Outcome::Issued(issued) => self.keep(op, sent, issued),
+                    Outcome::TagUsed => self.redraft(op, sent),
+                    Outcome::Spent(spent) => self.release(op, &sent.request.inputs, &spent),
+                })
+            });
         }
         match operation.kind {
             Kind::Faucet(transfer) => {
@@ -135,7 +138,7 @@ impl Wallet {
                     return self.end(operation, Status::Refused(refusal));
                 }
                 let inputs = Inputs::Deposit(network.attest(&transfer.transfer).await?);
-                self.exchange(operation, inputs)
+                self.commit(operation, |op| self.exchange(op, inputs))
             }
             Kind::Restore(paid) if operation.is_searching() => {
                 self.search(network, operation, paid).await
@@ -146,8 +149,13 @@ impl Wallet {
                     let whole = operation.lost.0 == 0;
                     return self.end(operation, if whole { Status::Done } else { Status::Spent });
                 }
-                let part = notes.iter().take(INPUTS_MAX).copied().collect();
-                self.exchange(operation, Inputs::Notes(part))
+                // The first goes alone, or each would make up the same stock of small notes.
+                let room = self.store.count(|counters| counters.room())?.min(QUESTIONS_AT_ONCE_MAX);
+                let mut wave =
+                    portions(&notes).take(if operation.receipts.is_empty() { 1 } else { room });
+                self.commit(operation, |op| {
+                    wave.try_for_each(|notes| self.exchange(op, Inputs::Notes(notes.to_vec())))
+                })
             }
             Kind::Redeem(_) => {
                 // The guardians deliver the receipt too. Doing it here tells us when it is paid.
@@ -194,6 +202,10 @@ impl Wallet {
     fn redraft(&self, operation: &mut Operation, sent: InFlight) -> Result<(), Error> {
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
         self.store.count(|counters| counters.give_way(counter))?;
+        if operation.kind.is_incoming() {
+            // Its notes still wait, and the next step knows how many counters there is room for.
+            return Ok(());
+        }
         let wanted = terms.outputs.iter().map(|output| output.denomination).collect();
         self.draft(operation, inputs, wanted, terms.payout)
     }
@@ -222,11 +234,11 @@ impl Wallet {
         Ok(())
     }
 
-    /// Writes down a request that turns all of `inputs` into notes.
+    /// Drafts a request that turns all of `inputs` into notes.
     fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
         let fee = self.fee();
         let wanted = restock(surplus(&inputs, None, fee)?, &self.store.notes(State::Held)?, fee);
-        self.commit(operation, |operation| self.draft(operation, inputs, wanted, None))
+        self.draft(operation, inputs, wanted, None)
     }
 
     pub(crate) fn end(&self, operation: &mut Operation, status: Status) -> Result<(), Error> {
@@ -246,6 +258,27 @@ impl Wallet {
     }
 }
 
+/// The mint's final word on a request.
+enum Outcome {
+    Issued(Issued),
+    TagUsed,
+    /// Whether each of its notes is.
+    Spent(Vec<bool>),
+}
+
+async fn outcome(
+    network: &Network<impl Mint, impl Accounts + Reserve>,
+    request: &Request,
+) -> Result<Outcome, Error> {
+    Ok(match network.submit(request).await? {
+        Answer::Issued(issued) => Outcome::Issued(issued),
+        Answer::Refused(refusal) if refusal.fact.conflict == Conflict::TagUsed => Outcome::TagUsed,
+        Answer::Refused(_) => {
+            Outcome::Spent(network.which_are_spent(request.inputs.notes()).await?)
+        }
+    })
+}
+
 /// The files hold a request that their words do not give.
 pub(crate) fn foreign() -> Error {
     Error::Storage("a request is not from this seed".into())
@@ -254,7 +287,7 @@ pub(crate) fn foreign() -> Error {
 /// Who must answer for `operation` to get anywhere.
 fn needs(operation: &Operation) -> &'static [Party] {
     match operation.kind {
-        _ if operation.in_flight.is_some() => &[Party::Mint],
+        _ if !operation.in_flight.is_empty() => &[Party::Mint],
         Kind::Faucet(_) | Kind::Redeem(_) => &[Party::Reserve],
         Kind::Deposit(_) => &[Party::Reserve, Party::Mint],
         Kind::Restore(_) if operation.is_searching() => &[Party::Reserve, Party::Mint],

@@ -1,6 +1,6 @@
 //! Asking the mint and the reserve. Only answers that verify get past this file.
 
-use std::{sync::Arc, time::Duration};
+use std::{panic::resume_unwind, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use harbormint_client::{Answer, Issued, Mint};
@@ -9,6 +9,7 @@ use harbormint_protocol::{
     Serial, Summary, Tag, limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{self as reserve, Accounts, Refusal, Reserve, SignedTransfer, Transfer};
+use tokio::task::spawn_blocking;
 
 use crate::{Error, Miss, Party, Routes, limits::QUESTIONS_AT_ONCE_MAX};
 
@@ -101,8 +102,9 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     pub(crate) async fn collect(&self, summary: &Summary) -> Result<Issued, Error> {
         let issued = self.mint.ask(self.timeout, |mint| async move {
             let issued = mint.collect(summary.clone()).await?;
-            let genuine = issued.verify(&self.federation, summary, &mut rand::rng());
-            genuine.then_some(issued).ok_or_else(forged)
+            let (federation, summary) = (self.federation.clone(), summary.clone());
+            let is_genuine = move |it: &Issued| it.verify(&federation, &summary, &mut rand::rng());
+            aside(|| Some(issued).filter(is_genuine)).await.ok_or_else(forged)
         });
         issued.await
     }
@@ -155,6 +157,11 @@ pub(crate) async fn at_once<A>(
     questions: impl IntoIterator<Item = impl Future<Output = Result<A, Error>>>,
 ) -> Result<Vec<A>, Error> {
     stream::iter(questions).buffered(QUESTIONS_AT_ONCE_MAX).try_collect().await
+}
+
+/// Does arithmetic on another thread, so that questions which are asked at once use all cores.
+pub(crate) async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    spawn_blocking(work).await.unwrap_or_else(|error| resume_unwind(error.into_panic()))
 }
 
 fn forged() -> Miss {

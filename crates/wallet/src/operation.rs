@@ -1,6 +1,6 @@
 //! One thing that a member asked for, and how far it has come.
 
-use std::time::SystemTime;
+use std::{io, time::SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{Account, Amount, Payee, Receipt, Request};
@@ -27,8 +27,9 @@ pub struct Operation {
     pub fee: Amount,
     /// One for each of its requests that was accepted.
     pub receipts: Vec<Receipt>,
-    /// The request whose outcome is unknown.
-    pub(crate) in_flight: Option<InFlight>,
+    /// The requests whose outcome is unknown. Only one that brings notes in may have several.
+    #[borsh(serialize_with = "write_few", deserialize_with = "read_few")]
+    pub(crate) in_flight: Vec<InFlight>,
 }
 
 /// What an operation does.
@@ -105,7 +106,7 @@ impl Operation {
             lost: Amount::ZERO,
             fee: Amount::ZERO,
             receipts: Vec::new(),
-            in_flight: None,
+            in_flight: Vec::new(),
         }
     }
 }
@@ -115,4 +116,14 @@ impl Kind {
     pub(crate) fn is_incoming(self) -> bool {
         matches!(self, Self::Receive | Self::Accept | Self::Restore(_))
     }
+}
+
+/// With a count of one byte, so that none or one are stored as an `Option` is.
+fn write_few(requests: &[InFlight], writer: &mut impl io::Write) -> io::Result<()> {
+    u8::try_from(requests.len()).map_err(io::Error::other)?.serialize(writer)?;
+    requests.iter().try_for_each(|request| request.serialize(writer))
+}
+
+fn read_few(reader: &mut impl io::Read) -> io::Result<Vec<InFlight>> {
+    (0..u8::deserialize_reader(reader)?).map(|_| InFlight::deserialize_reader(reader)).collect()
 }

@@ -23,7 +23,7 @@ use crate::{
     finish::foreign,
     limits::{ABSENT_TAGS_MIN, SERIES_COUNT},
     locked,
-    network::at_once,
+    network::{aside, at_once},
     store::State,
 };
 
@@ -80,7 +80,7 @@ impl Wallet {
         let unspent = unspent(network, past.iter().flat_map(|past| &past.serials)).await?;
         let unknown = self.unknown(&unspent)?;
         // An operation of this wallet will collect these by itself.
-        let in_flight = self.pending()?.into_iter().filter_map(|op| op.in_flight);
+        let in_flight = self.pending()?.into_iter().flat_map(|op| op.in_flight);
         let in_flight: Vec<_> =
             in_flight.map(|sent| sent.request.id(self.federation.id())).collect();
         let wanted = past.iter().filter(|past| {
@@ -222,14 +222,18 @@ impl Collecting<'_> {
     ) -> Result<Found, Error> {
         let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
         let secrets = self.keys.outputs(past.counter, inputs_digest, denominations.clone());
-        let Some(summary) = self.summary(past, secrets.iter().map(OutputSecret::output)) else {
+        let blind = || (secrets.iter().map(OutputSecret::output).collect::<Vec<_>>(), secrets);
+        let (outputs, secrets) = aside(blind).await;
+        let Some(summary) = self.summary(past, outputs.into_iter()) else {
             return self.collect_locked(network, past).await;
         };
-        let signatures = network.collect(&summary).await?.signatures;
-        let notes = (secrets.iter().zip(&signatures))
-            .filter(|(secret, _)| wanted.contains(&secret.serial()))
-            .map(|(secret, signature)| secret.unblind(keyset, signature).ok_or_else(foreign));
-        Ok(Found::Notes(notes.collect::<Result<_, _>>()?))
+        let mut signed: Vec<_> =
+            secrets.into_iter().zip(network.collect(&summary).await?.signatures).collect();
+        signed.retain(|(secret, _)| wanted.contains(&secret.serial()));
+        let unblind =
+            move || signed.iter().map(|(secret, it)| secret.unblind(keyset, it)).collect();
+        let notes: Option<_> = aside(unblind).await;
+        notes.map(Found::Notes).ok_or_else(foreign)
     }
 
     async fn collect_locked(

@@ -143,3 +143,18 @@ async fn a_locked_token_is_accepted_once() {
     });
     assert_eq!(moments.await, 2);
 }
+
+/// After its first request the other two are under way together, and one of them is refused.
+#[tokio::test(start_paused = true)]
+async fn a_token_of_several_requests_is_credited_once() {
+    let notes = token(&World::new(1), &[0; 520]);
+    let last = notes.notes.iter().map(|owned| owned.note.serial).max().unwrap();
+    let moments = at_each_moment(async |world, moment| {
+        world.state().spent.insert(last.ledger_key());
+        let receive = async |bob: &mut Member| _ = bob.receive(&world.honest(), &notes).await;
+        let bob = crash(&world, Member::new(&world), moment, receive).await?;
+        assert_eq!(bob.holds(), crate::spendable(519));
+        Some(())
+    });
+    assert_eq!(moments.await, 10);
+}

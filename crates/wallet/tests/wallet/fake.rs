@@ -66,7 +66,12 @@ pub struct Route(Arc<World>, Conduct);
 
 impl World {
     pub fn new(seed: u64) -> Arc<Self> {
-        let dealt = Dealt::new(4, &mut ChaCha20Rng::seed_from_u64(seed), |_| {}).unwrap();
+        Self::with_fee(seed, 0)
+    }
+
+    pub fn with_fee(seed: u64, fee: u64) -> Arc<Self> {
+        let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+        let dealt = Dealt::new(4, rng, |charter| charter.note_fee.0 = Amount(fee)).unwrap();
         let reserve = LocalReserve::new(dealt.reserve.clone(), &dealt.federation);
         Arc::new(Self { dealt, reserve, crashed: Notify::new(), state: Mutex::default() })
     }

@@ -203,3 +203,26 @@ async fn a_payment_goes_to_whoever_is_first_of_payer_and_payee() {
     assert_eq!(alice.take_back(&world.honest(), late.number).await.unwrap_err().code(), 201);
     alice.prove(&world, 80).await;
 }
+
+/// With a fee, the largest notes cannot be swapped one for one, and 256 would need more outputs.
+#[tokio::test(start_paused = true)]
+async fn the_largest_token_does_not_jam_a_wallet_that_pays_fees() {
+    let world = World::with_fee(1, 1);
+    let mut shop = Member::new(&world);
+    let fee = shop.receive(&world.honest(), &token(&world, &[39; 256])).await.unwrap().fee;
+    assert_eq!(shop.holds(), spendable((256 << 39) - fee.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_payments_do_not_grind_up_savings() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::new(&world));
+    alice.receive(&network, &token(&world, &[20])).await.unwrap();
+    for _ in 0..100 {
+        alice.make_change(&network, Amount(1)).await.unwrap();
+        alice.send(Amount(1)).unwrap();
+    }
+    let spent = world.state().seen.split_off(1);
+    let mut split = spent.iter().flat_map(|request| request.inputs.notes());
+    assert!(!spent.is_empty() && split.all(|note| note.denomination.amount() < Amount(100)));
+}
