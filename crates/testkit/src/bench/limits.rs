@@ -106,6 +106,10 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A guardian that does not say within this long counts as silent.
 pub const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A guardian that was lost this recently may have been hit by another machine's half of a fault.
+/// It is far more than the machines' ticks differ by, and less than a change of leader takes.
+pub const FAULT_SKEW: Duration = Duration::from_millis(200);
+
 /// How precisely faults are timed.
 pub const FAULT_TICK: Duration = Duration::from_millis(5);
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 
 use super::{
     Workload,
-    limits::{POLL_INTERVAL, POLL_TIMEOUT},
+    limits::{FAULT_SKEW, POLL_INTERVAL, POLL_TIMEOUT},
     results::Struck,
     workload::FaultKind,
 };
@@ -38,6 +38,8 @@ struct Seen {
     statuses: Vec<Option<(Status, SystemTime)>>,
     /// Whether each guardian was live when there was last any telling.
     is_up: Vec<bool>,
+    /// When each was last found to be so no longer.
+    lost_at: Vec<SystemTime>,
     /// Whether silence can be a fault. If not it is overload, which excuses nothing.
     outside_faults: bool,
     faults: Vec<Struck>,
@@ -107,14 +109,7 @@ impl Watch {
 
     /// The leader that most guardians name, if it is there. Or else the first guardian that is.
     pub fn leader_or_any(&self) -> Option<GuardianId> {
-        let seen = self.0.lock();
-        let present = seen.present();
-        let named = |leader: &GuardianId| {
-            let statuses = present.iter().filter_map(|guardian| seen.live(*guardian));
-            statuses.filter(|(status, _)| status.leader == Some(*leader)).count()
-        };
-        let leader = seen.roster().max_by_key(named).filter(|leader| named(leader) > 0);
-        leader.filter(|leader| present.contains(leader)).or(present.first().copied())
+        self.0.lock().leader_or_any(SystemTime::now())
     }
 
     /// Whether more than f guardians have been away at any moment from `time` until now.
@@ -141,6 +136,7 @@ impl Seen {
             f,
             statuses: vec![None; n],
             is_up: vec![false; n],
+            lost_at: vec![SystemTime::UNIX_EPOCH; n],
             outside_faults,
             faults: Vec::new(),
             last_outage: None,
@@ -156,7 +152,10 @@ impl Seen {
         asked_at: SystemTime,
     ) {
         if answer != Err(Absence::Silent) || self.outside_faults {
-            self.is_up[guardian.index()] = answer.as_ref().is_ok_and(|it| it.phase == Phase::Live);
+            let is_up = answer.as_ref().is_ok_and(|it| it.phase == Phase::Live);
+            if std::mem::replace(&mut self.is_up[guardian.index()], is_up) && !is_up {
+                self.lost_at[guardian.index()] = SystemTime::now();
+            }
         }
         let status = answer.ok();
         if let Some(status) = status.as_ref().filter(|s| s.mark.position > self.furthest.0) {
@@ -174,11 +173,24 @@ impl Seen {
         self.statuses[guardian.index()].as_ref().filter(|(status, _)| status.phase == Phase::Live)
     }
 
-    /// The largest group of live guardians that reach each other.
-    fn present(&self) -> Vec<GuardianId> {
+    /// Each machine picks a fault's victims for itself, and another may have struck them already.
+    /// So whoever was there a moment ago still counts.
+    fn leader_or_any(&self, now: SystemTime) -> Option<GuardianId> {
+        let present =
+            self.present(|index| self.is_up[index] || now < self.lost_at[index] + FAULT_SKEW);
+        let named = |leader: &GuardianId| {
+            let statuses = present.iter().filter_map(|guardian| self.live(*guardian));
+            statuses.filter(|(status, _)| status.leader == Some(*leader)).count()
+        };
+        let leader = self.roster().max_by_key(named).filter(|leader| named(leader) > 0);
+        leader.filter(|leader| present.contains(leader)).or(present.first().copied())
+    }
+
+    /// The largest group of guardians that are up and reach each other.
+    fn present(&self, is_up: impl Fn(usize) -> bool) -> Vec<GuardianId> {
         let lasting = || self.faults.iter().filter(|fault| fault.end_s == Struck::LASTING);
         let mut groups: BTreeMap<Vec<bool>, Vec<GuardianId>> = BTreeMap::new();
-        for guardian in self.roster().filter(|guardian| self.is_up[guardian.index()]) {
+        for guardian in self.roster().filter(|guardian| is_up(guardian.index())) {
             let hits = |fault: &Struck| fault.guardians.contains(&guardian);
             let mut stops = lasting().filter(|f| f.kind.kills() || f.kind == FaultKind::Pause);
             if !stops.any(hits) {
@@ -190,7 +202,7 @@ impl Seen {
     }
 
     fn note_outage(&mut self) {
-        if self.statuses.len() - self.present().len() > self.f {
+        if self.statuses.len() - self.present(|index| self.is_up[index]).len() > self.f {
             self.last_outage = Some(SystemTime::now());
         }
     }
@@ -247,6 +259,15 @@ mod tests {
         seen.hear(GuardianId(0), Err(Absence::Gone), SystemTime::now());
         seen.hear(GuardianId(1), Err(absent), SystemTime::now());
         seen.last_outage.is_some()
+    }
+
+    #[test]
+    fn a_victim_that_another_machine_has_just_killed_is_still_the_victim() {
+        let mut seen = Seen { is_up: vec![true; 4], ..Seen::new(4, 1, false) };
+        let now = SystemTime::now();
+        seen.hear(GuardianId(0), Err(Absence::Gone), now);
+        assert_eq!(seen.leader_or_any(now), Some(GuardianId(0)));
+        assert_eq!(seen.leader_or_any(seen.lost_at[0] + FAULT_SKEW), Some(GuardianId(1)));
     }
 
     #[test]
