@@ -62,10 +62,11 @@ impl Config {
 pub struct Timing {
     /// How long a leader may be silent. It doubles while nothing is finalized, and shrinks back.
     pub leader_timeout: Duration,
-    /// How often a leader with nothing to order shows that it is alive.
+    /// How often a leader with nothing to order proposes. Every guardian reports twice as often,
+    /// and is missed after three of those reports.
     pub heartbeat: Duration,
     /// The least time between a leader's blocks. Each costs every guardian a few fsyncs, so a
-    /// leader with a slow disk waits longer.
+    /// leader waits longer if its disk is slow, or one that the quorum needs.
     pub block_gap: Duration,
 }
 

@@ -72,6 +72,9 @@ pub(crate) const EVENTS_MAX: usize = 16;
 /// The least time between two reports of batches that we have checked.
 pub(crate) const NEWS_GAP: Duration = Duration::from_millis(2);
 
+/// How many leader timeouts a view may take in all.
+pub(crate) const VIEW_TIMEOUTS: u32 = 2;
+
 /// How often timeouts may double.
 pub(crate) const TIMEOUT_DOUBLINGS_MAX: u32 = 7;
 

@@ -68,6 +68,10 @@ pub struct Report {
     pub voting: bool,
     /// The term whose leader it wants replaced.
     pub complaint: Option<u64>,
+    /// The peers that have fallen silent towards it, with a bit for each.
+    pub missing: u32,
+    /// What a view usually costs it, which is mostly fsyncs.
+    pub view_ms: u16,
 }
 
 pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {

@@ -29,15 +29,16 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     /// come, our own verdict does after a heartbeat.
     ///
     /// An author that sent its batches to a few would have every block wait while they are fetched.
-    /// So a lane that peers have lacked lately goes only as far as a quorum reports. So does a
-    /// crowded one, which peers may take seconds longer to validate than we did.
+    /// So a lane that peers have lacked lately goes only as far as a quorum reports. So does that
+    /// of an author that is missing or has just come back, whose links did not all fail or heal at
+    /// once. And so does a crowded one, which peers may take seconds longer to validate than we did.
     pub fn propose(&mut self, parent: &Digest, now: SystemTime) -> Option<Digest> {
         let (height, ordered) = self.chain.position(parent)?;
         let lately = self.timing.leader_timeout * LACK_MEMORY_TIMEOUTS;
-        let held = LazyCell::new(|| self.peers.held_by_quorum(&self.reach()));
+        let held = LazyCell::new(|| self.held_by_quorum());
         let limit = |author: usize| {
             let is_crowded = self.lanes[author].weight() >= LANE_CROWDED_BYTES;
-            (is_crowded || self.peers.is_lacking(author, lately, now)).then(|| held[author])
+            (is_crowded || self.peers.is_scarce(author, lately, now)).then(|| held[author])
         };
         let is_ripe = |held: &Held<_>| {
             held.vouchers.are_enough()

@@ -117,7 +117,8 @@ impl Fetcher {
             let fresh = Request { need, due: now + need.grace, asked: None };
             let old = earlier.remove(&need.item).filter(|old| old.serves(&need));
             let request = old.map_or(fresh, |old| Request { need, ..old });
-            if request.due <= now && !self.is_queued(&request, timeout, now) {
+            let is_in_vain = request.asked.is_some_and(|peer| peers.is_missing(peer));
+            if (request.due <= now || is_in_vain) && !self.is_queued(&request, timeout, now) {
                 due.push(need.item);
             } else if let Some(peer) = request.asked {
                 load[usize::from(peer)] += 1;
@@ -131,8 +132,11 @@ impl Fetcher {
             // Others hold what a quorum voted for. Waiting out a leader that lacks it for block after
             // block, while the timeouts double, would take minutes.
             let is_worth_asking = |peer| {
+                let is_prompt =
+                    !is_quiet(peers, peer, timeout, now) && self.shun_left(peer, now).is_zero();
                 peers.report(peer).is_some()
-                    && (!need.vouched || self.shun_left(peer, now).is_zero())
+                    && !peers.is_missing(peer)
+                    && (!need.vouched || is_prompt)
             };
             let peer = match (need.source, asked) {
                 (Source::Peer(peer) | Source::Reporter(peer), None) if is_worth_asking(peer) => {
@@ -175,7 +179,8 @@ impl Fetcher {
         self.turn = (self.turn + 1) % load.len();
         let first = failed.map_or(self.turn, |peer| usize::from(peer) + 1);
         let in_turn = (first..first + load.len()).map(|peer| (peer % load.len()) as u8);
-        let mut up = in_turn.filter_map(|peer| Some((peer, peers.recent(peer, 2 * timeout, now)?)));
+        let present = in_turn.filter(|peer| !peers.is_missing(*peer));
+        let mut up = present.filter_map(|peer| Some((peer, peers.recent(peer, 2 * timeout, now)?)));
         let is_free = |peer: u8| load[usize::from(peer)] < PEER_REQUESTS_MAX;
         if failed.is_some() {
             return up.find(|(peer, _)| is_free(*peer)).map(|(peer, _)| peer);
@@ -183,8 +188,14 @@ impl Fetcher {
         let best = up.min_by_key(|(peer, report)| {
             let lacks_it = matches!(need.source, Source::Height(height)
                 if height <= report.pruned_height || height > report.committed_height);
-            (lacks_it, self.shun_left(*peer, now), load[usize::from(*peer)])
+            let is_quiet = is_quiet(peers, *peer, timeout, now);
+            (lacks_it, is_quiet, self.shun_left(*peer, now), load[usize::from(*peer)])
         });
         best.map(|(peer, _)| peer).filter(|peer| is_free(*peer))
     }
+}
+
+/// Whether a report of the peer's is overdue. It may have died, and not be missed yet.
+fn is_quiet(peers: &Peers, peer: u8, timeout: Duration, now: SystemTime) -> bool {
+    peers.recent(peer, timeout / 3, now).is_none()
 }

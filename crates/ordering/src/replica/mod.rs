@@ -17,7 +17,7 @@ mod serve;
 use std::{
     mem::{Discriminant, discriminant},
     sync::Arc,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
@@ -31,6 +31,7 @@ use tracing::warn;
 
 use crate::{
     Anchor, Digest, Evidence, Extent, LaneName, SignedBatch, Timing, Tip, Validator, Vouchers,
+    anchor::Place,
     limits::{LANE_HELD_BYTES_MAX, LEAD_BLOCKS_MAX, faults},
     log::Log,
     metrics::Metrics,
@@ -168,7 +169,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     }
 
     /// How far we could order each lane now.
-    pub fn reach(&self) -> Vec<Tip> {
+    fn reach(&self) -> Vec<Tip> {
         self.lanes
             .iter()
             .zip(&self.head().tips)
@@ -176,13 +177,23 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             .collect()
     }
 
-    /// Whether we have checked a batch since our last report. Peers are waiting to hear of it.
+    /// How far a quorum could.
+    pub fn held_by_quorum(&self) -> Vec<Place> {
+        self.peers.held_by_quorum(&self.reach(), self.head().height)
+    }
+
+    /// Notes which peers have been silent for `patience`, while a quorum has not.
+    pub fn call_roll(&mut self, patience: Duration) {
+        self.has_news |= self.peers.call_roll(patience);
+    }
+
+    /// Whether a batch has been checked since our last report, or a peer has gone or come back.
     pub fn has_news(&self) -> bool {
         self.has_news
     }
 
     /// Tells every peer where we stand.
-    pub fn report(&mut self, voting: bool, complaint: Option<u64>) {
+    pub fn report(&mut self, voting: bool, complaint: Option<u64>, view_cost: Duration) {
         self.has_news = false;
         let report = Report {
             pruned_height: self.archive.pruned_height(),
@@ -190,6 +201,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             tips: self.reach(),
             voting,
             complaint,
+            missing: self.peers.missing(),
+            view_ms: view_cost.as_millis().try_into().unwrap_or(u16::MAX),
         };
         self.outbox.send(None, &Control::Report(report));
     }
@@ -310,9 +323,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     fn vouchers(&self, author: u8, now: SystemTime) -> Vouchers {
         let keeps_up = |peer: &u8| {
             let report = self.peers.recent(*peer, self.timing.leader_timeout, now);
-            report.is_some_and(|it| {
-                it.committed_height >= self.head().height.saturating_sub(LEAD_BLOCKS_MAX)
-            })
+            !self.peers.is_missing(*peer)
+                && report.is_some_and(|it| peers::keeps_up(it, self.head().height))
         };
         let size = self.federation.size() as u8;
         let line = (1..size).map(|step| (author + step) % size);

@@ -1,11 +1,14 @@
 //! What the other guardians last reported.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    cmp::Reverse,
+    time::{Duration, SystemTime},
+};
 
 use crate::{
     Heard, Tip,
     anchor::Place,
-    limits::{faults, quorum},
+    limits::{LEAD_BLOCKS_MAX, faults, quorum},
     wire::Report,
 };
 
@@ -13,25 +16,73 @@ pub(crate) struct Peers {
     reports: Vec<Option<(Report, SystemTime)>>,
     /// For each lane, when each peer last asked us for a batch of it.
     lacks: Vec<Vec<Option<SystemTime>>>,
+    /// Those that have fallen silent, with a bit for each.
+    missing: u32,
+    /// When each last came back from there.
+    back_at: Vec<Option<SystemTime>>,
 }
 
 impl Peers {
     pub(super) fn new(guardians: usize) -> Self {
-        Self { reports: vec![None; guardians], lacks: vec![vec![None; guardians]; guardians] }
+        let lacks = vec![vec![None; guardians]; guardians];
+        Self { reports: vec![None; guardians], lacks, missing: 0, back_at: vec![None; guardians] }
     }
 
     pub(super) fn record(&mut self, peer: u8, report: Report, now: SystemTime) {
         self.reports[usize::from(peer)] = Some((report, now));
+        if self.is_missing(peer) {
+            self.back_at[usize::from(peer)] = Some(now);
+        }
+    }
+
+    /// Finds the peers that a quorum has outlived by `patience`. Returns whether that is news.
+    ///
+    /// A clock would not do: when we stall, or the whole network does, no peer is to blame.
+    pub(super) fn call_roll(&mut self, patience: Duration) -> bool {
+        let heard = self.reports.iter().map(|last| last.as_ref().map(|(_, at)| *at));
+        let quorum_heard = nth_greatest(heard.clone().collect(), quorum(self.reports.len()) - 1);
+        let silent = heard
+            .enumerate()
+            .filter(|(_, at)| at.is_some_and(|at| Some(at + patience) < quorum_heard));
+        let missing = silent.fold(0, |all, (peer, _)| all | 1 << peer);
+        std::mem::replace(&mut self.missing, missing) != missing
+    }
+
+    pub(super) fn missing(&self) -> u32 {
+        self.missing
+    }
+
+    /// Whether the peer had fallen silent at the last roll call.
+    pub fn is_missing(&self, peer: u8) -> bool {
+        self.missing & 1 << peer != 0
+    }
+
+    /// Whether we miss the peer, and so do enough of the others to make a quorum.
+    pub fn is_missed_by_quorum(&self, peer: u8) -> bool {
+        let agree = self.present().filter(|report| report.missing & 1 << peer != 0);
+        self.is_missing(peer) && agree.count() + 1 >= quorum(self.reports.len())
+    }
+
+    /// What a view costs the slowest of the peers that make the quickest quorum with us.
+    pub fn view_cost(&self) -> Duration {
+        let voters = self.present().filter(|report| report.voting);
+        let costs = voters.map(|report| Reverse(report.view_ms)).collect();
+        let Reverse(cost_ms) = nth_greatest(costs, quorum(self.reports.len()) - 1);
+        Duration::from_millis(cost_ms.into())
     }
 
     pub(super) fn record_lack(&mut self, peer: u8, author: u8, now: SystemTime) {
         self.lacks[usize::from(author)][usize::from(peer)] = Some(now);
     }
 
-    /// Whether more peers than could be lying have asked for this lane `within` this long.
-    pub(super) fn is_lacking(&self, author: usize, within: Duration, now: SystemTime) -> bool {
-        let asked = self.lacks[author].iter().flatten();
-        asked.filter(|at| crate::elapsed(**at, now) <= within).count() > faults(self.reports.len())
+    /// Whether some peers are likely to lack this lane: `within` this long, its author has been
+    /// missing, or more peers than could be lying have asked for it.
+    pub(super) fn is_scarce(&self, author: usize, within: Duration, now: SystemTime) -> bool {
+        let is_recent = |at: &SystemTime| crate::elapsed(*at, now) <= within;
+        let askers = self.lacks[author].iter().copied().flatten().filter(is_recent).count();
+        self.is_missing(author as u8)
+            || self.back_at[author].as_ref().is_some_and(is_recent)
+            || askers > faults(self.reports.len())
     }
 
     pub fn report(&self, peer: u8) -> Option<&Report> {
@@ -76,14 +127,27 @@ impl Peers {
         nth_greatest(self.reports().map(value).collect(), faults(self.reports.len()) + 1)
     }
 
-    /// How far a quorum could order each lane, given how far we could.
-    pub fn held_by_quorum(&self, ours: &[Tip]) -> Vec<Place> {
+    /// How far a quorum could order each lane, given how far we could at `height`. Those who are
+    /// missing or far behind do not count, since they would not vote.
+    pub fn held_by_quorum(&self, ours: &[Tip], height: u64) -> Vec<Place> {
         let lane = |(author, ours): (usize, &Tip)| {
-            let theirs = self.reports().map(|report| report.tips[author].place());
+            let voters = self.present().filter(|report| keeps_up(report, height));
+            let theirs = voters.map(|report| report.tips[author].place());
             nth_greatest(theirs.chain([ours.place()]).collect(), quorum(self.reports.len()))
         };
         ours.iter().enumerate().map(lane).collect()
     }
+
+    /// The reports of the peers that are not missing.
+    fn present(&self) -> impl Iterator<Item = &Report> {
+        let peers = (0..).take(self.reports.len()).filter(|peer| !self.is_missing(*peer));
+        peers.filter_map(|peer| self.report(peer))
+    }
+}
+
+/// Whether the reporter is not far behind a guardian at `height`.
+pub(super) fn keeps_up(report: &Report, height: u64) -> bool {
+    report.committed_height >= height.saturating_sub(LEAD_BLOCKS_MAX)
 }
 
 fn nth_greatest<T: Copy + Default + Ord>(mut values: Vec<T>, n: usize) -> T {

@@ -9,7 +9,7 @@ use commonware_consensus::{
     simplex::{
         Plan,
         scheme::ed25519::Scheme,
-        types::{Activity, Context},
+        types::{Activity, Attributable as _, Context},
     },
     types::Round,
 };
@@ -53,6 +53,8 @@ pub(super) struct Progress {
     pub term: u64,
     /// The last view whose certification the engine has fsynced.
     pub certified_view: u64,
+    /// The last view that each guardian has voted to nullify, by its own unchecked word.
+    pub nullified_views: Vec<u64>,
     pub finalization: Option<Finalization>,
     /// A verified finalization that the engine may not have come to yet.
     pub overheard: Option<Finalization>,
@@ -159,6 +161,10 @@ impl Reporter for Bridge {
                 let view = notarization.view().get();
                 self.progress.send_modify(|progress| progress.certified_view = view);
             }
+            Activity::Nullify(vote) => self.progress.send_modify(|progress| {
+                let last = &mut progress.nullified_views[usize::from(vote.signer())];
+                *last = vote.view().get().max(*last);
+            }),
             Activity::Nullification(nullification) => {
                 let term = term_of(nullification.view().get()) + 1;
                 self.progress.send_modify(|progress| progress.term = progress.term.max(term));

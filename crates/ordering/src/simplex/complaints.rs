@@ -29,7 +29,7 @@ const OVERDUE_ONE_IN: u32 = 10;
 pub(super) struct Patience {
     /// The leader timeout now in force.
     pub timeout: Duration,
-    /// What a view costs at our disk's speed. We don't ask the leader to be faster than we are.
+    /// What a view costs at our disk's speed, or a quorum's. We ask no more of the leader.
     pub slow_view: Duration,
 }
 

@@ -25,6 +25,7 @@ use super::{
     questions::Questions,
     standing::{Fresh, Permit, Standing},
     timeouts::Timeouts,
+    vigil::Vigil,
     votes::{Finalization, leader_of, term_of},
     witness::Witness,
 };
@@ -32,7 +33,7 @@ use crate::{
     Digest, Error, Evidence, Heard, LaneName, Role, Runtime, Status, Timing, Validator, Verdict,
     elapsed,
     handle::Wishes,
-    limits::NEWS_GAP,
+    limits::{NEWS_GAP, VIEW_TIMEOUTS},
     metrics::Metrics,
     network::{Federation, Inbox},
     replica::{Replica, Task},
@@ -57,6 +58,7 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
     pub questions: Questions,
     pub complaints: Complaints,
     pub timeouts: Timeouts,
+    pub vigil: Vigil,
     pub dial: Arc<Dial<E>>,
     pub absentees: Absentees,
     pub last_tick: SystemTime,
@@ -130,6 +132,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let now = context.current();
         self.replica.commit(now)?;
         self.answer(now);
+        self.keep_vigil(now);
         let is_tick = now < self.last_tick || elapsed(self.last_tick, now) >= tick;
         if is_tick || fetched {
             let awaited = self.questions.awaited(self.federation.size());
@@ -170,24 +173,25 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             self.replica.finalize(newest.proposal.payload.0);
         }
         if self.progress.term > before.term {
-            self.begin_term(now);
+            self.begin_term();
         }
     }
 
-    fn begin_term(&mut self, now: SystemTime) {
+    fn begin_term(&mut self) {
         let leader = self.leader();
         info!(term = self.progress.term, leader, "a new term begins");
         self.metrics.leader_changes.inc();
         self.complaints = Complaints::new(self.federation.size());
         self.replica.sweep();
+    }
 
-        // Don't wait for a leader that has been silent while a quorum was not, or cannot vote.
+    fn keep_vigil(&mut self, now: SystemTime) {
+        self.replica.call_roll(self.timing.heartbeat * 3 / 2 * self.timeouts.network_slowdown());
         let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
-        let is_up = peers.is_up(leader, timeout, now);
-        let is_proven = term_of(self.progress.finalized_view()) == self.progress.term;
-        if leader != self.federation.me && !is_up && !is_proven && peers.quorum_is_up(timeout, now)
+        if self.standing.role() == Role::Voting
+            && self.vigil.gives_up(&self.federation, &self.progress, peers, timeout, now)
         {
-            self.dial.skip(self.timing.leader_timeout);
+            self.dial.skip(self.timing.leader_timeout * VIEW_TIMEOUTS);
         }
     }
 
@@ -279,7 +283,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let peers = self.replica.peers();
         let quorum_is_up = is_voting && peers.quorum_is_up(self.timing.leader_timeout, now);
         self.timeouts.tick(quorum_is_up, self.questions.lag.slow_view(), now);
-        self.questions.set_pace(timeout);
+        self.questions.set_pace(peers.view_cost(), timeout);
         self.dial.set_slowdown(self.timeouts.slowdown());
         let keys = self.federation.guardians().zip(&self.federation.roster);
         let absent = keys.filter(|(peer, _)| !peers.is_up(*peer, timeout, now));
@@ -291,11 +295,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             let allowance = self.timing.heartbeat * 3 / 2 * self.timeouts.slowdown();
             self.complaints.waited(passed, allowance, timeout);
             self.complaints.proposed(&self.replica.head().tips, self.patience(), now);
-            self.complaints.held(
-                &peers.held_by_quorum(&self.replica.reach()),
-                self.patience(),
-                now,
-            );
+            self.complaints.held(&self.replica.held_by_quorum(), self.patience(), now);
         }
         self.complaints.tally(peers.reports().filter(|it| it.complaint == Some(term)).count());
         if self.complaints.is_deposed() && !before.1 {
@@ -315,7 +315,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     fn report(&mut self, now: SystemTime) {
         self.last_report = now;
         let complaint = self.complaints.is_complaining().then_some(self.progress.term);
-        self.replica.report(self.standing.role() == Role::Voting, complaint);
+        let is_voting = self.standing.role() == Role::Voting;
+        self.replica.report(is_voting, complaint, self.questions.lag.usual_view());
     }
 
     /// What is said twice in each heartbeat, whether or not there is news.
@@ -337,7 +338,10 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     fn patience(&self) -> Patience {
-        Patience { timeout: self.timeouts.leader(), slow_view: self.questions.lag.slow_view() }
+        let timeout = self.timeouts.leader();
+        // The leader keeps the quorum's pace.
+        let pace = self.replica.peers().view_cost().min(timeout / 2);
+        Patience { timeout, slow_view: self.questions.lag.slow_view().max(pace) }
     }
 
     fn leader(&self) -> u8 {

@@ -34,7 +34,7 @@ use super::{
 };
 use crate::{
     Error, Runtime,
-    limits::{OPTIMISTIC_VIEWS, TERM_VIEWS},
+    limits::{OPTIMISTIC_VIEWS, TERM_VIEWS, VIEW_TIMEOUTS},
 };
 
 pub(super) const PARTITION: &str = "ordering-votes";
@@ -96,10 +96,11 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Engin
             write_buffer: BUFFER_BYTES,
             page_cache: page_cache(),
             leader_timeout: timeout,
-            certification_timeout: 2 * timeout,
+            certification_timeout: VIEW_TIMEOUTS * timeout,
             timeout_retry: timeout / 2,
             view_retention: ViewDelta::new(OPTIMISTIC_VIEWS),
-            skip: SkipPolicy::Enabled { timeout: 3 * timeout, budget: Default::default() },
+            // The vigil decides who is silent. Its leaps of the clock would make everyone seem so.
+            skip: SkipPolicy::Enabled { timeout: Duration::MAX, budget: Default::default() },
             fetch_timeout: NonZeroDuration::new(2 * timeout).expect("the timing was checked"),
             fetch_retry_delay: timeout / 8,
             forward: ForwardPolicy::Disabled,

@@ -15,6 +15,7 @@ mod lookout;
 mod questions;
 mod standing;
 mod timeouts;
+mod vigil;
 mod votes;
 mod witness;
 
@@ -46,6 +47,7 @@ use questions::Questions;
 use standing::Standing;
 pub use standing::initialize;
 use timeouts::Timeouts;
+use vigil::Vigil;
 pub(crate) use votes::double_voter;
 pub use votes::{Vote, vote_domain};
 use witness::{Witness, Witnessed};
@@ -94,7 +96,13 @@ where
             .await?;
     let inbox = Inbox::start(&context, &federation, &metrics, bulk.1, control.1);
 
-    let origin = Progress { term: 1, certified_view: 0, finalization: None, overheard: None };
+    let origin = Progress {
+        term: 1,
+        certified_view: 0,
+        nullified_views: vec![0; guardians],
+        finalization: None,
+        overheard: None,
+    };
     let (questions, asked) = mpsc::channel(MAILBOX_MESSAGES_MAX);
     let (progress, progressed) = watch::channel(origin.clone());
     let (evidence, accused) = mpsc::channel(MAILBOX_MESSAGES_MAX);
@@ -147,6 +155,7 @@ where
         questions: Questions::new(timing),
         complaints: Complaints::new(guardians),
         timeouts: Timeouts::new(leader_timeout, context.current()),
+        vigil: Vigil::default(),
         dial,
         absentees,
         last_tick: SystemTime::UNIX_EPOCH,

@@ -63,9 +63,11 @@ impl Questions {
         self.verify.as_ref().map(|verify| (verify.view, verify.digest))
     }
 
-    /// Slows our proposals to what our engine can take, but never near the leader timeout.
-    pub fn set_pace(&mut self, timeout: Duration) {
-        self.gap = self.lag.usual_view().min(timeout / 2).max(self.timing.block_gap);
+    /// Slows our proposals to what our engine can take, and a quorum whose views take `view_cost`,
+    /// but never near the leader timeout.
+    pub fn set_pace(&mut self, view_cost: Duration, timeout: Duration) {
+        let cost = self.lag.usual_view().max(view_cost);
+        self.gap = cost.min(timeout / 2).max(self.timing.block_gap);
     }
 
     /// Declines to propose or vote in `term`, upon which the engine votes to end it.

@@ -21,6 +21,8 @@ const LAG_DOUBLINGS_MAX: u32 = 2;
 pub(super) struct Timeouts {
     base: Duration,
     doublings: u32,
+    /// Those of them that are not due to our own disk.
+    stall_doublings: u32,
     stalled: Duration,
     last_tick: SystemTime,
     calm: u32,
@@ -31,11 +33,16 @@ pub(super) struct Timeouts {
 impl Timeouts {
     pub fn new(base: Duration, now: SystemTime) -> Self {
         let (stalled, proposed) = (Duration::ZERO, BTreeMap::new());
-        Self { base, doublings: 0, stalled, last_tick: now, calm: 0, proposed }
+        Self { base, doublings: 0, stall_doublings: 0, stalled, last_tick: now, calm: 0, proposed }
     }
 
     pub fn slowdown(&self) -> u32 {
         1 << self.doublings
+    }
+
+    /// The slowdown for what does not wait for a disk.
+    pub fn network_slowdown(&self) -> u32 {
+        1 << self.stall_doublings
     }
 
     /// The leader timeout now in force. All others are multiples of it.
@@ -52,6 +59,7 @@ impl Timeouts {
         }
         if self.stalled > self.leader() * STALL_TIMEOUTS && self.doublings < TIMEOUT_DOUBLINGS_MAX {
             self.doublings += 1;
+            self.stall_doublings = self.doublings;
             self.calm = 0;
         }
         // A slow disk ends terms early without ever stalling us for long.
@@ -76,6 +84,7 @@ impl Timeouts {
         if self.calm == CALM_FINALIZATIONS {
             self.calm = 0;
             self.doublings = self.doublings.saturating_sub(1);
+            self.stall_doublings = self.stall_doublings.saturating_sub(1);
         }
     }
 }

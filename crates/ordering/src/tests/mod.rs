@@ -3,6 +3,7 @@
 mod chaos;
 mod cheats;
 mod crashes;
+mod failover;
 mod guardian;
 mod machine;
 mod network;

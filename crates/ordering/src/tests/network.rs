@@ -46,6 +46,8 @@ pub struct Links {
     pub loss: f64,
     /// Pairs of nodes where the first cannot reach the second.
     pub cut: BTreeSet<(usize, usize)>,
+    /// Pairs where the first's packets to the second wait until then, as TCP makes them after a loss.
+    pub held: BTreeMap<(usize, usize), SystemTime>,
     /// May alter a packet, or return false to drop it.
     pub tamper: Box<dyn FnMut(&mut Packet) -> bool + Send>,
     /// Every different vote, by the node that sent it and its view.
@@ -63,6 +65,7 @@ impl Network {
             jitter: Duration::from_millis(1),
             loss: 0.0,
             cut: BTreeSet::new(),
+            held: BTreeMap::new(),
             tamper: Box::new(|_| true),
             votes: BTreeMap::new(),
             context: context.child("links"),
@@ -124,7 +127,9 @@ impl Links {
             && (self.tamper)(&mut packet)
         {
             let jitter = self.context.random_range(0..=self.jitter.as_millis() as u64);
-            let arrival = self.context.current() + self.delay + Duration::from_millis(jitter);
+            let (now, held) = (self.context.current(), self.held.get(&(packet.from, packet.to)));
+            let departure = held.map_or(now, |until| now.max(*until));
+            let arrival = departure + self.delay + Duration::from_millis(jitter);
             self.sent += 1;
             self.in_flight.insert((arrival, self.sent), packet);
         }

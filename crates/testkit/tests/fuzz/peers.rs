@@ -71,6 +71,8 @@ fn control_messages() {
             tips,
             voting: true,
             complaint: Some(3),
+            missing: 4,
+            view_ms: 5,
         }),
     ];
     target("ordering, control", seeds).with_byte_strings().run(canonical::<Control>, drop);

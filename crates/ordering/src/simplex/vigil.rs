@@ -1,0 +1,71 @@
+//! Ends a term as soon as it is lost, without waiting for the engine's timeouts.
+//!
+//! Those timeouts must cover a whole view, with its fetches and fsyncs. But every guardian reports
+//! to every other many times a second, whatever the engine does, so a death shows much sooner.
+//!
+//! This only makes a timeout fire early, which is always safe. What takes care is not to do it
+//! alone: a guardian that has voted to end a term does not help to finalize, until the others have
+//! finalized without it. So a leader counts as dead only when a quorum says that it is silent.
+
+use std::time::{Duration, SystemTime};
+
+use super::{
+    bridge::Progress,
+    votes::{leader_of, term_of},
+};
+use crate::{
+    limits::{faults, quorum},
+    network::Federation,
+    replica::Peers,
+};
+
+#[derive(Default)]
+pub(super) struct Vigil {
+    /// The term, and the last view that we had left, when we last gave up.
+    given_up: (u64, u64),
+}
+
+impl Vigil {
+    /// Whether the engine should give up on its view now. It says so once for each view.
+    ///
+    /// `timeout` is the leader timeout now in force.
+    pub fn gives_up(
+        &mut self,
+        federation: &Federation,
+        progress: &Progress,
+        peers: &Peers,
+        timeout: Duration,
+        now: SystemTime,
+    ) -> bool {
+        let (term, finalized, size) = (progress.term, progress.finalized_view(), federation.size());
+        let left = finalized.max(progress.certified_view);
+        let has_quit = |guardian: &u8, above: u64| {
+            let view = progress.nullified_views[usize::from(*guardian)];
+            view > above && term_of(view) == term
+        };
+        let quitters = federation.guardians().filter(|it| has_quit(it, finalized)).count();
+        // With a quorum of quitters, the engine may be in the next term by now, and must keep that.
+        if self.given_up == (term, left)
+            || has_quit(&federation.me, left)
+            || quitters >= quorum(size)
+        {
+            return false;
+        }
+
+        let is_up = |guardian: u8| guardian == federation.me || peers.is_up(guardian, timeout, now);
+        let leader = leader_of(term, size);
+        let is_dead = peers.is_missed_by_quorum(leader);
+        // The first leader is given time to boot.
+        let is_new = term > 1 && term_of(left) < term;
+        let cannot_begin = is_new && !is_up(leader) && peers.quorum_is_up(timeout, now);
+        let is_out = |it: &u8| has_quit(it, finalized) || peers.is_missing(*it) || !is_up(*it);
+        let cannot_finalize =
+            quitters > 0 && federation.guardians().filter(is_out).count() > faults(size);
+
+        let is_lost = is_dead || cannot_begin || cannot_finalize;
+        if is_lost {
+            self.given_up = (term, left);
+        }
+        is_lost
+    }
+}

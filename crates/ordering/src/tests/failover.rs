@@ -1,0 +1,172 @@
+//! Two guardians of seven stop, and the others must not pause for long. Guardian 1 leads first.
+//!
+//! `ORDERING_DEATHS=40 cargo test -p harbormint-ordering any_two -- --nocapture` tries every pair
+//! at that many moments, and prints the stalls.
+
+use std::time::Duration;
+
+use commonware_runtime::Clock as _;
+use rand::RngExt as _;
+
+use super::world::{World, ms, simulate};
+
+/// How a guardian stops. Ordering is never told of a closed connection, so both are silent.
+#[derive(Clone, Copy, Debug)]
+enum Death {
+    /// All that it has sent arrives, as when its process is killed.
+    Clean,
+    /// Each link loses up to its last 60 ms, as when its machine loses power.
+    Ragged,
+}
+
+#[test]
+fn any_two_deaths_stall_the_others_for_well_under_half_a_second() {
+    let sweep = std::env::var("ORDERING_DEATHS").ok().map(|moments| moments.parse().unwrap());
+    let all = (0..7).flat_map(|a| (a + 1..7).map(move |b| [a, b]));
+    let pairs = if sweep.is_some() { all.collect() } else { vec![[0, 1], [1, 2], [1, 3], [2, 3]] };
+    for death in [Death::Clean, Death::Ragged] {
+        let try_pair = move |pair: [usize; 2]| {
+            let stalls = (0..sweep.unwrap_or(2)).map(|seed| (stall_after(seed, pair, death), seed));
+            let (longest, seed) = stalls.max().unwrap();
+            println!("{death:?} {pair:?}: {longest:?} with seed {seed}");
+            assert!(longest < ms(if pair.contains(&1) { 450 } else { 250 }));
+        };
+        for some in pairs.chunks(7) {
+            std::thread::scope(|scope| {
+                some.iter().for_each(|pair| _ = scope.spawn(|| try_pair(*pair)))
+            });
+        }
+    }
+}
+
+#[test]
+fn a_leader_keeps_its_term_through_jitter_and_short_silences() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        world.network.links().jitter = ms(60);
+        for round in 0..8 {
+            // Silence towards all must be brief. Towards a few, it may be as long as it likes.
+            let (peers, silence) = if round % 2 == 0 { (0..7, 130) } else { (3..5, 400) };
+            hold(world, peers.map(|peer| (1, peer)), silence);
+            world.wait(700).await;
+        }
+        assert_eq!(world.metric("leader_changes_total"), [0; 7]);
+        world.settle(2, &[]).await;
+    });
+}
+
+#[test]
+fn a_term_that_a_needed_guardian_has_quit_ends_at_once() {
+    with_two_down(async |world| {
+        hold(world, [(1, 5)], 400);
+        let stall = longest_stall(world, &all_but(DOWN), 1500).await;
+        assert!(stall < ms(450), "{stall:?}");
+    });
+}
+
+#[test]
+fn the_leader_keeps_the_pace_of_a_slow_disk_that_is_needed() {
+    with_two_down(async |world| {
+        world.nodes[5].disk.slow_down(ms(10));
+        world.wait(3000).await;
+        let slowest = world.history().slowest;
+        assert!(slowest < ms(500), "{slowest:?}");
+        assert_eq!(world.leader(0), 1);
+    });
+}
+
+#[test]
+fn a_slow_disk_that_is_not_needed_slows_nobody() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        DOWN.into_iter().for_each(|node| world.nodes[node].disk.slow_down(ms(30)));
+        world.wait(1000).await;
+        let height = world.height();
+        world.wait(1000).await;
+        assert!(world.height() >= height + 30);
+    });
+}
+
+#[test]
+fn two_that_come_back_link_by_link_hold_up_no_block() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        let links = Vec::from_iter(links_from([1, 2]));
+        world.network.links().cut.extend(links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]));
+        world.wait(2000).await;
+        // The new leader is the first to hear of what they have appended meanwhile.
+        world.network.links().cut.retain(|&(a, b)| a != 3 && b != 3);
+        let first = longest_stall(world, &all_but([1, 2]), 300).await;
+        world.network.links().cut.clear();
+        let stall = first.max(longest_stall(world, &all_but([1, 2]), 1000).await);
+        assert!(stall < ms(100), "{stall:?}");
+        world.settle(2, &[]).await;
+    });
+}
+
+const DOWN: [usize; 2] = [3, 4];
+
+/// Runs `story` while every guardian that is left is needed for a quorum.
+fn with_two_down(story: impl AsyncFnOnce(&mut World)) {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        kill(world, DOWN, Death::Clean).await;
+        world.wait(1000).await;
+        world.history().slowest = Duration::ZERO;
+        story(world).await;
+        world.settle(2, &[]).await;
+    });
+}
+
+fn hold(world: &World, links: impl IntoIterator<Item = (usize, usize)>, milliseconds: u64) {
+    let until = world.context.current() + ms(milliseconds);
+    world.network.links().held.extend(links.into_iter().map(|link| (link, until)));
+}
+
+fn links_from(pair: [usize; 2]) -> impl Iterator<Item = (usize, usize)> {
+    pair.into_iter().flat_map(|from| (0..7).map(move |to| (from, to)))
+}
+
+/// The longest time, in the next `milliseconds`, in which `survivors` did not all get a new block.
+async fn longest_stall(world: &World, survivors: &[usize], milliseconds: u64) -> Duration {
+    let height = || survivors.iter().map(|node| world.memory(*node).height).min();
+    let start = world.context.current();
+    let (mut last, mut longest) = ((height(), start), Duration::ZERO);
+    while world.context.current() < start + ms(milliseconds) {
+        world.wait(2).await;
+        let now = world.context.current();
+        longest = longest.max(crate::elapsed(last.1, now));
+        if height() != last.0 {
+            last = (height(), now);
+        }
+    }
+    longest
+}
+
+fn all_but(pair: [usize; 2]) -> Vec<usize> {
+    (0..7).filter(|node| !pair.contains(node)).collect()
+}
+
+async fn kill(world: &mut World, pair: [usize; 2], death: Death) {
+    if let Death::Ragged = death {
+        let links = links_from(pair);
+        let ends: Vec<_> = links.map(|link| (world.context.random_range(0..60), link)).collect();
+        for now in 0..60 {
+            world.network.links().cut.extend(ends.iter().filter(|it| it.0 == now).map(|it| it.1));
+            world.wait(1).await;
+        }
+    }
+    pair.into_iter().for_each(|node| world.cut_power(node));
+}
+
+fn stall_after(seed: u64, pair: [usize; 2], death: Death) -> Duration {
+    simulate(seed, 7, async |world| {
+        world.network.links().jitter = ms(3);
+        world.warm_up().await;
+        world.wait(seed * 7 % 120).await;
+        kill(world, pair, death).await;
+        let stall = longest_stall(world, &all_but(pair), 1200).await;
+        world.settle(1, &[]).await;
+        stall
+    })
+}
