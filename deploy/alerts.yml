@@ -10,6 +10,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The reserve holds {{ $value }} less than the notes are worth." }
 
+      - alert: PayoutsUncovered
+        expr: harbormint_health_doubtful == 1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The reserve holds too little for the notes and the payouts that wait." }
+
       - alert: QuorumLost
         expr: harbormint_health_voting < harbormint_health_quorum
         for: 30s

@@ -22,6 +22,13 @@ and fees from 2 s after. We judge only while the guardian is live, abreast and h
 
 The price is that a shortfall smaller than 2 s of traffic can hide. `harbormint audit` is the exact check.
 
+The first version was wrong in three ways. It showed each new balance beside the verdict on the one
+before, so for 2 s a robbed reserve read "33 outstanding, holds 3: fully backed". It kept a verdict for
+the 20 s that a call to a hung reserve takes. And it took a redemption for paid, so an empty reserve was
+"fully backed" once members had handed in all their notes. Now a verdict is shown only with its own
+balance and age, for at most 8 s. Payouts that wait count as owed. Some may have been made and not yet
+acknowledged, so a balance that lacks only those is "in doubt", not short.
+
 ## A peer that was never heard
 
 The gauge of a peer's silence stays at 0 until its first report. After a restart, an alert on it would

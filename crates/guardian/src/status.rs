@@ -58,6 +58,8 @@ pub struct Status {
     pub outstanding: BTreeMap<KeysetId, Amount>,
     /// How many payouts the reserve has yet to acknowledge.
     pub unpaid: usize,
+    /// What they come to.
+    pub unpaid_amount: u128,
     /// The guardians that it holds proof against.
     pub convicted: Vec<GuardianId>,
 }
@@ -105,6 +107,7 @@ impl Monitor {
             fees: 0,
             outstanding: BTreeMap::new(),
             unpaid: 0,
+            unpaid_amount: 0,
             convicted: Vec::new(),
         };
         Self {
@@ -149,6 +152,8 @@ impl Monitor {
             status.fees = books.fees();
             status.outstanding.clone_from(books.outstanding());
             status.unpaid = books.unpaid().len();
+            let payouts = books.unpaid().filter_map(|acceptance| acceptance.payout);
+            status.unpaid_amount = payouts.map(|payout| u128::from(payout.amount.0)).sum();
         });
     }
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
 use harbormint_guardian::dashboard::{
-    Backing, Charge, Health, OVERVIEW_PATH, Overview, PeerState, Sample,
+    Backing, Charge, Health, OVERVIEW_PATH, Overview, PeerState, Sample, Verdict,
 };
 use harbormint_protocol::GuardianId;
 
@@ -116,12 +116,16 @@ fn roster(Overview { guardians, status, .. }: &Overview) -> impl Iterator<Item =
 }
 
 fn reserve(backing: Option<Backing>) -> String {
-    let Some(Backing { balance, shortfall }) = backing else { return "does not answer".into() };
-    match shortfall {
-        None => format!("holds {balance}"),
-        Some(0) => format!("holds {balance}: fully backed"),
-        Some(shortfall) => format!("holds {balance}: short by {shortfall}"),
-    }
+    let Some(Backing { balance, verdict, age_ms }) = backing else {
+        return "does not answer".into();
+    };
+    let verdict = match verdict {
+        Verdict::Unknown => "cannot tell yet".into(),
+        Verdict::Backed(owed) => format!("fully backed, with {owed} owed"),
+        Verdict::Doubtful => "too little for the payouts that wait".into(),
+        Verdict::Short(by) => format!("short by {by}"),
+    };
+    format!("holds {balance}: {verdict} (as of {} s ago)", age_ms / 1000)
 }
 
 /// A bar for each second, and their mean.
@@ -161,9 +165,10 @@ mod fuzz {
         let seed = r#"{"mint":"a","fingerprint":"HASH","version":"1","me":0,"quorum":3,"health":"well",
             "headline":"b","status":{"phase":"live","mark":{"position":1,"head":"HASH"},"height":1,
             "epoch":1,"certified_epoch":1,"leader":0,"deposited":5,"redeemed":1,"fees":0,
-            "outstanding":{"0011223344556677":4},"unpaid":0,"convicted":[1]},
+            "outstanding":{"0011223344556677":4},"unpaid":0,"unpaid_amount":0,"convicted":[1]},
             "guardians":[{"name":"c","state":"up","lag_blocks":1,"silent_ms":2}],
-            "backing":{"balance":4,"shortfall":0},"charges":[{"guardian":1,"offence":"d","deed":"e"}],
+            "backing":{"balance":4,"verdict":{"backed":4},"age_ms":2},
+            "charges":[{"guardian":1,"offence":"d","deed":"e"}],
             "history":[{"decided_per_s":9,"turned_away_per_s":0,"order_mean_ms":7}]}"#;
         let target = Target::new("overview", [seed.replace("HASH", &"01".repeat(32))]).text();
         target.run(|bytes| serde_json::from_slice(bytes).ok(), |it| drop(describe(&it)));

@@ -35,6 +35,24 @@ impl HttpReserve {
         Self { federation: Arc::new(federation.clone()), url, http }
     }
 
+    /// How many movements the journal has now. No recording of an older answer can pass for this.
+    pub async fn journal_length(&self) -> Result<u64, Error> {
+        // An account that nobody has asked about serves as a nonce.
+        Ok(self.signed_balance(Account(rand::random())).await?.length)
+    }
+
+    /// As [`Accounts::balance`], and no older than this call.
+    pub async fn current_balance(&self, account: Account) -> Result<Amount, Error> {
+        let length = self.journal_length().await?;
+        let balance = self.signed_balance(account).await?;
+        (balance.length >= length).then_some(balance.amount).ok_or_else(forged)
+    }
+
+    async fn signed_balance(&self, account: Account) -> Result<Balance, Error> {
+        let signed = self.get(format!("/accounts/{account}")).await?;
+        self.open(signed, |said: &Balance| said.account == account)
+    }
+
     fn identity(&self) -> &PublicKey {
         &self.federation.charter().reserve.identity
     }
@@ -93,8 +111,7 @@ impl Accounts for HttpReserve {
     }
 
     async fn balance(&self, account: Account) -> Result<Amount, Error> {
-        let signed = self.get(format!("/accounts/{account}")).await?;
-        Ok(self.open(signed, |said: &Balance| said.account == account)?.amount)
+        Ok(self.signed_balance(account).await?.amount)
     }
 
     async fn transfers(&self, account: Account, after: u64) -> Result<Vec<Transfer>, Error> {

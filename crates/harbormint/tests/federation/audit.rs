@@ -45,7 +45,7 @@ async fn pass_epoch(local: &Local, member: &Member, epoch: u64) {
 }
 
 /// Has the reserve pay out on a receipt that thieves signed with t key files.
-async fn rob(local: &Local, member: &Member, position: Position, amount: u64) {
+pub async fn rob(local: &Local, member: &Member, position: Position, amount: u64) {
     let fact = Acceptance { id: RequestId(rand::random()), position, payout: Some(payout(amount)) };
     let attest = |number| {
         let (_, keys) = read_keys(&local.layout().keys(guardian(number)), None).unwrap();

@@ -9,9 +9,13 @@ use std::{
 };
 
 use harbormint_guardian::dashboard::{OVERVIEW_PATH, Overview};
+use harbormint_protocol::Position;
 use harbormint_testkit::local::{Layout, Local, Node, Ports};
 
-use crate::harness::{Folder, PATIENCE, PROGRAM, guardian, with_federation};
+use crate::{
+    audit::rob,
+    harness::{Folder, PATIENCE, PROGRAM, guardian, payout, with_federation},
+};
 
 #[test]
 fn status_shows_traffic_a_robbed_reserve_a_dead_guardian_and_a_lost_quorum() {
@@ -44,6 +48,34 @@ fn status_shows_traffic_a_robbed_reserve_a_dead_guardian_and_a_lost_quorum() {
         local.kill(guardian(2)).unwrap();
         until_shown(local, &[], "No quorum is in reach: 2 of 4");
         assert!(!status(local, &[]).0);
+    });
+}
+
+#[test]
+fn no_verdict_outlives_its_balance_or_overlooks_a_payout_that_cannot_be_made() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[0, 5]).await;
+        until_shown(local, &[], "holds 33: fully backed");
+        rob(local, &member, Position(1), 30).await;
+        let robbed = until_shown(local, &[], "holds 3:");
+        assert!(robbed.contains("short by 30"), "{robbed}");
+
+        // No note is left, but the member has yet to be paid for them.
+        member.accepted(&member.draft(&[]).paying(payout(33)).spend(&notes)).await;
+        let stuck = until_shown(local, &[], "may not cover the payouts");
+        assert!(!stuck.contains("fully backed"), "{stuck}");
+    });
+}
+
+#[test]
+fn a_reserve_that_hangs_is_not_taken_at_its_last_word() {
+    with_federation(4, async |local, _| {
+        until_shown(local, &[], "fully backed");
+        local.pause(Node::Reserve).unwrap();
+        thread::sleep(Duration::from_secs(9));
+        let (_, shown) = status(local, &[]);
+        local.resume(Node::Reserve).unwrap();
+        assert!(!shown.contains("fully backed"), "{shown}");
     });
 }
 

@@ -2,6 +2,7 @@
 //!
 //! It only looks. Nothing here is signed, and nothing that a guardian decides depends on it.
 
+mod backing;
 mod door;
 mod overview;
 mod recorder;
@@ -18,8 +19,9 @@ use axum::{
 use commonware_runtime::{Spawner, Supervisor, tokio::Context};
 use harbormint_reserve::HttpReserve;
 
+pub use backing::{Backing, Verdict};
 pub(super) use door::Door;
-pub use overview::{Backing, Charge, Health, Overview, Peer, PeerState, Sample};
+pub use overview::{Charge, Health, Overview, Peer, PeerState, Sample};
 use recorder::Recorder;
 
 use crate::Setup;

@@ -6,6 +6,7 @@ use harbormint_ordering::Heard;
 use harbormint_protocol::{Digest, GuardianId};
 use serde::{Deserialize, Serialize};
 
+use super::{Backing, Verdict};
 use crate::{
     Phase, Status,
     limits::{PEER_LAG_BLOCKS_MAX, PEER_SILENCE_MAX},
@@ -79,15 +80,6 @@ pub enum PeerState {
     Down,
 }
 
-/// The mint's account at the reserve.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Backing {
-    /// What the account holds.
-    pub balance: u64,
-    /// How much less that is than the notes are worth. Only current books can tell.
-    pub shortfall: Option<u128>,
-}
-
 /// What a proof shows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Charge {
@@ -145,14 +137,17 @@ pub(super) fn judge(
 ) -> (Health, String) {
     let n = guardians.len();
     let voting = guardians.iter().filter(|peer| peer.state.votes()).count();
-    let shortfall = backing.and_then(|backing| backing.shortfall).unwrap_or(0);
-    if shortfall > 0 {
+    let verdict = backing.map(|backing| backing.verdict);
+    if let Some(Verdict::Short(shortfall)) = verdict {
         (Health::Failing, format!("The reserve holds {shortfall} less than the notes are worth."))
     } else if status.phase != Phase::Live {
         (Health::Failing, format!("This guardian is {}.", status.phase))
     } else if voting < quorum {
         let count = format!("{voting} of {n} guardians vote, and it takes {quorum}");
         (Health::Failing, format!("No quorum is in reach: {count}."))
+    } else if verdict == Some(Verdict::Doubtful) {
+        let doubt = "The reserve may not cover the payouts that wait: run `harbormint audit`.";
+        (Health::Degraded, doubt.into())
     } else if !status.convicted.is_empty() {
         (Health::Degraded, "The mint is open, but there is proof of cheating.".into())
     } else if voting < n {

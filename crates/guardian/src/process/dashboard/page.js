@@ -59,16 +59,22 @@ function showCharges({ charges, guardians }) {
   byId("charges").replaceChildren(...charges.map(item));
 }
 
-function showBacking({ backing, status }) {
-  const [backed, verdict] =
-    backing === null ? ["unknown", "The reserve does not answer"]
-    : backing.shortfall === null ? ["unknown", "Cannot tell yet"]
-    : backing.shortfall > 0 ? ["no", `Short by ${digits(backing.shortfall)}`]
-    : ["yes", "Fully backed"];
+function showVerdict(backed, verdict, basis = "") {
   byId("backing").dataset.backed = backed;
   write("verdict", verdict);
+  write("basis", basis);
+}
+
+function showBacking({ backing, status }) {
+  // The books below are newer than the reading, so the verdict comes with its own figures.
+  const { verdict, balance, age_ms } = backing ?? {};
+  const held = `${Math.round(age_ms / 1000)} s ago the reserve held ${digits(balance)}`;
+  if (!backing) showVerdict("unknown", "The reserve does not answer");
+  else if (verdict === "unknown") showVerdict("unknown", "Cannot tell yet", `${held}.`);
+  else if (verdict === "doubtful") showVerdict("unknown", "In doubt", `${held}, too little for the payouts that wait.`);
+  else if ("short" in verdict) showVerdict("no", `Short by ${digits(verdict.short)}`, `${held}.`);
+  else showVerdict("yes", "Fully backed", `${held}, and the mint owed ${digits(verdict.backed)}.`);
   write("outstanding", digits(Object.values(status.outstanding).reduce((sum, it) => sum + BigInt(it), 0n)));
-  write("balance", digits(backing?.balance));
   for (const id of ["deposited", "redeemed", "fees", "unpaid"]) write(id, digits(status[id]));
 }
 
@@ -133,8 +139,9 @@ async function fetchOverview() {
 async function refresh() {
   const overview = await fetchOverview().catch(() => null);
   setTimeout(refresh, REFRESH_MS);
-  if (overview) show(overview);
-  else showHealth("unreachable", "This guardian does not answer. What is below is out of date.");
+  if (overview) return show(overview);
+  showHealth("unreachable", "This guardian does not answer. What is below is out of date.");
+  showVerdict("unknown", "Cannot tell");
 }
 
 refresh();

@@ -1,6 +1,6 @@
 //! Keeps what only watching over time can tell, and gives the verdicts to Prometheus too.
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{collections::VecDeque, mem, sync::Arc, time::SystemTime};
 
 use commonware_runtime::{
     Clock,
@@ -10,12 +10,15 @@ use commonware_runtime::{
 use commonware_utils::sync::Mutex;
 use harbormint_ordering::Heard;
 use harbormint_protocol::{Digest, Federation, GuardianId};
-use harbormint_reserve::{Accounts, HttpReserve};
+use harbormint_reserve::HttpReserve;
 
-use super::overview::{Backing, Charge, Overview, Peer, PeerState, Sample, judge};
+use super::{
+    Backing, Verdict,
+    overview::{Charge, Overview, Peer, PeerState, Sample, judge},
+};
 use crate::{
     Conviction, Monitor, Phase, Setup, Status,
-    limits::{BALANCE_INTERVAL, SAMPLE_INTERVAL, SAMPLES_MAX},
+    limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, SAMPLE_INTERVAL, SAMPLES_MAX},
     metrics::show,
 };
 
@@ -26,8 +29,16 @@ pub(super) struct Recorder {
     me: GuardianId,
     monitor: Monitor,
     history: Mutex<VecDeque<Sample>>,
-    backing: Mutex<Option<Backing>>,
+    reading: Mutex<Option<Reading>>,
     gauges: Gauges,
+}
+
+/// A balance and its verdict are only ever replaced together.
+#[derive(Clone, Copy)]
+struct Reading {
+    asked_at: SystemTime,
+    balance: u64,
+    verdict: Verdict,
 }
 
 struct Gauges {
@@ -37,6 +48,7 @@ struct Gauges {
     unpaid: Gauge,
     reserve_up: Gauge,
     shortfall: Gauge,
+    doubtful: Gauge,
 }
 
 impl Recorder {
@@ -49,6 +61,7 @@ impl Recorder {
             unpaid: context.gauge("unpaid", "Payouts that the reserve has yet to acknowledge"),
             reserve_up: context.gauge("reserve_up", "1 while the reserve answers"),
             shortfall: context.gauge("shortfall", "What the reserve lacks to back the notes"),
+            doubtful: context.gauge("doubtful", "1 while it may not cover the payouts that wait"),
         };
         show(&gauges.quorum, federation.t());
         Self {
@@ -58,13 +71,13 @@ impl Recorder {
             me: federation.charter().find(&keys.identity.public()).expect("the keys are checked"),
             monitor: monitor.clone(),
             history: Mutex::default(),
-            backing: Mutex::default(),
+            reading: Mutex::default(),
             gauges,
         }
     }
 
     pub fn overview(&self) -> Overview {
-        let (status, backing) = (self.monitor.status(), *self.backing.lock());
+        let (status, backing) = (self.monitor.status(), self.backing());
         let (guardians, quorum) = (self.guardians(&status), self.federation.t());
         let (health, headline) = judge(&status, &guardians, quorum, backing);
         let charge = |Conviction { guardian, misconduct }| Charge {
@@ -123,31 +136,38 @@ impl Recorder {
         }
     }
 
-    /// Money moves while we look. A deposit reaches the reserve before the books, and a payout
-    /// leaves it after them. So a balance must cover the deposits from before it was read, less
-    /// the redemptions and fees from well after.
     pub async fn follow_reserve(&self, reserve: HttpReserve) {
         loop {
-            let deposited = self.monitor.read(|status| status.deposited);
-            let balance = reserve.balance(self.federation.account()).await.ok().map(|it| it.0);
+            let (asked_at, deposited) = (self.context.current(), self.monitor.status().deposited);
+            let balance = reserve.current_balance(self.federation.account()).await.ok();
             show(&self.gauges.reserve_up, u8::from(balance.is_some()));
-            {
-                let mut backing = self.backing.lock();
-                let shortfall = backing.and_then(|backing| backing.shortfall);
-                *backing = balance.map(|balance| Backing { balance, shortfall });
+            let unjudged =
+                balance.map(|it| Reading { asked_at, balance: it.0, verdict: Verdict::Unknown });
+            if unjudged.is_none() || self.backing().is_none() {
+                *self.reading.lock() = unjudged;
             }
 
             self.context.sleep(BALANCE_INTERVAL).await;
-            let status = self.monitor.status();
-            let is_current = self.is_current(&status);
-            if let Some(backing) = &mut *self.backing.lock() {
-                let owed = deposited.saturating_sub(status.redeemed + status.fees);
-                backing.shortfall = is_current.then(|| owed.saturating_sub(backing.balance.into()));
-                if let Some(shortfall) = backing.shortfall {
-                    show(&self.gauges.shortfall, shortfall.min(i64::MAX as u128));
-                }
+            let Some(mut reading) = unjudged else { continue };
+            let later = self.monitor.status();
+            if self.is_current(&later) {
+                reading.verdict = Verdict::new(deposited, reading.balance, &later);
             }
+            match reading.verdict {
+                Verdict::Backed(_) => show(&self.gauges.shortfall, 0),
+                Verdict::Short(by) => show(&self.gauges.shortfall, by.min(i64::MAX as u128)),
+                Verdict::Doubtful | Verdict::Unknown => {}
+            }
+            show(&self.gauges.doubtful, u8::from(reading.verdict == Verdict::Doubtful));
+            *self.reading.lock() = Some(reading);
         }
+    }
+
+    fn backing(&self) -> Option<Backing> {
+        let Reading { asked_at, balance, verdict } = (*self.reading.lock())?;
+        let age = self.context.current().duration_since(asked_at).ok()?;
+        let backing = Backing { balance, verdict, age_ms: age.as_millis() as u64 };
+        (age <= BALANCE_AGE_MAX).then_some(backing)
     }
 
     /// Books that are behind, or cut off, lack redemptions that the reserve has paid.
