@@ -54,3 +54,13 @@ are still found to the unit.
 A thief with t keys can date a receipt in the future, where it passes for a redemption made after the
 books. That is why the journal is read twice: what was paid before the guardians were asked must lie
 within the ledger of at least one of them.
+
+## What an attack on the audit found
+
+Someone between the auditor and the reserve could replay the journal's signed pages from before a
+theft, and the audit said "fully backed". A nonce in the pages would have changed the reserve's bytes.
+But a signed balance names its account and the journal's length, so a random account is a nonce already.
+
+The audit also took the middle of the *first* t reports. Liars can always be first, and with one honest
+guardian whose books lag they were the majority. It now waits for the others too, and believes the
+gravest report but f. With t reports of seven that is the middle one, as before.

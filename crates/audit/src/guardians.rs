@@ -8,10 +8,11 @@ use harbormint_guardian::{Certified, Report, Totals};
 use harbormint_protocol::{Federation, GuardianId, Nonce, decode};
 use harbormint_transport::tls;
 use reqwest::{Client, redirect};
+use tokio::time::sleep;
 
 use crate::{
     Error,
-    limits::{CHECKPOINT_BYTES_MAX, REPORT_BYTES_MAX},
+    limits::{CHECKPOINT_BYTES_MAX, REPORT_BYTES_MAX, STRAGGLERS_TIMEOUT},
 };
 
 /// One guardian's fresh report, and a checkpoint no older than the one that the report names.
@@ -23,7 +24,7 @@ pub struct Answer {
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
-/// The first t answers. Whoever carries them can withhold one, but cannot alter or replay it.
+/// At least t answers. Whoever carries them can withhold one, but cannot alter or replay it.
 pub async fn ask(federation: &Federation, timeout: Duration) -> Result<Vec<Answer>, Error> {
     let urls = federation.charter().guardians.iter().map(|guardian| guardian.url.as_str());
     let http = tls::client_for(urls.clone()).redirect(redirect::Policy::none());
@@ -41,6 +42,9 @@ pub async fn ask(federation: &Federation, timeout: Duration) -> Result<Vec<Answe
             None => return Err(Error::TooFewGuardians(failures)),
         }
     }
+    // The first t may be f liars and a guardian that lags, who would outvote the rest.
+    let stragglers = calls.take_until(sleep(STRAGGLERS_TIMEOUT)).collect::<Vec<_>>().await;
+    answers.extend(stragglers.into_iter().flatten());
     Ok(answers)
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use harbormint_protocol::{Federation, Position, RequestId, TransferId};
-use harbormint_reserve::{Accounts, Movement, Page};
+use harbormint_reserve::{Accounts, HttpReserve, Movement};
 
 use crate::Error;
 
@@ -29,14 +29,17 @@ impl Journal {
     pub async fn read_on(
         &mut self,
         federation: &Federation,
-        reserve: &impl Accounts,
+        reserve: &HttpReserve,
     ) -> Result<(), Error> {
-        let mut end = None;
-        while end.is_none_or(|end| self.length < end) {
-            let Page { movements, length, .. } = reserve.journal(self.length).await?;
-            let end = *end.get_or_insert(length);
-            if length < self.length || (movements.is_empty() && self.length < end) {
-                return Err(self.unsound("it has become shorter"));
+        // A page carries no nonce, so it may be a recording. This length cannot be.
+        let end = reserve.journal_length().await?;
+        if end < self.length {
+            return Err(self.unsound("it has become shorter"));
+        }
+        while self.length < end {
+            let movements = reserve.journal(self.length).await?.movements;
+            if movements.is_empty() {
+                return Err(self.unsound("it ends too soon"));
             }
             for movement in &movements {
                 self.post(federation, movement).map_err(|flaw| self.unsound(flaw))?;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use harbormint_guardian::Totals;
 use harbormint_protocol::{Federation, GuardianId};
-use harbormint_reserve::Accounts;
+use harbormint_reserve::HttpReserve;
 
 use crate::{guardians::Answer, journal::Journal};
 pub use reckoning::Reckoning;
@@ -22,6 +22,8 @@ pub use reckoning::Reckoning;
 pub struct Findings {
     /// The newest certified checkpoint. A mint has none before its first epoch ends.
     pub checkpoint: Option<CheckpointFindings>,
+    /// How many guardians reported: at least t.
+    pub reports: usize,
     /// Whose report `current` is based on.
     pub reporter: GuardianId,
     /// The books as they are now. An honest guardian's show at least this shortfall, and an honest
@@ -59,7 +61,7 @@ pub enum Error {
 /// Audits a mint, on a Tokio runtime. `timeout` is for each call to a guardian.
 pub async fn audit(
     federation: &Federation,
-    reserve: &impl Accounts,
+    reserve: &HttpReserve,
     timeout: Duration,
 ) -> Result<Findings, Error> {
     // The order matters. What was paid before we asked must be in the guardians' ledger, and what
@@ -80,7 +82,13 @@ pub async fn audit(
     });
     let reckon = |answer: &Answer| (answer.guardian, Reckoning::new(answer.totals, &journal));
     let (reporter, current) = believed(answers.iter().map(reckon).collect(), federation.f());
-    Ok(Findings { checkpoint, reporter, current, movements: journal.length })
+    Ok(Findings {
+        checkpoint,
+        reports: answers.len(),
+        reporter,
+        current,
+        movements: journal.length,
+    })
 }
 
 impl Findings {
@@ -94,9 +102,10 @@ impl Findings {
 /// Picks one of more than 2f reports, so that f liars can neither hide a shortfall nor invent one.
 fn believed(mut reports: Vec<(GuardianId, Reckoning)>, f: usize) -> (GuardianId, Reckoning) {
     assert!(reports.len() > 2 * f, "t guardians answered");
-    // The middle one has an honest guardian on either side.
+    // It has an honest guardian on either side. No milder one will do: books that lag may lack
+    // the very deposit that was lost.
     reports.sort_by_key(|(_, it)| (it.shortfall(), it.totals.outstanding));
-    reports.swap_remove(reports.len() / 2)
+    reports.swap_remove(reports.len() - 1 - f)
 }
 
 #[cfg(test)]
@@ -108,16 +117,18 @@ mod tests {
     #[test]
     fn f_liars_can_neither_hide_a_shortfall_nor_invent_one() {
         let journal = Journal { deposits: 100, ..Journal::default() };
-        let shortfall = |claims: [u128; 5]| {
+        let shortfall = |claims: &[u128]| {
             let report = |deposited| {
                 let (position, outstanding) = (Position(1), deposited);
                 let totals = Totals { position, deposited, redeemed: 0, fees: 0, outstanding };
                 (GuardianId(0), Reckoning::new(totals, &journal))
             };
-            believed(claims.map(report).into(), 2).1.shortfall()
+            believed(claims.iter().copied().map(report).collect(), 2).1.shortfall()
         };
-        assert_eq!(shortfall([u128::MAX, 100, 90, 100, 500]), 0);
-        assert_eq!(shortfall([0, 130, 130, 100, 130]), 30);
-        assert_eq!(shortfall([0, 130, 130, 999, 130]), 30);
+        assert_eq!(shortfall(&[u128::MAX, 100, 90, 100, 500]), 0);
+        assert_eq!(shortfall(&[0, 130, 130, 100, 130]), 30);
+        assert_eq!(shortfall(&[0, 130, 130, 999, 130]), 30);
+        assert_eq!(shortfall(&[0, 0, 100, 100, 130, 130, 130]), 30, "two lie, and two lag");
+        assert_eq!(shortfall(&[999, 999, 100, 100, 100, 100, 100]), 0);
     }
 }

@@ -1,5 +1,10 @@
 //! Every limit of the audit.
 
+use std::time::Duration;
+
+/// How long the other guardians are waited for, once t have answered.
+pub const STRAGGLERS_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// A guardian's report. It has 144 bytes.
 pub const REPORT_BYTES_MAX: usize = 1 << 10;
 

@@ -57,7 +57,7 @@ impl Command {
 }
 
 fn describe(federation: &Federation, findings: &Findings) {
-    let (name, n, t) = (federation.charter().name.escape_debug(), federation.n(), federation.t());
+    let (name, n) = (federation.charter().name.escape_debug(), federation.n());
     println!("{name}, against {} movements in the reserve's journal.\n", findings.movements);
     if let Some(checkpoint) = &findings.checkpoint {
         let (epoch, signers) = (checkpoint.epoch, checkpoint.signers);
@@ -66,7 +66,10 @@ fn describe(federation: &Federation, findings: &Findings) {
     } else {
         println!("There is no checkpoint yet.\n");
     }
-    println!("By the middle one of {t} reports signed just now (guardian {}):", findings.reporter);
+    let Findings { reports, reporter, .. } = findings;
+    println!(
+        "By the reports that {reports} of {n} guardians signed just now (here no. {reporter}):"
+    );
     tabulate(&findings.current);
     println!("{TAKEN_ON_TRUST}\n");
     match findings.shortfall() {

@@ -1,16 +1,17 @@
 //! `harbormint audit`, on sound mints, on robbed ones, and through liars.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::Path,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use axum::{Router, extract, routing::get};
+use axum::{Router, extract, http::Uri, routing::get};
 use harbormint_guardian::Certified;
 use harbormint_guardian::secrets::read_keys;
 use harbormint_protocol::*;
-use harbormint_reserve::Reserve;
+use harbormint_reserve::{Accounts, HttpReserve, Reserve};
 use harbormint_testkit::local::{Local, Node};
 use tokio::net::TcpListener;
 
@@ -159,6 +160,30 @@ async fn through_liar(local: &Local, lie: Lie, old_checkpoint: &[u8]) -> Invite 
         router = router.route(&format!("/{number}/checkpoint"), get(checkpoint));
         router = router.route(&format!("/{number}/report/{{nonce}}"), get(report));
     }
+    serve_file(local, charter, listener, router)
+}
+
+/// Returns an invite to a reserve that is reached through someone who shows it as it is now.
+async fn through_recorder(local: &Local) -> Invite {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut charter = local.federation().charter().clone();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let real = std::mem::replace(&mut charter.reserve.url, url);
+    let length = HttpReserve::new(local.federation(), None).journal(0).await.unwrap().length;
+    let mut recorded = BTreeMap::new();
+    let balance = format!("/accounts/{}", local.federation().account());
+    for path in (0..=length).map(|after| format!("/journal?after={after}")).chain([balance]) {
+        recorded.insert(path.clone(), fetch(real.clone() + &path).await);
+    }
+    let answer = async move |uri: Uri| match recorded.get(&uri.to_string()) {
+        Some(old) => old.clone(),
+        None => fetch(format!("{real}{uri}")).await,
+    };
+    serve_file(local, charter, listener, Router::new().fallback(answer))
+}
+
+fn serve_file(local: &Local, charter: Charter, listener: TcpListener, router: Router) -> Invite {
+    let url = format!("http://{}", listener.local_addr().unwrap());
     let moved = Federation::new(charter, local.federation().keyset_specs().into()).unwrap();
     let file = serde_json::to_vec(&moved).unwrap();
     tokio::spawn(
@@ -184,5 +209,18 @@ fn neither_a_lying_gateway_nor_a_liar_on_the_way_hides_a_shortfall() {
         }
         // This gateway serves a file with its own addresses for the guardians.
         audit(&Invite::new(local.federation(), stale.gateways), 1, "shortfall of 70.").await;
+    });
+}
+
+#[test]
+fn a_replayed_journal_neither_hides_a_theft_nor_invents_a_shortfall() {
+    with_federation(4, async |local, member| {
+        member.deposit(&[9]).await;
+        let replayed = through_recorder(local).await;
+        audit(&replayed, 0, "fully backed").await;
+        rob(local, &member, Position(1), 70).await;
+        audit(&replayed, 3, "it ends too soon").await;
+        member.deposit(&[10]).await;
+        audit(&replayed, 3, "it ends too soon").await;
     });
 }
