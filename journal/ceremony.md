@@ -29,6 +29,17 @@ would be good again in an empty ledger.
 - A dealer who waits for the other dealings can make its own share zero. Its public key is then
   infinity, which the federation file refuses, so that too is an offence with a name.
 
+## A restart that is taken back
+
+An attempt is named by all n nonces, and we had not thought of a cheat that changes its nonce and then
+changes it back. Its victim started over with new polynomials under the old name, got the others'
+acknowledgements of the old ones, and named an honest guardian for a false acknowledgement. Now a nonce
+that has been replaced is never heard again.
+
+That leaves a cheat who greets each guardian with another nonce. The honest ones then wait for each
+other, and nobody for the cheat. So frames carry all n nonces, and the log says whose is disputed. It
+only warns: a guardian that restarts and cannot reach everyone looks the same.
+
 ## Leaving
 
 A guardian that has all n signatures stays until every peer has acknowledged its own, or for two

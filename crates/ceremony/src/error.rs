@@ -64,6 +64,8 @@ pub enum Offence {
     ZeroShare,
     #[error("signed a different federation")]
     OtherResult,
+    #[error("restarts again and again")]
+    Restarts,
 }
 
 /// An offence, and the number of the guardian who committed it.

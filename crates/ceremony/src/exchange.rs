@@ -5,6 +5,7 @@
 //!
 //! Each process picks a random nonce, and an *attempt* is named by the hash of all n. When a
 //! guardian restarts, the name changes, and everyone starts over without having to agree on it.
+//! No name is ever used twice, or the signatures from one attempt would hold in another.
 
 use std::time::{Duration, SystemTime};
 
@@ -58,6 +59,10 @@ struct Peer {
     key: PeerKey,
     label: String,
     nonce: Option<[u8; 32]>,
+    /// Those that it had before.
+    retired: Vec<[u8; 32]>,
+    /// A guardian that it has lately known by another nonce than we do.
+    disputed: Option<usize>,
     progress: Progress,
 }
 
@@ -78,6 +83,8 @@ pub struct Frame {
     pub charter: Digest,
     pub nonce: [u8; 32],
     pub attempt: Option<Digest>,
+    /// Every guardian's, as far as the sender knows them.
+    pub nonces: Vec<Option<[u8; 32]>>,
     /// How many messages the sender holds from the recipient.
     pub acknowledged: usize,
     /// A round, and the sender's message in it.
@@ -103,6 +110,8 @@ where
                 key: keys::to_peer(&guardian.identity)?,
                 label: format!("{number} ({})", guardian.name),
                 nonce: (number == me).then_some(nonce),
+                retired: Vec::new(),
+                disputed: None,
                 progress: Progress::default(),
             });
         }
@@ -125,8 +134,7 @@ where
         self.attempt = None;
         self.peers.iter_mut().for_each(|peer| peer.progress = Progress::default());
         self.wait_for("greetings", None, |peer| peer.nonce.is_some()).await?;
-        let nonces: Vec<_> = self.peers.iter().map(|peer| peer.nonce).collect();
-        Ok(*self.attempt.insert(hash("harbormint/1/ceremony", &(self.charter, nonces))))
+        Ok(*self.attempt.insert(hash("harbormint/1/ceremony", &(self.charter, self.nonces()))))
     }
 
     /// Sends each guardian its message, and returns the message from each.
@@ -208,12 +216,30 @@ where
             }
             if now >= next_report {
                 info!("waiting for {what} from guardians {}", missing());
+                self.report_disputes();
                 next_report = now + limits::REPORT_INTERVAL;
             }
             self.serve().await?;
         }
         info!("all {what} are in");
         Ok(())
+    }
+
+    /// One who greets us each with another nonce leaves us all waiting for each other.
+    fn report_disputes(&mut self) {
+        for number in 0..self.peers.len() {
+            if let Some(other) = self.peers[number].disputed.take() {
+                let (witness, other) = (&self.peers[number].label, &self.peers[other].label);
+                warn!(
+                    "guardian {witness} says that guardian {other} greeted it otherwise than us: \
+                     if this goes on while they can reach each other, one of the two is cheating"
+                );
+            }
+        }
+    }
+
+    fn nonces(&self) -> Vec<Option<[u8; 32]>> {
+        self.peers.iter().map(|peer| peer.nonce).collect()
     }
 
     /// Handles one tick or one frame. Cancelling it loses nothing.
@@ -232,7 +258,7 @@ where
     }
 
     fn tick(&mut self) {
-        let now = self.context.current();
+        let (now, nonces) = (self.context.current(), self.nonces());
         self.next_tick = now + limits::TICK_INTERVAL;
         for (number, peer) in self.peers.iter_mut().enumerate() {
             if number != self.me {
@@ -240,6 +266,7 @@ where
                     charter: self.charter,
                     nonce: self.nonce,
                     attempt: self.attempt,
+                    nonces: nonces.clone(),
                     acknowledged: peer.progress.incoming.len(),
                     message: peer.progress.message_due(now),
                     accusation: self.accusation,
@@ -262,8 +289,20 @@ where
         }
 
         let rounds_begun = self.peers[self.me].progress.outgoing.len();
+        let differs = |(peer, theirs): (&Peer, &Option<_>)| {
+            peer.nonce.zip(*theirs).is_some_and(|(ours, theirs)| ours != theirs)
+        };
+        let disputed = self.peers.iter().zip(&frame.nonces).position(differs);
         let peer = &mut self.peers[from];
-        if peer.nonce.replace(frame.nonce).is_some_and(|old| old != frame.nonce) {
+        if peer.retired.contains(&frame.nonce) {
+            return Ok(());
+        }
+        peer.disputed = disputed;
+        if let Some(old) = peer.nonce.replace(frame.nonce).filter(|old| *old != frame.nonce) {
+            if peer.retired.len() == limits::RESTARTS_MAX {
+                return Err(Cheat { culprit: from, offence: Offence::Restarts }.into());
+            }
+            peer.retired.push(old);
             warn!("guardian {} has restarted, so the ceremony starts over", peer.label);
             return Err(Stop::StartOver);
         }

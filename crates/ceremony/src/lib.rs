@@ -27,6 +27,7 @@ use harbormint_transport::keys::PeerKey;
 use harbormint_transport::peers;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng};
+use tracing::warn;
 
 use dkg::Party;
 use error::Cheat;
@@ -110,7 +111,15 @@ where
 {
     let mut rng = ChaCha20Rng::from_rng(&mut context.child("rng"));
     let mut exchange = Exchange::new(context, config, sender, receiver)?;
+    let mut has_saved = false;
     loop {
+        if has_saved {
+            warn!("keys were saved before this: if any guardian has finished, stop and keep those");
+        }
+        let mut save = |federation: &Federation, keys: &GuardianKeys| {
+            has_saved = true;
+            save(federation, keys)
+        };
         match attempt(&mut exchange, config, ChaCha20Rng::from_rng(&mut rng), &mut save).await {
             Ok(result) => return Ok(result),
             Err(Stop::StartOver) => {}

@@ -20,6 +20,7 @@ fn frames() {
         charter: Digest([1; 32]),
         nonce: [2; 32],
         attempt: Some(Digest([3; 32])),
+        nonces: vec![Some([2; 32]), None],
         acknowledged: 1,
         message: Some((1, vec![4; 40])),
         accusation: Some(Cheat { culprit: 1, offence: Offence::Malformed }),

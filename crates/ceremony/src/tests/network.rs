@@ -13,6 +13,7 @@ use harbormint_protocol::{Denomination, Federation, GuardianKeys, decode, encode
 use harbormint_transport::keys::{self, PeerKey};
 use harbormint_transport::peers;
 use rand_core::Rng;
+use tracing::Level;
 
 use super::{can_issue, configs};
 use crate::exchange::Frame;
@@ -175,6 +176,46 @@ fn a_guardian_may_restart_in_the_middle() {
         endings.extend(join_all(others).await.into_iter().map(Result::unwrap));
         assert_succeeded(endings);
     });
+}
+
+#[test]
+fn a_cheat_that_takes_back_a_restart_frames_nobody_and_is_named() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    // For all threads, since `tracing` would let another test's silence hold for this one too.
+    tracing_subscriber::fmt().with_max_level(Level::WARN).with_writer(log.reopen().unwrap()).init();
+    let endings = errors(simulate(configs(1..=4), |context, me| {
+        // Guardian 3 shows guardian 0 alone another nonce, once the others hold its dealing.
+        let (mut has_flipped, end) = (false, context.current() + Duration::from_secs(30));
+        move |from, frame| {
+            let is_due = matches!(frame.message, Some((LOGS, _)));
+            if (from, me) == (3, 0) && is_due && !std::mem::replace(&mut has_flipped, true) {
+                frame.nonce[0] ^= 1;
+            }
+            // In the end it gives itself away, or the others would wait for ever.
+            if from == 3 && context.current() > end {
+                frame.charter.0[0] ^= 1;
+            }
+            true
+        }
+    }));
+    let is_fair = |error: &String| error.ends_with("3 (org-3) has a different charter");
+    assert!(endings.iter().all(is_fair), "{endings:#?}");
+    let dispute = "guardian 0 (org-0) says that guardian 3 (org-3) greeted it otherwise";
+    assert!(std::fs::read_to_string(log).unwrap().contains(dispute));
+}
+
+#[test]
+fn one_who_keeps_restarting_is_named() {
+    let errors = errors(simulate(configs(1..=4), |mut context, me| {
+        move |from, frame| {
+            if (from, me) == (1, 0) {
+                context.fill_bytes(&mut frame.nonce);
+            }
+            // Guardian 0 is left waiting for a greeting, which spares it a hundred dealings.
+            (from, me) != (2, 0)
+        }
+    }));
+    assert!(errors.iter().all(|error| error.ends_with("1 (org-1) restarts again and again")));
 }
 
 #[test]
