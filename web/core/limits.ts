@@ -30,3 +30,6 @@ export const PART_KEYS_MIN = 200;
 /** Half of what a request may spend, so that its outputs fit whatever the inputs are worth. */
 export const INPUT_NOTES_MAX = 128;
 export const CHANGE_ROUNDS_MAX = 64;
+
+/** Changes of address that a federation file remembers. */
+export const MOVES_MAX = 64;

@@ -30,6 +30,7 @@ import {
   TokenText,
 } from "../core/protocol/text.ts";
 import { ALONE } from "../core/crew.ts";
+import { pinnedBy } from "../core/protocol/federation.ts";
 import { serialsOf } from "../core/protocol/outputs.ts";
 import { Outputs, seedsOf } from "../core/wallet/outputs.ts";
 import { Secrets } from "../core/wallet/secrets.ts";
@@ -219,4 +220,16 @@ test("a transfer's id, and an amount that a JSON number would round", () => {
     decodeJson(struct({ amount: u64 }), '{"amount": 9007199254740993}').amount,
     2n ** 53n + 1n,
   );
+});
+
+test("an invite from before a move leads to the file that it pins, and to no other", () => {
+  const [first, ...others] = mint.charter.guardians;
+  const guardians = [{ ...first, url: "http://moved" }, ...others];
+  const served = (former: unknown[]) =>
+    JSON.stringify({ ...mint.file, charter: { ...mint.charter, guardians }, former }, (_, it) =>
+      typeof it === "bigint" ? Number(it) : it,
+    );
+  assert.deepEqual(pinnedBy(mint.fingerprint, served([first]))?.file, mint.file);
+  assert.equal(pinnedBy(mint.fingerprint, served([])), undefined);
+  assert.equal(pinnedBy(mint.fingerprint, served([{ ...first, url: "http://liar" }])), undefined);
 });

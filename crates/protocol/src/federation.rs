@@ -1,6 +1,6 @@
 //! The federation file: who the guardians are and which keys they hold. A wallet trusts nothing else.
 
-use std::{collections::BTreeSet, fmt};
+use std::{collections::BTreeSet, fmt, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{byte_array, ed25519};
@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Account, Digest, Keyset, KeysetId, KeysetSpec, NoteFee, hash,
     limits::{
-        EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, NOTE_FEE_MAX, SEGMENT_ENTRIES_MAX,
+        EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX, NOTE_FEE_MAX,
+        SEGMENT_ENTRIES_MAX,
     },
 };
 
@@ -132,12 +133,36 @@ struct File {
     version: u32,
     charter: Charter,
     keysets: Vec<KeysetSpec>,
+    /// Each guardian that has moved, as it was before. The latest move comes first. No hash covers
+    /// these: they only lead back to the files that older invites pin.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    former: Vec<Guardian>,
 }
 
 impl Federation {
     /// Checks and joins the two halves of a federation file.
     pub fn new(charter: Charter, keysets: Vec<KeysetSpec>) -> Result<Self, FederationError> {
-        File { version: VERSION, charter, keysets }.try_into()
+        File { version: VERSION, charter, keysets, former: Vec::new() }.try_into()
+    }
+
+    /// The file after `guardian` has moved to these addresses, if it is on the roster.
+    pub fn after_move(mut self, guardian: Guardian) -> Option<Self> {
+        let was = self.file.relist(guardian.clone())?;
+        if was != guardian {
+            self.file.former.insert(0, was);
+            self.file.former.truncate(MOVES_MAX);
+        }
+        Some(self)
+    }
+
+    /// The file with this fingerprint, if it is this one or this one before some moves.
+    pub fn pinned_by(mut self, fingerprint: Digest) -> Option<Self> {
+        let mut former = mem::take(&mut self.file.former).into_iter().take(MOVES_MAX);
+        while self.fingerprint() != fingerprint {
+            self.file.relist(former.next()?)?;
+        }
+        Some(self)
     }
 
     /// The name that every request and statement is bound to.
@@ -248,6 +273,16 @@ impl Default for EpochRules {
     /// About 20 seconds an epoch at 15,000 requests a second, of 1,900 bytes each.
     fn default() -> Self {
         Self { blocks_max: 4096, batch_bytes_max: 544 << 20, segment_entries_min: 1 << 20 }
+    }
+}
+
+impl File {
+    /// Returns the entry that `guardian` replaces. Only addresses change, so the id does not.
+    fn relist(&mut self, guardian: Guardian) -> Option<Guardian> {
+        let is_it =
+            |it: &&mut Guardian| it.identity == guardian.identity && it.name == guardian.name;
+        let entry = self.charter.guardians.iter_mut().find(is_it)?;
+        Some(mem::replace(entry, guardian))
     }
 }
 

@@ -9,6 +9,9 @@ pub const GUARDIANS_MIN: usize = 4;
 /// The largest federation.
 pub const GUARDIANS_MAX: usize = 31;
 
+/// Changes of address that a federation file remembers.
+pub const MOVES_MAX: usize = 64;
+
 /// Notes that one request may spend.
 pub const INPUTS_MAX: usize = 256;
 

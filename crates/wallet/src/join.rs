@@ -25,8 +25,6 @@ async fn fetch(url: &str, fingerprint: Digest) -> Result<Federation, Miss> {
         file.extend_from_slice(&chunk);
     }
     let federation: Federation = serde_json::from_slice(&file)?;
-    if federation.fingerprint() != fingerprint {
-        return Err(Miss::new("the federation file is not the one that the invite names"));
-    }
-    Ok(federation)
+    let other = || Miss::new("the federation file is not the one that the invite names");
+    federation.pinned_by(fingerprint).ok_or_else(other)
 }

@@ -3,16 +3,8 @@
 import { ALONE, atOnce, type Crew } from "../crew.ts";
 import { believe, Code, Problem } from "../errors.ts";
 import { READ_ITEMS_MAX, READS_AT_ONCE_MAX } from "../limits.ts";
-import {
-  bytes32,
-  decode,
-  decodeJson,
-  list,
-  random32,
-  struct,
-  type Hex,
-} from "../protocol/borsh.ts";
-import { Federation, FederationFile } from "../protocol/federation.ts";
+import { bytes32, decode, list, random32, struct, type Hex } from "../protocol/borsh.ts";
+import { pinnedBy, type Federation } from "../protocol/federation.ts";
 import type { Question } from "../protocol/readings.ts";
 import { Answer, inputsDigest, Issued, Request, requestId, Summary } from "../protocol/request.ts";
 import { AttestedDeposit, verifyDeposit, verifyRefusal } from "../protocol/statements.ts";
@@ -48,8 +40,8 @@ export class Gateways {
     const mint = await ask(connection, gateways, {
       path: "/federation",
       verify(answer) {
-        const mint = new Federation(decodeJson(FederationFile, utf8(answer)));
-        believe(mint.fingerprint === fingerprint, "another federation's file");
+        const mint = pinnedBy(fingerprint, utf8(answer));
+        believe(mint !== undefined, "another federation's file");
         return mint;
       },
     });

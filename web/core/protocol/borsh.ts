@@ -27,7 +27,7 @@ export function decode<T>(codec: Codec<T>, input: Uint8Array): T {
   return value;
 }
 
-export function decodeJson<T>(codec: Codec<T>, text: string): T {
+export function decodeJson<T>(codec: Pick<Codec<T>, "fromJson">, text: string): T {
   // `JSON.parse` would round an amount above 2^53, so it gets to see each number as a string.
   const quoted = text.replace(/"(?:[^"\\]|\\.)*"|(\d+)/g, (all, digits) =>
     digits ? `"${all}"` : all,

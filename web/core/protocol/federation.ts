@@ -1,9 +1,21 @@
 // The federation file: the one thing that a wallet trusts, because its invite code pins it.
 
 import { Code, Problem } from "../errors.ts";
-import { DENOMINATIONS, GUARDIANS_MAX, GUARDIANS_MIN } from "../limits.ts";
-import { bytes, bytes32, equal, list, named, string, struct, u32, u64, where } from "./borsh.ts";
-import type { Hex, Value } from "./borsh.ts";
+import { DENOMINATIONS, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX } from "../limits.ts";
+import {
+  bytes,
+  bytes32,
+  decodeJson,
+  equal,
+  list,
+  named,
+  string,
+  struct,
+  u32,
+  u64,
+  where,
+} from "./borsh.ts";
+import type { Codec, Hex, Value } from "./borsh.ts";
 import { hash } from "./signing.ts";
 
 export const SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
@@ -15,17 +27,16 @@ const Keyset = struct({
   denominations: list(struct({ mint: G2, shares: list(G2) })),
 });
 const Epochs = struct({ blocks_max: u64, batch_bytes_max: u64, segment_entries_min: u64 });
+const Guardian = struct({
+  name: string,
+  identity: bytes32,
+  peer_address: string,
+  client_address: string,
+  url: string,
+});
 export const Charter = struct({
   name: string,
-  guardians: list(
-    struct({
-      name: string,
-      identity: bytes32,
-      peer_address: string,
-      client_address: string,
-      url: string,
-    }),
-  ),
+  guardians: list(Guardian),
   reserve: struct({ identity: bytes32, url: string }),
   epochs: Epochs,
   note_fee: u64,
@@ -53,6 +64,31 @@ export type FederationFile = Value<typeof FederationFile>;
 
 /** What it takes to check the guardians' statements. It is plain data. */
 export type Roster = Pick<Federation, "id" | "charter" | "n" | "f" | "t">;
+
+/** The JSON that is served. After a move it also has the guardians as they were. */
+const Served: Pick<
+  Codec<{ file: FederationFile; former: Value<typeof Guardian>[] }>,
+  "fromJson"
+> = {
+  fromJson(json) {
+    const { former = [], ...file } = { ...(json as { former?: unknown }) };
+    return { file: FederationFile.fromJson(file), former: list(Guardian).fromJson(former) };
+  },
+};
+
+/** The served file if it has this fingerprint, or else the one that did before some moves. */
+export function pinnedBy(fingerprint: Hex, json: string): Federation | undefined {
+  const { file, former } = decodeJson(Served, json);
+  const [{ guardians }, moves] = [file.charter, former.slice(0, MOVES_MAX)];
+  for (;;) {
+    const mint = new Federation(file);
+    if (mint.fingerprint === fingerprint) return mint;
+    const was = moves.shift();
+    const at = guardians.findIndex((it) => it.identity === was?.identity && it.name === was.name);
+    if (!was || at < 0) return undefined;
+    guardians[at] = was;
+  }
+}
 
 export class Federation {
   readonly charter: FederationFile["charter"];

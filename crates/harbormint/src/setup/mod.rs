@@ -5,7 +5,7 @@ mod roster;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::secrets::{self, Passphrase};
@@ -125,12 +125,10 @@ impl FederationFile {
 
     fn move_guardian(&self, name: &str, site: &Site) -> Result<()> {
         let old = self.read()?;
-        let mut charter = old.charter().clone();
-        let guardian = charter.guardians.iter_mut().find(|guardian| guardian.name == name);
+        let guardian = old.charter().guardians.iter().find(|guardian| guardian.name == name);
         let guardian = guardian.with_context(|| format!("no guardian is called {name}"))?;
-        *guardian = site.guardian(name, guardian.identity);
-        let new = Federation::new(charter, old.keyset_specs().to_vec())?;
-        ensure!(new.id() == old.id(), "this would be another federation");
+        let moved = site.guardian(name, guardian.identity);
+        let new = old.after_move(moved).expect("it is on the roster");
         files::write_json(&self.federation, &new)?;
 
         println!("{name} is now at {site}. The federation is still\n\n  {}\n", new.id());

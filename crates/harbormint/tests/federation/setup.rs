@@ -103,6 +103,7 @@ fn a_federation_is_founded_run_rebuilt_and_moved_by_hand() {
 
     // It moves. With guardian 2 down, nothing works unless it is found at its new address.
     drop((rebuilt, three));
+    let old_invite = invite();
     let (id, site) = (founders.federation().id(), ports.guardian(GuardianId(4))[0]);
     for n in 0..3 {
         shell.succeed(&format!(
@@ -119,6 +120,12 @@ fn a_federation_is_founded_run_rebuilt_and_moved_by_hand() {
     let token = shell.wallet("carol", "send 5").unwrap()["token"].as_str().unwrap().to_owned();
     shell.wallet("dan", &format!("receive {token}")).unwrap();
     assert_eq!(shell.wallet("dan", "balance").unwrap()["balance"]["spendable"], 7);
+
+    // An invite from before the move still leads to the mint.
+    let _two = guardian("--config 2.toml ", 2, &[]);
+    for command in [&format!("join {old_invite}"), "faucet 3", "deposit 3"] {
+        shell.wallet("eve", command).unwrap();
+    }
 }
 
 #[test]

@@ -26,6 +26,25 @@ fn any_two_quorums_share_an_honest_guardian_and_the_honest_make_a_quorum() {
 }
 
 #[test]
+fn moves_lead_back_to_each_earlier_file_and_to_no_other() {
+    let mut files = vec![MINT.federation().clone()];
+    for (number, url) in [(0, "a"), (2, "b"), (0, "c")] {
+        let file = files.last().unwrap().clone();
+        let guardian = Guardian { url: url.into(), ..file.charter().guardians[number].clone() };
+        let impostor = Guardian { name: "other".into(), ..guardian.clone() };
+        assert!(file.clone().after_move(impostor).is_none());
+        files.push(file.after_move(guardian).unwrap());
+    }
+    let served = serde_json::to_vec(&files[3]).unwrap();
+    let served: Federation = serde_json::from_slice(&served).unwrap();
+    for file in &files {
+        let pinned = served.clone().pinned_by(file.fingerprint()).unwrap();
+        assert_eq!((pinned.charter(), pinned.id()), (file.charter(), files[0].id()));
+    }
+    assert!(files[2].clone().pinned_by(files[3].fingerprint()).is_none());
+}
+
+#[test]
 fn the_id_survives_a_move_and_the_fingerprint_does_not() {
     let (id, fingerprint) = (MINT.federation().id(), MINT.federation().fingerprint());
     assert_eq!(edited(|_| ()).unwrap().fingerprint(), fingerprint);
