@@ -11,7 +11,8 @@ little that `/status` and `/metrics` do not. So it shares the port, and each cal
 
 The caller's address alone is not enough. A proxy on the same machine calls from loopback, and so does
 the operator's browser for a web site that points its name at 127.0.0.1. So the `Host` header must be
-local too, and no forwarding header present. A proxy that hides both still gets in, and the guide says so.
+local too, and no forwarding header present. The plainest nginx set-up passed both tests, so its HTTP/1.0
+is refused as well. A proxy that hides all three still gets in, and the guide says so.
 
 ## Is it backed?
 

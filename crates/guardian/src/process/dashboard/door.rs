@@ -6,8 +6,8 @@ use axum::{
     Extension,
     extract::{Request, State},
     http::{
-        HeaderMap, StatusCode,
-        header::{AUTHORIZATION, FORWARDED, HOST, WWW_AUTHENTICATE},
+        HeaderMap, HeaderName, StatusCode, Version,
+        header::{AUTHORIZATION, FORWARDED, HOST, VIA, WWW_AUTHENTICATE},
         uri::Authority,
     },
     middleware::Next,
@@ -34,11 +34,15 @@ impl Door {
         Ok(Self::Password(digest(password)))
     }
 
-    fn admits(self, caller: IpAddr, headers: &HeaderMap) -> bool {
+    fn admits(self, caller: IpAddr, request: &Request) -> bool {
         match self {
-            Self::ThisMachine => caller.to_canonical().is_loopback() && is_meant_for_us(headers),
+            // A bare `proxy_pass` in nginx names us as the host and adds no header, but speaks this.
+            Self::ThisMachine if request.version() == Version::HTTP_10 => false,
+            Self::ThisMachine => {
+                caller.to_canonical().is_loopback() && is_meant_for_us(request.headers())
+            }
             // The time that it takes to compare hashes says nothing of the password.
-            Self::Password(right) => offered(headers) == Some(right),
+            Self::Password(right) => offered(request.headers()) == Some(right),
         }
     }
 }
@@ -50,7 +54,7 @@ pub(super) async fn guard(
     next: Next,
 ) -> Response {
     match door {
-        _ if door.admits(caller.ip(), request.headers()) => next.run(request).await,
+        _ if door.admits(caller.ip(), &request) => next.run(request).await,
         Door::ThisMachine => {
             let why = "This dashboard has no password, so it is shown only at localhost.\n";
             (StatusCode::FORBIDDEN, why).into_response()
@@ -71,9 +75,12 @@ fn is_meant_for_us(headers: &HeaderMap) -> bool {
         host == "localhost" || address.is_ok_and(|address| address.is_loopback())
     };
     let host = headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
-    host.is_some_and(|host| is_local(host.host()))
-        && !headers.contains_key(FORWARDED)
-        && !headers.contains_key("x-forwarded-for")
+    let is_from_proxy = |name: &HeaderName| {
+        [FORWARDED, VIA].contains(name)
+            || name == "x-real-ip"
+            || name.as_str().starts_with("x-forwarded-")
+    };
+    host.is_some_and(|host| is_local(host.host())) && !headers.keys().any(is_from_proxy)
 }
 
 fn offered(headers: &HeaderMap) -> Option<Digest> {
@@ -92,7 +99,9 @@ mod tests {
 
     fn admits(door: Door, caller: &str, headers: &[(&'static str, &str)]) -> bool {
         let parse = |(name, value): &(&str, &str)| (name.parse().unwrap(), value.parse().unwrap());
-        door.admits(caller.parse().unwrap(), &headers.iter().map(parse).collect())
+        let mut request = Request::default();
+        *request.headers_mut() = headers.iter().map(parse).collect();
+        door.admits(caller.parse().unwrap(), &request)
     }
 
     #[test]
@@ -101,7 +110,11 @@ mod tests {
         for (caller, host) in [("127.0.0.1", "localhost:1"), ("::ffff:127.0.0.1", "[::1]:1")] {
             assert!(admits(door, caller, &[("host", host)]));
             assert!(!admits(door, "192.0.2.1", &[("host", host)]));
-            assert!(!admits(door, caller, &[("host", host), ("x-forwarded-for", "192.0.2.1")]));
+            for name in ["forwarded", "via", "x-real-ip", "x-forwarded-for", "x-forwarded-proto"] {
+                assert!(!admits(door, caller, &[("host", host), (name, "192.0.2.1")]), "{name}");
+            }
+            let old = Request::builder().version(Version::HTTP_10).header("host", host);
+            assert!(!door.admits(caller.parse().unwrap(), &old.body(().into()).unwrap()));
             assert!(!admits(door, caller, &[("host", "localhost.example")]));
             assert!(!admits(door, caller, &[]));
         }
