@@ -32,6 +32,9 @@ himself evicted and start afresh. We keep 2^20 numbers, 8 MiB, placed by a keyed
 The price is that two networks may share an allowance. In a unit test, a million other addresses that
 call once each have fewer than 100 calls refused, and do not free an offender.
 
+At first a /64 paid for a call that its /48 then refused. So one site could empty 6% of the table, and
+with it the allowances of strangers. Such a call is now refunded.
+
 The burst of 2,400 is twice what we reckon a restore of 1,000 requests takes. The rate of 10 a second
 is a guess. The limit does not protect the disks: guardians take requests directly, as they must if no
 gateway is to be able to block a member. Only the fee does that.

@@ -55,19 +55,26 @@ impl Limiter {
             // Whoever has one address has its /64, and may well have its /48. The narrower comes
             // first, so that one host that is over its limit does not use up its neighbours'.
             IpAddr::V6(address) => {
-                self.take((64, address.to_bits() >> 64), cost_ns, now_ns)?;
-                self.take((48, address.to_bits() >> 80), cost_ns / RATE_SITE_SHARES, now_ns)
+                let (host, site) = ((64, address.to_bits() >> 64), (48, address.to_bits() >> 80));
+                self.take(host, cost_ns, now_ns)?;
+                // Or one site could empty 65,536 slots, which others share, with refused calls.
+                let refund = |_: &Duration| _ = self.slot(host).fetch_sub(cost_ns, Relaxed);
+                self.take(site, cost_ns / RATE_SITE_SHARES, now_ns).inspect_err(refund)
             }
         }
     }
 
     fn take(&self, network: (u8, u128), cost_ns: u64, now_ns: u64) -> Result<(), Duration> {
-        let slot = &self.full_at_ns[self.hasher.hash_one(network) as usize % RATE_SLOTS];
+        let slot = self.slot(network);
         let after = |full_at_ns: u64| full_at_ns.max(now_ns) + cost_ns;
         let latest_ns = now_ns + self.burst_ns;
         let taken =
             slot.try_update(Relaxed, Relaxed, |at| Some(after(at)).filter(|at| *at <= latest_ns));
         taken.map(drop).map_err(|at| Duration::from_nanos(after(at) - latest_ns))
+    }
+
+    fn slot(&self, network: (u8, u128)) -> &AtomicU64 {
+        &self.full_at_ns[self.hasher.hash_one(network) as usize % RATE_SLOTS]
     }
 }
 
@@ -120,6 +127,15 @@ mod tests {
         let passed =
             hosts.filter(|host| limiter.charge((*host).into(), 0, limiter.started).is_ok());
         assert!((25 * RATE_SITE_SHARES..=50 * RATE_SITE_SHARES).contains(&(passed.count() as u64)));
+    }
+
+    #[test]
+    fn a_site_cannot_use_up_the_slots_of_strangers() {
+        let limiter = limiter();
+        let charge = |address: IpAddr| limiter.charge(address, 1 << 20, limiter.started);
+        (0..=u16::MAX).for_each(|net| _ = charge(Ipv6Addr::new(1, 2, 3, net, 0, 0, 0, 1).into()));
+        let strangers = (0..1_000).map(|number| Ipv4Addr::from_bits(number).into());
+        assert!(strangers.filter(|address| charge(*address).is_err()).count() < 15);
     }
 
     #[test]
