@@ -1,12 +1,14 @@
 //! Addresses as operators write them.
 
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+
 use commonware_p2p::Ingress;
 use commonware_utils::Hostname;
 
 use crate::Error;
 
 /// Reads `10.0.0.1:7000`, `[::1]:7000` or `mint.example.org:7000`. Names resolve at each dial.
-pub fn parse(address: &str) -> Result<Ingress, Error> {
+pub(crate) fn parse(address: &str) -> Result<Ingress, Error> {
     let named = || {
         let (host, port) = address.rsplit_once(':')?;
         Some(Ingress::Dns { host: Hostname::new(host).ok()?, port: port.parse().ok()? })
@@ -15,9 +17,30 @@ pub fn parse(address: &str) -> Result<Ingress, Error> {
     numeric.or_else(named).ok_or_else(|| Error::Address(address.to_owned()))
 }
 
+/// Where to listen in order to be reached at `public`, which is `host:port` or a URL with a port.
+pub fn every_interface(public: &str) -> Option<SocketAddr> {
+    let (host, port) = public.trim_end_matches('/').rsplit_once(':')?;
+    let port = port.parse().ok()?;
+    let is_v6 = host.ends_with(']');
+    Some(if is_v6 {
+        (Ipv6Addr::UNSPECIFIED, port).into()
+    } else {
+        (Ipv4Addr::UNSPECIFIED, port).into()
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_ipv6_address_is_listened_for_on_ipv6() {
+        let listen = |public| every_interface(public).map(|address| address.to_string());
+        assert_eq!(listen("[2001:db8::1]:7400").unwrap(), "[::]:7400");
+        assert_eq!(listen("http://[2001:db8::1]:7402/").unwrap(), "[::]:7402");
+        assert_eq!(listen("http://alpha:7402").unwrap(), "0.0.0.0:7402");
+        assert_eq!([listen("https://alpha"), listen("http://[::1]")], [None, None]);
+    }
 
     #[test]
     fn reads_numbers_and_names_and_nothing_else() {

@@ -5,7 +5,7 @@
 //! It carries bytes and must not know what they mean. Except for HTTP, clock, randomness and
 //! sockets come from a commonware runtime, so the same code runs in the simulator.
 
-mod address;
+pub mod address;
 mod descriptors;
 mod error;
 mod handshake;

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    net::{Ipv4Addr, SocketAddr},
+    net::SocketAddr,
     num::{NonZeroU64, NonZeroUsize},
     path::{Path, PathBuf},
     sync::Arc,
@@ -14,7 +14,7 @@ use harbormint_ordering::Timing;
 use harbormint_protocol::{Federation, FederationId};
 use harbormint_reserve::HttpReserve;
 use harbormint_store::transfer::DONATE_BYTES_PER_S;
-use harbormint_transport::descriptors_max;
+use harbormint_transport::{address::every_interface, descriptors_max};
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
@@ -136,8 +136,7 @@ fn read(path: &Path) -> Result<Vec<u8>, Error> {
 
 /// The address given, or else every interface at the port in `public`.
 fn listen(given: Option<SocketAddr>, public: &str, option: &str) -> Result<SocketAddr, Error> {
-    let port = || public.trim_end_matches('/').rsplit_once(':')?.1.parse().ok();
     given
-        .or_else(|| Some((Ipv4Addr::UNSPECIFIED, port()?).into()))
+        .or_else(|| every_interface(public))
         .ok_or_else(|| Error::Config(format!("`{public}` has no port, so `{option}` is needed")))
 }

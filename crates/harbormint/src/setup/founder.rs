@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    net::{Ipv4Addr, SocketAddr},
+    net::{SocketAddr, TcpListener},
     path::PathBuf,
 };
 
@@ -13,7 +13,7 @@ use harbormint_protocol::{
     Amount, Charter, Digest, EpochRules, Federation, GuardianCode, GuardianKeys, NoteFee,
     ReserveInfo,
 };
-use harbormint_transport::runtime;
+use harbormint_transport::{address::every_interface, runtime};
 
 use super::{FederationFile, Identity, protect, roster};
 use crate::files;
@@ -110,8 +110,10 @@ impl Founder {
 
         let (charter, identity) = (self.charter()?, self.identity.read(passphrase)?);
         let me = charter.find(&identity.public()).context("this guardian's own code is missing")?;
-        let site: roster::Site = charter.guardians[me.index()].peer_address.parse()?;
-        let listen = self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, site.port).into());
+        let listen = self.listen.or(every_interface(&charter.guardians[me.index()].peer_address));
+        let listen = listen.context("this guardian's address has no port")?;
+        // The network would only panic.
+        TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
         println!("Founding {}. All of these must take part:\n", charter.name);
         for (number, guardian) in charter.guardians.iter().enumerate() {
             println!("  {number:>2}  {:<32}  {}", guardian.name, guardian.peer_address);

@@ -10,7 +10,7 @@ use harbormint_protocol::{Guardian, GuardianCode};
 #[derive(Clone, Debug)]
 pub struct Site {
     host: String,
-    pub port: u16,
+    port: u16,
 }
 
 const PORT_DEFAULT: u16 = 7400;
