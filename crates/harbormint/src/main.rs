@@ -7,6 +7,7 @@ mod demo;
 mod dev;
 mod files;
 mod guardian;
+mod pages;
 mod process;
 mod proof;
 mod reserve;

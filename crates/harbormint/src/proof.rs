@@ -3,7 +3,6 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -12,10 +11,7 @@ use harbormint_guardian::Misconduct;
 use harbormint_protocol::{Federation, GuardianId, decode, encode};
 use serde::Deserialize;
 
-use crate::files;
-
-const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
-const PAGE_BYTES_MAX: u64 = 256 << 20;
+use crate::{files, pages};
 
 /// Fetch and check proofs that a guardian has cheated.
 #[derive(Subcommand)]
@@ -70,7 +66,8 @@ fn verify(file: &Path, federation: &Federation) -> Result<()> {
 }
 
 fn fetch(url: &str, federation: &Federation, folder: &Path) -> Result<()> {
-    let listed = get(url).with_context(|| format!("cannot get the proofs from {url}"))?;
+    let listed: Vec<Listed> = pages::get(url, "/proofs", None)
+        .with_context(|| format!("cannot get the proofs from {url}"))?;
     let mut false_ones = 0;
     for Listed { proof } in &listed {
         // A guardian lists whole proof files. A gateway knows only of lies to clients.
@@ -91,13 +88,6 @@ fn fetch(url: &str, federation: &Federation, folder: &Path) -> Result<()> {
     }
     ensure!(false_ones == 0, "{false_ones} of the {} proofs at {url} do not hold", listed.len());
     Ok(())
-}
-
-fn get(url: &str) -> Result<Vec<Listed>> {
-    let request = ureq::get(format!("{}/proofs", url.trim_end_matches('/'))).config();
-    let mut response = request.timeout_global(Some(FETCH_TIMEOUT)).build().call()?;
-    let page = response.body_mut().with_config().limit(PAGE_BYTES_MAX).read_to_vec()?;
-    Ok(serde_json::from_slice(&page)?)
 }
 
 fn verdict(federation: &Federation, culprit: GuardianId, misconduct: &Misconduct) -> String {

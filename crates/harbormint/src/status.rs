@@ -4,18 +4,19 @@ use std::{
     io::{self, Write},
     path::PathBuf,
     process::ExitCode,
-    time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
-use base64::{Engine, prelude::BASE64_STANDARD};
+use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use harbormint_guardian::dashboard::{
     Backing, Charge, Health, OVERVIEW_PATH, Overview, PeerState, Sample, Verdict,
 };
 use harbormint_protocol::GuardianId;
 
-use crate::files;
+use crate::{
+    files,
+    pages::{self, Refused},
+};
 
 /// Show how a guardian and its peers are doing. It exits with 1 if the guardian does not serve.
 #[derive(Args)]
@@ -33,7 +34,6 @@ pub struct Command {
     json: bool,
 }
 
-const TIMEOUT: Duration = Duration::from_secs(10);
 const CHART_SAMPLES: usize = 40;
 const NAME_CHARS_MAX: usize = 32;
 
@@ -50,17 +50,15 @@ impl Command {
     }
 
     fn fetch(&self) -> Result<Overview> {
-        let mut request = ureq::get(format!("{}{OVERVIEW_PATH}", self.url.trim_end_matches('/')));
-        if let Some(path) = &self.password_file {
-            let pair = [b":", files::read(path)?.trim_ascii_end()].concat();
-            let credentials = format!("Basic {}", BASE64_STANDARD.encode(pair));
-            request = request.header("authorization", credentials);
-        }
-        match request.config().proxy(None).timeout_global(Some(TIMEOUT)).build().call() {
-            Err(ureq::Error::StatusCode(401)) => bail!("give its password with --password-file"),
-            Err(ureq::Error::StatusCode(403)) => bail!("it has no password, so ask at localhost"),
-            response => Ok(serde_json::from_slice(&response?.body_mut().read_to_vec()?)?),
-        }
+        let password = self.password_file.as_deref().map(files::read).transpose()?;
+        let password = password.as_deref().map(|it| str::from_utf8(it.trim_ascii_end()));
+        pages::get(&self.url, OVERVIEW_PATH, password.transpose()?).map_err(|error| {
+            match error.downcast_ref() {
+                Some(Refused(401)) => anyhow!("give its password with --password-file"),
+                Some(Refused(403)) => anyhow!("it has no password, so ask at localhost"),
+                _ => error,
+            }
+        })
     }
 }
 

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     fs,
     path::Path,
+    process::Command,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
@@ -22,8 +23,12 @@ const SHORT_EPOCHS: EpochRules =
 
 /// Returns all that it printed.
 async fn audit(invite: &Invite, status: i32, saying: &str) -> String {
-    let mut command = std::process::Command::new(PROGRAM);
+    let mut command = Command::new(PROGRAM);
     command.args(["audit", &invite.to_string(), "--timeout", "180"]);
+    run(command, status, saying).await
+}
+
+pub async fn run(mut command: Command, status: i32, saying: &str) -> String {
     let output = tokio::task::spawn_blocking(move || command.output()).await.unwrap().unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.status.code() == Some(status) && said.contains(saying), "{said}");
@@ -131,7 +136,7 @@ enum Lie {
     AlteredCheckpoint,
 }
 
-async fn fetch(url: String) -> Vec<u8> {
+pub async fn fetch(url: String) -> Vec<u8> {
     let http = harbormint_transport::tls::client_for([]).build().unwrap();
     http.get(url).send().await.unwrap().bytes().await.unwrap().into()
 }
@@ -182,7 +187,12 @@ async fn through_recorder(local: &Local) -> Invite {
     serve_file(local, charter, listener, Router::new().fallback(answer))
 }
 
-fn serve_file(local: &Local, charter: Charter, listener: TcpListener, router: Router) -> Invite {
+pub fn serve_file(
+    local: &Local,
+    charter: Charter,
+    listener: TcpListener,
+    router: Router,
+) -> Invite {
     let url = format!("http://{}", listener.local_addr().unwrap());
     let moved = Federation::new(charter, local.federation().keyset_specs().into()).unwrap();
     let file = serde_json::to_vec(&moved).unwrap();

@@ -16,6 +16,7 @@ mod line;
 mod notes;
 mod operators;
 mod outages;
+mod proxies;
 mod races;
 mod rates;
 mod relay;

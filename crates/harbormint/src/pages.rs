@@ -1,0 +1,33 @@
+//! Reads the pages that guardians and gateways serve, with or without TLS.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use harbormint_transport::tls;
+use serde::de::DeserializeOwned;
+
+/// A page's server said no, with this status.
+#[derive(Debug, thiserror::Error)]
+#[error("HTTP status {0}")]
+pub struct Refused(pub u16);
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const PAGE_BYTES_MAX: usize = 256 << 20;
+
+/// The JSON at `path` of the server at `url`.
+pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&str>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let http = tls::client_for([url]).timeout(TIMEOUT).build()?;
+        let mut request = http.get(format!("{}{path}", url.trim_end_matches('/')));
+        if password.is_some() {
+            request = request.basic_auth("", password);
+        }
+        let (mut response, mut page) = (request.send().await?, Vec::new());
+        ensure!(response.status().is_success(), Refused(response.status().as_u16()));
+        while let Some(chunk) = response.chunk().await? {
+            ensure!(page.len() + chunk.len() <= PAGE_BYTES_MAX, "the page is too large");
+            page.extend_from_slice(&chunk);
+        }
+        Ok(serde_json::from_slice(&page)?)
+    })
+}
