@@ -56,6 +56,11 @@ fn no_vote_outlives_its_block() {
     endure(Ordeal::Unsynced, 0..12, "fault: CrashAllUnsynced");
 }
 
+#[test]
+fn fees_neither_make_nor_lose_money() {
+    endure(Ordeal::Fees, 0..4, "errand: Redeem");
+}
+
 /// Asserts that the seeds pass, and that `line` was logged, without which they would show nothing.
 fn endure(ordeal: Ordeal, seeds: Range<u64>, line: &str) {
     let sweep = sweep(ordeal, seeds, NZUsize!(2), |_, _| ());

@@ -146,6 +146,8 @@ impl Member {
     async fn deposit(&mut self, amount: Amount, claims: usize) -> Option<()> {
         let members = self.members.clone();
         let (owner, claim) = (self.key(), self.key());
+        // It pays for itself, and for as many notes as there would be without a fee.
+        let amount = Amount(amount.0 + (amount.0 + 1) * self.fee());
         let bank = members.federation.charter().reserve.identity;
         let fill = Transfer::faucet(owner.public(), amount, Nonce([0; 32]));
         let pay_in =
@@ -162,7 +164,7 @@ impl Member {
         let mut drafts = Vec::new();
         for _ in 0..claims {
             let tag = self.key();
-            let (terms, secrets) = self.terms(&tag, amount.0, None);
+            let (terms, secrets) = self.terms(&tag, amount.0 - self.fee(), None);
             let request =
                 Request::deposit(members.federation.id(), attested.clone(), &claim, terms, &tag);
             drafts.push(Draft { request: Arc::new(request), secrets });
@@ -348,30 +350,37 @@ impl Member {
 
     fn draft(&mut self, notes: &[OwnedNote], tag: &SigningKey, payout: Option<Payout>) -> Draft {
         let worth: u64 = notes.iter().map(|owned| owned.note.denomination.amount().0).sum();
+        // A note that is too small to buy another goes back to the reserve.
+        let dust = Payout { account: Account(tag.public().0), amount: Amount(worth) };
+        let payout = payout.or((worth <= self.fee()).then_some(dust));
         let (terms, secrets) = self.terms(tag, worth - payout.map_or(0, |p| p.amount.0), payout);
         let request = Request::spend(self.members.federation.id(), notes, terms, tag);
         Draft { request: Arc::new(request), secrets }
     }
 
-    /// Asks for `worth` in notes of 1 and 2. Each further denomination would cost a pairing.
+    /// Spends `worth` on notes of 1 and 2. Each further denomination would cost a pairing.
     fn terms(
         &mut self,
         tag: &SigningKey,
         mut worth: u64,
         payout: Option<Payout>,
     ) -> (Terms, Vec<OutputSecret>) {
-        let mut secrets = Vec::new();
-        while worth > 0 {
-            let exponent = u8::from(worth > 1 && self.context.random_bool(0.7));
+        let (mut secrets, fee) = (Vec::new(), self.fee());
+        while worth > fee {
+            let exponent = u8::from(worth > 1 + fee && self.context.random_bool(0.7));
             let denomination = Denomination::new(exponent).expect("it is small");
             secrets.push(OutputSecret::from_seed(denomination, &self.context.random()));
-            worth -= denomination.amount().0;
+            worth -= denomination.amount().0 + fee;
         }
         let (keyset, outputs) = (
             self.members.federation.active_keyset().id(),
             secrets.iter().map(OutputSecret::output),
         );
         (Terms { tag: Tag::of(tag), keyset, outputs: outputs.collect(), payout }, secrets)
+    }
+
+    fn fee(&self) -> u64 {
+        self.members.federation.charter().note_fee.0.0
     }
 
     fn take_note(&mut self) -> Option<OwnedNote> {

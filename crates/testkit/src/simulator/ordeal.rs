@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use clap::ValueEnum;
-use harbormint_protocol::{EpochRules, GuardianId};
+use harbormint_protocol::{Amount, EpochRules, GuardianId, NoteFee};
 
 use super::{Fault, Scenario, runtime::Weather};
 use crate::attackers::Attack;
@@ -30,6 +30,8 @@ pub enum Ordeal {
     SlowReplay,
     /// Again and again, one kind of file hangs at all guardians until they lose power.
     Unsynced,
+    /// Anything, in a mint that takes a fee.
+    Fees,
 }
 
 impl Ordeal {
@@ -38,6 +40,7 @@ impl Ordeal {
         let ms = Duration::from_millis;
         match self {
             Self::Mixed => Scenario::draw(seed),
+            Self::Fees => Scenario { note_fee: NoteFee(Amount(1)), ..Scenario::draw(seed) },
             // If it has missed just one segment, the cheat is the first to be asked for it.
             Self::BadDonor => Scenario { errands: 2, ..hurried(seed) },
             Self::FleetingTail => {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use harbormint_ordering::Timing;
-use harbormint_protocol::{Dealt, EpochRules, GuardianId, encode};
+use harbormint_protocol::{Dealt, EpochRules, GuardianId, NoteFee, encode};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -21,6 +21,8 @@ pub struct Scenario {
     pub n: usize,
     /// Tiny, so that every run seals, checkpoints and prunes.
     pub epochs: EpochRules,
+    /// What each new note costs.
+    pub note_fee: NoteFee,
     /// The guardians' timeouts.
     pub timing: Timing,
     /// The network between faults.
@@ -68,6 +70,7 @@ impl Scenario {
         Self {
             n,
             epochs: pick(rng, &EPOCHS),
+            note_fee: NoteFee::default(),
             timing: Timing { block_gap: ms(pick(rng, &[20, 50, 100])), ..Timing::default() },
             weather: Weather {
                 delay,
@@ -93,6 +96,7 @@ impl Scenario {
         let deal = || {
             let dealt = Dealt::new(self.n, &mut ChaCha8Rng::seed_from_u64(0), |charter| {
                 charter.epochs = self.epochs;
+                charter.note_fee = self.note_fee;
                 for (number, guardian) in charter.guardians.iter_mut().enumerate() {
                     guardian.peer_address = format!("10.0.{number}.1:1");
                     guardian.client_address = format!("10.0.{number}.1:2");
@@ -101,7 +105,7 @@ impl Scenario {
             Arc::new(dealt.expect("the size is allowed"))
         };
         let mut known = DEALT.lock().unwrap_or_else(PoisonError::into_inner);
-        known.entry(encode(&(self.n, self.epochs))).or_insert_with(deal).clone()
+        known.entry(encode(&(self.n, self.epochs, self.note_fee))).or_insert_with(deal).clone()
     }
 }
 
