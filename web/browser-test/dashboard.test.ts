@@ -14,6 +14,7 @@ test("the dashboard shows a killed guardian, and a convicted one", async (suite)
   await page.goto(mint.node("guardian-0").url);
   const row = page.locator('#guardians [data-guardian="2"]');
   await row.getByText("up", { exact: true }).waitFor();
+  await page.getByText("the reserve held 0, and the mint owed 0.").waitFor();
 
   process.kill(mint.node("guardian-2").pid, "SIGKILL");
   await row.getByText("down", { exact: true }).waitFor();
@@ -38,4 +39,8 @@ test("the dashboard shows a killed guardian, and a convicted one", async (suite)
   await page.locator('#charges [data-guardian="2"][data-offence="bad_share"]').waitFor();
   await page.locator('#guardians [data-convicted="false"]').nth(2).waitFor();
   await photograph(page, "dashboard-convicted");
+
+  await page.getByText("Fully backed").waitFor();
+  process.kill(mint.node("guardian-0").pid, "SIGKILL");
+  await page.getByText("Fully backed").waitFor({ state: "hidden" });
 });
