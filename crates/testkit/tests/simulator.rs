@@ -47,6 +47,11 @@ fn two_twins_and_a_partition_cannot_fork_the_ledger() {
 }
 
 #[test]
+fn a_wiped_guardian_never_contradicts_itself() {
+    endure(Ordeal::Wiped, 4..8, "a guardian came back from a lost disk");
+}
+
+#[test]
 fn nobody_is_answered_during_a_slow_replay() {
     endure(Ordeal::SlowReplay, 0..4, "fault: CrashOne");
 }

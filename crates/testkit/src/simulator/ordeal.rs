@@ -24,6 +24,8 @@ pub enum Ordeal {
     Unsigned,
     /// Two neighbours of seven put forged notes in their lanes, and vouch for each other.
     Forgers,
+    /// Again and again a guardian loses its disk, while links break and views are left open.
+    Wiped,
     /// Two of seven guardians run twice, one of each on either side of a partition.
     SplitBrain,
     /// Guardians restart with many blocks to read back from a slow disk, and clients are near.
@@ -70,6 +72,11 @@ impl Ordeal {
                     [0, 1].map(|step| (forger(step), [(Attack::ForgedBatches, 0.3)].into()));
                 Scenario { n: 7, cheats: cheats.into(), ..plain(seed) }
             }
+            Self::Wiped => Scenario {
+                faults: vec![Fault::EmptyDisk, Fault::EmptyDisk, Fault::BrokenLinks, Fault::Freeze],
+                fault_gap: ms(400),
+                ..plain(seed)
+            },
             Self::SplitBrain => Scenario { n: 7, faults: vec![Fault::SplitBrain], ..plain(seed) },
             Self::Unsynced => Scenario {
                 faults: vec![Fault::CrashAllUnsynced],
