@@ -69,5 +69,5 @@ in one run, and a peer may send 2,048 a second. Those warnings are now off by de
 - Proof of a lie among guardians stays with those that saw it. A cheat that equivocates once, to
   one peer, is named there alone.
 - The proof of an invalid batch holds the whole batch, up to 1 MiB.
-- On separate machines `rough_day.toml` passes too. At the full rate `peak_liar.toml` passed once and
-  missed its p99 once, and `peak_races.toml` missed its p99. The runs are in [the benchmarks](../docs/benchmarks.md).
+- On separate machines `rough_day.toml` passes too, and so does `peak_liar.toml` at 25,000 a second.
+  `peak_races.toml` passes at 15,600, and misses its p99 at 25,000. The runs are in [the benchmarks](../docs/benchmarks.md).

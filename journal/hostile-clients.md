@@ -118,8 +118,34 @@ it finds that the bytes are missing. No request, query or reply has a byte strin
 | workload | 10,000,312 | 397,530 | 397,530 |
 
 That is commit `e3c5308`, on 49 machines: `cargo xtask fuzz --inputs 204082 --threads 8 --seed N`, for N
-from 104 to 152. The decoders of setup codes and audit reports have no target yet.
+from 104 to 152.
 
-Not fuzzed: commonware's handshake, resolver and journals, hyper's HTTP, SQLite's files and the
-guardian's TOML options, which are other people's decoders, and the benchmark's results. Nor are
+These got their targets later, and passed 10 million inputs each at `c0ff315`, on 8 threads of a busy machine.
+Pasted text now has all six kinds. In a sealed file a hash stands in for Argon2, which sees only the salt.
+
+| decoder | decoded | checked | seconds |
+|---|--:|--:|--:|
+| audit report | 5,825,056 | 116,496 | 5 |
+| audited journal | 5,467,592 | 273,377 | 18 |
+| config file | 2,939,256 | 2,939,256 | 8 |
+| dashboard's headers | 1,348,865 | 1,348,865 | 1 |
+| gateway's address of a guardian | 6,949,333 | 6,949,333 | 1 |
+| gateway's headers | 4,659,775 | 4,659,775 | 2 |
+| greeting | 2,400,028 | 2,400,028 | 1 |
+| guardian's code † | 3,394,834 | 3,394,834 | 26 |
+| hexadecimal id | 1,149,316 | 1,149,316 | 1 |
+| locked token | 3,682,959 | 7,362 | 144 |
+| network address | 4,330,646 | 4,330,646 | 2 |
+| overview | 760,346 | 760,346 | 15 |
+| pasted text | 262,478 | 262,478 | 14 |
+| payee | 4,471,925 | 223,592 | 61 |
+| recovery words | 1,291,122 | 1,291,122 | 5 |
+| roster of codes † | 3,234,450 | 3,234,450 | 132 |
+| sealed file | 74,813 | 74,813 | 4 |
+| wallet operation | 5,038,858 | 5,038,858 | 57 |
+| watermark | 652,286 | 652,286 | 0 |
+| whole key file † | 2,932,600 | 2,932,600 | 32 |
+
+Not fuzzed: commonware's handshake, resolver and journals, hyper's HTTP, SQLite's files and PEM,
+which are other people's decoders; the web wallet's decoders; and the benchmark's results. Nor are
 mutants fed to a running replica: this tries decoders and first checks, and no protocol.

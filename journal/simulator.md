@@ -82,28 +82,44 @@ We rejected two other ways, without measuring them. If replayed bytes did not co
 log instead, and a cheat could still hurry epochs by their number of blocks. Keeping each checkpoint for a fixed time
 fails on any link that is slower than that time allows.
 
-**Still open.** A slow engine's own backlog still grows. None of this was tried with epochs of the real size. Votes are
-remembered for four epochs, so guardians further apart than that may certify nothing while a cheat withholds its own. No attacker does that yet.
+**Still open.** A slow engine's own backlog still grows. None of this was tried with epochs of the real size.
+
+### A cheat that signs no checkpoint
+
+Without the cheats' signatures, a checkpoint needs that of every honest guardian. No attacker withheld its own, and a run asked
+for a certified checkpoint only after the attacks had ended. Now one does, and a run asks while they go on. That found the first
+of these. The second was found by reading, and then shown in [a test](../crates/testkit/tests/cheats/checkpoints.rs).
+
+| what happened | now |
+|---|---|
+| `unsigned` 6 and 15, of 18 seeds: guardians signed only their last four checkpoints, and the slowest was further behind. After 5,165 epochs just the first was certified, so nothing had been pruned. | The more factors of two an epoch's number has, the longer it is signed. That takes at most 32 signatures at once. |
+| While a guardian is away, only the cheat can complete an endorsement. It can keep one until honest donors have dropped that checkpoint, which takes 64 MiB of later ones. The guardian came back, was shown it, and waited for ever: no later one could be certified without it. | If no peer sends a checkpoint in 3 s, the blocks get as long. Both times double. |
+
+**Still open.** The slowest guardian cannot jump while such cheats go on, since nothing ahead of it is certified. In seed 6 it lost
+about one block in eleven, and the others must keep all that it lacks. It could fetch a checkpoint on the word of f+1, and then sign it. We have not built that.
 
 ## That it has teeth
 
-Each bug was planted alone. The seeds are mixed ones, unless an ordeal is named.
+Each bug was planted alone, in commit `5d422f1`. The ordeal `wiped` came just after it. The seeds are mixed ones, unless an
+ordeal is named, and were counted from 0.
 
 | planted | first seed | seeds that fail | caught as |
 |---|---|--:|---|
-| no conflict check between the batches of a block | 0 | 17 of 20 | a note spent twice |
+| no conflict check between the batches of a block | 0 | 18 of 20 | a tag used twice |
 | signing before ordering | 0 | 20 of 20 | more can be minted than was handed in |
-| voting before the block's fsync | 264 | 1 of 300 | no progress after healing |
-| | `unsynced` 8 | 17 of 100 | the same |
-| an engine quorum of 4 of 7 | `split-brain` 0 | 15 of 20 | a fork, and a note spent twice |
-| t = 4 of 7 | `split-brain` 0 | 4 of 4 | receipts and deposits without a quorum |
-| voting straight after a wiped disk | 3 | 7 of 150 | an honest guardian convicted by its peers |
-| segments never checked | 17 | 3 of 200 | a state that differs from the certified one |
-| a client that believes one "unspent" | 5 | 14 of 40 | a read from before the client's receipt |
-| a guardian that answers while it recovers a lost disk | 3 | 6 of 40 | an answer from before it had caught up |
-| a guardian that answers before it has replayed an intact disk | `slow-replay` 0 | 19 of 20 | a read from before a receipt |
+| voting before the block's fsync | `unsynced` 5 | 8 of 40 | no progress after healing |
+| an engine quorum of 4 of 7 | `split-brain` 0 | 7 of 8 | a fork, and a note spent twice |
+| t = 4 of 7 | `split-brain` 0 | 4 of 4 | deposits without a quorum |
+| voting straight after a wiped disk | `wiped` 4 | 13 of 24 | an honest guardian convicted by its peers |
+| segments never checked | 28 | 2 of 100 | a state that differs from the certified one |
+| a client that believes one "unspent" | 0 | 14 of 40 | a read from before the client's receipt |
+| a guardian that answers while it recovers a lost disk | 34 | 1 of 40 | an answer from before it had caught up |
+| a guardian that answers before it has replayed an intact disk | `slow-replay` 0 | 10 of 12 | a read from before a receipt |
+| f vouchers instead of f+1 | 15 | 3 of 100 | books that do not balance |
+| | `forgers` 2 | 5 of 8 | the same, or a change that no member sent |
+| the author's word alone | `forgers` 0 | 4 of 4 | books that do not balance |
 
-Three of these needed an ordeal.
+Five of these needed an ordeal.
 
 - Voting before the fsync first went unnoticed: every copy of a block must be lost, while the votes for it
   are not. So we added a fault that hangs one kind of file at all guardians and then cuts the power.
@@ -112,6 +128,13 @@ Three of these needed an ordeal.
   right partition. `split-brain` runs two keys twice, and splits the nine machines into five and four.
 - Answering before the replay was never caught: replay was over before any client had connected. `slow-replay` has
   longer epochs, and 60 ms for each read of a disk.
+- Voting after a wiped disk once failed 7 mixed seeds of 150, but now none of the first 60. `wiped` empties a disk
+  again and again, while links break.
+- With seven guardians, a missing voucher matters only if two forgers back each other, as they do in `forgers`.
+
+We also ran some named tests with a bug planted. Two passed that we had trusted to fail: `two_forgers_who_vouch_for_each_other_make_no_money`
+with f vouchers, and `a_bad_donor_while_another_guardian_refills_its_disk` with segments unchecked. Nor did 24 seeds of `bad-donor` notice
+the latter. The store's `bad_donors_cost_only_time` does. [Security](../docs/security.md) now names that, and `forgers`.
 
 ## What 10,000 seeds reached
 

@@ -47,6 +47,11 @@ fn two_twins_and_a_partition_cannot_fork_the_ledger() {
 }
 
 #[test]
+fn f_forgers_cannot_vouch_their_notes_in() {
+    endure(Ordeal::Forgers, 2..4, "attack: ForgedBatches false_voucher");
+}
+
+#[test]
 fn a_wiped_guardian_never_contradicts_itself() {
     endure(Ordeal::Wiped, 4..8, "a guardian came back from a lost disk");
 }
