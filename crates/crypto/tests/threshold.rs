@@ -86,12 +86,11 @@ fn shares_agree_until_any_one_is_changed() {
             let work: Vec<_> = signers.iter().map(|&s| (&keys[usize::from(s)], &blinded)).collect();
             let shares = decode(&bls::sign_all(&work));
             let parity = Parity::new(signers, n, t).unwrap();
-            assert!(parity.holds(&shares));
-            assert!(!parity.holds(&shares[1..]));
+            assert_eq!((shares.len(), parity.first_failure(&shares)), (signers.len(), None));
             for index in 0..shares.len() {
                 let mut changed = shares.clone();
                 changed[index] = decode(&[blinded.encode()])[0];
-                assert!(!parity.holds(&changed), "{index} of {signers:?}");
+                assert_eq!(parity.first_failure(&changed), Some(0), "{index} of {signers:?}");
             }
         }
     }

@@ -79,20 +79,6 @@ pub struct GuardianAddress {
 }
 
 impl Config {
-    /// The default for everything else.
-    pub fn new(federation: PathBuf, listen: SocketAddr) -> Self {
-        Self {
-            federation,
-            listen,
-            guardians: Vec::new(),
-            threads: None,
-            rate_limit: RATE_CALLS_PER_S,
-            rate_burst: RATE_BURST_CALLS,
-            tls_certificate: None,
-            tls_key: None,
-        }
-    }
-
     pub(crate) fn rate(&self) -> Option<RateLimit> {
         let calls_per_s = NonZeroU32::new(self.rate_limit)?;
         Some(RateLimit { calls_per_s, burst_calls: self.rate_burst })

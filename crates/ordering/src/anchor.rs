@@ -24,16 +24,6 @@ impl Anchor {
     pub fn height(&self) -> u64 {
         self.height
     }
-
-    /// The block's digest, which commits to everything ordered up to it.
-    pub fn digest(&self) -> Digest {
-        self.digest
-    }
-
-    /// How far each guardian's lane has been ordered.
-    pub fn tips(&self) -> &[Tip] {
-        &self.tips
-    }
 }
 
 /// A block as the engine agrees on it: a cut across the lanes.

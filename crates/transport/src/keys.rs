@@ -22,11 +22,6 @@ pub fn to_peer(key: &PublicKey) -> Result<PeerKey, Error> {
     PeerKey::decode(Copying(key.0.as_slice())).map_err(|_| Error::Key(*key))
 }
 
-/// The inverse of [`to_peer`].
-pub fn from_peer(key: &PeerKey) -> PublicKey {
-    PublicKey(key.as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
-}
-
 #[cfg(test)]
 mod tests {
     use commonware_cryptography::Signer;
@@ -41,8 +36,7 @@ mod tests {
         ours.sort();
         let theirs = Set::from_iter_dedup(secrets.iter().map(|key| signer(key).public_key()));
 
-        assert_eq!(theirs.iter().map(from_peer).collect::<Vec<_>>(), ours);
-        assert!(ours.iter().zip(&theirs).all(|(our, their)| to_peer(our).unwrap() == *their));
+        assert!(ours.iter().map(|our| to_peer(our).unwrap()).eq(theirs));
     }
 
     #[test]

@@ -118,12 +118,9 @@ impl Parity {
         Some(Self { checks: signers.windows(t + 1).map(check).collect::<Option<_>>()? })
     }
 
-    /// Whether `shares`, one from each signer and all of one message, lie on one polynomial.
-    pub fn holds(&self, shares: &[Share]) -> bool {
-        shares.len() == self.signers() && self.first_failure(shares).is_none()
-    }
-
-    /// The first message for which [`Self::holds`] fails, given all shares of each in turn.
+    /// The first message whose shares do not lie on one polynomial.
+    ///
+    /// `shares` has one from each signer, for each message in turn.
     pub fn first_failure(&self, shares: &[Share]) -> Option<usize> {
         let rows = shares.chunks_exact(self.signers());
         let backend = Backend::for_items(rows.len());

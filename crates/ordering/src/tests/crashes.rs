@@ -169,7 +169,7 @@ fn a_recovered_guardian_votes_only_well_above_the_view_that_finalized_its_nonce(
         world.wait(500).await;
 
         // The federation is idle, so the last block is the one with the nonce.
-        let block = world.history().blocks.values().next_back().unwrap().0.digest();
+        let block = world.history().blocks.values().next_back().unwrap().0.digest;
         let names_block = |vote: &Bytes| vote.windows(32).any(|bytes| bytes == block);
         let links = world.network.links();
         let mut leaders = links.votes.range((1, 0)..(2, 0));

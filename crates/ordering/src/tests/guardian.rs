@@ -200,7 +200,7 @@ impl History {
             assert_ne!(batch.payload[0], POISON, "an invalid batch was ordered");
             assert!(batch.checked.as_ref().is_none_or(|checked| *checked == batch.payload));
         }
-        let first = anchor.height() as usize % anchor.tips().len();
+        let first = anchor.height() as usize % anchor.tips.len();
         let turn = |author: u8| (usize::from(author) < first, author);
         assert!(batches.is_sorted_by_key(|batch| turn(batch.author)), "lanes rotate");
 

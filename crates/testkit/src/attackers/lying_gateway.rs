@@ -63,11 +63,6 @@ impl<M> LyingGateway<M> {
         *self.state.lie.lock() = Some((lie, share));
     }
 
-    /// Makes it honest again.
-    pub fn turn_off(&self) {
-        *self.state.lie.lock() = None;
-    }
-
     /// How many lies it has told.
     pub fn lies_told(&self) -> u64 {
         self.state.told.load(Ordering::Relaxed)

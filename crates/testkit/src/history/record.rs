@@ -174,11 +174,6 @@ impl History {
         sound.then_some(self).ok_or(RecordError::Unrelated)
     }
 
-    /// The federation that was run.
-    pub fn federation(&self) -> &Federation {
-        &self.federation
-    }
-
     /// The size of all events.
     pub fn size_bytes(&self) -> u64 {
         self.parts.iter().flat_map(|part| &part.chunks).map(Chunk::size_bytes).sum()
