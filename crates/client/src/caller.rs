@@ -1,4 +1,4 @@
-//! Someone who waits for the engine.
+//! Someone who waits for the switchboard.
 
 use std::time::SystemTime;
 
@@ -9,7 +9,7 @@ use crate::{Error, world::World};
 /// Where a call's result goes. It holds one of the slots that bound the number of calls.
 pub struct Caller<T> {
     result: oneshot::Sender<Result<T, Error>>,
-    /// From when the engine first looks at the call.
+    /// From when the switchboard first looks at the call.
     deadline: Option<SystemTime>,
     _slot: OwnedSemaphorePermit,
 }

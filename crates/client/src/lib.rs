@@ -4,9 +4,9 @@
 //! answer carries its own evidence, so it makes no difference who fetched it: see
 //! [`Answer::verify`] and [`Readings`].
 //!
-//! Behind a `Quorum` is one task, the `engine`, with a `link` to each guardian. It follows each
-//! request in an `exchange` and each read in a `poll`, leaves the curve arithmetic of `shares` to
-//! other threads, and keeps the `evidence` against those who lie. A gateway asks the `throttle`
+//! Behind a `Quorum` is one task, the `switchboard`, with a `link` to each guardian. It follows
+//! each request in an `exchange` and each read in a `poll`, leaves the curve arithmetic of `shares`
+//! to other threads, and keeps the `evidence` against those who lie. A gateway asks the `throttle`
 //! before it makes a call.
 //!
 //! This crate holds no member's secrets and knows nothing of the ledger or of how it is ordered.
@@ -15,7 +15,6 @@ mod answer;
 mod backlog;
 mod caller;
 mod config;
-mod engine;
 mod errand;
 mod error;
 mod evidence;
@@ -33,6 +32,7 @@ mod readings;
 mod receipts;
 mod sessions;
 mod shares;
+mod switchboard;
 mod tally;
 mod throttle;
 mod world;

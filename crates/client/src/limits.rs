@@ -8,7 +8,7 @@ const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// How often the engine looks at what is waiting. It sleeps while nothing is.
+/// How often the switchboard looks at what is waiting. It sleeps while nothing is.
 pub const SWEEP_INTERVAL: Duration = ms(25);
 
 /// With more requests than this, it looks only at those that have something due,
@@ -17,7 +17,7 @@ pub const SWEEP_ALL_MAX: usize = 128;
 /// and at each of the others this often, in case its caller has left.
 pub const SWEEP_INTERVAL_MAX: Duration = ms(400);
 
-/// Events that the engine takes in before it looks at the clock and at its backlogs.
+/// Events that the switchboard takes in before it looks at the clock and at its backlogs.
 pub const EVENTS_PER_TURN_MAX: usize = 256;
 
 /// The hint given with "try later", unless guardians gave one.
@@ -43,7 +43,7 @@ pub const WRITE_QUERIES_MAX: usize = 256;
 /// The least time between two frames to one guardian, unless that many queries are waiting.
 pub const WRITE_GAP: Duration = ms(2);
 
-/// Frames from one guardian that may wait for the engine.
+/// Frames from one guardian that may wait for the switchboard.
 pub const UNREAD_FRAMES_MAX: usize = 8;
 
 // Waiting for an outcome.

@@ -14,11 +14,11 @@ use tracing::{debug, warn};
 
 use crate::{
     Direction, Runtime, Tap,
-    engine::Event,
     limits::{
         PING_INTERVAL, REDIAL_DELAY_MAX, REDIAL_DELAY_MIN, SILENCE_TIMEOUT, UNREAD_FRAMES_MAX,
         WRITE_GAP, WRITE_QUERIES_MAX,
     },
+    switchboard::Event,
 };
 
 pub struct Link {
@@ -30,17 +30,17 @@ pub struct Link {
     pub events: mpsc::UnboundedSender<Event>,
 }
 
-/// What a link tells the engine.
+/// What a link tells the switchboard.
 pub enum News {
     Connected(Session),
     Disconnected,
     Unreachable,
-    /// The link reads no further while the engine holds too many of these permits.
+    /// The link reads no further while the switchboard holds too many of these permits.
     Statements(Vec<Attested>, OwnedSemaphorePermit),
     Notices(Vec<Notice>, OwnedSemaphorePermit),
 }
 
-/// The engine's end of a session. Dropping it hangs up.
+/// The switchboard's end of a session. Dropping it hangs up.
 pub struct Session {
     pub queries: mpsc::Sender<Query>,
     _hang_up: oneshot::Sender<Infallible>,
@@ -182,7 +182,7 @@ impl Link {
     }
 
     fn report(&self, news: News) {
-        // If the engine has ended, this task is about to.
+        // If the switchboard has ended, this task is about to.
         let _ = self.events.send(Event::Link(self.guardian, news));
     }
 }

@@ -15,8 +15,8 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use crate::{
     Answer, Attempt, Config, Conviction, Error, Issued, Mint, Readings,
     caller::Caller,
-    engine::{self, Call, Event},
     limits::RETRY_AFTER,
+    switchboard::{self, Call, Event},
     throttle::Throttle,
 };
 
@@ -64,8 +64,8 @@ impl Quorum {
         let mut nonce = Nonce([0; 32]);
         context.fill_bytes(&mut nonce.0);
         let (federation, calls_max) = (config.federation.clone(), config.calls_max);
-        let engine::Started { events, connected, convictions, throttle } =
-            engine::start(context, config);
+        let switchboard::Started { events, connected, convictions, throttle } =
+            switchboard::start(context, config);
         Self(Arc::new(Handle {
             federation,
             events,
@@ -202,7 +202,7 @@ impl Mint for Quorum {
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        // The engine may have been stopped with its runtime.
+        // The switchboard may have been stopped with its runtime.
         let _ = self.events.send(Event::Stop);
     }
 }

@@ -39,7 +39,7 @@ use crate::{
     world::{Doubt, World},
 };
 
-/// The ends of the engine's channels that a [`Quorum`](crate::Quorum) holds.
+/// The ends of the switchboard's channels that a [`Quorum`](crate::Quorum) holds.
 pub struct Started {
     /// Bounded by its senders: each call holds a slot, each frame a permit, each result a worker.
     pub events: mpsc::UnboundedSender<Event>,
@@ -81,7 +81,7 @@ pub enum Call {
     Finish(Caller<()>),
 }
 
-struct Engine<E> {
+struct Switchboard<E> {
     context: E,
     world: World,
     exchanges: Exchanges,
@@ -135,7 +135,7 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
             doubts: Backlog::new(DOUBTS_MAX, workers.div_ceil(4), BATCH_GAP),
             metrics: Metrics::new(&context),
         };
-        let engine = Engine {
+        let switchboard = Switchboard {
             context,
             world,
             exchanges: Exchanges::default(),
@@ -148,12 +148,12 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
             events,
             connected,
         };
-        engine.run(inbox)
+        switchboard.run(inbox)
     });
     started
 }
 
-impl<E: Runtime> Engine<E> {
+impl<E: Runtime> Switchboard<E> {
     async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Event>) {
         let mut events = Vec::new();
         loop {
@@ -401,7 +401,7 @@ impl<E: Runtime> Engine<E> {
     fn work(&self, job: impl FnOnce(&Federation, &mut E) -> Event + Send + 'static) {
         let (federation, events) = (self.world.federation.clone(), self.events.clone());
         self.context.child("worker").shared(true).spawn(move |mut context| async move {
-            // The engine may have stopped meanwhile.
+            // The switchboard may have stopped meanwhile.
             let _ = events.send(job(&federation, &mut context));
         });
     }
