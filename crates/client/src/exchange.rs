@@ -15,7 +15,7 @@ use crate::{
     caller::{Caller, dismiss, tell_all},
     errand::Errand,
     evidence::Said,
-    limits::{AUDIT_DELAY, RENEWAL_INTERVAL, REPEAT_INTERVAL},
+    limits::{CROSS_CHECK_DELAY, RENEWAL_INTERVAL, REPEAT_INTERVAL},
     pace::since,
     sessions::Set,
     shares::{Combination, Gathered},
@@ -38,8 +38,8 @@ pub struct Exchange {
     inquiring: bool,
     /// Several copies have been in flight, so a rejection may be meant for another.
     had_twins: bool,
-    /// When the first share arrived that no audit has covered.
-    unaudited_since: Option<SystemTime>,
+    /// When the first share arrived that no cross-check has covered.
+    unchecked_since: Option<SystemTime>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,7 +67,7 @@ impl Exchange {
             known_to: Set::default(),
             inquiring: false,
             had_twins: false,
-            unaudited_since: None,
+            unchecked_since: None,
         }
     }
 
@@ -130,8 +130,8 @@ impl Exchange {
             Stage::Gathering(_) => Some(world.now),
             Stage::Combining(_) => asks.min(),
             Stage::Answered(at) => {
-                let audit = self.unaudited_since.map(|since| since + AUDIT_DELAY);
-                audit.into_iter().chain([at + world.linger]).min()
+                let cross_check = self.unchecked_since.map(|since| since + CROSS_CHECK_DELAY);
+                cross_check.into_iter().chain([at + world.linger]).min()
             }
         }
     }
@@ -156,7 +156,7 @@ impl Exchange {
         let offers = self.tally.offers.len();
         self.tally.record(said, &self.summary, world);
         if self.tally.offers.len() > offers {
-            self.unaudited_since.get_or_insert(world.now);
+            self.unchecked_since.get_or_insert(world.now);
         }
 
         match (&self.tally.outcome, self.stage) {
@@ -250,12 +250,15 @@ impl Exchange {
     }
 
     /// Has the shares checked against each other, if any are new.
-    pub fn audit(&mut self, world: &mut World) {
+    pub fn cross_check(&mut self, world: &mut World) {
         let spare = self.tally.offered_by.without(world.banned()).len() > world.federation.t();
         let is_accepted = matches!(self.tally.outcome, Some(Outcome::Accepted(_)));
-        if self.unaudited_since.take().is_some() && spare && is_accepted && !world.audits.is_full()
+        if self.unchecked_since.take().is_some()
+            && spare
+            && is_accepted
+            && !world.cross_checks.is_full()
         {
-            world.audits.push(self.snapshot(), self.summary.terms.outputs.len(), world.now);
+            world.cross_checks.push(self.snapshot(), self.summary.terms.outputs.len(), world.now);
         }
     }
 
@@ -300,8 +303,10 @@ impl Exchange {
     fn linger(&mut self, answered_at: SystemTime, world: &mut World) -> bool {
         let awaited = self.tally.awaited(world.sessions.connected()).without(self.tally.refused_by);
         let goes_on = !awaited.is_empty() && since(answered_at, world.now) < world.linger;
-        if !goes_on || self.unaudited_since.is_some_and(|at| since(at, world.now) >= AUDIT_DELAY) {
-            self.audit(world);
+        if !goes_on
+            || self.unchecked_since.is_some_and(|at| since(at, world.now) >= CROSS_CHECK_DELAY)
+        {
+            self.cross_check(world);
         }
         goes_on
     }

@@ -49,7 +49,7 @@ impl Exchanges {
             let exchange = Box::new(Exchange::new(id, summary, world));
             let fresh = Slot { exchange, due: AT_ONCE, is_answered: false };
             if let Some(mut answered) = self.0.insert(id, fresh) {
-                answered.exchange.audit(world);
+                answered.exchange.cross_check(world);
             }
         }
         self.update(id, world, |exchange, _| join(exchange));

@@ -95,8 +95,8 @@ pub const BATCH_OUTPUTS_MIN: usize = 384;
 /// or this long after the one before.
 pub const BATCH_GAP: Duration = ms(10);
 
-/// Nobody waits for an audit, so those are further apart.
-pub const AUDIT_GAP: Duration = ms(40);
+/// Nobody waits for a cross-check, so those are further apart.
+pub const CROSS_CHECK_GAP: Duration = ms(40);
 
 /// A larger batch saves little more, and all its members wait for the last.
 pub const BATCH_OUTPUTS_MAX: usize = 640;
@@ -145,7 +145,7 @@ pub const OVERLOAD_HINT_MAX: Duration = ms(10_000);
 // Catching liars.
 
 /// Late shares are checked once all are in, or this long after the first that is unchecked.
-pub const AUDIT_DELAY: Duration = ms(200);
+pub const CROSS_CHECK_DELAY: Duration = ms(200);
 
 /// How long after an answer the remaining guardians' statements are still looked at.
 pub const LINGER: Duration = ms(3_000);

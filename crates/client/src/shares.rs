@@ -1,8 +1,8 @@
 //! From shares to signatures, and to proof against whoever gave a wrong one. No clock and no I/O.
 //!
-//! [`combine`] interpolates t shares unchecked, and verifies the results together. [`audit`] later
-//! checks that all the shares lie on one polynomial, which takes no pairing. It sees what `combine`
-//! cannot: a wrong share that came late, or two whose errors cancel.
+//! [`combine`] interpolates t shares unchecked, and verifies the results together. [`cross_check`]
+//! later tests that all the shares lie on one polynomial, which takes no pairing. It sees what
+//! `combine` cannot: a wrong share that came late, or two whose errors cancel.
 //!
 //! Either one, on a failure, looks for a single bad output and checks only its shares one by one.
 //! That names a liar, whose other shares are then left out unchecked. So a batch is searched at most
@@ -86,7 +86,7 @@ pub fn combine(
 }
 
 /// Checks each request's shares against each other, but for those by `banned` guardians.
-pub fn audit(federation: &Federation, batch: &[Gathered], banned: Set) -> Lies {
+pub fn cross_check(federation: &Federation, batch: &[Gathered], banned: Set) -> Lies {
     let mut lies = Lies { liars: banned, proofs: Vec::new() };
     let parity = |signers: &[u8]| Parity::new(signers, federation.n(), federation.t());
     let groups = by_signers(batch, |gathered| gathered.offers_without(banned)).into_iter();

@@ -25,8 +25,8 @@ use crate::{
     exchanges::Exchanges,
     heads::Heads,
     limits::{
-        AUDIT_DELAY, AUDIT_GAP, BATCH_GAP, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER, RETRY_AFTER,
-        SWEEP_INTERVAL, WRITE_QUERIES_MAX,
+        BATCH_GAP, CROSS_CHECK_DELAY, CROSS_CHECK_GAP, DOUBTS_MAX, EVENTS_PER_TURN_MAX, LINGER,
+        RETRY_AFTER, SWEEP_INTERVAL, WRITE_QUERIES_MAX,
     },
     link::{Link, News},
     metrics::Metrics,
@@ -52,7 +52,7 @@ pub enum Event {
     Call(Call),
     Link(GuardianId, News),
     Combined(Vec<(RequestId, Combination)>, Lies),
-    Audited(Lies),
+    CrossChecked(Lies),
     Resolved(Vec<(Doubt, Result<(), Rejection>)>),
     Stop,
 }
@@ -131,7 +131,7 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
             evidence: Evidence::new(n, convictions),
             receipts: Receipts::default(),
             combinations: Backlog::new(calls_max, workers, BATCH_GAP),
-            audits: Backlog::new(calls_max, workers.div_ceil(2), AUDIT_GAP),
+            cross_checks: Backlog::new(calls_max, workers.div_ceil(2), CROSS_CHECK_GAP),
             doubts: Backlog::new(DOUBTS_MAX, workers.div_ceil(4), BATCH_GAP),
             metrics: Metrics::new(&context),
         };
@@ -172,8 +172,8 @@ impl<E: Runtime> Switchboard<E> {
                     Event::Call(call) => self.call(call),
                     Event::Link(guardian, news) => self.news(guardian, news),
                     Event::Combined(combinations, lies) => self.combined(combinations, lies),
-                    Event::Audited(lies) => {
-                        self.world.audits.done();
+                    Event::CrossChecked(lies) => {
+                        self.world.cross_checks.done();
                         self.convict(lies.proofs);
                     }
                     Event::Resolved(verdicts) => self.resolved(verdicts),
@@ -194,13 +194,13 @@ impl<E: Runtime> Switchboard<E> {
     }
 
     fn is_idle(&self) -> bool {
-        self.exchanges.is_empty() && self.polls.is_empty() && self.world.audits.is_idle()
+        self.exchanges.is_empty() && self.polls.is_empty() && self.world.cross_checks.is_idle()
     }
 
     fn wake_at(&self) -> Option<SystemTime> {
-        let World { combinations, audits, doubts, .. } = &self.world;
+        let World { combinations, cross_checks, doubts, .. } = &self.world;
         let sweep = (!self.is_idle()).then_some(self.sweep_at);
-        [sweep, combinations.due(), audits.due(), doubts.due()].into_iter().flatten().min()
+        [sweep, combinations.due(), cross_checks.due(), doubts.due()].into_iter().flatten().min()
     }
 
     fn call(&mut self, call: Call) {
@@ -360,7 +360,7 @@ impl<E: Runtime> Switchboard<E> {
             goes_on
         });
         // A silent guardian must not make us keep everything that it owes.
-        world.linger = if lingering > self.lingering_max { AUDIT_DELAY } else { LINGER };
+        world.linger = if lingering > self.lingering_max { CROSS_CHECK_DELAY } else { LINGER };
 
         let connected = world.sessions.connected().len();
         self.connected.send_if_modified(|old| std::mem::replace(old, connected) != connected);
@@ -388,9 +388,9 @@ impl<E: Runtime> Switchboard<E> {
                 Event::Combined(combinations, lies)
             });
         }
-        while let Some(batch) = self.world.audits.take(now) {
+        while let Some(batch) = self.world.cross_checks.take(now) {
             self.work(move |federation, _| {
-                Event::Audited(shares::audit(federation, &batch, banned))
+                Event::CrossChecked(shares::cross_check(federation, &batch, banned))
             });
         }
         while let Some(batch) = self.world.doubts.take(now) {

@@ -36,7 +36,7 @@ pub struct World {
     pub receipts: Receipts,
     /// Each kind of work has workers of its own, so that a flood of forgeries delays no signature.
     pub combinations: Backlog<RequestId>,
-    pub audits: Backlog<Gathered>,
+    pub cross_checks: Backlog<Gathered>,
     pub doubts: Backlog<Doubt>,
     pub metrics: Metrics,
 }
@@ -58,7 +58,8 @@ impl World {
     pub fn is_strained(&self) -> bool {
         // Every quorum then has a busy guardian in it.
         let free = self.sessions.connected().without(self.pace.resting(self.now));
-        let backlog_delay = self.combinations.delay(self.now).max(self.audits.delay(self.now));
+        let backlog_delay =
+            self.combinations.delay(self.now).max(self.cross_checks.delay(self.now));
         let t = self.federation.t();
         (self.sessions.connected().len() >= t && free.len() < t)
             || backlog_delay > BACKLOG_DELAY_TOLERATED
