@@ -14,10 +14,11 @@ use harbormint_protocol::{GuardianId, Query, Rejection, Request, RequestId};
 use crate::{
     Answer, Error, Route,
     caller::Caller,
+    doubt::Doubt,
     limits::{HOLD_RELEASE_SPEED, PATIENCE_MAX, REST_MAX, RETRY_AFTER, SESSION_WAIT},
     pace::since,
     sessions::Set,
-    world::{Doubt, World},
+    world::World,
 };
 
 pub struct Errand {

@@ -14,11 +14,11 @@ use tracing::{debug, warn};
 
 use crate::{
     Direction, Runtime, Tap,
+    event::Event,
     limits::{
         PING_INTERVAL, REDIAL_DELAY_MAX, REDIAL_DELAY_MIN, SILENCE_TIMEOUT, UNREAD_FRAMES_MAX,
         WRITE_GAP, WRITE_QUERIES_MAX,
     },
-    switchboard::Event,
 };
 
 pub struct Link {

@@ -15,8 +15,9 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use crate::{
     Answer, Attempt, Config, Conviction, Error, Issued, Mint, Readings,
     caller::Caller,
+    event::{Call, Event},
     limits::RETRY_AFTER,
-    switchboard::{self, Call, Event},
+    switchboard,
     throttle::Throttle,
 };
 

@@ -10,17 +10,18 @@ use commonware_macros::select;
 use commonware_runtime::telemetry::metrics::GaugeExt;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Attested, Digest, Federation, GuardianId, Notice, Proof, Query, Rejection, Request, RequestId,
-    Summary, verify_all,
+    Attested, Digest, Federation, GuardianId, Notice, Proof, Query, Rejection, RequestId,
 };
 use tokio::sync::{mpsc, watch};
 use tracing::debug;
 
 use crate::{
-    Answer, Config, Conviction, Error, Route, Runtime,
+    Config, Conviction, Error, Runtime,
     backlog::Backlog,
     caller::{Caller, tell_all},
+    doubt::{Doubt, resolve},
     errand::Errand,
+    event::{Call, Event},
     evidence::{Evidence, Said},
     exchanges::Exchanges,
     heads::Heads,
@@ -36,7 +37,7 @@ use crate::{
     sessions::{Sessions, State},
     shares::{self, Combination, Lies},
     throttle::Throttle,
-    world::{Doubt, World},
+    world::World,
 };
 
 /// The ends of the switchboard's channels that a [`Quorum`](crate::Quorum) holds.
@@ -46,39 +47,6 @@ pub struct Started {
     pub connected: watch::Receiver<usize>,
     pub convictions: watch::Receiver<Vec<Conviction>>,
     pub throttle: Arc<Mutex<Throttle>>,
-}
-
-pub enum Event {
-    Call(Call),
-    Link(GuardianId, News),
-    Combined(Vec<(RequestId, Combination)>, Lies),
-    CrossChecked(Lies),
-    Resolved(Vec<(Doubt, Result<(), Rejection>)>),
-    Stop,
-}
-
-pub enum Call {
-    Submit {
-        id: RequestId,
-        summary: Summary,
-        request: Arc<Request>,
-        route: Route,
-        caller: Caller<Answer>,
-    },
-    Collect {
-        id: RequestId,
-        summary: Summary,
-        caller: Caller<Answer>,
-    },
-    Poll {
-        query: Query,
-        caller: Caller<Vec<Attested>>,
-    },
-    Accuse {
-        proof: Box<Proof>,
-        caller: Caller<()>,
-    },
-    Finish(Caller<()>),
 }
 
 struct Switchboard<E> {
@@ -405,26 +373,4 @@ impl<E: Runtime> Switchboard<E> {
             let _ = events.send(job(&federation, &mut context));
         });
     }
-}
-
-fn resolve(
-    federation: &Federation,
-    doubts: Vec<Doubt>,
-    rng: &mut impl Runtime,
-) -> Vec<(Doubt, Result<(), Rejection>)> {
-    let requests = doubts.iter().filter_map(|doubt| match doubt {
-        Doubt::Request(_, request) => Some(request.clone()),
-        Doubt::Proof(..) => None,
-    });
-    let mut verdicts = verify_all(federation, requests, rng).into_iter();
-    let judge = |doubt| {
-        let verdict = match &doubt {
-            Doubt::Request(..) => verdicts.next().expect("one for each request").map(drop),
-            Doubt::Proof(proof, _) => {
-                proof.culprit(federation).map(drop).ok_or(Rejection::BadProof)
-            }
-        };
-        (doubt, verdict)
-    };
-    doubts.into_iter().map(judge).collect()
 }

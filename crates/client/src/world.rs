@@ -5,13 +5,13 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use harbormint_protocol::{Federation, Proof, Query, Request, RequestId};
+use harbormint_protocol::{Federation, Proof, Query, RequestId};
 use tracing::warn;
 
 use crate::{
     Conviction,
     backlog::Backlog,
-    caller::Caller,
+    doubt::Doubt,
     evidence::Evidence,
     limits::BACKLOG_DELAY_TOLERATED,
     metrics::Metrics,
@@ -39,14 +39,6 @@ pub struct World {
     pub cross_checks: Backlog<Gathered>,
     pub doubts: Backlog<Doubt>,
     pub metrics: Metrics,
-}
-
-/// Something that the client will not take anyone's word for.
-pub enum Doubt {
-    /// A copy that a guardian calls bad.
-    Request(RequestId, Arc<Request>),
-    /// A caller's proof.
-    Proof(Box<Proof>, Caller<()>),
 }
 
 impl World {

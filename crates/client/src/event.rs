@@ -1,0 +1,48 @@
+//! All that the switchboard is told: by callers, by its links, and by its workers.
+
+use std::sync::Arc;
+
+use harbormint_protocol::{
+    Attested, GuardianId, Proof, Query, Rejection, Request, RequestId, Summary,
+};
+
+use crate::{
+    Answer, Route,
+    caller::Caller,
+    doubt::Doubt,
+    link::News,
+    shares::{Combination, Lies},
+};
+
+pub enum Event {
+    Call(Call),
+    Link(GuardianId, News),
+    Combined(Vec<(RequestId, Combination)>, Lies),
+    CrossChecked(Lies),
+    Resolved(Vec<(Doubt, Result<(), Rejection>)>),
+    Stop,
+}
+
+pub enum Call {
+    Submit {
+        id: RequestId,
+        summary: Summary,
+        request: Arc<Request>,
+        route: Route,
+        caller: Caller<Answer>,
+    },
+    Collect {
+        id: RequestId,
+        summary: Summary,
+        caller: Caller<Answer>,
+    },
+    Poll {
+        query: Query,
+        caller: Caller<Vec<Attested>>,
+    },
+    Accuse {
+        proof: Box<Proof>,
+        caller: Caller<()>,
+    },
+    Finish(Caller<()>),
+}
