@@ -18,17 +18,18 @@ use std::{
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
 use harbormint_protocol::{Notice, Rejection, Request, RequestId, Verified, verify_all};
-use harbormint_transport::{Place, Suspects};
+use harbormint_transport::Place;
 use tokio::sync::{Mutex as AsyncMutex, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::{
     Error, Runtime,
     batches::batches,
+    gates::Reputation,
     guardian::Guardian,
     limits::{
         ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX, CREDIT_MAX,
-        CREDIT_PER_REJECTION, OWN_BATCH_NOTES_TARGET, PROBATION_NOTES_MAX, RESERVE_CALLS_MAX,
-        UNAPPLIED_BYTES_MAX, UNPAID_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET,
+        CREDIT_PER_REJECTION, OWN_BATCH_NOTES_TARGET, PROBATION_NOTES_MAX, UNAPPLIED_BYTES_MAX,
+        UNPAID_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET,
     },
     memory::Memory,
     metrics::Stage,
@@ -61,17 +62,6 @@ pub(crate) struct Staked(Candidate, Stake);
 
 type Verdict = Result<Verified, Rejection>;
 
-/// How many cores the sessions of each reputation may use between them, and how many their chores.
-pub(crate) struct Gates {
-    proven: Arc<Semaphore>,
-    new: Arc<Semaphore>,
-    forgers: Arc<Semaphore>,
-    pub chores: Arc<Semaphore>,
-    pub reserve: Semaphore,
-    /// Where new sessions have been turning out to be forgers.
-    suspects: Arc<Mutex<Suspects>>,
-}
-
 /// What is known of one session.
 struct Client {
     address: IpAddr,
@@ -81,13 +71,6 @@ struct Client {
     credit: Mutex<isize>,
     /// A session that is not proven has one batch at a time in line.
     probation: AsyncMutex<()>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Reputation {
-    Proven,
-    New,
-    Forger,
 }
 
 impl Queue {
@@ -129,28 +112,6 @@ impl Queue {
 impl Candidate {
     fn notes(&self) -> usize {
         notes_in_and_out(&self.request)
-    }
-}
-
-impl Gates {
-    pub fn new(cores: usize) -> Self {
-        let gate = |turns| Arc::new(Semaphore::new(turns));
-        Self {
-            proven: gate(cores.div_ceil(2)),
-            new: gate(cores.div_ceil(4)),
-            forgers: gate(1),
-            chores: gate(cores.div_ceil(3)),
-            reserve: Semaphore::new(RESERVE_CALLS_MAX),
-            suspects: Arc::default(),
-        }
-    }
-
-    fn of(&self, reputation: Reputation) -> &Arc<Semaphore> {
-        match reputation {
-            Reputation::Proven => &self.proven,
-            Reputation::New => &self.new,
-            Reputation::Forger => &self.forgers,
-        }
     }
 }
 

@@ -12,8 +12,6 @@ use crate::{
     guardian::Guardian,
     limits::{CHORES_QUEUED_MAX, CHORES_RUNNING_MAX, RESERVE_TIMEOUT},
     memory::Memory,
-    metrics::Stage,
-    pool::holding,
     reply::Outbox,
     sign,
 };
@@ -71,17 +69,6 @@ pub(crate) async fn run<E: Runtime>(
         }
     };
     stream::poll_fn(|cx| chores.poll_recv(cx)).for_each_concurrent(CHORES_RUNNING_MAX, each).await;
-}
-
-impl<E: Runtime> Guardian<E> {
-    /// Runs a job that any client can cause for free, and so must not crowd out new requests.
-    pub async fn spare<T: Send + 'static>(
-        &self,
-        job: impl FnOnce(&mut rand_chacha::ChaCha20Rng) -> T + Send + 'static,
-    ) -> T {
-        let turn = self.gates.chores.clone().acquire_owned().await;
-        self.pool.run(Stage::Chore, holding(turn, job)).await
-    }
 }
 
 async fn attest_deposit<E: Runtime>(

@@ -9,14 +9,8 @@ use harbormint_protocol::{
 use tokio::sync::{RwLock, Semaphore, mpsc};
 
 use crate::{
-    Conviction, Monitor, Runtime,
-    admit::{Gates, Staked},
-    metrics::Metrics,
-    pool::Pool,
-    sign::DraftBudget,
-    spread::Admitted,
-    state::State,
-    watches::Watches,
+    Conviction, Monitor, Runtime, admit::Staked, gates::Gates, metrics::Metrics, pool::Pool,
+    sign::DraftBudget, spread::Admitted, state::State, watches::Watches,
 };
 
 pub(crate) struct Guardian<E: Runtime> {

@@ -28,6 +28,7 @@ mod docket;
 mod error;
 mod folder;
 mod follow;
+mod gates;
 mod guardian;
 mod intake;
 mod limits;

@@ -24,8 +24,7 @@ use rand_core::CryptoRng;
 use tokio::sync::{Mutex as AsyncMutex, RwLock, Semaphore, mpsc, watch};
 
 use crate::{
-    Checkpoint, Error, Monitor,
-    admit::{self, Gates},
+    Checkpoint, Error, Monitor, admit,
     checkpoint::{
         catch_up::{self, CatchUp},
         notary,
@@ -34,6 +33,7 @@ use crate::{
         wire,
     },
     docket, folder, follow,
+    gates::Gates,
     guardian::Guardian,
     limits::{LANE_QUEUE_ENTRIES_MAX, SCRUB_BYTES_PER_S, SHARED_QUEUE_REQUESTS_MAX, SIGN_JOBS_MAX},
     metrics::Metrics,
