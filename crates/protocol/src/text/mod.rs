@@ -1,24 +1,20 @@
 //! What people copy and paste: invites, tokens and addresses.
-//!
-//! Each is Bech32m (BIP 350) without its limit on length. The prefix says what it is, and the
-//! bytes are a version followed by Borsh. The checksum catches every single wrong character, and
-//! all but one in a billion of other mistakes.
+
+mod codec;
 
 use std::{fmt, str::FromStr};
 
-use bech32::{Bech32m, Checksum, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{
     bls::CompressedPoint,
     ed25519::{PublicKey, SigningKey},
 };
-use zeroize::Zeroizing;
 
 use crate::{
     Account, Amount, Denomination, Digest, Federation, FederationId, KeysetId, Lock, LockedNote,
-    LockedToken, Note, Overflow, OwnedNote, Payee, Serial, TrySum, decode, encode,
-    limits::{TEXT_CHARS_MAX, TOKEN_NOTES_MAX},
+    LockedToken, Note, Overflow, OwnedNote, Payee, Serial, TrySum, limits::TOKEN_NOTES_MAX,
 };
+pub use codec::{TextError, TextKind};
 
 /// All that a wallet needs to join: which federation file to trust, and where to get it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,32 +51,6 @@ pub struct GuardianCode {
     pub address: String,
 }
 
-/// Why some text is not what it should be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
-pub enum TextError {
-    #[error("this is not {}, which would begin with \"{}1\"", .0.name(), .0.prefix())]
-    WrongKind(TextKind),
-    #[error("the {} is mistyped or cut short: copy it again, whole", .0.noun())]
-    Mistyped(TextKind),
-    #[error("the {} was made by a newer version of this program", .0.noun())]
-    Version(TextKind),
-    #[error("the {} was copied correctly, but what it holds makes no sense", .0.noun())]
-    Malformed(TextKind),
-}
-
-/// The things that have a text form.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "each names a type")]
-pub enum TextKind {
-    Invite,
-    Token,
-    Address,
-    Payee,
-    LockedToken,
-    GuardianCode,
-}
-
 impl Invite {
     /// Invites to `federation` through these gateways.
     ///
@@ -106,18 +76,6 @@ impl Token {
     /// What the notes claim to be worth.
     pub fn amount(&self) -> Result<Amount, Overflow> {
         self.notes.iter().map(|owned| owned.note.denomination.amount()).try_sum()
-    }
-}
-
-impl TextError {
-    /// The number by which documents and other programs know it.
-    pub fn code(self) -> u16 {
-        match self {
-            Self::WrongKind(_) => 151,
-            Self::Mistyped(_) => 152,
-            Self::Version(_) => 153,
-            Self::Malformed(_) => 154,
-        }
     }
 }
 
@@ -228,86 +186,12 @@ impl FromStr for GuardianCode {
     }
 }
 
-const VERSION: u8 = 1;
-
 /// A token leaves out the serial, which follows from the key, and compresses the signature.
 type PackedNote = (KeysetId, Denomination, [u8; 32], CompressedPoint);
 
-/// Bech32m, for text of any length that we accept.
-enum LongBech32m {}
-
-impl Checksum for LongBech32m {
-    type MidstateRepr = u32;
-    const CODE_LENGTH: usize = TEXT_CHARS_MAX;
-    const CHECKSUM_LENGTH: usize = Bech32m::CHECKSUM_LENGTH;
-    const GENERATOR_SH: [u32; 5] = Bech32m::GENERATOR_SH;
-    const TARGET_RESIDUE: u32 = Bech32m::TARGET_RESIDUE;
-}
-
-impl TextKind {
-    fn prefix(self) -> &'static str {
-        match self {
-            Self::Invite => "hminvite",
-            Self::Token => "hmtoken",
-            Self::Address => "hmaddr",
-            Self::Payee => "hmpayee",
-            Self::LockedToken => "hmlocked",
-            Self::GuardianCode => "hmguardian",
-        }
-    }
-
-    fn noun(self) -> &'static str {
-        match self {
-            Self::Invite => "invite code",
-            Self::Token => "token",
-            Self::Address => "address",
-            Self::Payee => "payee's address",
-            Self::LockedToken => "locked token",
-            Self::GuardianCode => "guardian's code",
-        }
-    }
-
-    fn name(self) -> &'static str {
-        match self {
-            Self::Invite => "an invite code",
-            Self::Token => "a token",
-            Self::Address => "an address",
-            Self::Payee => "a payee's address",
-            Self::LockedToken => "a locked token",
-            Self::GuardianCode => "a guardian's code",
-        }
-    }
-
-    fn write(self, f: &mut fmt::Formatter<'_>, value: &impl BorshSerialize) -> fmt::Result {
-        let bytes = Zeroizing::new(encode(&(VERSION, value)));
-        let prefix = Hrp::parse_unchecked(self.prefix());
-        bech32::encode_lower_to_fmt::<LongBech32m, _>(f, prefix, &bytes).map_err(|_| fmt::Error)
-    }
-
-    fn read<T: BorshDeserialize>(self, text: &str) -> Result<T, TextError> {
-        // Mail and chat programs wrap long lines, and QR codes prefer capitals.
-        let letters = text.chars().filter(|c| !c.is_whitespace()).map(|c| c.to_ascii_lowercase());
-        let text: Zeroizing<String> = Zeroizing::new(letters.take(TEXT_CHARS_MAX + 1).collect());
-        if !text.strip_prefix(self.prefix()).is_some_and(|rest| rest.starts_with('1')) {
-            return Err(TextError::WrongKind(self));
-        }
-        let checked = CheckedHrpstring::new::<LongBech32m>(&text).ok();
-        let checked = checked
-            .filter(|checked| checked.hrp().as_str() == self.prefix())
-            .ok_or(TextError::Mistyped(self))?;
-        checked.validate_segwit_padding().map_err(|_| TextError::Malformed(self))?;
-
-        let bytes: Zeroizing<Vec<u8>> = Zeroizing::new(checked.byte_iter().collect());
-        match bytes.split_first() {
-            Some((&VERSION, body)) => decode(body).map_err(|_| TextError::Malformed(self)),
-            Some((&version, _)) if version > VERSION => Err(TextError::Version(self)),
-            _ => Err(TextError::Malformed(self)),
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
     use harbormint_crypto::{bls::Blinding, tweak::BaseKey};
 
     use super::*;
