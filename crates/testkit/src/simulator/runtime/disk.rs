@@ -3,13 +3,7 @@
 //! Creating and removing a file are durable at once. A write is durable only once a sync that
 //! began after it has ended, and syncs take time.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    ops::RangeInclusive,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::BufMut;
 use commonware_runtime::{
@@ -20,7 +14,10 @@ use commonware_utils::sync::Mutex;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::Stop;
+use super::{
+    Stop,
+    file::{Change, File},
+};
 
 /// One machine's disk.
 pub struct Disk {
@@ -62,26 +59,6 @@ struct State {
     has_failed: bool,
     rng: ChaCha8Rng,
 }
-
-struct File {
-    version: BlobVersion,
-    /// What reads see.
-    cached: Vec<u8>,
-    /// What is safe, but for `unsynced`.
-    saved: Vec<u8>,
-    /// Each with the time from which it is safe, if a sync has begun since.
-    unsynced: Vec<(Change, Option<SystemTime>)>,
-    is_poisoned: bool,
-    lease: Arc<()>,
-}
-
-enum Change {
-    Write(usize, Vec<u8>),
-    Resize(usize),
-}
-
-/// A torn write is kept or lost in pieces of this size, or cut short at any byte.
-const SECTOR_BYTES: usize = 512;
 
 impl Disk {
     pub(super) fn new(mut clock: deterministic::Context) -> Arc<Self> {
@@ -272,45 +249,6 @@ impl State {
     }
 }
 
-impl File {
-    fn new(version: BlobVersion, saved: Vec<u8>) -> Arc<Mutex<Self>> {
-        let (cached, unsynced, lease) = (saved.clone(), Vec::new(), Arc::default());
-        Arc::new(Mutex::new(Self { version, cached, saved, unsynced, is_poisoned: false, lease }))
-    }
-
-    fn is_at_rest(&self, now: SystemTime) -> bool {
-        !self.cached.is_empty()
-            && self.unsynced.iter().all(|(_, at)| at.is_some_and(|at| at <= now))
-    }
-
-    fn save_all(&mut self) {
-        self.saved.clone_from(&self.cached);
-        self.unsynced.clear();
-    }
-}
-
-impl Change {
-    fn apply(&self, bytes: &mut Vec<u8>) {
-        match self {
-            Self::Write(offset, data) => write(bytes, *offset, data),
-            Self::Resize(len) => bytes.resize(*len, 0),
-        }
-    }
-
-    fn tear(&self, bytes: &mut Vec<u8>, rng: &mut ChaCha8Rng) {
-        let Self::Write(offset, data) = self else { return };
-        match rng.random_range(0..3) {
-            0 => {}
-            1 => write(bytes, *offset, &data[..rng.random_range(0..=data.len())]),
-            _ => (0..).zip(data.chunks(SECTOR_BYTES)).filter(|_| rng.random()).for_each(
-                |(i, sector)| {
-                    write(bytes, offset + i * SECTOR_BYTES, sector);
-                },
-            ),
-        }
-    }
-}
-
 impl Blob {
     fn change(&self, change: Change, end: usize) -> Result<(), Error> {
         let mut file = self.file.lock();
@@ -389,13 +327,6 @@ impl commonware_runtime::Blob for Blob {
 
     async fn start_sync(&self) -> Handle<()> {
         Handle::from_future(self.save(usize::MAX))
-    }
-}
-
-fn write(bytes: &mut Vec<u8>, offset: usize, data: &[u8]) {
-    if !data.is_empty() {
-        bytes.resize(bytes.len().max(offset + data.len()), 0);
-        bytes[offset..][..data.len()].copy_from_slice(data);
     }
 }
 

@@ -6,6 +6,7 @@
 mod clock;
 mod context;
 mod disk;
+mod file;
 mod machine;
 mod network;
 
