@@ -13,7 +13,6 @@ use harbormint_guardian::{self as guardian, Misconduct, Monitor, Phase, Setup, S
 use harbormint_protocol::{Dealt, Federation, GuardianId, GuardianKeys};
 use harbormint_reserve::LocalReserve;
 use rand::{Rng, RngExt, seq::IndexedRandom};
-use tokio::sync::oneshot;
 use tracing::info;
 
 use super::{
@@ -89,14 +88,14 @@ impl Cluster {
         }
 
         for machine in &mut machines[..n] {
-            let context = idle(machine).await;
+            let context = machine.idle().await;
             let made = guardian::initialize_folder(context, &federation, None).await;
             made.expect("the disk is sound");
             machine.stop(Stop::PowerCut);
         }
         let mut clients = Vec::new();
         for machine in &mut machines[2 * n..] {
-            clients.push(idle(machine).await);
+            clients.push(machine.idle().await);
         }
 
         let roster = &federation.charter().guardians;
@@ -367,13 +366,3 @@ impl Cluster {
 
 /// How often [`Cluster::back_up`] is called.
 pub(super) const BACKUP_INTERVAL: Duration = Duration::from_millis(700);
-
-/// Starts a process that does nothing itself, and returns a context under it.
-async fn idle(machine: &mut Machine) -> Context {
-    let (sender, receiver) = oneshot::channel();
-    machine.start(|context| async move {
-        drop(sender.send(context.child("idle")));
-        std::future::pending().await
-    });
-    receiver.await.expect("the process runs")
-}

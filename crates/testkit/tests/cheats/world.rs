@@ -16,11 +16,10 @@ use harbormint_protocol::{Dealt, EpochRules, Federation, GuardianId, decode, enc
 use harbormint_reserve::LocalReserve;
 use harbormint_testkit::{
     attackers::{self, Attack, Switches},
-    simulator::runtime::{Context, Image, Machine, Network, Stop, Weather},
+    simulator::runtime::{Image, Machine, Network, Stop, Weather},
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::oneshot;
 
 use crate::member::Member;
 
@@ -220,7 +219,7 @@ impl World {
         let mut machines: Vec<_> = (0..=n).map(|id| Machine::new(&runtime, &network, id)).collect();
         for machine in &mut machines[..n.into()] {
             network.set_weather(machine.id, weather(Duration::from_millis(40)));
-            initialize_folder(idle(machine).await, &federation, None).await.unwrap();
+            initialize_folder(machine.idle().await, &federation, None).await.unwrap();
             machine.stop(Stop::Kill);
         }
         let roster = &federation.charter().guardians;
@@ -239,7 +238,7 @@ impl World {
         });
         let setups = setups.collect();
 
-        let home = idle(&mut machines[usize::from(n)]).await;
+        let home = machines[usize::from(n)].idle().await;
         let client = Quorum::start(home.child("client"), Config::new(federation.clone()));
         let member =
             |first| Member::new(home.child("member"), client.clone(), reserve.clone(), first);
@@ -251,14 +250,4 @@ impl World {
 
 fn weather(delay: Duration) -> Weather {
     Weather { delay, jitter: Duration::from_millis(3), loss: 0.0 }
-}
-
-/// Starts a process that does nothing itself, and returns a context under it.
-async fn idle(machine: &mut Machine) -> Context {
-    let (sender, receiver) = oneshot::channel();
-    machine.start(|context| async move {
-        drop(sender.send(context.child("idle")));
-        std::future::pending().await
-    });
-    receiver.await.unwrap()
 }

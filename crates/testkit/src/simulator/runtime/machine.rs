@@ -12,6 +12,7 @@ use std::{
 use commonware_runtime::{Handle, Spawner, Supervisor, deterministic};
 use commonware_utils::sync::Mutex;
 use rand::RngExt;
+use tokio::sync::oneshot;
 
 use super::{Context, MachineId, Network, clock::Skew, disk::Disk};
 
@@ -107,6 +108,16 @@ impl Machine {
         let handle = Context::new(inner, process.clone())
             .spawn(move |context| async move { own.exit(main(context).await) });
         self.running = Some((process, handle));
+    }
+
+    /// Starts a process that does nothing itself, and returns a context under it.
+    pub async fn idle(&mut self) -> Context {
+        let (sender, receiver) = oneshot::channel();
+        self.start(|context| async move {
+            drop(sender.send(context.child("idle")));
+            std::future::pending().await
+        });
+        receiver.await.expect("the process runs")
     }
 
     /// Ends the process, if there is one. Returns how many unsynced writes were lost or torn.
