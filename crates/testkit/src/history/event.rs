@@ -1,6 +1,7 @@
 //! The things that a record holds. Each is stored in the bytes in which it travelled.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_client::{Answer, Issued};
 use harbormint_crypto::bls::EncodedPoint;
 use harbormint_protocol::{
     Amount, Attested, Deposit, Federation, GuardianId, Mark, Outcome, Payout, Position, Proof,
@@ -134,5 +135,17 @@ impl Event {
                 Some(Self::ReserveOut(receipt.fact.id, payout))
             }
         }
+    }
+}
+
+impl From<&Answer> for Event {
+    fn from(answer: &Answer) -> Self {
+        let (outcome, signatures) = match answer.clone() {
+            Answer::Issued(Issued { receipt, signatures }) => {
+                (Outcome::Accepted(receipt), signatures)
+            }
+            Answer::Refused(refusal) => (Outcome::Refused(refusal), Vec::new()),
+        };
+        Self::Outcome { outcome, signatures }
     }
 }

@@ -8,8 +8,8 @@ use futures::future::join_all;
 use harbormint_client::{Answer, Config, Direction, Error, Issued, Mint, Quorum, Route};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Account, Amount, Denomination, Federation, GuardianId, Nonce, Outcome, OutputSecret, OwnedNote,
-    Payout, Request, Serial, Tag, Terms, encode,
+    Account, Amount, Denomination, Federation, GuardianId, Nonce, OutputSecret, OwnedNote, Payout,
+    Request, Serial, Tag, Terms, encode,
 };
 use harbormint_reserve::{Accounts, LocalReserve, Transfer};
 use rand::{RngExt, seq::IndexedRandom};
@@ -339,13 +339,7 @@ impl Member {
     }
 
     fn record(&self, answer: &Answer) {
-        let (outcome, signatures) = match answer.clone() {
-            Answer::Issued(Issued { receipt, signatures }) => {
-                (Outcome::Accepted(receipt), signatures)
-            }
-            Answer::Refused(refusal) => (Outcome::Refused(refusal), Vec::new()),
-        };
-        self.members.log.record(Event::Outcome { outcome, signatures });
+        self.members.log.record(answer.into());
     }
 
     fn draft(&mut self, notes: &[OwnedNote], tag: &SigningKey, payout: Option<Payout>) -> Draft {

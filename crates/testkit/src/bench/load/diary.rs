@@ -2,8 +2,8 @@
 
 use std::time::Instant;
 
-use harbormint_client::{Answer, Direction, Issued};
-use harbormint_protocol::{GuardianId, Outcome};
+use harbormint_client::{Answer, Direction};
+use harbormint_protocol::GuardianId;
 
 use crate::history::{Event, Recorder};
 
@@ -28,13 +28,7 @@ impl Diary {
     }
 
     pub fn answer(&self, answer: &Answer) {
-        let (outcome, signatures) = match answer.clone() {
-            Answer::Issued(Issued { receipt, signatures }) => {
-                (Outcome::Accepted(receipt), signatures)
-            }
-            Answer::Refused(refusal) => (Outcome::Refused(refusal), Vec::new()),
-        };
-        self.note(Event::Outcome { outcome, signatures });
+        self.note(answer.into());
     }
 
     pub fn frame(&self, guardian: GuardianId, direction: Direction, frame: &[u8]) {
