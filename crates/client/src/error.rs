@@ -1,3 +1,5 @@
+//! Why a call has no answer.
+
 use std::time::Duration;
 
 use harbormint_protocol::Rejection;

@@ -13,10 +13,14 @@
 //! | `sign.rs` | Accepted requests get their shares. |
 //! | `reply.rs` | Statements go out, many under one signature. |
 //!
-//! `follow.rs` decides when the guardian may answer, and [`checkpoint`] lets it catch up.
+//! `run.rs` starts these steps and joins their queues, and `guardian.rs` holds what they share.
+//! `follow.rs` takes the blocks from ordering and decides when the guardian may answer, and
+//! [`checkpoint`] lets it catch up. The double-spend check is not here but in the ledger:
+//! [`View::judge`](harbormint_ledger::View::judge).
 //!
 //! All but the `process` module takes its clock, randomness, disk and network from a commonware
-//! runtime, so the simulator runs the same code. Nothing here knows how to cheat.
+//! runtime, so the simulator runs the same code. Nothing here knows how to cheat, or what a
+//! gateway or a wallet does.
 
 mod admit;
 mod apply;

@@ -1,4 +1,4 @@
-//! Leave to sign.
+//! The proof, as a type, that a request may be signed.
 
 use std::sync::Arc;
 

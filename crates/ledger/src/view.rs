@@ -34,7 +34,10 @@ impl View {
         Self(keys.into_iter().zip(values).collect())
     }
 
-    /// Where the request with this id, tag and inputs stands.
+    /// The double-spend check: where the request with this id, tag and inputs stands.
+    ///
+    /// Only [`Books::apply`](crate::Books::apply) turns `Open` into accepted, and it marks the
+    /// inputs as spent before it judges the next request.
     pub fn judge(&self, id: RequestId, tag: &Tag, inputs: &[LedgerKey]) -> Standing {
         // The record comes first, or a request sent again would lose to itself.
         if let Some(acceptance) = self.acceptance(id, tag) {
@@ -66,7 +69,7 @@ impl View {
         self.record(tag).map(|record| record.acceptance).filter(|acceptance| acceptance.id == id)
     }
 
-    /// Leave to sign the outputs in `summary`, if that very request was accepted.
+    /// Permission to sign the outputs in `summary`, if that very request was accepted.
     ///
     /// The ledger keeps no outputs. It keeps the id, which is a hash of them.
     pub fn accepted(&self, federation: FederationId, summary: Summary) -> Option<Accepted> {

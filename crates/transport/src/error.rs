@@ -1,3 +1,5 @@
+//! What can go wrong with a connection.
+
 use commonware_stream::{cups, sake};
 use harbormint_crypto::ed25519::PublicKey;
 

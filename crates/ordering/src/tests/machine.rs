@@ -1,4 +1,7 @@
 //! The deterministic runtime with a disk for each guardian, which can lose power on its own.
+//!
+//! The simulator in `testkit` has a richer machine, whose clock is off and whose fsyncs take a
+//! random time. These tests measure timeouts, so here all clocks agree and each fsync is alike.
 
 use std::{
     collections::BTreeMap,
