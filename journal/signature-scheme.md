@@ -59,7 +59,8 @@ shares, checks the sum's subgroup and, for most sets of guardians, divides by a 
 ## What went wrong in the trials
 
 - A subgroup check on a batch's *sum* accepted a signature with a part of order 3 in 99 of 300
-  tries. Guardians would have disagreed on one request. Every signature is now checked on its own.
+  tries. Guardians would have disagreed on one request. So every signature was checked on its own,
+  until [clearing the cofactor](ifma.md#decisions) made such a part harmless.
 - blst's multi-scalar sum was wrong on a point of order 3 in 20 of 20 tries at each size below 32.
   Only checked points reach it. Unchecked shares are combined by plain doubling and adding.
 - blst decodes infinity, and a pairing check of only infinities passes. We refuse infinity everywhere.

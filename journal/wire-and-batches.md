@@ -24,7 +24,7 @@ of small order. It cannot check a bare message, so all our signatures now cover 
 
 **Shared admission batches.** A batch pays about 4 ms for its pairings. At 50 batches a second for
 each of four gateways, that would be 0.8 of a core. Sessions now share one stream, as far as their
-trust reaches: 1,024 sound notes back each request in flight, and a rejection cancels 4,096. So a
+trust reaches: 1,024 sound notes back each request in flight, and a rejection cancels 4,096 ([later](overload.md#wrong-guesses) 1,024). So a
 forgery in a shared batch was paid for by 12 ms or more of honest work, and no session has more than
 128 there at once. What finding one costs in a batch of this size we estimated, at 12 to 30 ms, and
 did not measure. Of the requests
@@ -36,7 +36,7 @@ that, because a batch runs on one core and all its time is latency. A gateway us
 whenever its workers were idle, which kept one of them busy with pairings at any load. It now leaves
 20 ms between batches that are not full.
 
-**A gateway works on many requests at once.** It interpolates and audits all requests with the same
+**A gateway works on many requests at once.** It interpolates and cross-checks all requests with the same
 signers together, and prefers the roster's first t, whose coefficients need no division. It checked
 three subgroups for each output, and now checks one: a quorum has vouched for the blinded message, and
 the combined signature stays a point until it is verified. The generator no longer makes its decoys again.
@@ -75,7 +75,7 @@ member's address a suspect. A gateway now follows a request for 2 s after a hang
 
 | | cost | why |
 |---|---|---|
-| the client's sweeps and its one engine task | 10 in a gateway that keeps up, 30 in one that does not | one task keeps up with that at any rate that its workers can |
+| the client's sweeps and its one task | 10 in a gateway that keeps up, 30 in one that does not | one task keeps up with that at any rate that its workers can |
 | BLAKE3 | 5 in a guardian, 10 in a gateway | |
 | ordered maps, Borsh, encryption | 1 to 5 each | |
 | consensus, its log and its fsyncs | roughly 10 to 20 at 3,000 a second | it grows with blocks, not requests |
