@@ -75,6 +75,8 @@ fn write(path: &Path, value: &impl Serialize) -> Result<()> {
 fn read<T: Default + DeserializeOwned>(path: &Path) -> Result<T> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        // A power cut leaves it so. Syncing it could also save what the guardian has failed to sync.
+        Ok(bytes) if bytes.is_empty() => Ok(T::default()),
         bytes => Ok(serde_json::from_slice(&bytes?)?),
     }
 }
