@@ -43,6 +43,10 @@ pub struct Command {
     #[arg(long, value_name = "FOLDER")]
     record: Option<PathBuf>,
 
+    /// When the run is over, print `held` and keep the servers up until standard input ends.
+    #[arg(long, conflicts_with_all = ["find_max", "parts"])]
+    hold: bool,
+
     /// Where the data goes until the run is over [default: the temporary folder].
     #[arg(long, value_name = "FOLDER")]
     work_dir: Option<PathBuf>,
@@ -143,6 +147,10 @@ impl Command {
         let mut report = Report::default();
         self.prepare(workload, hosts, Ports::any()?)?.play(None, |results| {
             report = Report::of(&results);
+            if self.hold {
+                show("held");
+                io::copy(&mut io::stdin(), &mut io::sink())?;
+            }
             Ok(report.passed)
         })?;
         Ok(report)
