@@ -4,6 +4,7 @@
 //!
 //! It has no dependencies, so that it starts at once on a clean clone.
 
+mod outside;
 mod web;
 
 use std::{
@@ -49,7 +50,8 @@ fn lint() -> Outcome {
 fn test() -> Outcome {
     let tests = "test --workspace --locked --no-fail-fast";
     beside(web::prepare, || beside(lint, || step("building", cargo(tests).arg("--no-run"))))?;
-    beside(web::test_in_browser, || {
+    let against_the_program = || web::test_in_browser().and(outside::test());
+    beside(against_the_program, || {
         step("tests", &mut cargo(tests))?;
         simulate(["--seeds", "0..200"].map(String::from))
     })
@@ -116,6 +118,15 @@ fn step(name: &str, command: &mut Command) -> Outcome {
     status.success().then_some(()).ok_or_else(|| format!("{name} failed"))
 }
 
+/// For a step that runs beside another: it prints only when it has ended.
+fn quiet_step(name: &str, command: &mut Command) -> Outcome {
+    let start = Instant::now();
+    let output = command.output().map_err(|error| format!("{name}: cannot start: {error}"))?;
+    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    eprintln!("==> {name}\n{printed}==> {name} took {} s", start.elapsed().as_secs());
+    output.status.success().then_some(()).ok_or_else(|| format!("{name} failed"))
+}
+
 fn runs(tool: &mut Command) -> bool {
     let status = tool.arg("--version").stdout(Stdio::null()).stderr(Stdio::null()).status();
     status.is_ok_and(|status| status.success())
@@ -131,6 +142,11 @@ fn command(program: impl AsRef<Path>) -> Command {
     let mut command = Command::new(program.as_ref());
     command.current_dir(root());
     command
+}
+
+/// The `harbormint` that `cargo test` has built.
+fn program() -> PathBuf {
+    root().join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into())).join("debug/harbormint")
 }
 
 fn root() -> &'static Path {

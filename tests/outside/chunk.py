@@ -1,0 +1,291 @@
+"""Turns one chunk of a record into rows, and verifies every guardian's signature on the way."""
+
+import json
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from blake3 import blake3
+
+from . import proofs, record, reserve, validity
+from .federation import is_signed
+from .record import Part
+from .rows import Rows, gist, short
+from .sample import Issue, Sample
+from .wire import (
+    Acceptance,
+    Attested,
+    Certificate,
+    Deposit,
+    H,
+    Header,
+    Malformed,
+    Payout,
+    Reader,
+    Reading,
+    Refusal,
+    Request,
+    Shares,
+    decode,
+)
+
+CERTIFICATES = "signatures", "every receipt and final refusal is signed by enough guardians"
+STATEMENTS = "signatures", "every reading, bulletin and report is signed by its guardian"
+JOURNAL = "signatures", "every page and line of the reserve's journal is signed"
+PROOFS = "liars", "every proof that is shown convicts its guardian"
+ONE_FILE = "6", "every guardian serves the same keys"
+
+# The clock of the prober that watches the guardians, and the prober's copy of the journal.
+PROBER = -1
+
+
+class Chunk:
+    """Has a method for each kind of event."""
+
+    def __init__(self, part: Part, path: Path, sample: Sample):
+        self.federation, self.path, self.sample = part.federation, path, sample
+        self.clock = PROBER if path.suffix == ".watch" else part.opening.part
+        self.rows, self.us = Rows(), 0
+        self._headers = set()
+
+    def digest(self):
+        for event in record.events(self.path):
+            self.us = event.time_us
+            getattr(self, event.kind.name.lower())(*event.fields)
+
+    def spent_before(self, serials: list[bytes]):
+        for serial in serials:
+            self.rows.add("spent_before", short(serial))
+
+    def sent(self, body: bytes, is_suspect: bool):
+        copy = self.clock, self.us, short(blake3(body).digest())
+        try:
+            request = decode(body, Reader.request)
+        except Malformed:
+            self.rows.add("sent", *copy, 101, *[None] * 7)
+            return
+        id = request.summary.id(self.federation.id)
+        flaw = (validity.flaw if is_suspect else validity.plain_flaw)(self.federation, request)
+        self.rows.add("sent", *copy, flaw, short(id), *_facts(request))
+        if flaw:
+            return
+        if request.deposit:
+            self.rows.add("inputs", short(id), short(request.deposit.fact.transfer), None)
+        for note in request.notes:
+            self.rows.add("inputs", short(id), short(note.serial), short(note.signature[16:]))
+        self.sample.offer_request(id, body)
+
+    def outcome(self, certificate: Certificate, signatures: list[bytes]):
+        if not self._verify(CERTIFICATES, self.federation.certifies(certificate)):
+            return
+        for attestation in certificate.attestations:
+            self._mark(attestation.header)
+        fact = certificate.fact
+        arrival = self.clock, self.us, short(fact.id)
+        if isinstance(fact, Refusal):
+            self.rows.add("refusals", *arrival, fact.conflict)
+            return
+        issued = len(signatures), _joined(signatures) if signatures else None
+        self.rows.add(
+            "receipts", *arrival, fact.id.hex(), fact.position, _payout(fact.payout), *issued
+        )
+        for signature in signatures:
+            self.rows.add("blind_signatures", short(signature[16:]))
+        if signatures:
+            self.sample.offer_issue(Issue(fact.id, signatures, None, self.clock, self.us))
+
+    def gave_up(self, id: bytes):
+        self.rows.add("gave_up", short(id))
+
+    def read(self, asked_us: int, believed: list[tuple[bytes, bool]], answers: list[Attested]):
+        # A client that believed nothing has left only the answers to show what it asked.
+        first = answers[0].statement
+        asked = believed or [(key, None) for key, _ in first.items]
+        self._read(asked_us, first.of_tags, first.nonce, asked, answers)
+
+    def frame_sent(self, guardian: int, frame: bytes):
+        """The requests in it are recorded by themselves."""
+
+    def frame_received(self, guardian: int, frame: bytes):
+        if frame[:1] != b"\0":
+            return
+        try:
+            bulletin = decode(frame[1:], Reader.bulletin)
+            is_sound = bulletin.header.guardian == guardian and self.federation.has_published(
+                bulletin
+            )
+        except Malformed:
+            is_sound = False
+        if not is_sound:
+            self.rows.add("junk", self.clock, self.us, guardian)
+            return
+        self._verify(STATEMENTS, True)
+        self._mark(bulletin.header)
+        for said in bulletin.statements:
+            match said:
+                case Acceptance():
+                    word = "accepted", said.position, _payout(said.payout)
+                case Refusal():
+                    word = "refused", None, None
+                case Shares():
+                    word = "shares", None, _joined(said.shares)
+                    self.sample.offer_issue(
+                        Issue(said.id, said.shares, guardian, self.clock, self.us)
+                    )
+                case _:
+                    continue
+            self.rows.add("words", self.clock, self.us, guardian, short(said.id), *word)
+
+    def proof(self, proof: proofs.Proof):
+        self._verify(PROOFS, proofs.convicts(self.federation, proof))
+        self.convicted(proofs.accused(proof))
+
+    def convicted(self, guardian: int):
+        self.rows.add("accused", guardian)
+
+    def cheats(self, guardian: int):
+        self.cheats_between(guardian, 0, 2**64)
+
+    def cheats_between(self, guardian: int, from_us: int, until_us: int):
+        self.rows.add("cheats", self.clock, guardian, from_us, until_us)
+
+    def lost_disk(self, guardian: int):
+        self.rows.add("lost_disks", guardian)
+
+    def reserve_in(self, deposit: Deposit):
+        self._paid_in(self.clock, *deposit[:3])
+
+    def reserve_out(self, id: bytes, account: bytes, amount: int):
+        self._paid_out(self.clock, id, Payout(account, amount))
+
+    def closing(self, word: Attested, position: int, outstanding: int, _unpaid: int):
+        header = word.attestation.header
+        if self._verify(STATEMENTS, self.federation.attests(word.statement.raw, word.attestation)):
+            self._mark(header)
+            self.rows.add(
+                "books", self.clock, None, self.us, header.guardian, position, outstanding
+            )
+
+    def call(self, number: int, url: str, body: bytes):
+        if url.endswith("/submit"):
+            self.rows.add("calls", self.clock, number, short(body))
+
+    def response(self, number: int, status: int | None, body: bytes):
+        if status is not None:
+            error = None if status == 200 else json.loads(body)["code"]
+            self.rows.add("responses", self.clock, number, status, error)
+
+    def fetched(self, asked_us: int, url: str, body: bytes, status: int, answer: bytes):
+        address = urlsplit(url)
+        origin, page = f"{address.scheme}://{address.netloc}", address.path.split("/")[1]
+        guardian = self.federation.urls.index(origin) if origin in self.federation.urls else None
+        if status != 200:
+            self.rows.add("absences", self.clock, self.us, guardian)
+        elif page in ("check", "find"):
+            nonce, keys = decode(body, lambda reader: (reader.take(32), reader.arrays(32)))
+            asked = [(key, None) for key in keys]
+            self._read(asked_us, page == "find", nonce, asked, decode(answer, Reader.answers))
+        elif page == "report":
+            self._report(asked_us, guardian, bytes.fromhex(url[-64:]), answer)
+        elif page == "checkpoint":
+            reader = Reader(answer)
+            epoch, state, _signatures = reader.number(8), reader.take(56), reader.arrays(65)
+            self.rows.add("checkpoints", guardian, epoch, gist(state, answer[reader.at :]))
+        elif page == "federation":
+            self._verify(ONE_FILE, json.loads(answer) == self.federation.file)
+        elif page == "proofs":
+            for shown in json.loads(answer):
+                self.convicted(shown["guardian"])
+        elif page == "journal":
+            self._page(json.loads(answer))
+
+    def _read(
+        self, asked_us: int, of_tags: bool, nonce: bytes, asked: list, answers: list[Attested]
+    ):
+        question, keys = (of_tags, nonce), [key for key, _ in asked]
+        for key, believed in asked:
+            self.rows.add(
+                "questions", self.clock, asked_us, short(nonce), short(key), of_tags, believed
+            )
+        sheets = {}
+        for said, attestation in answers:
+            fits = isinstance(said, Reading) and said[:2] == question
+            fits = fits and [key for key, _ in said.items] == keys
+            if not self._verify(
+                STATEMENTS, fits and self.federation.attests(said.raw, attestation)
+            ):
+                continue
+            self._mark(attestation.header)
+            # The items follow the statement's case, its nonce and its position.
+            sheet = short(blake3(nonce + said.raw[41:]).digest())
+            sheets[sheet] = said.items
+            where = attestation.header.guardian, said.position
+            self.rows.add("readings", self.clock, asked_us, self.us, short(nonce), *where, sheet)
+        for sheet, items in sheets.items():
+            for key, answer in items:
+                filed = [None] * 3
+                if of_tags and answer:
+                    (id, position, payout, _), *rest = answer
+                    filed = gist(*rest, payout), short(id), position
+                self.rows.add("sheets", sheet, short(key), bool(answer), *filed)
+
+    def _report(self, asked_us: int, guardian: int, nonce: bytes, report: bytes):
+        digest = H("report", self.federation.id + nonce + report[:-64])
+        if self._verify(
+            STATEMENTS, is_signed(self.federation.identities[guardian], digest, report[-64:])
+        ):
+            reader = Reader(report)
+            position, _flows, outstanding = reader.number(8), reader.take(48), reader.number(16)
+            self.rows.add("books", self.clock, asked_us, self.us, guardian, position, outstanding)
+
+    def _page(self, answer: dict):
+        federation = self.federation
+        self._verify(JOURNAL, reserve.is_signed_page(federation, answer))
+        for movement in answer["statement"]["movements"]:
+            if signed := movement.get("transfer"):
+                self._verify(JOURNAL, reserve.is_authorized(federation, signed))
+                transfer = signed["transfer"]
+                if transfer["to"] == federation.id.hex():
+                    id, claim = reserve.transfer_id(federation, transfer), transfer["claim"]
+                    self._paid_in(PROBER, id, transfer["amount"], bytes.fromhex(claim))
+            else:
+                receipt = decode(bytes.fromhex(movement["payout"]["receipt"]), Reader.receipt)
+                self._verify(JOURNAL, federation.certifies(receipt))
+                self._paid_out(PROBER, receipt.fact.id, receipt.fact.payout)
+
+    def _paid_in(self, copy: int, transfer: bytes, amount: int, claim: bytes):
+        self.rows.add(
+            "journal", copy, False, short(transfer), gist(transfer, amount, claim), amount
+        )
+
+    def _paid_out(self, copy: int, id: bytes, payout: Payout):
+        self.rows.add("journal", copy, True, short(id), _payout(payout), payout.amount)
+
+    def _mark(self, header: Header):
+        if header not in self._headers:
+            self._headers.add(header)
+            self.rows.add("marks", self.clock, self.us, *header[:2], header.head.hex())
+
+    def _verify(self, rule: tuple[str, str], holds: bool) -> bool:
+        return self.rows.verify(rule, holds, None if holds else f"{self.path} at {self.us} µs")
+
+
+def _facts(request: Request) -> tuple:
+    """The columns of `sent` from `tag` on."""
+    notes, deposit, (inputs_digest, (tag, keyset, outputs, payout, _)), _ = request
+    denominations = bytes(output.denomination for output in outputs)
+    return (
+        short(tag),
+        gist(inputs_digest, keyset, denominations, payout),
+        len(outputs),
+        validity.worth(outputs) - validity.worth(notes),
+        _payout(payout),
+        deposit and gist(*deposit.fact[:3]),
+    )
+
+
+def _payout(payout: Payout | None) -> str | None:
+    return payout and gist(payout)
+
+
+def _joined(points: list[bytes]) -> str:
+    return short(blake3(b"".join(points)).digest())

@@ -1,0 +1,48 @@
+"""Boils the parts of a record that are on this machine down to one file."""
+
+import secrets
+import tempfile
+from concurrent.futures import Executor
+from functools import cache, partial
+from pathlib import Path
+
+from . import record, sample
+from .chunk import Chunk
+from .record import Part
+from .rows import Rows, Spool
+from .sample import Sample
+
+
+def digest(folder: Path, into: Path, one_in: int, pool: Executor):
+    with tempfile.TemporaryDirectory(dir=into.parent) as scratch:
+        spool = Spool(Path(scratch))
+        for part in record.parts(folder):
+            spool.add(_opening(part))
+            drawn = Sample(one_in, secrets.token_bytes(32))
+            chunks = part.chunks(".events", ".probe", ".watch")
+            for texts, found in pool.map(partial(_chunk, one_in, drawn.salt), chunks):
+                spool.add(texts)
+                drawn.merge(found)
+            for texts in pool.map(partial(_verify, part.folder), drawn.batches()):
+                spool.add(texts)
+        spool.save(into)
+
+
+def _opening(part: Part) -> dict[str, str]:
+    rows, (number, parts, position, head, outstanding) = Rows(), part.opening
+    guardians = part.federation.n, part.federation.f
+    rows.add("openings", number, parts, *guardians, position, head.hex(), outstanding)
+    return rows.as_csv()
+
+
+def _chunk(one_in: int, salt: bytes, path: Path) -> tuple[dict[str, str], Sample]:
+    chunk = Chunk(_part(path.parent), path, Sample(one_in, salt))
+    chunk.digest()
+    return chunk.rows.as_csv(), chunk.sample
+
+
+def _verify(folder: Path, batch: list[sample.Case]) -> dict[str, str]:
+    return sample.verify(_part(folder).federation, batch).as_csv()
+
+
+_part = cache(Part)

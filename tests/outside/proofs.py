@@ -1,0 +1,115 @@
+"""The four kinds of proof against a guardian."""
+
+from typing import NamedTuple
+
+from . import bls, validity
+from .federation import Federation
+from .wire import (
+    Acceptance,
+    Attested,
+    Certificate,
+    Reader,
+    Reading,
+    Refusal,
+    Request,
+    Shares,
+    Summary,
+)
+
+
+class BadShare(NamedTuple):
+    lie: Attested
+    summary: Summary
+    output: int
+
+    def shows_lie(self, federation: Federation) -> bool:
+        said, terms = self.lie.statement, self.summary.terms
+        if not isinstance(said, Shares) or said.id != self.summary.id(federation.id):
+            return False
+        if len(said.shares) != len(terms.outputs):
+            return True
+        claims = validity.output_claims(federation, terms, said.shares, accused(self))
+        named = claims[self.output : self.output + 1]
+        return any(claim.message is not None and not bls.all_hold([claim]) for claim in named)
+
+
+class FalseOutcome(NamedTuple):
+    lie: Attested
+    truth: Certificate
+
+    def shows_lie(self, federation: Federation) -> bool:
+        said, fact = self.lie.statement, self.truth.fact
+        contrary = Acceptance | Refusal if isinstance(fact, Acceptance) else Acceptance | Shares
+        differs = isinstance(said, contrary) and said.id == fact.id and said.raw != fact.raw
+        return differs and federation.certifies(self.truth)
+
+
+class FalseAbsence(NamedTuple):
+    lie: Attested
+    request: Request
+    receipt: Certificate
+
+    def shows_lie(self, federation: Federation) -> bool:
+        said, fact, (notes, _, summary, _) = self.lie.statement, self.receipt.fact, self.request
+        if not isinstance(said, Reading) or said.position < fact.position:
+            return False
+        used = {summary.terms.tag} if said.of_tags else {note.serial for note in notes}
+        return (
+            any(key in used and not answer for key, answer in said.items)
+            and fact.id == summary.id(federation.id)
+            and federation.certifies(self.receipt)
+        )
+
+
+class Outvoted(NamedTuple):
+    lie: Attested
+    others: list[Attested]
+
+    def shows_lie(self, federation: Federation) -> bool:
+        voters = [other.attestation.header.guardian for other in self.others]
+        return (
+            len(voters) > federation.f
+            and voters == sorted(set(voters))
+            and all(federation.attests(said.raw, by) for said, by in self.others)
+            and all(_contradict(self.lie, other) for other in self.others)
+        )
+
+
+Proof = BadShare | FalseOutcome | FalseAbsence | Outvoted
+
+
+def read(reader: Reader) -> Proof:
+    case, lie = reader.case(4), reader.attested()
+    match case:
+        case 0:
+            return BadShare(lie, reader.summary(), reader.number(2))
+        case 1:
+            return FalseOutcome(lie, reader.outcome())
+        case 2:
+            return FalseAbsence(lie, reader.request(), reader.receipt())
+    return Outvoted(lie, reader.answers())
+
+
+def accused(proof: Proof) -> int:
+    return proof.lie.attestation.header.guardian
+
+
+def convicts(federation: Federation, proof: Proof) -> bool:
+    said, attestation = proof.lie
+    return federation.attests(said.raw, attestation) and proof.shows_lie(federation)
+
+
+def _contradict(one: Attested, other: Attested) -> bool:
+    a, b = one.attestation.header, other.attestation.header
+    if a.position == b.position and a.head != b.head:
+        return True
+    a, b = one.statement, other.statement
+    are_alike = isinstance(a, Reading) and isinstance(b, Reading) and a.of_tags == b.of_tags
+    return are_alike and (_forgets(a, b) or _forgets(b, a))
+
+
+def _forgets(earlier: Reading, later: Reading) -> bool:
+    return earlier.position <= later.position and any(
+        key == same and answer and answer != changed
+        for (key, answer), (same, changed) in zip(earlier.items, later.items, strict=False)
+    )

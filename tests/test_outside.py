@@ -1,0 +1,222 @@
+"""Checks the record of a small real run. Then doctors it in many ways, and sees each one caught."""
+
+import os
+import subprocess
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from nacl.signing import SigningKey
+
+from forger import HONEST, Forger, acceptance
+from outside import probe, record
+from outside.digest import digest
+from outside.judge import Verdict, judge
+from outside.record import Kind
+from outside.wire import U16, U64, listed, sized
+
+ROOT = Path(__file__).parent.parent
+PROGRAM = os.environ.get("HARBORMINT_PROGRAM", ROOT / "target/debug/harbormint")
+EVERY_SIGNATURE, NO_SIGNATURE = 1, 2**64
+
+# A run this short need not reach these. Each has a doctored record below all the same.
+MAY_HAVE_NO_CASE = "told to try again", "the same shares", "emptied or rolled back"
+
+
+def setUpModule():
+    global scratch, original, keys
+    scratch = Path(unittest.enterModuleContext(tempfile.TemporaryDirectory()))
+    original = scratch / "record"
+    workload = ROOT / "workloads/promises/quick.toml"
+    folders = "--record", original, "--work-dir", scratch
+    command = [PROGRAM, "bench", workload, "--seed", "1", *folders, "--hold"]
+    # The bench's own verdict is left aside. It also judges speed, and the machine may be busy.
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as bench:
+        with probe.watching(original):
+            assert bench.stdout.readline() == b"held\n", "the bench did not finish its run"
+        [part] = record.parts(original)
+        with ThreadPoolExecutor() as pool:
+            probe.revisit(part, pool)
+        probe.visit(part)
+        keys = [_identity(guardian, key) for guardian, key in enumerate(part.federation.identities)]
+        bench.communicate()
+
+
+def _identity(guardian: int, public: bytes) -> SigningKey:
+    """Looks for a guardian's secret in its key file, whose form is its own business."""
+    [file] = scratch.glob(f"*/keys/guardian-{guardian}")
+    data = file.read_bytes()
+    seeds = (data[at : at + 32] for at in range(len(data) - 31))
+    return next(key for key in map(SigningKey, seeds) if bytes(key.verify_key) == public)
+
+
+def check(folder: Path, one_in: int) -> list[Verdict]:
+    with ThreadPoolExecutor(1) as pool:
+        digest(folder, folder / "digest", one_in, pool)
+    verdicts, _ = judge([folder / "digest"])
+    (folder / "digest").unlink()
+    return verdicts
+
+
+class RealRecord(unittest.TestCase):
+    def test_every_promise_is_put_to_the_test_and_kept(self):
+        verdicts = check(original, EVERY_SIGNATURE)
+        self.assertEqual([str(it) for it in verdicts if it.breaches], [])
+        idle = [it.rule for it in verdicts if not it.cases]
+        self.assertEqual([rule for rule in idle if not rule.endswith(MAY_HAVE_NO_CASE)], [])
+
+
+class DoctoredRecord(unittest.TestCase):
+    def setUp(self):
+        self.forger = Forger(original, scratch / self.id(), keys)
+        self.reissue = self.forger.reissue
+        self.request = self.forger.requests[self.reissue.id]
+
+    def assert_broken(self, *rules: str, one_in: int = NO_SIGNATURE):
+        broken = [it.rule for it in check(self.forger.part.folder, one_in) if it.breaches]
+        for rule in rules:
+            self.assertTrue(any(rule in it for it in broken), f"{rule!r} is not among {broken}")
+
+    def test_the_forger_by_itself_breaks_nothing(self):
+        self.forger.add_outcome(self.reissue.raw)
+        self.forger.add_absence("check", bytes(32), self.forger.end + 1000)
+        self.forger.rewrite(Kind.OUTCOME, lambda event: event.raw)
+        self.assertFalse(any(it.breaches for it in check(self.forger.part.folder, NO_SIGNATURE)))
+
+    def test_1_a_loser_also_wins(self):
+        self.forger.add_outcome(acceptance(self.forger.loser.id, self.forger.end + 1000))
+        self.assert_broken("note is spent at most once", "refused request is never accepted")
+
+    def test_1_a_refusal_with_no_winner(self):
+        self.forger.add_outcome(b"\1" + self.reissue.id + bytes([201]))
+        self.assert_broken("refused only if another has won")
+
+    def test_2_a_saved_request_is_forgotten(self):
+        self.forger.add_absence("find", self.request.summary.terms.tag, self.forger.end)
+        self.assert_broken("still found under its tag", "exactly the ledger at its position")
+
+    def test_2_signatures_that_are_not_the_mints_and_differ_on_a_retry(self):
+        self.forger.add_outcome(
+            self.reissue.raw, [it.blinded for it in self.request.summary.terms.outputs]
+        )
+        self.assert_broken("blind signatures are under", "sent again", one_in=EVERY_SIGNATURE)
+
+    def test_3_a_fork(self):
+        self.forger.add_outcome(
+            self.reissue.raw, mark=(self.forger.part.opening.position, bytes(32))
+        )
+        for state in b"a", b"b":
+            checkpoint = U64(1) + bytes(56) + listed([]) + state
+            self.forger.add_fetched(
+                f"{self.forger.federation.urls[HONEST]}/checkpoint", None, checkpoint
+            )
+        self.assert_broken("one head at each position", "one checkpoint for each epoch")
+
+    def test_3_receipts_that_tell_another_order_than_the_ledgers(self):
+        swapped = {it.id: it for it in self.forger.accepted[:2]}
+        positions = sum(it.position for it in swapped.values())
+
+        def swap(event):
+            (fact, attestations), signatures = event.fields
+            if fact.id not in swapped:
+                return event.raw
+            moved = fact.raw[:33] + U64(positions - fact.position) + fact.raw[41:]
+            return self.forger.certify(moved, mark=attestations[0].header[1:]) + listed(signatures)
+
+        self.forger.rewrite(Kind.OUTCOME, swap)
+        self.assert_broken("heads follow from the receipts")
+
+    def test_3_a_read_from_before_the_receipt(self):
+        self.forger.add_absence("check", self.request.notes[0].serial, self.reissue.position - 1)
+        self.assert_broken("never older than a receipt", "never answers from before")
+
+    def test_4_a_forged_note_is_accepted_in_anothers_place(self):
+        self.forger.add_outcome(acceptance(self.forger.flawed(111), self.reissue.position))
+        self.assert_broken("only a valid request", "no two requests have one position")
+
+    def test_4_notes_off_the_books(self):
+        self.forger.add_report(self.forger.end + 1000, self.forger.part.opening.outstanding * 2)
+        self.forger.add_outcome(self.reissue.raw, mark=(self.forger.end + 1000, bytes(32)))
+        self.assert_broken("outstanding are the sum", "no change but the members' requests")
+
+    def test_4_a_redemption_is_paid_twice(self):
+        self.forger.add(Kind.RESERVE_OUT, self.forger.first(Kind.RESERVE_OUT).raw)
+        self.assert_broken("only on a receipt, and only once")
+
+    def test_4_the_reserve_knows_of_no_deposit_and_no_payout(self):
+        self.forger.rewrite(Kind.FETCHED, lambda event: None)
+        self.forger.rewrite(Kind.RESERVE_IN, lambda event: None)
+        unpaid = self.forger.first(Kind.RESERVE_OUT)
+        self.forger.rewrite(Kind.RESERVE_OUT, lambda event: None if event == unpaid else event.raw)
+        self.assert_broken("credited deposit is in", "redemption is paid", "reserve holds at least")
+
+    def test_5_a_request_never_ends_and_its_error_is_unclear(self):
+        loser = self.forger.loser.id
+        self.forger.rewrite(
+            Kind.OUTCOME, lambda it: None if it.fields[0].fact.id == loser else it.raw
+        )
+        self.forger.add(Kind.RESPONSE, U64(0) + b"\1" + U16(500) + sized(b'{"code": 0}'))
+        self.assert_broken("ends in a receipt or a final refusal", "told to try again")
+
+    def test_6_an_output_that_was_not_blinded(self):
+        self.forger.add_outcome(self.reissue.raw, [self.request.notes[0].signature])
+        self.assert_broken("seen when it was issued")
+
+    def test_7_a_valid_request_is_rejected_and_an_honest_guardian_accused(self):
+        rejection = b"\1" + U16(400) + sized(b'{"code": 111}')
+        self.forger.rewrite(Kind.RESPONSE, lambda event: event.raw[:8] + rejection)
+        self.forger.add(Kind.CONVICTED, bytes([HONEST]))
+        self.assert_broken("never rejected", "only guardians that were made to cheat")
+
+    def test_7_a_request_that_its_owner_did_not_sign(self):
+        witness, signature = self.request.witnesses[1], self.request.notes[0].signature
+        other = self.request.summary.terms.outputs[0].blinded
+        self.forger.rewrite(
+            Kind.SENT, lambda it: it.raw.replace(witness, bytes(64)).replace(signature, other)
+        )
+        self.assert_broken("witnesses are its owners'", "standard BLS", one_in=EVERY_SIGNATURE)
+
+    def test_8_an_old_disk_answers(self):
+        self.forger.add(Kind.LOST_DISK, bytes([HONEST]))
+        self.forger.add_report(
+            self.forger.part.opening.position, self.forger.part.opening.outstanding
+        )
+        self.assert_broken("emptied or rolled back")
+
+    def test_a_receipt_and_a_refusal_are_each_one_signer_short(self):
+        self.forger.add_outcome(self.reissue.raw, signers=4)
+        self.forger.add_outcome(self.forger.loser.raw, signers=2)
+        verdicts = check(self.forger.part.folder, NO_SIGNATURE)
+        self.assertEqual([it.breaches for it in verdicts if "enough guardians" in it.rule], [2])
+
+    def test_a_signature_is_damaged(self):
+        self.forger.add(
+            Kind.OUTCOME, self.forger.certify(self.reissue.raw)[:-32] + bytes(32) + listed([])
+        )
+        self.forger.rewrite(Kind.READ, lambda event: event.raw[:-32] + bytes(32))
+        self.forger.rewrite(
+            Kind.FETCHED, lambda event: event.raw.replace(b'"after":0', b'"after":1')
+        )
+        self.assert_broken("enough guardians", "every reading", "page and line")
+
+    def test_a_liar_that_nobody_set_on_goes_unnamed(self):
+        for shares in [], [it.blinded for it in self.request.summary.terms.outputs]:
+            said = b"\2" + self.reissue.id + listed(shares)
+            signed = self.forger.attest(said, HONEST)
+            bulletin = signed[:41] + listed([said]) + signed[-64:]
+            self.forger.add(Kind.FRAME_RECEIVED, bytes([HONEST]) + sized(b"\0" + bulletin))
+        self.assert_broken(
+            "is named", "only from a cheat", "the same shares", one_in=EVERY_SIGNATURE
+        )
+
+    def test_a_proof_of_a_true_statement(self):
+        said = self.reissue.raw
+        lie = said + self.forger.attest(said, HONEST)
+        self.forger.add(Kind.PROOF, b"\1" + lie + self.forger.certify(said))
+        self.assert_broken("convicts its guardian")
+
+    def test_a_generators_part_is_missing(self):
+        opening = self.forger.part.folder / "opening.bin"
+        opening.write_bytes(U16(0) + U16(2) + opening.read_bytes()[4:])
+        self.assert_broken("every generator's part")

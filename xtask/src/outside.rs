@@ -1,0 +1,21 @@
+//! The outside checker's tests, which are in Python. See `tests/README.md`.
+
+use crate::{Outcome, command, program, quiet_step, root};
+
+/// Installs its libraries under the target folder, and has it check a small run.
+pub fn test() -> Outcome {
+    let (environment, tests) = (root().join("target/python"), root().join("tests"));
+    let python = |arguments: &str| {
+        let mut python = command(environment.join("bin/python"));
+        python.arg("-B").args(arguments.split(' ')).current_dir(&tests);
+        python
+    };
+    if !environment.join("bin/pip").exists() {
+        quiet_step("Python environment", command("python3").args(["-m", "venv"]).arg(&environment))
+            .map_err(|error| format!("{error}: the tests need Python 3.11 or later, with venv"))?;
+    }
+    quiet_step("Python packages", &mut python("-m pip install --quiet -r requirements.txt"))?;
+    quiet_step("Python format", &mut python("-m ruff format --check --no-cache"))?;
+    quiet_step("Python lints", &mut python("-m ruff check --no-cache"))?;
+    quiet_step("outside checker", python("-m unittest").env("HARBORMINT_PROGRAM", program()))
+}
