@@ -47,7 +47,7 @@ def _identity(guardian: int, public: bytes) -> SigningKey:
     """Looks for a guardian's secret in its key file, whose form is its own business."""
     [file] = scratch.glob(f"*/keys/guardian-{guardian}")
     data = file.read_bytes()
-    seeds = (data[at : at + 32] for at in range(len(data) - 31))
+    seeds = (data[at : at + 32] for at in reversed(range(len(data) - 31)))
     return next(key for key in map(SigningKey, seeds) if bytes(key.verify_key) == public)
 
 
