@@ -48,6 +48,35 @@ describe("the library", () => {
     }
   });
 
+  test("a crash in taking a locked token or in restoring neither loses nor doubles it", async () => {
+    const payer = await member(1000n);
+    for (let [crash, hasCrashed] = [0, true]; hasCrashed; crash++) {
+      const [writes, isWritten] = [crash >> 1, crash % 2 === 1];
+      const dies = async (store: Store, work: (wallet: Wallet) => Promise<unknown>) =>
+        work((await Wallet.open(crashing(store, writes, isWritten), patiently))!).then(
+          () => false,
+          (error) => (assert.equal(error, CRASH), true),
+        );
+      const [old, fresh] = [new MemoryStore(), new MemoryStore()];
+      const till = await member(0n, old);
+      const { token } = await payer.lock(16n, (await till.overview()).address);
+      await dies(old, (wallet) => wallet.receive(token!));
+      await (crash === 0
+        ? till.accept(token!)
+        : assert.rejects(till.accept(token!), { code: 715 }));
+      await till.resume();
+      assert.equal(await heldOrPaidInFees(till), 16n);
+
+      const heir = await Wallet.join(fresh, mint.invite, {
+        ...patiently,
+        words: await till.words(),
+      });
+      hasCrashed = await dies(fresh, (wallet) => wallet.resume());
+      await heir.resume();
+      assert.equal(await heldOrPaidInFees(heir), (await till.overview()).balance.spendable);
+    }
+  });
+
   test("a gateway that damages every first answer only delays it", async () => {
     // The byte that is damaged lies in a blind signature, in a receipt, or in the fact attested.
     for (const place of [-1, 150, 10]) {

@@ -9,7 +9,7 @@ use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
     Error, Kind, Network, Operation, Wallet,
-    change::{Selection, choose_split, fewest, price, restock, select, surplus},
+    change::{Selection, fewest, price, restock, select, surplus, sweep},
     store::State,
     wallet::{check_amount, worth},
 };
@@ -88,8 +88,8 @@ impl Wallet {
             let Selection { mut taken, mut left, missing } =
                 select(self.spendable(amount)?, amount);
             if missing > Amount::ZERO {
-                choose_split(&mut left, amount);
                 taken.push(left.remove(0));
+                sweep(&mut left, &mut taken);
             }
             if taken.len() > INPUTS_MAX {
                 self.merge(network, taken).await?;
@@ -140,17 +140,18 @@ impl Wallet {
             if taken.len() > notes_max {
                 self.merge(network, taken).await?;
             } else if missing > Amount::ZERO {
-                choose_split(&mut left, amount);
+                // The largest notes go furthest in making up the small ones.
                 let price = price(missing, self.fee())?;
                 let covers = |count: &usize| worth(&left[..*count]).is_ok_and(|sum| sum >= price);
                 let count = (1..=left.len().min(INPUTS_MAX)).find(covers);
                 let count = count.ok_or(Error::NoneLeftForFee(price.try_sub(missing)?))?;
-                let (whole, kept) = left.split_at(count);
+                let mut whole: Vec<_> = left.drain(..count).collect();
+                sweep(&mut left, &mut whole);
                 let split = |surplus: Amount| {
-                    let others = restock(surplus.try_sub(price)?, kept, self.fee());
+                    let others = restock(surplus.try_sub(price)?, &left, self.fee());
                     Ok(others.into_iter().chain(missing.denominations()).collect())
                 };
-                let operation = self.spend(Kind::Change, worth(whole)?, whole, split, None)?;
+                let operation = self.spend(Kind::Change, worth(&whole)?, &whole, split, None)?;
                 self.succeed(network, operation).await?;
             } else {
                 return Ok(taken);

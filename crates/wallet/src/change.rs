@@ -1,13 +1,16 @@
 //! Which notes to hand over, and which to ask for. Nothing here touches a disk or a network.
 
-use std::{collections::BTreeSet, iter};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+};
 
 use harbormint_protocol::{
     Amount, Denomination, Inputs, Note, NoteFee, Overflow, Payout,
     limits::{INPUTS_MAX, OUTPUTS_MAX},
 };
 
-use crate::limits::{AMOUNT_MAX, STOCK_FEE_PARTS, STOCK_NOTES};
+use crate::limits::{AMOUNT_MAX, STOCK_FEE_PARTS, STOCK_NOTES, SWEPT_NOTES_MAX};
 
 /// A wallet's notes, divided for a payment.
 pub(crate) struct Selection {
@@ -30,15 +33,17 @@ pub(crate) fn select(mut notes: Vec<Note>, amount: Amount) -> Selection {
     Selection { taken, left, missing }
 }
 
-/// Moves the note that is best split for a payment of `amount` to the front of `left`.
+/// Takes from `kept` some notes beyond its stock, to be merged by a request that has `inputs` already.
 ///
-/// That is the smallest whose change also makes up the stock below that amount, or else the largest.
-/// Always taking the largest would grind savings into hundreds of notes, which are slow to restore.
-pub(crate) fn choose_split(left: &mut [Note], amount: Amount) {
-    let ample = amount.0.saturating_mul(2 * (STOCK_NOTES as u64 + 1));
-    if let Some(last) = left.iter().rposition(|note| note.denomination.amount().0 >= ample) {
-        left[..=last].rotate_right(1);
-    }
+/// Or else change would grind savings into hundreds of notes, each of which a restore must collect.
+pub(crate) fn sweep(kept: &mut Vec<Note>, inputs: &mut Vec<Note>) {
+    let mut counts = BTreeMap::new();
+    let is_spare = |note: &mut Note| {
+        let count = counts.entry(note.denomination).and_modify(|count| *count += 1).or_insert(1);
+        *count > STOCK_NOTES && note.denomination < Denomination::LARGEST
+    };
+    let room = INPUTS_MAX.saturating_sub(inputs.len()).min(SWEPT_NOTES_MAX);
+    inputs.extend(kept.extract_if(.., is_spare).take(room));
 }
 
 /// Divides `notes` into the inputs of requests whose outputs fit too, whatever the fee.

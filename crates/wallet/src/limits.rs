@@ -9,6 +9,9 @@ pub const AMOUNT_MAX: Amount = Amount(1 << 45);
 /// payments that it can make without a network.
 pub const STOCK_NOTES: usize = 3;
 
+/// Notes beyond that stock which a request that makes change merges on the way.
+pub const SWEPT_NOTES_MAX: usize = 32;
+
 /// Tags in a row that must have no record before a restore stops looking.
 pub const ABSENT_TAGS_MIN: u64 = 100;
 

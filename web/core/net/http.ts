@@ -30,15 +30,16 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   const timer = setTimeout(() => end.abort(), connection.patienceMs);
   let tries = 0;
   let quietUntil = 0;
+  const answered = new Set<string>();
   // However many gateways stall or claim to be busy, the last gets its turn in good time.
   const turnMs = Math.min(NEXT_GATEWAY_AFTER_MS, connection.patienceMs / (3 * urls.length));
 
   const pursue = async (url: string, onFailure: () => void) => {
     for (let pauseMs = RETRY_MS_MIN; !signal.aborted && !connection.isOffline();) {
       try {
-        const answer = await call.verify(
-          await fetchOnce(connection, url, call, tries++ > 0, signal),
-        );
+        const bytes = await fetchOnce(connection, url, call, tries++ > 0, signal);
+        answered.add(url);
+        const answer = await call.verify(bytes);
         urls.unshift(...urls.splice(urls.indexOf(url), 1));
         return answer;
       } catch (error) {
@@ -60,7 +61,8 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
     turn = new Promise((resolve) => (pass = resolve));
     return mine.then(async () => {
       await sleep(Math.min(quietUntil - Date.now(), turnMs), signal);
-      void sleep(turnMs, signal).then(pass);
+      // A gateway is not silent just because we are slow to verify its answer.
+      void sleep(turnMs, signal).then(() => answered.has(url) || pass());
       return pursue(url, pass);
     });
   });

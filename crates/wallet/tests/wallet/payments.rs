@@ -218,11 +218,12 @@ async fn small_payments_do_not_grind_up_savings() {
     let world = World::new(1);
     let (network, mut alice) = (world.honest(), Member::new(&world));
     alice.receive(&network, &token(&world, &[20])).await.unwrap();
-    for _ in 0..100 {
-        alice.make_change(&network, Amount(1)).await.unwrap();
-        alice.send(Amount(1)).unwrap();
+    for price in (1..=100).map(|turn| Amount(turn * 7919 % 1000 + 1)) {
+        alice.make_change(&network, price).await.unwrap();
+        alice.send(price).unwrap();
     }
-    let spent = world.state().seen.split_off(1);
-    let mut split = spent.iter().flat_map(|request| request.inputs.notes());
-    assert!(!spent.is_empty() && split.all(|note| note.denomination.amount() < Amount(100)));
+    // Of each of the 20 denominations, the stock and one from the last split.
+    let all = alice.holds().spendable;
+    let count = alice.send(all).unwrap().1.notes.len();
+    assert!(count <= 80, "{count}");
 }
