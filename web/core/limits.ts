@@ -16,6 +16,8 @@ export const SERIES_LENGTH = 2 ** 32;
 
 // This wallet's own.
 export const STOCK_PER_DENOMINATION = 3;
+/** So many notes beyond that stock are merged. */
+export const SPARE_NOTES_MAX = 64;
 export const ANSWER_BYTES_MAX = 8 * 2 ** 20;
 export const NEXT_GATEWAY_AFTER_MS = 2000;
 export const RETRY_MS_MIN = 250;

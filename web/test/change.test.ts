@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { worth } from "../core/protocol/notes.ts";
-import { atLeast, fewest, firstTooLarge, outputsFor, upTo } from "../core/wallet/change.ts";
+import { atLeast, fewest, firstTooLarge, outputsFor, toTidy, upTo } from "../core/wallet/change.ts";
 import { markFiled, takeCounter } from "../core/wallet/counters.ts";
 import type { Purse } from "../core/wallet/purse.ts";
 
@@ -37,6 +37,18 @@ test("choosing notes", () => {
   assert.equal(atLeast(notes([0, 3, 5]), 42n), undefined);
   assert.deepEqual(firstTooLarge(notes([0, 0, 1, 3])), { denomination: 3 });
   assert.equal(firstTooLarge(notes([0, 0, 0, 2])), undefined);
+});
+
+test("tidying comes to an end, with few notes that pay any price", () => {
+  let held = notes(Array.from({ length: 1000 }, (_, i) => fewest(BigInt(i * 7919))).flat());
+  const before = worth(held);
+  for (let rounds = 0, some; (some = toTidy(held)); assert(++rounds < 200)) {
+    const gone = new Set(some);
+    held = held.filter((note) => !gone.has(note));
+    held.push(...notes(outputsFor(worth(some), 0n, held)));
+  }
+  assert.deepEqual([worth(held), firstTooLarge(held)], [before, undefined]);
+  assert(held.length < 3 * 32 + 64);
 });
 
 test("the counter never runs more than 64 past the last one filed", () => {

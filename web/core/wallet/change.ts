@@ -1,6 +1,12 @@
 // Which notes to hand over, and which to ask for.
 
-import { DENOMINATIONS, REQUEST_NOTES_MAX, STOCK_PER_DENOMINATION } from "../limits.ts";
+import {
+  DENOMINATIONS,
+  INPUT_NOTES_MAX,
+  REQUEST_NOTES_MAX,
+  SPARE_NOTES_MAX,
+  STOCK_PER_DENOMINATION,
+} from "../limits.ts";
 import { worth } from "../protocol/notes.ts";
 
 type Coin = { denomination: number };
@@ -78,6 +84,21 @@ export function firstTooLarge<T extends Coin>(notes: T[]): T | undefined {
     reach += value(note.denomination);
   }
   return undefined;
+}
+
+/**
+ * The notes to reissue unasked, if any: one that stands in the way of paying offline, or else a pile
+ * of spare ones. A till would otherwise gather thousands, and a restore would take minutes.
+ */
+export function toTidy<T extends Coin>(notes: T[]): T[] | undefined {
+  const tooLarge = firstTooLarge(notes);
+  if (tooLarge) return [tooLarge];
+  const spare = ascending(notes).filter(
+    ({ denomination }, i, all) =>
+      denomination < DENOMINATIONS - 1 &&
+      all[i - STOCK_PER_DENOMINATION]?.denomination === denomination,
+  );
+  return spare.length >= SPARE_NOTES_MAX ? spare.slice(0, INPUT_NOTES_MAX) : undefined;
 }
 
 const value = (denomination: number) => 1n << BigInt(denomination);

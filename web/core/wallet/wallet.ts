@@ -15,7 +15,7 @@ import { Federation } from "../protocol/federation.ts";
 import { worth } from "../protocol/notes.ts";
 import { publicKey } from "../protocol/signing.ts";
 import { AccountText, PayeeText } from "../protocol/text.ts";
-import { firstTooLarge, price, upTo } from "./change.ts";
+import { price, toTidy, upTo } from "./change.ts";
 import { beginChange, changeFor, choose, notEnough, type Need } from "./needs.ts";
 import { admit, balanceOf, begin, newPurse, withdraw } from "./purse.ts";
 import type { Balance, Held, Operation, Purse } from "./purse.ts";
@@ -229,18 +229,18 @@ export class Wallet {
     await this.#finishAll();
   }
 
-  /** Carries on with all that is pending, and makes the small notes that paying offline needs. */
+  /** Carries on with all that is pending, makes the small notes that paying offline needs, and merges spare ones. */
   async resume(): Promise<void> {
     await inTurn(this.#context.store, async () => {
       if ((await this.#read()).isRestoring) await search(this.#context, []);
     });
     if (!(await this.#finishAll())) return;
     // Where notes cost a fee, the wallet does not spend it unasked.
-    while (this.mint.noteFee === 0n && firstTooLarge((await this.#read()).notes)) {
+    while (this.mint.noteFee === 0n && toTidy((await this.#read()).notes)) {
       await this.#context.gateways.ping();
       const change = await this.#update((purse) => {
-        const note = firstTooLarge(purse.notes);
-        return note && beginChange(purse, [note]);
+        const notes = toTidy(purse.notes);
+        return notes && beginChange(purse, notes);
       });
       if (!change || (await this.finish(change)).status !== "done") return;
     }
