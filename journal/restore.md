@@ -26,20 +26,42 @@ is 11 rounds for 1,000 requests. Guardians can then recognize 100 future request
 
 ```sh
 cargo run --release -- dev
-cargo run --release -p harbormint-wallet --example restoring -- INVITE
+cargo run --release -p harbormint-wallet --example restoring -- INVITE spender   # or saver
+# The same past for the browser. With `--words` the example prints them, and does not restore.
+cd web && npm run time:restore -- INVITE "TWELVE WORDS"
 ```
 
-Seven guardians on loopback, with a ledger of only these requests. The machine had 32 cores and was
-badly overloaded by other work. Each time runs from the empty folder to spendable notes. These are all
-the runs that we made.
+A past is 1,000 requests. A *spender* made one deposit and then redeemed. A *saver* only deposited, and
+has every note left. *Near* is `harbormint dev`. *Far* is the federation of `workloads/peak.toml` at
+5 requests a second, with 30 million spent notes and 80 ms between guardians. The wallet itself was on
+loopback. Each time runs from nothing to spendable notes, and is one run with a past of its own. The
+machine had 32 cores and was overloaded by other work: its load average is in brackets. The command-line
+wallet was a development build, except in the line marked *before*.
 
-| 1,000 past requests | load average of about 115 | falling from 110 to 35 |
+| seconds | near | far |
 |---|---|---|
-| a spender, with few notes left | 3.0 s | 3.7 s |
-| a saver, with every note left | **12.1 s** | 7.8 s |
+| command line, spender | 0.9 (60) | 1.0 (60) |
+| command line, saver | 4.0 (115) | 3.9 (113), 4.8 (61) |
+| the same *before*, with one reissue after the other | | **16.0** (51) |
+| Chromium, spender | 8.3 (89), 6.6 (90), 6.7 (90) | 4.6 (65), 6.1 (60), and on 4 cores 7.4 (57) |
+| Chromium, a spender who never merged notes | **20.2** (84), **26.9** (128) | |
+| the same *before*, on one thread | **83** (84) | |
+| Chromium, saver | **76** (84) | |
 
-The target is 10 s, and the saver missed it once. Its notes take 32 or 33 reissues, one after the other.
-Far from the guardians that would add up, and we have not measured it there, nor with a large ledger.
+The target is 10 s. The ledger's size does not show. What counts is how many requests still have a note,
+since collecting one means blinding *all* its outputs again, and JavaScript takes about 6 ms for each.
+
+- **Workers** share that among the cores. The page also ran the whole search twice at once.
+- **Keep notes few.** The command-line wallet split its largest note for all change, and so ground a
+  spender's money into some 270 notes in 170 requests, with 8,700 outputs to blind. We guessed that
+  splitting a smaller note would do, and were wrong: 117 requests were left, and Chromium took 17 s.
+  Merging spare notes on the way leaves 4 or 5. The web wallet merges whenever 64 are spare.
+- **Reissue together.** After its first request, the command-line wallet sends up to 32 at once.
+- Curve code of our own might blind four times as fast, by a count of its multiplications. We did not
+  write it: a wrong point would look like a locked request, and its money would silently stay behind.
+
+So the browser misses the target for a past with hundreds of requests that still have notes: a command-line
+saver's, a saver's at a mint with a fee, or one with as many locked payments. No phone was measured.
 
 ## What we got wrong
 

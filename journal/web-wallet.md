@@ -50,7 +50,22 @@ A restore is mostly Ed25519 public keys, one for every note that the wallet ever
 
 The time runs from the button to a spendable balance, so it includes reissuing some 120 notes. The
 requests were made by the command-line wallet, and had 17 outputs on average, twice the retail shape.
-No phone was measured, and one will be slower.
+That past was a kind one. [restore.md](restore.md#time) has harder ones, and the workers that came of them.
+
+## What a review found
+
+Each has a test. All but the last were seen to fail before the fix.
+
+- **An invite could add a keyset,** since the mint's id covers only the first. A payer who had a shop scan
+  "the mint's new invite" could sign its own notes, and they were final offline. The Rust wallet knew this,
+  and the documents did not say it.
+- **A shop's own token, already claimed, came back with a green "Done".** It was taken for a take-back that
+  the payee had won. It is now a payment like any other, and is refused.
+- Gateways that stalled or claimed to be busy could use up the time before an honest one was asked.
+- Carrying on with a restore changed the address again, so a payment locked to it was no longer final.
+- A token could be worth no more than the fee for claiming it.
+- Showing a payment asked every 2 s if it was claimed. That told the gateway whom the member paid, and for
+  a locked one showed the guardians its serials just after their issue. It is now a button.
 
 ## What the screenshots showed
 
@@ -58,6 +73,8 @@ No phone was measured, and one will be slower.
 - Payments that had long been claimed said "Tap to check". Checking by itself would tell the gateway who
   paid offline, so there is now one button for it.
 - A spent token was listed as "Received", with "Failed" beside it.
+- A payment out ended with the same tick and figure as a payment in, and one that was not final was titled
+  "Received". Amounts now have a sign, and the titles are "Sent" and "Not received yet".
 - The deposit form came before the empty account that it draws on.
 
 ## A test that was wrong
@@ -70,4 +87,5 @@ answer, and must show the redemption as waiting before it is reloaded.
 ## Not tested
 
 A real camera: the test gives the scanner pictures of the other page. Any browser but Chromium. A power cut
-during a write to IndexedDB: the tests reload the page, and crash the library around each write of a deposit.
+during a write to IndexedDB: the tests reload the page, and crash the library around each write of a deposit, a locked payment and a restore.
+A token of thousands of notes is verified on the page's own thread, which it would hold for many seconds.
