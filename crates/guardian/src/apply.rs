@@ -10,39 +10,59 @@ use crate::{
     Error, Runtime,
     checked::Checked,
     guardian::Guardian,
-    limits::FOLLOW_INTERVAL,
+    limits::{APPLY_ENTRIES_TARGET, FOLLOW_INTERVAL},
     metrics::{Stage, show},
     sign::{self, Awaited, Drafts},
     validate,
 };
+
+/// Batches that are applied at one go.
+///
+/// Each go waits for the lock and perhaps the disk. On a busy machine that takes longer than the
+/// work on a small batch, so a block's batches go together.
+#[derive(Default)]
+struct Stretch {
+    entries: Vec<VerifiedEntry>,
+    drafts: Drafts,
+}
 
 pub(crate) async fn block<E: Runtime>(
     guardian: &Arc<Guardian<E>>,
     block: &Block<Checked>,
 ) -> Result<(), Error> {
     let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Apply));
-    let mut awaited = Vec::new();
-    for Batch { payload, checked, .. } in &block.batches {
-        let (entries, drafts) = match checked {
-            Some(checked) => {
-                guardian.metrics.observe(Stage::Order, checked.since, since);
-                (checked.entries.clone(), checked.drafts.clone())
-            }
-            None => {
-                let decode = || validate::vouched(&guardian.federation, payload);
-                let entries = guardian.metrics.charge(Stage::Apply, decode);
-                (entries.ok_or(Error::InvalidBlock(block.anchor.height()))?.into(), Arc::default())
-            }
-        };
-        let decisions = batch(guardian, &entries).await?;
-        awaited.extend(announce(guardian, decisions, &drafts));
+    let (mut awaited, mut batches) = (Vec::new(), block.batches.iter().peekable());
+    while batches.peek().is_some() {
+        let mut stretch = Stretch::default();
+        while stretch.entries.len() < APPLY_ENTRIES_TARGET
+            && let Some(batch) = batches.next()
+        {
+            stretch.add(guardian, batch).ok_or(Error::InvalidBlock(block.anchor.height()))?;
+        }
+        let decisions = decide(guardian, &stretch.entries).await?;
+        awaited.extend(announce(guardian, decisions, &stretch.drafts));
     }
     guardian.metrics.observe(Stage::Apply, since, guardian.context.current());
     sign::release(guardian, awaited).await;
     Ok(())
 }
 
-async fn batch<E: Runtime>(
+impl Stretch {
+    /// `None` if the batch does not decode.
+    fn add<E: Runtime>(&mut self, guardian: &Guardian<E>, batch: &Batch<Checked>) -> Option<()> {
+        if let Some(checked) = &batch.checked {
+            guardian.metrics.observe(Stage::Order, checked.since, guardian.context.current());
+            self.entries.extend_from_slice(&checked.entries);
+            self.drafts.take_over(&checked.drafts);
+        } else {
+            let decode = || validate::vouched(&guardian.federation, &batch.payload);
+            self.entries.extend(guardian.metrics.charge(Stage::Apply, decode)?);
+        }
+        Some(())
+    }
+}
+
+async fn decide<E: Runtime>(
     guardian: &Guardian<E>,
     entries: &[VerifiedEntry],
 ) -> Result<Vec<Decision>, Error> {

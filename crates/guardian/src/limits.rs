@@ -127,6 +127,8 @@ pub const LANE_QUEUE_ENTRIES_MAX: usize = 2048;
 pub const LANE_GAP: Duration = Duration::from_millis(5);
 /// Entries go into a lane batch until it is this long.
 pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
+/// Batches are applied together until they have this many entries. Reads wait meanwhile.
+pub const APPLY_ENTRIES_TARGET: usize = 1024;
 /// A signing job has up to twice this many outputs, and fewer only if there are no more.
 pub const SIGN_OUTPUTS_TARGET: usize = 192;
 /// Outputs that may wait to be signed ahead of the decision, for each core. The lanes share them equally.

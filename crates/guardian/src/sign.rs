@@ -26,7 +26,7 @@ use crate::{
     reply::Outbox,
 };
 
-/// The shares of one batch's requests, made or in the making. Dropping them cancels the work.
+/// The shares of some requests, made or in the making. Dropping them cancels the work.
 #[derive(Default)]
 pub(crate) struct Drafts(Mutex<BTreeMap<RequestId, Draft>>);
 
@@ -80,6 +80,11 @@ impl Drafts {
             });
         }
         Self(Mutex::new(drafts))
+    }
+
+    /// Moves `other`'s drafts here. Two drafts of one request are alike, so either will do.
+    pub fn take_over(&mut self, other: &Self) {
+        self.0.lock().extend(std::mem::take(&mut *other.0.lock()));
     }
 }
 
