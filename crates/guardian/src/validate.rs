@@ -79,12 +79,11 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
         let Self { guardian, queue } = self.clone();
         // Shares are needed from t guardians. So one that is short of cores lets the next wave
         // verify in its place.
-        let defers = guardian.pool.signing_wait() > SIGN_WAIT_DEFERS;
+        if guardian.pool.signing_wait() > SIGN_WAIT_DEFERS {
+            vouchers.defer();
+        }
         async move {
             let own_verdict = async {
-                if defers {
-                    guardian.context.sleep(VOUCHER_PATIENCE).await;
-                }
                 vouchers.turn(&guardian.context, VOUCHER_PATIENCE).await;
                 let verdict = queue.verify(author, &payload).await;
                 guardian.metrics.count("verified", verdict.as_ref().map_or(0, Vec::len));

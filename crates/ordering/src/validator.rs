@@ -37,21 +37,31 @@ pub struct Vouchers {
     faults: usize,
 }
 
-/// Sets of guardians, with a bit for each.
-#[derive(Clone, Copy, Debug)]
+/// The sets of guardians have a bit for each.
+#[derive(Clone, Copy, Debug, Default)]
 struct Tally {
     vouched: u32,
     /// Those who are before us in the line to check the batch.
     ahead: u32,
     /// Those who have reported its place in the lane, or a later one.
     passed: u32,
+    /// Whether we stand a wave further back than our place in the line.
+    is_deferred: bool,
+    /// Whether the batch cannot wait for the line at all.
+    is_urgent: bool,
 }
 
 impl Vouchers {
     /// Only `author` so far, with these working guardians `ahead` of us in the line to check.
     pub(crate) fn new(author: u8, faults: usize, ahead: impl IntoIterator<Item = u8>) -> Self {
         let ahead = ahead.into_iter().fold(0, |all, peer| all | 1 << peer);
-        Self { tally: watch::Sender::new(Tally { vouched: 1 << author, ahead, passed: 0 }), faults }
+        let tally = Tally { vouched: 1 << author, ahead, ..Tally::default() };
+        Self { tally: watch::Sender::new(tally), faults }
+    }
+
+    /// Lets one more wave go before us, unless the batch is or becomes urgent.
+    pub fn defer(&self) {
+        self.tally.send_modify(|tally| tally.is_deferred = true);
     }
 
     /// Waits until it is for us to check the batch. The first f in line do so at once, the next f
@@ -97,13 +107,14 @@ impl Vouchers {
 
     /// Puts us first in line.
     pub(crate) fn hurry(&self) {
-        self.tally.send_if_modified(|tally| std::mem::take(&mut tally.ahead) != 0);
+        self.tally.send_if_modified(|tally| !std::mem::replace(&mut tally.is_urgent, true));
     }
 
     /// How many groups of f are before us.
     fn wave(&self) -> u32 {
-        let Tally { vouched, ahead, passed } = *self.tally.borrow();
-        (ahead & (vouched | !passed)).count_ones() / self.faults as u32
+        let Tally { vouched, ahead, passed, is_deferred, is_urgent } = *self.tally.borrow();
+        let place = (ahead & (vouched | !passed)).count_ones();
+        if is_urgent { 0 } else { place / self.faults as u32 + u32::from(is_deferred) }
     }
 
     fn suffice(&self, tally: &Tally) -> bool {
@@ -136,6 +147,16 @@ mod tests {
     fn each_wave_has_f_guardians() {
         let waves = [0, 1, 2, 3, 4, 5].map(|ahead| Vouchers::new(0, 2, 1..=ahead).wave());
         assert_eq!(waves, [0, 0, 1, 1, 2, 2]);
+    }
+
+    #[test]
+    fn an_urgent_batch_is_not_deferred() {
+        let vouchers = Vouchers::new(0, 2, [1, 2]);
+        vouchers.defer();
+        assert_eq!(vouchers.wave(), 2);
+        vouchers.hurry();
+        vouchers.defer();
+        assert_eq!(vouchers.wave(), 0);
     }
 
     #[test]
