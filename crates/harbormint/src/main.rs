@@ -1,5 +1,6 @@
 //! The command line, and nothing else: each subcommand reads its options and calls a library.
 
+mod allocator;
 mod audit;
 mod bench;
 mod cheat;
@@ -21,11 +22,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-
-/// Most memory is freed on another thread than took it, at which the system's allocator is slow.
-#[cfg_attr(not(test), global_allocator)]
-#[cfg_attr(test, expect(dead_code, reason = "the fuzzer brings one that counts"))]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A federated ecash mint.
 #[derive(Parser)]
@@ -61,6 +57,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::keep_freed_memory();
     run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE

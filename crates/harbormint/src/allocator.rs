@@ -1,0 +1,22 @@
+//! Where memory comes from.
+
+use std::ffi::c_long;
+
+use mimalloc::{MiMalloc, option_set, sys};
+
+/// Most memory is freed on another thread than took it, at which the system's allocator is slow.
+#[cfg_attr(not(test), global_allocator)]
+#[cfg_attr(test, expect(dead_code, reason = "the fuzzer brings one that counts"))]
+static ALLOCATOR: MiMalloc = MiMalloc;
+
+/// Longer than an epoch under load, so that each one works in the memory of the last.
+const FREED_MEMORY_KEPT_MS: c_long = 30_000;
+/// Only a larger block than this goes back to the system at once.
+const FREED_BLOCK_KEPT_KIB_MAX: c_long = 256 << 10;
+
+/// Memory that has gone back to the system is cleared before we get it again, a huge page at a time.
+/// By default that takes a tenth of a busy guardian's time.
+pub fn keep_freed_memory() {
+    option_set(sys::mi_option_purge_delay, FREED_MEMORY_KEPT_MS);
+    option_set(sys::mi_option_arena_purge_immediate_size, FREED_BLOCK_KEPT_KIB_MAX);
+}
