@@ -20,7 +20,9 @@ pub(crate) fn encode(mut entries: Vec<(Key, &[u8])>) -> Vec<u8> {
     entries.sort_by_key(|(key, _)| u128::from_be_bytes(*key));
     entries.dedup_by_key(|(key, _)| *key);
 
-    let mut file = Vec::new();
+    let bytes: usize = entries.iter().map(|(_, value)| entry_bytes(value)).sum();
+    // With room for the pages' headers and usual slack, so that the file is not copied as it grows.
+    let mut file = Vec::with_capacity(bytes + bytes / 64);
     let mut rest = &entries[..];
     while !rest.is_empty() {
         let mut used = HEADER_BYTES;

@@ -151,7 +151,8 @@ impl<E: Runtime> Store<E> {
         let frozen = self.tail.freeze();
         let is_unchanged = !seal && self.tail.entries() == self.saved_entries;
         if seal && !frozen.is_empty() {
-            let tail = mem::replace(&mut self.tail, Tail::new(&self.salt));
+            let successor = self.tail.successor();
+            let tail = mem::replace(&mut self.tail, successor);
             self.sealed.lock().sealing.push_back(tail);
         }
         self.saved_entries = self.tail.entries();

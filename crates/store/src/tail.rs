@@ -40,6 +40,14 @@ impl Tail {
         }
     }
 
+    /// An empty tail with room for as many entries as this one has. Keys spread so evenly that the
+    /// shards would all grow within the same few blocks.
+    pub fn successor(&self) -> Self {
+        let mut next = Self::new(&self.salt);
+        next.shards.iter_mut().zip(&self.shards).for_each(|(new, old)| new.reserve(old.len()));
+        next
+    }
+
     pub fn entries(&self) -> u64 {
         self.entries
     }
