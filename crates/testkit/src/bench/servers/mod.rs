@@ -88,7 +88,15 @@ impl<'a> Servers<'a> {
                 servers.processes.local.corrupt(guardian);
             }
         }
+        let threads = threads_each(guardians)?.to_string();
         for node in servers.processes.nodes() {
+            if node != Node::Reserve {
+                servers
+                    .processes
+                    .local
+                    .command_line(node)
+                    .extend(["--threads".into(), (&threads).into()]);
+            }
             if !matches!(node, Node::Guardian(id) if setup.workload.missed_by(id).is_some()) {
                 servers.processes.start(node)?;
             }
@@ -245,4 +253,11 @@ impl<'a> Servers<'a> {
     fn runtime(&self, target: GuardianId) -> &Runtime {
         &self.runtimes[target.index() % self.runtimes.len()]
     }
+}
+
+/// How many cores a server may use on a machine with this many guardians: twice its part, for bursts.
+/// If each took them all, a burst at one would keep the others from voting.
+fn threads_each(guardians: usize) -> Result<usize> {
+    let cores = thread::available_parallelism()?.get();
+    Ok((2 * cores / guardians.max(1)).clamp(cores.min(2), cores))
 }
