@@ -119,6 +119,8 @@ pub const VALIDATE_QUEUE_BATCHES_MAX: usize = 1024;
 pub const VALIDATE_BATCHES_PER_CORE: usize = 2;
 /// Between two waves: enough for a peer to verify a batch and for its report to arrive.
 pub const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
+/// While any work waits longer than this for a core, a stand-in is twice as patient.
+pub const POOL_WAIT_STAND_IN_MAX: Duration = Duration::from_millis(5);
 /// While signing waits longer than this for a core, a guardian verifies one wave later.
 pub const SIGN_WAIT_DEFERS: Duration = Duration::from_millis(100);
 /// Admitted entries that wait for a place in the lane.

@@ -68,7 +68,12 @@ impl<E: Runtime> Pool<E> {
 
     /// Whether more work would only make the admitted work late.
     pub fn is_overloaded(&self) -> bool {
-        self.wait(|lines| &lines.others).max(self.signing_wait()) > POOL_WAIT_MAX
+        self.longest_wait() > POOL_WAIT_MAX
+    }
+
+    /// How long the oldest job has waited for a core.
+    pub fn longest_wait(&self) -> Duration {
+        self.wait(|lines| &lines.others).max(self.signing_wait())
     }
 
     /// How far signing is behind.

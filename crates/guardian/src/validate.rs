@@ -30,8 +30,8 @@ use crate::{
     checked::{Checked, Waiting},
     guardian::Guardian,
     limits::{
-        SIGN_WAIT_DEFERS, VALIDATE_BATCHES_PER_CORE, VALIDATE_QUEUE_BATCHES_MAX, VERIFY_GAP,
-        VERIFY_NOTES_TARGET, VOUCHER_PATIENCE,
+        POOL_WAIT_STAND_IN_MAX, SIGN_WAIT_DEFERS, VALIDATE_BATCHES_PER_CORE,
+        VALIDATE_QUEUE_BATCHES_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET, VOUCHER_PATIENCE,
     },
     metrics::Stage,
 };
@@ -85,6 +85,11 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
         async move {
             let own_verdict = async {
                 vouchers.turn(&guardian.context, VOUCHER_PATIENCE).await;
+                // Where all are short of cores, vouchers are late for that very reason, and standing
+                // in makes it worse. Whoever is first in line does not wait here.
+                if guardian.pool.longest_wait() > POOL_WAIT_STAND_IN_MAX {
+                    vouchers.turn(&guardian.context, VOUCHER_PATIENCE).await;
+                }
                 let verdict = queue.verify(author, &payload).await;
                 guardian.metrics.count("verified", verdict.as_ref().map_or(0, Vec::len));
                 verdict
