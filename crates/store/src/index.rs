@@ -25,6 +25,9 @@ const EMPTY: u32 = 0;
 /// A new table has room for this many segments like the one that needed it.
 const TABLE_SEGMENTS_MIN: u64 = 16;
 
+/// How many slots of a new table are cleared at one go.
+const CLEARED_SLOTS_MAX: usize = 1 << 20;
+
 /// How many cache misses are overlapped.
 const PREFETCH_KEYS: usize = 64;
 const CACHE_LINE_SLOTS: usize = 16;
@@ -57,14 +60,21 @@ impl Index {
         Self { salt: salt.clone(), tables: Vec::new() }
     }
 
-    /// Makes room for segments of these sizes, numbered from `first`. It may allocate gigabytes.
-    pub fn reserve(&mut self, first: usize, sizes: &[u64]) -> Vec<Room> {
+    /// Makes room for segments of these sizes, numbered from `first`.
+    ///
+    /// It may have gigabytes to clear, and awaits `rest` between one part of them and the next.
+    pub async fn reserve<F: Future>(
+        &mut self,
+        first: usize,
+        sizes: &[u64],
+        rest: impl Fn() -> F,
+    ) -> Vec<Room> {
         let mut rooms = Vec::new();
         for (i, &size) in sizes.iter().enumerate() {
             let segment = first + i;
             let table = match self.tables.last() {
                 Some(table) if table.try_reserve(segment, size) => table.clone(),
-                _ => self.add_table(segment, &sizes[i..]),
+                _ => self.add_table(segment, &sizes[i..], &rest).await,
             };
             let segment = (segment - table.segments.start) as u32;
             rooms.push(Room { salt: self.salt.clone(), table, segment, keys_left: size });
@@ -90,12 +100,17 @@ impl Index {
     }
 
     /// Adds a table for segments of these sizes, with the first one's room reserved.
-    fn add_table(&mut self, segment: usize, sizes: &[u64]) -> Arc<Table> {
+    async fn add_table<F: Future>(
+        &mut self,
+        segment: usize,
+        sizes: &[u64],
+        rest: impl Fn() -> F,
+    ) -> Arc<Table> {
         let needed: u64 = sizes.iter().take(1 << SEGMENT_BITS).sum();
         let indexed: u64 = self.tables.iter().map(|table| table.reserved.load(Relaxed)).sum();
         let capacity = needed.max(indexed / 4).max(sizes[0] * TABLE_SEGMENTS_MIN);
         // A fifth of the slots stay empty, which ends every probe and keeps it short.
-        let slots = (0..=capacity + capacity / 4).map(|_| AtomicU32::new(EMPTY)).collect();
+        let slots = empty_slots((capacity + capacity / 4 + 1) as usize, rest).await;
         let segments = segment..segment + (1 << SEGMENT_BITS);
         let table = Arc::new(Table { slots, segments, capacity, reserved: sizes[0].into() });
         self.tables.push(table.clone());
@@ -156,6 +171,17 @@ impl Table {
     /// The hash's high bits choose the slot, and its low bits the fingerprint.
     fn home(&self, hash: u64) -> usize {
         ((u128::from(hash) * self.slots.len() as u128) >> 64) as usize
+    }
+}
+
+async fn empty_slots<F: Future>(count: usize, rest: impl Fn() -> F) -> Box<[AtomicU32]> {
+    let mut slots = Vec::with_capacity(count);
+    loop {
+        slots.resize_with(count.min(slots.len() + CLEARED_SLOTS_MAX), || AtomicU32::new(EMPTY));
+        if slots.len() == count {
+            return slots.into();
+        }
+        rest().await;
     }
 }
 

@@ -33,6 +33,10 @@ pub(crate) const TAIL_BLOCK_BYTES: usize = 1 << 20;
 /// The tail's map is split this many ways, so that growing one part is a short pause.
 pub(crate) const TAIL_SHARDS: usize = 256;
 
+/// While requests are served, the index rests this long after each 4 MiB that it grows by. Memory that
+/// is touched for the first time is slow, above all in a virtual machine.
+pub(crate) const INDEX_GROWTH_REST: Duration = Duration::from_millis(50);
+
 /// The scrub's rest between two passes over the folder.
 pub(crate) const SCRUB_REST: Duration = Duration::from_secs(10);
 

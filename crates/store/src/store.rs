@@ -13,7 +13,7 @@ use rand_core::Rng;
 
 use crate::files::File;
 use crate::index::{Index, Room};
-use crate::limits::{LOADS_MAX, PAGE_READS_MAX};
+use crate::limits::{INDEX_GROWTH_REST, LOADS_MAX, PAGE_READS_MAX};
 use crate::tail::{Frozen, Tail};
 use crate::{Error, Files, Key, Manifest, Runtime, SegmentRef, page};
 
@@ -72,7 +72,7 @@ impl<E: Runtime> Store<E> {
         let mut index = self.sealed.lock().index.clone();
         let sizes: Vec<_> = new.iter().map(|segment| segment.entries).collect();
         let reserve = async move {
-            let rooms = index.reserve(held.len(), &sizes);
+            let rooms = index.reserve(held.len(), &sizes, || future::ready(())).await;
             Ok((index, rooms))
         };
         let (index, rooms) = self.files.offload(|_| reserve).await?;
@@ -170,7 +170,7 @@ impl<E: Runtime> Store<E> {
             if !seal {
                 return Ok(Manifest { segments, tail: Some(written) });
             }
-            finish_seal(&sealed, files.file(written.hash), written.entries, &frozen);
+            finish_seal(&files, &sealed, written, &frozen).await;
             segments.push(written);
             Ok(Manifest { segments, tail: None })
         });
@@ -180,12 +180,20 @@ impl<E: Runtime> Store<E> {
 }
 
 /// Indexes the oldest tail being sealed, then lets its file answer for it.
-fn finish_seal<B>(sealed: &Mutex<Sealed<B>>, file: Arc<File<B>>, entries: u64, frozen: &Frozen) {
+async fn finish_seal<E: Runtime>(
+    files: &Files<E>,
+    sealed: &Mutex<Sealed<E::Blob>>,
+    written: SegmentRef,
+    frozen: &Frozen,
+) {
+    let file = files.file(written.hash);
     let (mut index, number) = {
         let sealed = sealed.lock();
         (sealed.index.clone(), sealed.segments.len())
     };
-    index.reserve(number, &[entries])[0].fill(frozen.entries().map(|(key, _)| key));
+    let rest = || files.context().sleep(INDEX_GROWTH_REST);
+    index.reserve(number, &[written.entries], rest).await[0]
+        .fill(frozen.entries().map(|(key, _)| key));
 
     let tail = {
         let mut sealed = sealed.lock();
