@@ -46,7 +46,8 @@ wallet was a development build, except in the line marked *before*.
 | Chromium, spender | 8.3 (89), 6.6 (90), 6.7 (90) | 4.6 (65), 6.1 (60), and on 4 cores 7.4 (57) |
 | Chromium, a spender who never merged notes | **20.2** (84), **26.9** (128) | |
 | the same *before*, on one thread | **83** (84) | |
-| Chromium, saver | **76** (84) | |
+| Chromium, a saver whose past the web wallet made | 5.6 (112), 5.6 (110) | |
+| Chromium, a saver whose past the command line made | **76** (84) | |
 
 The target is 10 s. The ledger's size does not show. What counts is how many requests still have a note,
 since collecting one means blinding *all* its outputs again, and JavaScript takes about 6 ms for each.
