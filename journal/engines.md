@@ -2,7 +2,7 @@
 
 Simplex leans on a leader and on timeouts. In the [spikes](ordering.md), AlephBFT had the worse
 steady latency and the better tail when guardians died. To let the real system decide, we put both
-behind the ordering interface:
+behind the ordering interface. At commit `b20881e`:
 
     harbormint bench workloads/engines/two_killed.toml --engine aleph
 
@@ -38,20 +38,25 @@ the 60 runs. Times are in ms. p50, CPU and memory are medians, and the worst req
 
 - Five runs failed. In two of AlephBFT's with all links delayed, up to 0.5% of the requests were never
   completed. In three with two killed (Simplex's third, AlephBFT's first and third), the machines
-  disagreed on whom the fault had hit, so those may not have lost just two guardians.
+  disagreed on whom the fault had hit, so those may not have lost just two guardians. That was a
+  fault of the benchmark's, since mended.
 - The loss was on all that guardians sent. The delay is added by proxies, so TCP repaired each loss
   sooner than it would over 80 ms.
-- With all links delayed, p99 is 16 s or more for both. We think that this is members who were turned
-  away and backed off, and have not checked.
+- With all links delayed, p99 is 16 s or more for both. For Simplex, that is members who were
+  [turned away and backed off](failover.md#where-the-long-waits-come-from).
 
-**Simplex stays the default.** Its steady p99 is 340 ms against 510, and peak allows 500. It also
-runs in the simulator. AlephBFT is clearly better when leaders fail or are hunted: its stalls are far
-shorter, and its p99 under a hunter is 570 ms against 1,460.
+**We kept Simplex, and removed AlephBFT.** The last commit that holds it is `b20881e`.
 
-**Not done.** We want no stall over 500 ms when any two guardians die. Simplex stalled for 433 to 473 ms
-in the clean runs with two killed, which leaves no slack, and for up to 1,163 ms with two paused.
-Nothing of AlephBFT's has been carried over to it yet. AlephBFT stays in the tree until that has been
-tried, but with the limits below it is not for real use.
+AlephBFT was clearly better when leaders failed or were hunted. Its stalls were far shorter, and its
+p99 under a hunter was 570 ms against 1,460. But we could think of no operator who would choose it:
+
+- Its steady p99 was 510 ms against 340, and peak allows 500.
+- It cannot run in the simulator, where our promises are tested.
+- It ordered a batch that only one sound guardian was sure to have fsynced. Simplex has f+1.
+- Its inner queues have no bound.
+
+What could be learnt from it is in [failover.md](failover.md). Simplex's rows above are from before
+that. The rest of this file describes `b20881e`.
 
 ## How AlephBFT is fitted
 

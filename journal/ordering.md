@@ -19,7 +19,7 @@ We tried three set-ups in spikes: seven processes, real sockets and fsync, 15,00
 
 We chose commonware's Simplex with a stable leader. It has the best steady tail, slow guardians do
 not touch it, and it runs in a deterministic simulator. AlephBFT is better when guardians die, so
-the engine sits behind one interface and `replica` knows nothing of votes. We rejected hbbft
+we later [built both](engines.md). `replica` knows nothing of votes. We rejected hbbft
 (Fedimint left it over latency and crash recovery), Malachite (alpha), and Mysticeti and Mahi-Mahi
 (we found no crate).
 
@@ -33,7 +33,7 @@ block. That costs ten views a second and a few fsyncs for each.
 was to restart it with longer ones. Its source shows that a restart forgets the votes it has
 gathered, just when they are slowest to come again. Timeouts double after four have passed with no
 finalization, from 250 ms up to 32 s. Time without a quorum does not count, so service returns
-quickly after an outage. The same clock skips forward past a new leader that is known to be down.
+quickly after an outage. The same clock skips forward to [end a term that is lost](failover.md).
 
 **Our own log, not a commonware journal.** The journal is owned by one task, so reading for a peer
 would wait behind an fsync. The log writes each batch once, and only when a block that we vote for
