@@ -24,6 +24,7 @@ use tokio::sync::{Mutex as AsyncMutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use crate::{
     Error, Runtime,
     batches::batches,
+    entries::notes_in_and_out,
     gates::Reputation,
     guardian::Guardian,
     limits::{
@@ -37,7 +38,6 @@ use crate::{
     reply::Outbox,
     spread::Admitted,
     trust::{Stake, Trust},
-    validate::notes_in_and_out,
 };
 
 /// One session's requests, waiting to be verified.

@@ -9,11 +9,11 @@ use harbormint_protocol::{Statement, VerifiedEntry};
 use crate::{
     Error, Runtime,
     checked::Checked,
+    entries::vouched,
     guardian::Guardian,
     limits::{APPLY_ENTRIES_TARGET, FOLLOW_INTERVAL},
     metrics::{Stage, show},
     sign::{self, Awaited, Drafts},
-    validate,
 };
 
 /// Batches that are applied at one go.
@@ -55,7 +55,7 @@ impl Stretch {
             self.entries.extend_from_slice(&checked.entries);
             self.drafts.take_over(&checked.drafts);
         } else {
-            let decode = || validate::vouched(&guardian.federation, &batch.payload);
+            let decode = || vouched(&guardian.federation, &batch.payload);
             self.entries.extend(guardian.metrics.charge(Stage::Apply, decode)?);
         }
         Some(())

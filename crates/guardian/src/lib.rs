@@ -29,6 +29,7 @@ mod checked;
 pub mod checkpoint;
 mod chores;
 mod docket;
+mod entries;
 mod error;
 mod folder;
 mod follow;

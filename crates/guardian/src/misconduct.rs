@@ -6,7 +6,7 @@ use harbormint_protocol::{Federation, GuardianId, Proof, decode};
 use harbormint_transport::keys::{self, PeerKey};
 use rand_core::CryptoRng;
 
-use crate::validate::verify_batches;
+use crate::entries::verify_batches;
 
 /// Signed bytes that no honest guardian would have signed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -18,16 +18,14 @@ use bytes::Bytes;
 use commonware_macros::select;
 use futures::StreamExt;
 use harbormint_ordering::{Vouchers, limits::LANE_CROWDED_BYTES};
-use harbormint_protocol::{
-    Entry, Federation, Request, Verified, VerifiedEntry, decode, verify_all,
-};
-use rand_core::CryptoRng;
+use harbormint_protocol::{Entry, decode};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::{
     Error, Runtime,
     batches::batches,
     checked::{Checked, Waiting},
+    entries::{Verdict, verify_batches, vouched, weigh},
     guardian::Guardian,
     limits::{
         POOL_WAIT_STAND_IN_MAX, SIGN_WAIT_DEFERS, VALIDATE_BATCHES_PER_CORE,
@@ -63,9 +61,6 @@ pub(crate) struct Job {
     turn: OwnedSemaphorePermit,
     verdict: oneshot::Sender<Verdict>,
 }
-
-/// The entries, if all are valid.
-type Verdict = Option<Vec<VerifiedEntry>>;
 
 impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
     type Checked = Checked;
@@ -179,51 +174,6 @@ pub(crate) async fn run<E: Runtime>(
     Err(Error::Stopped)
 }
 
-/// The one rule for batches: a batch is valid if every entry in it is.
-pub(crate) fn verify_batches(
-    federation: &Federation,
-    batches: &[Vec<Entry>],
-    rng: &mut impl CryptoRng,
-) -> Vec<Verdict> {
-    let all = batches.iter().flat_map(|entries| requests(entries)).cloned();
-    let mut verdicts = verify_all(federation, all, rng).into_iter();
-    let mut verify = |entry: &Entry| match entry {
-        Entry::Request(_) => Some(VerifiedEntry::Request(Arc::new(verdicts.next()?.ok()?))),
-        Entry::Paid(paid) => paid.verify(federation).then_some(VerifiedEntry::Paid(paid.request)),
-    };
-    let verify_batch = |entries: &Vec<Entry>| {
-        // Every entry takes its verdict, also after a bad one, or the next batch would get it.
-        let each: Vec<_> = entries.iter().map(&mut verify).collect();
-        each.into_iter().collect()
-    };
-    batches.iter().map(verify_batch).collect()
-}
-
-/// The entries of a batch that has enough vouchers, or is in a finalized block. Either way an
-/// honest guardian has verified them.
-pub(crate) fn vouched(federation: &Federation, payload: &[u8]) -> Verdict {
-    let verified = |entry| match entry {
-        Entry::Request(request) => {
-            VerifiedEntry::Request(Arc::new(Verified::by_quorum(federation, request)))
-        }
-        Entry::Paid(paid) => VerifiedEntry::Paid(paid.request),
-    };
-    Some(decode::<Vec<Entry>>(payload).ok()?.into_iter().map(verified).collect())
-}
-
-/// A rough measure of the work in verifying a request.
-pub(crate) fn notes_in_and_out(request: &Request) -> usize {
-    request.witnesses.len() + request.terms.outputs.len()
-}
-
-fn weigh(entries: &[Entry]) -> usize {
-    let weigh = |entry: &Entry| match entry {
-        Entry::Request(request) => notes_in_and_out(request).max(1),
-        Entry::Paid(_) => 1,
-    };
-    entries.iter().map(weigh).sum()
-}
-
 /// Cuts a batch into at least one piece, each a job for one core.
 fn pieces(entries: Vec<Entry>) -> Vec<Vec<Entry>> {
     let (mut pieces, mut piece, mut weight) = (Vec::new(), Vec::new(), 0);
@@ -237,13 +187,6 @@ fn pieces(entries: Vec<Entry>) -> Vec<Vec<Entry>> {
     }
     pieces.push(piece);
     pieces
-}
-
-fn requests(entries: &[Entry]) -> impl Iterator<Item = &Arc<Request>> {
-    entries.iter().filter_map(|entry| match entry {
-        Entry::Request(request) => Some(request),
-        Entry::Paid(_) => None,
-    })
 }
 
 #[cfg(test)]
