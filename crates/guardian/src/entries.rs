@@ -35,7 +35,7 @@ pub(crate) fn verify_batches(
 pub(crate) fn vouched(federation: &Federation, payload: &[u8]) -> Verdict {
     let verified = |entry| match entry {
         Entry::Request(request) => {
-            VerifiedEntry::Request(Arc::new(Verified::by_quorum(federation, request)))
+            VerifiedEntry::Request(Arc::new(Verified::by_vouchers(federation, request)))
         }
         Entry::Paid(paid) => VerifiedEntry::Paid(paid.request),
     };

@@ -63,7 +63,7 @@ fn request(tag: u8, serials: &[u8]) -> Request {
 }
 
 fn entry(request: Request) -> VerifiedEntry {
-    VerifiedEntry::Request(Arc::new(Verified::by_quorum(&DEALT.federation, Arc::new(request))))
+    VerifiedEntry::Request(Arc::new(Verified::by_vouchers(&DEALT.federation, Arc::new(request))))
 }
 
 #[test]

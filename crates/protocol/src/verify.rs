@@ -47,7 +47,7 @@ impl Verified {
     ///
     /// One of those is honest. This is what lets a guardian leave most lanes to others, and replay
     /// finalized blocks without any curve arithmetic.
-    pub fn by_quorum(federation: &Federation, request: Arc<Request>) -> Self {
+    pub fn by_vouchers(federation: &Federation, request: Arc<Request>) -> Self {
         Self::unchecked(federation, request)
     }
 
