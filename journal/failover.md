@@ -71,10 +71,10 @@ turn on one machine of 32 cores. Others kept its load between 30 and 150, so onl
 
 | longest stall, ms | before | after |
 |---|---|---|
-| two killed | 588, 1,364 | 340, 344 |
+| two killed | 1,394, 588, 1,364 | 340, 344 |
 | two paused | 446, 437, 444 | 358, 371, 341 |
 
-Under load the new version changed leader only at the fault. It often loses the first term while the
+In these runs the new version changed leader only at the fault. It often loses the first term while the
 guardians boot, as the old one sometimes did. One steady run of each had a p50 of 300 ms and 298, and
 a p99 of 382 and 824, which is the machine's noise. In the first paused run of each, p99 stayed high
 after the two woke. That did not recur, and we do not know why.

@@ -56,6 +56,16 @@ fn a_leader_keeps_its_term_through_jitter_and_short_silences() {
 }
 
 #[test]
+fn a_leader_that_fewer_than_a_quorum_miss_keeps_its_term() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        hold(world, (3..7).map(|peer| (1, peer)), 230);
+        world.wait(1000).await;
+        assert_eq!(world.leader(0), 1);
+    });
+}
+
+#[test]
 fn a_term_that_a_needed_guardian_has_quit_ends_at_once() {
     with_two_down(async |world| {
         hold(world, [(1, 5)], 400);
