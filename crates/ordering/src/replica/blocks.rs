@@ -33,7 +33,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     /// of an author that is missing or has just come back, whose links did not all fail or heal at
     /// once. And so does a crowded one, which peers may take seconds longer to validate than we did.
     pub fn propose(&mut self, parent: &Digest, now: SystemTime) -> Option<Digest> {
-        let (height, ordered) = self.chain.position(parent)?;
+        let (height, ordered) = self.chain.locate(parent)?;
         let lately = self.timing.leader_timeout * LACK_MEMORY_TIMEOUTS;
         let held = LazyCell::new(|| self.held_by_quorum());
         let limit = |author: usize| {
@@ -63,7 +63,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     /// Whether the block may follow `parent`. `None` while that depends on what is still to come.
     pub fn verify(&mut self, parent: &Digest, digest: &Digest) -> Option<bool> {
         let cut = &self.chain.get(digest)?.cut;
-        let (height, ordered) = self.chain.position(parent)?;
+        let (height, ordered) = self.chain.locate(parent)?;
         // A block must order something, or a leader could fill an idle mint's disks.
         if cut.parent != *parent || cut.height - 1 != height || cut.tips == ordered {
             return Some(false);
@@ -168,8 +168,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
 
     /// The batches that a block orders, in the order to apply them. `None` while any is missing.
     fn batches_of(&self, cut: &Cut) -> Option<Result<Vec<(u8, Tip)>, Broken>> {
-        let (_, ordered) =
-            self.chain.position(&cut.parent).filter(|_| self.is_within_reach(cut))?;
+        let (_, ordered) = self.chain.locate(&cut.parent).filter(|_| self.is_within_reach(cut))?;
         let guardians = self.federation.size();
         let first = (cut.height % guardians as u64) as usize;
         let mut batches = Vec::new();

@@ -50,7 +50,7 @@ impl Chain {
     }
 
     /// The height and tips of the head, or of a block above it.
-    pub fn position(&self, digest: &Digest) -> Option<(u64, &[Tip])> {
+    pub fn locate(&self, digest: &Digest) -> Option<(u64, &[Tip])> {
         if *digest == self.head.digest {
             return Some((self.head.height, &self.head.tips));
         }

@@ -86,8 +86,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     }
 
     /// The height and tips of the head, or of a block above it.
-    pub fn position(&self, digest: &Digest) -> Option<(u64, &[Tip])> {
-        self.chain.position(digest)
+    pub fn locate(&self, digest: &Digest) -> Option<(u64, &[Tip])> {
+        self.chain.locate(digest)
     }
 
     pub fn delivered_height(&self) -> u64 {

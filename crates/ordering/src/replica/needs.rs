@@ -111,7 +111,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         if !self.is_within_reach(&block.cut) {
             return;
         }
-        if self.chain.position(&block.cut.parent).is_none() {
+        if self.chain.locate(&block.cut.parent).is_none() {
             return needs.push(need_block(block.cut.parent));
         }
         let missing = self.missing_batches(&block.cut, true);
@@ -168,7 +168,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
 
     /// The newest missing batch of each lane. Unless `is_urgent`, full lanes are left out.
     fn missing_batches(&self, cut: &Cut, is_urgent: bool) -> impl Iterator<Item = (Item, u64)> {
-        let parent = self.chain.position(&cut.parent).map_or(&[][..], |(_, tips)| tips);
+        let parent = self.chain.locate(&cut.parent).map_or(&[][..], |(_, tips)| tips);
         let ordered = &self.chain.head().tips;
         let steps = self.federation.guardians().zip(parent.iter().zip(&cut.tips));
         steps.filter_map(move |(author, (from, to))| {

@@ -239,7 +239,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     fn note_proposal(&mut self, view: u64, digest: &Digest, now: SystemTime) {
         self.timeouts.proposed(view, now);
         self.complaints.heard();
-        if let Some((_, tips)) = self.replica.position(digest)
+        if let Some((_, tips)) = self.replica.locate(digest)
             && term_of(view) == self.progress.term
         {
             self.complaints.proposed(tips, self.patience(), now);
@@ -270,7 +270,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             self.replica.append(Bytes::new(), None, now);
         }
         let Some(latest) = &self.progress.finalization else { return Ok(None) };
-        let fresh = (self.replica.position(&latest.proposal.payload.0))
+        let fresh = (self.replica.locate(&latest.proposal.payload.0))
             .filter(|(_, tips)| tips[usize::from(self.federation.me)].lane == lane)
             .map(|(height, _)| Fresh { view: latest.view().get(), height });
         self.standing.conclude_recovery(latest, fresh, self.replica.delivered_height()).await
