@@ -27,8 +27,9 @@ use tokio::sync::oneshot;
 use super::{
     GENESIS,
     bridge::{Absentees, Bridge},
-    clock::{Retimed, Slowed},
+    clock::Retimed,
     lookout::Lookout,
+    slowed::Slowed,
     votes::{Finalization, Vote},
     witness::Witnessed,
 };

@@ -13,6 +13,7 @@ mod fuse;
 mod lag;
 mod lookout;
 mod questions;
+mod slowed;
 mod standing;
 mod timeouts;
 mod vigil;
@@ -38,12 +39,13 @@ use crate::{
     replica::{Replica, recall},
 };
 use bridge::{Absentees, Bridge, Progress};
-use clock::{Dial, Slowed};
+use clock::Dial;
 use complaints::Complaints;
 use driver::{Driver, Inputs};
 use engine::Engine;
 use fuse::Fuse;
 use questions::Questions;
+use slowed::Slowed;
 use standing::Standing;
 pub use standing::initialize;
 use timeouts::Timeouts;
