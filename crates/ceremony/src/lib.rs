@@ -90,10 +90,10 @@ where
         identity: config.identity.clone(),
         listen: config.listen,
         roster: guardians.map(|g| (g.identity, g.peer_address.clone())).collect(),
-        max_message_bytes: limits::FRAME_BYTES_MAX,
+        message_bytes_max: limits::FRAME_BYTES_MAX,
     };
     let (mut network, _) = peers::network(context, settings)?;
-    let (sender, receiver) = network.register(0, Quota::per_second(limits::FRAMES_PER_SECOND_MAX));
+    let (sender, receiver) = network.register(0, Quota::per_second(limits::FRAMES_PER_S_MAX));
     Ok((sender, receiver, network.start()))
 }
 

@@ -9,7 +9,7 @@ use commonware_utils::NZU32;
 pub const FRAME_BYTES_MAX: u32 = 256 << 10;
 
 /// To or from one guardian: a frame each tick, and room for one more each round.
-pub const FRAMES_PER_SECOND_MAX: NonZeroU32 = NZU32!(20);
+pub const FRAMES_PER_S_MAX: NonZeroU32 = NZU32!(20);
 
 /// How often one guardian may make the others start over.
 pub const RESTARTS_MAX: usize = 100;

@@ -116,7 +116,7 @@ pub fn connect<E: Runtime, R>(
         identity: setup.keys.identity.clone(),
         listen: setup.listen_peers,
         roster: identities.zip(setup.peers.iter().cloned()).collect(),
-        max_message_bytes: (ordering::MESSAGE_BYTES_MAX as u32).max(transfer::MESSAGE_BYTES_MAX),
+        message_bytes_max: (ordering::MESSAGE_BYTES_MAX as u32).max(transfer::MESSAGE_BYTES_MAX),
     };
     let (mut network, _) = peers::network(context.child("peers"), config)?;
     let mut numbers = 0..;

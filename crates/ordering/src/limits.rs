@@ -52,7 +52,7 @@ pub(crate) const ANSWER_BATCHES_MAX: usize = 64;
 /// Blocks in one answer. With 31 guardians they just fit in a message.
 pub(crate) const ANSWER_BLOCKS_MAX: usize = 512;
 /// How fast one peer is served.
-pub(crate) const SERVE_BYTES_PER_SECOND: u64 = 64 << 20;
+pub(crate) const SERVE_BYTES_PER_S: u64 = 64 << 20;
 /// The largest message that carries no batch and is no answer.
 pub(crate) const CONTROL_BYTES_MAX: usize = 16 << 10;
 /// Messages from one peer that wait to have their signatures checked.

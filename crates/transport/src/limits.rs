@@ -35,7 +35,7 @@ pub const PEER_QUEUE_MESSAGES_MAX: NonZeroUsize = NZUsize!(512);
 pub const WRITE_BATCH_MESSAGES_MAX: NonZeroUsize = NZUsize!(16);
 
 /// Handshakes from one address or subnet. Every peer may be behind the same proxy.
-pub const HANDSHAKES_PER_SECOND_MAX: NonZeroU32 = NZU32!(32);
+pub const HANDSHAKES_PER_S_MAX: NonZeroU32 = NZU32!(32);
 
 /// More than one subnet can hold open, at its rate, until they time out.
 pub const HANDSHAKES_OPEN_MAX: NonZeroU32 = NZU32!(768);

@@ -33,7 +33,7 @@ pub struct Config {
     /// Every guardian's key and `host:port`, this one's included, in any order.
     pub roster: Vec<(PublicKey, String)>,
     /// The same at every guardian. Sending more panics, and receiving more ends the connection.
-    pub max_message_bytes: u32,
+    pub message_bytes_max: u32,
 }
 
 /// A network that has yet to `register` its channels and `start`.
@@ -58,7 +58,7 @@ where
     E: Spawner + Clock + CryptoRng + commonware_runtime::Network + Resolver + Metrics,
 {
     let peers = tracked_peers(&config)?;
-    let handshakes = Quota::per_second(limits::HANDSHAKES_PER_SECOND_MAX);
+    let handshakes = Quota::per_second(limits::HANDSHAKES_PER_S_MAX);
     let settings = lookup::Config {
         handshake: Watchdog::new(context.child("watchdog"), handshake(&config.identity)),
         namespace: version::bind(&[b"harbormint peers ", config.namespace.as_slice()].concat()),
@@ -66,7 +66,7 @@ where
         allow_private_ips: true,
         allow_dns: true,
         bypass_ip_check: true,
-        max_message_size: config.max_message_bytes,
+        max_message_size: config.message_bytes_max,
         max_peers_per_set: NonZeroUsize::new(config.roster.len()).ok_or(Error::Roster)?,
         tracked_peer_sets: NonZeroUsize::MIN,
         mailbox_size: limits::PEER_QUEUE_MESSAGES_MAX,

@@ -20,13 +20,13 @@ use crate::{Error, address, keys};
 
 /// Opens a session with the guardian at `address` (`host:port`), who must hold the key `guardian`.
 ///
-/// Both sides must give the same `namespace`. `max_message_bytes` applies in both directions.
+/// Both sides must give the same `namespace`. `message_bytes_max` applies in both directions.
 pub async fn dial<E: Clock + CryptoRng + Network + Resolver>(
     mut context: E,
     namespace: &[u8],
     address: &str,
     guardian: PublicKey,
-    max_message_bytes: u32,
+    message_bytes_max: u32,
 ) -> Result<(Sender<SinkOf<E>>, Receiver<StreamOf<E>>), Error> {
     let address = address::parse(address)?;
     let guardian = keys::to_peer(&guardian)?;
@@ -35,7 +35,7 @@ pub async fn dial<E: Clock + CryptoRng + Network + Resolver>(
         let (mut sink, stream) = connect(&context, &address).await?;
         let (stream, verdict) = version::greet(&mut sink, stream).await;
         let (sender, receiver) = anonymous
-            .dial(context, &scoped(namespace), max_message_bytes, guardian, stream, sink)
+            .dial(context, &scoped(namespace), message_bytes_max, guardian, stream, sink)
             .await
             .map_err(|error| explain(error, &verdict))?;
         Ok::<_, Error>((Sender(sender), Receiver(receiver)))
@@ -52,7 +52,7 @@ pub async fn accept<O: Sink, I: Stream>(
     identity: &SigningKey,
     mut sink: O,
     stream: I,
-    max_message_bytes: u32,
+    message_bytes_max: u32,
 ) -> Result<(Sender<O>, Receiver<I>), Error> {
     let deadline = context.sleep(HANDSHAKE_TIMEOUT);
     let (namespace, anyone) = (scoped(namespace), |_| async { true });
@@ -61,7 +61,7 @@ pub async fn accept<O: Sink, I: Stream>(
         let answer = handshake(identity).listen(
             context,
             &namespace,
-            max_message_bytes,
+            message_bytes_max,
             anyone,
             stream,
             sink,

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use super::Replica;
 use crate::{
     Cut, Digest, Error, SignedBatch, Tip, Validator,
-    limits::{ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, PAYLOAD_BYTES_MAX, SERVE_BYTES_PER_SECOND},
+    limits::{ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, PAYLOAD_BYTES_MAX, SERVE_BYTES_PER_S},
     log::{Location, Reader},
     metrics::Metrics,
     network::Outbox,
@@ -96,7 +96,7 @@ pub(super) async fn run<S: Sender<PublicKey = PublicKey>>(
 
         let now = clock.current();
         busy_until = busy_until.clamp(now, now + PAUSE_MIN)
-            + Duration::from_micros(bytes * 1_000_000 / SERVE_BYTES_PER_SECOND);
+            + Duration::from_micros(bytes * 1_000_000 / SERVE_BYTES_PER_S);
         if busy_until > now + PAUSE_MIN {
             clock.sleep_until(busy_until).await;
         }

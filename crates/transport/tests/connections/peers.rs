@@ -31,7 +31,7 @@ fn config(index: usize, n: u8, port: u16) -> peers::Config {
         identity: identities[index].clone(),
         listen: local(port),
         roster: identities.iter().zip(100..).map(entry).collect(),
-        max_message_bytes: MIB as u32,
+        message_bytes_max: MIB as u32,
     }
 }
 
