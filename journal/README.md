@@ -12,6 +12,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [recovery-tags](recovery-tags.md): how the ledger finds a request again.
 - [ordering](ordering.md): lanes, and one long-lived Simplex engine.
 - [engines](engines.md): Simplex against AlephBFT, in the real system.
+- [failover](failover.md): keeping the stall short when two guardians die.
 - [store](store.md): keeping 300 million spent notes.
 - [catching-up](catching-up.md): coming back with an old, rotten or empty disk.
 - [peer-network](peer-network.md): connections among guardians that heal by themselves.
