@@ -6,6 +6,7 @@ mod crash;
 mod damage;
 mod federation;
 mod folder;
+mod growth;
 mod model;
 mod pipe;
 mod transfer;
