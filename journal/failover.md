@@ -91,7 +91,7 @@ In run 417 of the [benchmarks](../docs/benchmarks.md), with two down, ordering t
 seconds. No term ended, and blocks came at 22 to 30 a second where 33 were proposed. A leader paced
 itself by its own disk alone, so a slower one that the quorum needed built a queue. Now each report
 says what a view costs its sender, and the leader keeps the pace of the quickest quorum. f guardians
-cannot slow that. The slowest batch, simulated, in ms:
+can slow that only to the slowest honest disk. The slowest batch, simulated, in ms:
 
 | one of five guardians' fsync takes | before | after |
 |---|---:|---:|
@@ -114,7 +114,25 @@ second and a stall of 5 s. With room for 25,000, p99 fell from 20.9 s to 15.5. W
 rose from 21.2 to 24.8. The 75,000 who were kept waiting need 7.5 s and 25 s of the spare room in any
 case. So we left it.
 
+## What an attacker found
+
+Someone who had not written this attacked it, with two cheats that vote and lie only in their reports.
+Each row is a test in `tests/stragglers.rs` that failed. None touched safety.
+
+| attack | what happened | now |
+|---|---|---|
+| A leader censors a lane, and one honest guardian is missed every 600 ms | It kept its term: each miss left no quorum that held the lane, which reset the wait | Complaints count every report, as they used to |
+| Cheats deny holding a crowded lane, and one honest guardian is 1.5 s away | The lane was not ordered in 12 s, and nobody complained | After 250 ms, those who lag count for the leader too |
+| Cheats tell the leader that they are slow and the others that they are quick, and one honest disk is slow | The leader kept that disk's pace, and lost its term for it | Any peer's claim excuses up to 62 ms |
+| Cheats vouch to the leader alone, and all are short of cores | Stand-ins waited up to 600 ms, and the leader lost its term | Nobody gives way for a batch that a vote waits for |
+| No cheats, but each guardian is heard once in 2 s, in turn | Nothing was ordered in 50 s: no quorum was ever up at once, so timeouts never grew | A quorum that is heard by turns counts |
+
+For the fourth we first checked a batch at once when a vote had waited 250 ms, and then when the batch
+was that old. Both were too late, since a late vote makes the leader's next proposal seem late too.
+
 ## Still open
 
 - A leader that is silent towards all for about 190 ms now loses its term, where it had about 260.
+- A dawdling leader with an accomplice gains up to those 62 ms.
+- While f cheats vote to end a term, 150 ms of silence from any one honest guardian may end it.
 - A leader that keeps reporting but stops proposing still costs a whole timeout.

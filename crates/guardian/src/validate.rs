@@ -83,7 +83,7 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
                 // Where all are short of cores, vouchers are late for that very reason, and standing
                 // in makes it worse. Whoever is first in line does not wait here.
                 if guardian.pool.longest_wait() > POOL_WAIT_STAND_IN_MAX {
-                    vouchers.turn(&guardian.context, VOUCHER_PATIENCE).await;
+                    vouchers.linger(&guardian.context, VOUCHER_PATIENCE).await;
                 }
                 let verdict = queue.verify(author, &payload).await;
                 guardian.metrics.count("verified", verdict.as_ref().map_or(0, Vec::len));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::Clock;
+use futures::FutureExt as _;
 use tokio::sync::watch;
 
 /// Decides whether a batch may be ordered.
@@ -47,6 +48,8 @@ struct Tally {
     passed: u32,
     /// Whether we stand a wave further back than our place in the line.
     is_deferred: bool,
+    /// Whether our vote on a block waits for the batch.
+    is_awaited: bool,
     /// Whether the batch cannot wait for the line at all.
     is_urgent: bool,
 }
@@ -59,7 +62,7 @@ impl Vouchers {
         Self { tally: watch::Sender::new(tally), faults }
     }
 
-    /// Lets one more wave go before us, unless the batch is or becomes urgent.
+    /// Lets one more wave go before us, until a vote waits for the batch or it is urgent.
     pub fn defer(&self) {
         self.tally.send_modify(|tally| tally.is_deferred = true);
     }
@@ -73,6 +76,17 @@ impl Vouchers {
                 () = clock.sleep_until(start + patience * wave) => return,
                 _ = tally.changed() => {},
             }
+        }
+    }
+
+    /// Waits for our [turn](Self::turn) once more, unless a vote waits for the batch.
+    ///
+    /// Cheats may have vouched to the leader alone. It would be blamed for a vote that is later still.
+    pub async fn linger(&self, clock: &impl Clock, patience: Duration) {
+        let mut tally = self.tally.subscribe();
+        select! {
+            () = tally.wait_for(|tally| tally.is_awaited).map(drop) => {},
+            () = self.turn(clock, patience) => {},
         }
     }
 
@@ -105,6 +119,11 @@ impl Vouchers {
         is_news
     }
 
+    /// Notes that a vote waits for the batch. We keep our place in line, but no longer give way.
+    pub(crate) fn press(&self) {
+        self.tally.send_if_modified(|tally| !std::mem::replace(&mut tally.is_awaited, true));
+    }
+
     /// Puts us first in line.
     pub(crate) fn hurry(&self) {
         self.tally.send_if_modified(|tally| !std::mem::replace(&mut tally.is_urgent, true));
@@ -112,9 +131,14 @@ impl Vouchers {
 
     /// How many groups of f are before us.
     fn wave(&self) -> u32 {
-        let Tally { vouched, ahead, passed, is_deferred, is_urgent } = *self.tally.borrow();
+        let Tally { vouched, ahead, passed, is_deferred, is_awaited, is_urgent } =
+            *self.tally.borrow();
         let place = (ahead & (vouched | !passed)).count_ones();
-        if is_urgent { 0 } else { place / self.faults as u32 + u32::from(is_deferred) }
+        if is_urgent {
+            0
+        } else {
+            place / self.faults as u32 + u32::from(is_deferred && !is_awaited)
+        }
     }
 
     fn suffice(&self, tally: &Tally) -> bool {
@@ -129,8 +153,6 @@ fn insert(set: &mut u32, guardian: u8) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
     #[test]

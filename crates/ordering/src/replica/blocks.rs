@@ -32,21 +32,25 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     /// So a lane that peers have lacked lately goes only as far as a quorum reports. So does that
     /// of an author that is missing or has just come back, whose links did not all fail or heal at
     /// once. And so does a crowded one, which peers may take seconds longer to validate than we did.
+    /// For a leader timeout, only those who keep up count towards that quorum.
     pub fn propose(&mut self, parent: &Digest, now: SystemTime) -> Option<Digest> {
         let (height, ordered) = self.chain.locate(parent)?;
         let lately = self.timing.leader_timeout * LACK_MEMORY_TIMEOUTS;
-        let held = LazyCell::new(|| self.held_by_quorum());
-        let limit = |author: usize| {
-            let is_crowded = self.lanes[author].weight() >= LANE_CROWDED_BYTES;
-            (is_crowded || self.peers.is_scarce(author, lately, now)).then(|| held[author])
-        };
+        let by_voters =
+            LazyCell::new(|| self.peers.held_by_voters(&self.reach(), self.head().height));
+        let by_quorum = LazyCell::new(|| self.held_by_quorum());
         let is_ripe = |held: &Held<_>| {
-            held.vouchers.are_enough()
-                || !(held.since..held.since + self.timing.heartbeat).contains(&now)
+            held.vouchers.are_enough() || held.has_waited(self.timing.heartbeat, now)
+        };
+        let is_spread = |author: usize, tip: &Tip, held: &Held<_>| {
+            tip.place() <= by_voters[author]
+                || held.has_waited(self.timing.leader_timeout, now)
+                    && tip.place() <= by_quorum[author]
         };
         let reach = |(author, (lane, from)): (usize, (&Lane<_>, _))| {
-            let limit = limit(author);
-            lane.reach(from, |tip, held| is_ripe(held) && limit.is_none_or(|it| tip.place() <= it))
+            let is_free =
+                lane.weight() < LANE_CROWDED_BYTES && !self.peers.is_scarce(author, lately, now);
+            lane.reach(from, |tip, held| is_ripe(held) && (is_free || is_spread(author, tip, held)))
         };
         let tips: Vec<_> = self.lanes.iter().zip(ordered).enumerate().map(reach).collect();
         if tips == ordered || height >= self.chain.head().height + LEAD_BLOCKS_MAX {
@@ -76,6 +80,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             return Some(false);
         }
         if !batches.iter().all(|batch| held(batch).is_valid()) {
+            batches.iter().for_each(|batch| held(batch).vouchers.press());
             return None;
         }
         // Writing now hides the fsync behind the round of votes.

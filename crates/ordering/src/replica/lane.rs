@@ -3,7 +3,11 @@
 //! A cheat's lanes can have forks, holes and invalid batches. So batches are filed by digest, and a
 //! path between two tips is always followed by hash.
 
-use std::{collections::BTreeMap, ops::Bound, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    ops::Bound,
+    time::{Duration, SystemTime},
+};
 
 use commonware_utils::futures::Aborter;
 
@@ -57,6 +61,11 @@ pub(super) enum NoPath {
 }
 
 impl<C> Held<C> {
+    /// A clock that was set back ends the wait too.
+    pub fn has_waited(&self, wait: Duration, now: SystemTime) -> bool {
+        !(self.since..self.since + wait).contains(&now)
+    }
+
     pub fn is_valid(&self) -> bool {
         match self.validity {
             Validity::Pending { .. } => self.vouchers.are_enough(),

@@ -179,7 +179,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
 
     /// How far a quorum could.
     pub fn held_by_quorum(&self) -> Vec<Place> {
-        self.peers.held_by_quorum(&self.reach(), self.head().height)
+        self.peers.held_by_quorum(&self.reach())
     }
 
     /// Notes which peers have been silent for `patience`, while a quorum has not.

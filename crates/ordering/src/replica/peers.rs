@@ -71,6 +71,13 @@ impl Peers {
         Duration::from_millis(cost_ms.into())
     }
 
+    /// The most that a view costs any peer but `leader`, by its own word.
+    pub fn dearest_view(&self, leader: u8) -> Duration {
+        let others = (0..).take(self.reports.len()).filter(|peer| *peer != leader);
+        let costs = others.filter_map(|peer| self.report(peer)).map(|report| report.view_ms);
+        Duration::from_millis(costs.max().unwrap_or(0).into())
+    }
+
     pub(super) fn record_lack(&mut self, peer: u8, author: u8, now: SystemTime) {
         self.lacks[usize::from(author)][usize::from(peer)] = Some(now);
     }
@@ -127,12 +134,21 @@ impl Peers {
         nth_greatest(self.reports().map(value).collect(), faults(self.reports.len()) + 1)
     }
 
-    /// How far a quorum could order each lane, given how far we could at `height`. Those who are
-    /// missing or far behind do not count, since they would not vote.
-    pub fn held_by_quorum(&self, ours: &[Tip], height: u64) -> Vec<Place> {
+    /// How far a quorum could order each lane, given how far we could.
+    pub(super) fn held_by_quorum(&self, ours: &[Tip]) -> Vec<Place> {
+        self.held_among(self.reports().collect(), ours)
+    }
+
+    /// The same, without those who are missing or far below `height`, and so would not vote now.
+    ///
+    /// They may be honest. Then f cheats decide the answer, and nothing may wait for it for long.
+    pub(super) fn held_by_voters(&self, ours: &[Tip], height: u64) -> Vec<Place> {
+        self.held_among(self.present().filter(|report| keeps_up(report, height)).collect(), ours)
+    }
+
+    fn held_among(&self, reports: Vec<&Report>, ours: &[Tip]) -> Vec<Place> {
         let lane = |(author, ours): (usize, &Tip)| {
-            let voters = self.present().filter(|report| keeps_up(report, height));
-            let theirs = voters.map(|report| report.tips[author].place());
+            let theirs = reports.iter().map(|report| report.tips[author].place());
             nth_greatest(theirs.chain([ours.place()]).collect(), quorum(self.reports.len()))
         };
         ours.iter().enumerate().map(lane).collect()

@@ -282,6 +282,10 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let is_voting = self.standing.role() == Role::Voting;
         let peers = self.replica.peers();
         let quorum_is_up = is_voting && peers.quorum_is_up(self.timing.leader_timeout, now);
+        let silence = self.timeouts.uncounted(now);
+        if is_voting && !quorum_is_up && peers.quorum_is_up(silence, now) {
+            self.timeouts.heard_by_turns(now);
+        }
         self.timeouts.tick(quorum_is_up, self.questions.lag.slow_view(), now);
         self.questions.set_pace(peers.view_cost(), timeout);
         self.dial.set_slowdown(self.timeouts.slowdown());
@@ -338,9 +342,12 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     fn patience(&self) -> Patience {
-        let timeout = self.timeouts.leader();
-        // The leader keeps the quorum's pace.
-        let pace = self.replica.peers().view_cost().min(timeout / 2);
+        let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
+        // The leader keeps the quorum's pace. Cheats may have told it that they are slow, and us
+        // that they are quick, so that it waits for any one slow disk. That is for half a timeout
+        // at most, of which a quarter is allowed anyway.
+        let excused = peers.dearest_view(self.leader()).min(timeout / 4);
+        let pace = peers.view_cost().min(timeout / 2).max(excused);
         Patience { timeout, slow_view: self.questions.lag.slow_view().max(pace) }
     }
 

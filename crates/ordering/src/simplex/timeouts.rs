@@ -25,6 +25,8 @@ pub(super) struct Timeouts {
     stall_doublings: u32,
     stalled: Duration,
     last_tick: SystemTime,
+    /// When time last counted towards a stall, or something was finalized.
+    counted: SystemTime,
     calm: u32,
     /// When we saw each view's proposal.
     proposed: BTreeMap<u64, SystemTime>,
@@ -33,7 +35,17 @@ pub(super) struct Timeouts {
 impl Timeouts {
     pub fn new(base: Duration, now: SystemTime) -> Self {
         let (stalled, proposed) = (Duration::ZERO, BTreeMap::new());
-        Self { base, doublings: 0, stall_doublings: 0, stalled, last_tick: now, calm: 0, proposed }
+        let (last_tick, counted) = (now, now);
+        Self {
+            base,
+            doublings: 0,
+            stall_doublings: 0,
+            stalled,
+            last_tick,
+            counted,
+            calm: 0,
+            proposed,
+        }
     }
 
     pub fn slowdown(&self) -> u32 {
@@ -50,12 +62,25 @@ impl Timeouts {
         self.base * self.slowdown()
     }
 
+    /// For how long no time has counted towards a stall.
+    pub fn uncounted(&self, now: SystemTime) -> Duration {
+        elapsed(self.counted, now)
+    }
+
+    /// Notes that a quorum has been heard in that time, though never at once. Links that deliver in
+    /// bursts need longer timeouts too. But it may have been an outage, so one timeout counts at most.
+    pub fn heard_by_turns(&mut self, now: SystemTime) {
+        self.stalled += self.uncounted(now).min(self.leader());
+        self.counted = now;
+    }
+
     /// Time without a quorum does not count. No timeout would help, and a long one would slow the
     /// return to service.
     pub fn tick(&mut self, quorum_is_up: bool, slow_view: Duration, now: SystemTime) {
         let passed = elapsed(std::mem::replace(&mut self.last_tick, now), now);
         if quorum_is_up {
             self.stalled += passed.min(self.base);
+            self.counted = now;
         }
         if self.stalled > self.leader() * STALL_TIMEOUTS && self.doublings < TIMEOUT_DOUBLINGS_MAX {
             self.doublings += 1;
@@ -76,7 +101,7 @@ impl Timeouts {
     }
 
     pub fn finalized(&mut self, view: u64, now: SystemTime) {
-        self.stalled = Duration::ZERO;
+        (self.stalled, self.counted) = (Duration::ZERO, now);
         let proposed = self.proposed.get(&view).copied();
         self.proposed = self.proposed.split_off(&(view + 1));
         let Some(proposed) = proposed else { return };

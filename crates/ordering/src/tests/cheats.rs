@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use commonware_codec::Encode as _;
+use commonware_codec::{DecodeExt as _, Encode as _};
 use commonware_consensus::{
+    Viewable as _,
     simplex::{
         scheme::ed25519::Scheme,
         types::{Finalize, Notarize, Nullify, Proposal},
@@ -98,6 +99,28 @@ fn authors_that_withhold_batches_cannot_unseat_an_honest_leader() {
         world.settle(2, &[5, 6]).await;
         let slowest = world.history().slowest;
         assert!(slowest < ms(1000), "{slowest:?}");
+    });
+}
+
+#[test]
+fn cheats_that_vote_to_end_every_view_cannot_unseat_an_honest_leader() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        let (roster, signers) = (Set::from_iter_dedup(world.roster.clone()), world.signers.clone());
+        let scheme = |signer| Scheme::signer(&vote_domain(&NAMESPACE), roster.clone(), signer);
+        let schemes: Vec<_> = signers.into_iter().map(|it| scheme(it).unwrap()).collect();
+        world.network.links().tamper = Box::new(move |packet| {
+            if packet.from >= 5 && packet.channel == VOTES {
+                let view = Vote::decode(packet.bytes.clone()).unwrap().view();
+                let scheme = &schemes[packet.from];
+                let vote = Nullify::sign::<Digest>(scheme, Round::new(Epoch::zero(), view));
+                packet.bytes = Vote::Nullify(vote.unwrap()).encode();
+            }
+            true
+        });
+        world.wait(3000).await;
+        assert_eq!(world.leader(0), 1);
+        world.settle(2, &[5, 6]).await;
     });
 }
 

@@ -22,9 +22,14 @@ use crate::{
 /// Payloads that start with this are invalid.
 pub const POISON: u8 = 0xff;
 
+const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
+
 /// Like the real guardian, it waits for its turn, and skips the work once it has enough vouchers.
 #[derive(Clone)]
-pub struct Checker(pub Arc<Context>);
+pub struct Checker {
+    clock: Arc<Context>,
+    short_of_cores: bool,
+}
 
 impl Validator for Checker {
     type Checked = Bytes;
@@ -35,10 +40,16 @@ impl Validator for Checker {
         payload: Bytes,
         vouchers: Vouchers,
     ) -> impl Future<Output = Option<Bytes>> + 'static {
-        let clock = self.0.clone();
+        let Self { clock, short_of_cores } = self.clone();
+        if short_of_cores {
+            vouchers.defer();
+        }
         async move {
             let own_verdict = async {
-                vouchers.turn(&*clock, Duration::from_millis(150)).await;
+                vouchers.turn(&*clock, VOUCHER_PATIENCE).await;
+                if short_of_cores {
+                    vouchers.linger(&*clock, VOUCHER_PATIENCE).await;
+                }
                 clock.sleep(Duration::from_millis(5)).await;
                 payload[0] != POISON
             };
@@ -68,6 +79,8 @@ pub struct History {
     pub retention: Option<u64>,
     /// The node that appends invalid payloads.
     pub poisoner: Option<usize>,
+    /// Whether guardians give way to others in the line to check a batch.
+    pub short_of_cores: bool,
     pub appended: u64,
 }
 
@@ -110,7 +123,8 @@ pub struct Guardian {
 
 impl Guardian {
     pub async fn run(self, machine: Machine, config: Config, channels: Channels<Port, Inlet>) {
-        let checker = Checker(machine.clock.clone());
+        let short_of_cores = self.history.lock().short_of_cores;
+        let checker = Checker { clock: machine.clock.clone(), short_of_cores };
         let started = crate::start(machine.child("ordering"), config, checker, channels).await;
         let (handle, mut events) = started.unwrap();
         let (appender, appends) = (self.clone(), handle.clone());

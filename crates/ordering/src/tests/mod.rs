@@ -8,5 +8,6 @@ mod guardian;
 mod machine;
 mod network;
 mod steady;
+mod stragglers;
 mod vouching;
 mod world;

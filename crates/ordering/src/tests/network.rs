@@ -48,6 +48,8 @@ pub struct Links {
     pub cut: BTreeSet<(usize, usize)>,
     /// Pairs where the first's packets to the second wait until then, as TCP makes them after a loss.
     pub held: BTreeMap<(usize, usize), SystemTime>,
+    /// Nodes whose packets take so much longer.
+    pub far: BTreeMap<usize, Duration>,
     /// May alter a packet, or return false to drop it.
     pub tamper: Box<dyn FnMut(&mut Packet) -> bool + Send>,
     /// Every different vote, by the node that sent it and its view.
@@ -66,6 +68,7 @@ impl Network {
             loss: 0.0,
             cut: BTreeSet::new(),
             held: BTreeMap::new(),
+            far: BTreeMap::new(),
             tamper: Box::new(|_| true),
             votes: BTreeMap::new(),
             context: context.child("links"),
@@ -129,7 +132,8 @@ impl Links {
             let jitter = self.context.random_range(0..=self.jitter.as_millis() as u64);
             let (now, held) = (self.context.current(), self.held.get(&(packet.from, packet.to)));
             let departure = held.map_or(now, |until| now.max(*until));
-            let arrival = departure + self.delay + Duration::from_millis(jitter);
+            let delay = self.delay + self.far.get(&packet.from).copied().unwrap_or_default();
+            let arrival = departure + delay + Duration::from_millis(jitter);
             self.sent += 1;
             self.in_flight.insert((arrival, self.sent), packet);
         }
