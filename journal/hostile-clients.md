@@ -146,6 +146,27 @@ Pasted text now has all six kinds. In a sealed file a hash stands in for Argon2,
 | watermark | 652,286 | 652,286 | 0 |
 | whole key file † | 2,932,600 | 2,932,600 | 32 |
 
+The web wallet has [a smaller fuzzer](../web/test/fuzz.test.ts). A decoder may only throw its own error, and
+soon. Each passed 600,000 inputs, in under six minutes on four cores: `FUZZ_INPUTS=150000 FUZZ_SEED=N npm test`,
+for N from 11 to 14.
+
+| decoder | decoded | checked |
+|---|--:|--:|
+| animated QR parts |  |  |
+| answer | 194,723 | 976 |
+| attested deposit | 197,541 | 991 |
+| federation file | 26,811 |  |
+| invite | 119,795 |  |
+| locked token | 154,976 | 777 |
+| pasted text | 7,153 |  |
+| payee | 116,202 |  |
+| readings | 196,104 | 982 |
+| token | 195,965 | 982 |
+
+Its mutants are short, and found nothing. Two long answers written by hand did, and either let a gateway
+freeze a wallet that joins. 256 KiB of `\"` took 18 s, as a regular expression started over at each quote.
+And a number of 8 MiB took 15 s, as it was spread into an object. Both are mended, and tested.
+
 Not fuzzed: commonware's handshake, resolver and journals, hyper's HTTP, SQLite's files and PEM,
-which are other people's decoders; the web wallet's decoders; and the benchmark's results. Nor are
+which are other people's decoders; the reserve's answers to the web wallet; and the benchmark's results. Nor are
 mutants fed to a running replica: this tries decoders and first checks, and no protocol.

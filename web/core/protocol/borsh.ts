@@ -29,10 +29,10 @@ export function decode<T>(codec: Codec<T>, input: Uint8Array): T {
 
 export function decodeJson<T>(codec: Pick<Codec<T>, "fromJson">, text: string): T {
   // `JSON.parse` would round an amount above 2^53, so it gets to see each number as a string.
-  const quoted = text.replace(/"(?:[^"\\]|\\.)*"|(\d+)/g, (all, digits) =>
-    digits ? `"${all}"` : all,
-  );
-  return codec.fromJson(orMalformed(() => JSON.parse(quoted) as unknown));
+  // A string that is never closed matches too, or the search would start over at each quote in it.
+  const quoted = () =>
+    text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"?|(\d+)/g, (all, digits) => (digits ? `"${all}"` : all));
+  return codec.fromJson(orMalformed(() => JSON.parse(quoted()) as unknown));
 }
 
 export function equal<T>(codec: Codec<T>, a: T, b: T): boolean {
@@ -179,8 +179,8 @@ function unsigned(size: number): Codec<bigint> {
   };
 }
 
-function isObject(json: unknown): json is Record<string, unknown> {
-  return typeof json === "object" && json !== null;
+export function isObject(json: unknown): json is Record<string, unknown> {
+  return typeof json === "object" && json !== null && !Array.isArray(json);
 }
 
 function orMalformed<T>(parse: () => T): T {

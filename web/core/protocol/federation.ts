@@ -7,6 +7,7 @@ import {
   bytes32,
   decodeJson,
   equal,
+  isObject,
   list,
   named,
   string,
@@ -71,7 +72,7 @@ const Served: Pick<
   "fromJson"
 > = {
   fromJson(json) {
-    const { former = [], ...file } = { ...(json as { former?: unknown }) };
+    const { former = [], ...file } = isObject(json) ? json : {};
     return { file: FederationFile.fromJson(file), former: list(Guardian).fromJson(former) };
   },
 };
