@@ -12,7 +12,7 @@ use std::{
     net::IpAddr,
     slice,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use commonware_utils::sync::Mutex;
@@ -29,8 +29,8 @@ use crate::{
     guardian::Guardian,
     limits::{
         ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX, CREDIT_MAX,
-        CREDIT_PER_REJECTION, OWN_BATCH_NOTES_TARGET, PROBATION_NOTES_MAX, UNAPPLIED_BYTES_MAX,
-        UNPAID_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET,
+        CREDIT_PER_REJECTION, OWN_BATCH_NOTES_TARGET, PROBATION_NOTES_MAX, SHARED_GAP_MAX,
+        UNAPPLIED_BYTES_MAX, UNPAID_MAX, VERIFY_GAP, VERIFY_NOTES_TARGET,
     },
     memory::Memory,
     metrics::Stage,
@@ -144,19 +144,28 @@ pub(crate) async fn run<E: Runtime>(
 ) {
     let target =
         || if *client.credit.lock() > 0 { OWN_BATCH_NOTES_TARGET } else { PROBATION_NOTES_MAX };
-    let batches = batches(&guardian.context, candidates, VERIFY_GAP, target, Candidate::notes);
+    let batches = batches(&guardian.context, candidates, || VERIFY_GAP, target, Candidate::notes);
     let each = |batch| admit_own(guardian, client, batch);
     batches.for_each_concurrent(guardian.pool.size().div_ceil(2), each).await;
 }
 
 /// Verifies the batches that sessions share.
+///
+/// What is verified together here is spread, vouched for and signed together at every guardian, and
+/// each of those steps has a fixed cost. So when cores are short, batches come further apart.
 pub(crate) async fn run_shared<E: Runtime>(
     guardian: Arc<Guardian<E>>,
     staked: mpsc::Receiver<Staked>,
 ) -> Result<Infallible, Error> {
     let weigh = |Staked(candidate, _): &Staked| candidate.notes();
-    let batches = batches(&guardian.context, staked, VERIFY_GAP, || VERIFY_NOTES_TARGET, weigh);
-    let each = |batch| admit_shared(&guardian, batch);
+    let (clock, last_took) = (&guardian.context, Mutex::new(Duration::ZERO));
+    let gap = || (*last_took.lock() * 2).clamp(VERIFY_GAP, SHARED_GAP_MAX);
+    let batches = batches(clock, staked, gap, || VERIFY_NOTES_TARGET, weigh);
+    let each = |batch| async {
+        let since = clock.current();
+        admit_shared(&guardian, batch).await;
+        *last_took.lock() = clock.current().duration_since(since).unwrap_or_default();
+    };
     batches.for_each_concurrent(guardian.pool.size().div_ceil(2), each).await;
     Err(Error::Stopped)
 }

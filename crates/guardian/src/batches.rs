@@ -7,16 +7,17 @@ use commonware_runtime::Clock;
 use futures::Stream;
 use tokio::sync::mpsc;
 
-/// Takes from `queue` until the items weigh `target()`, or `gap` has passed since the last batch.
+/// Takes from `queue` until the items weigh `target()`, or `gap()` has passed since the last batch.
 pub(crate) fn batches<T>(
     clock: &impl Clock,
     queue: mpsc::Receiver<T>,
-    gap: Duration,
+    gap: impl Fn() -> Duration + Copy,
     target: impl Fn() -> usize + Copy,
     weigh: impl Fn(&T) -> usize + Copy,
 ) -> impl Stream<Item = Vec<T>> {
     futures::stream::unfold((queue, SystemTime::UNIX_EPOCH), move |(mut queue, last)| async move {
         let first = queue.recv().await?;
+        let gap = gap();
         // A clock that is set back must not hold up the batch.
         let wait = gap.saturating_sub(clock.current().duration_since(last).unwrap_or(gap));
         let mut due = std::pin::pin!(clock.sleep(wait));
@@ -49,7 +50,7 @@ mod tests {
     fn the_first_item_and_a_full_batch_do_not_wait_and_the_rest_do() {
         deterministic::Runner::default().start(|context| async move {
             let (gap, (sender, queue)) = (Duration::from_secs(1), mpsc::channel(8));
-            let mut batches = std::pin::pin!(batches(&context, queue, gap, || 3, |_| 1));
+            let mut batches = std::pin::pin!(batches(&context, queue, || gap, || 3, |_| 1));
             context.sleep(gap).await;
             let start = context.current();
 

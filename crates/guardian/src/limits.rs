@@ -111,6 +111,8 @@ pub const SHARED_QUEUE_REQUESTS_MAX: usize = 2048;
 
 /// The least time between two verification batches of one source. Each pays for its pairings.
 pub const VERIFY_GAP: Duration = Duration::from_millis(10);
+/// Shared batches are twice as far apart as the last one took, up to this.
+pub const SHARED_GAP_MAX: Duration = Duration::from_millis(40);
 /// A verification batch starts at once when it has this many notes, in and out.
 pub const VERIFY_NOTES_TARGET: usize = 1024;
 /// Batches from peers that wait to be verified. Ordering has a tighter bound of its own.

@@ -36,7 +36,7 @@ pub(crate) async fn run<E: Runtime>(
 ) -> Result<Infallible, Error> {
     let weigh = |Admitted(entry, _): &Admitted| borsh::object_length(entry).expect("it encodes");
     let target = || LANE_BATCH_BYTES_TARGET;
-    let mut batches = pin!(batches(&guardian.context, admitted, LANE_GAP, target, weigh));
+    let mut batches = pin!(batches(&guardian.context, admitted, || LANE_GAP, target, weigh));
     while let Some(batch) = batches.next().await {
         guardian.metrics.count("admitted", batch.len());
         let (entries, verified): (Vec<_>, _) = batch.into_iter().map(|a| (a.0, a.1)).unzip();

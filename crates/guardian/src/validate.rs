@@ -154,7 +154,7 @@ pub(crate) async fn run<E: Runtime>(
     jobs: mpsc::Receiver<Job>,
 ) -> Result<Infallible, Error> {
     let weigh = |job: &Job| weigh(&job.entries);
-    let batches = batches(&guardian.context, jobs, VERIFY_GAP, || VERIFY_NOTES_TARGET, weigh);
+    let batches = batches(&guardian.context, jobs, || VERIFY_GAP, || VERIFY_NOTES_TARGET, weigh);
     let each = |mut jobs: Vec<Job>| {
         let federation = guardian.federation.clone();
         guardian.pool.run(Stage::Validate, move |rng| {
