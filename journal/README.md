@@ -41,6 +41,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [gateway-cost](gateway-cost.md): what it costs the gateway and the load generator.
 - [sharing-the-work](sharing-the-work.md): verifying less, and signing sooner.
 - [late-vouchers](late-vouchers.md): what cheats can do with that.
+- [short-of-cores](short-of-cores.md): the slowest requests when the cores are nearly full.
 - [overload](overload.md): when the cores run out.
 
 **Finding what is wrong**

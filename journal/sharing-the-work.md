@@ -63,4 +63,4 @@ guardian with nice threads would starve beside any other busy program.
 - That the bumps in p99 every 20 s were the disk, at an epoch's end. No fsync took over 30 ms. The trace
   showed the same waits for vouchers, only longer. A bump of about 80 ms remains.
 - That this last bump was the log's writer deleting an epoch's 17 files between two writes. It now
-  deletes beside them, and the bump is still there. We have not isolated its cause.
+  deletes beside them, and the bump is still there. [Its causes](short-of-cores.md) were found later.
