@@ -3,6 +3,9 @@
 //! commonware sends pings but never misses them, and it refuses a peer's new connection while it
 //! holds an old one. After a partition or a power cut, the dead connection would keep the two
 //! apart until the operating system gave up on it.
+//!
+//! commonware also reads nothing more for half a ping interval after each ping. What piled up during
+//! a pause would then come out at only twice the speed at which it was sent. So most pings end here.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +22,9 @@ use crate::handshake::{Cipher, Handshake, before};
 use crate::keys::PeerKey;
 use crate::limits::{HANDSHAKE_TIMEOUT, MISMATCH_REPORT_INTERVAL, SILENCE_TIMEOUT};
 use crate::version::{self, Greeted, Verdict};
+
+/// Any message with data is longer.
+const PING_BYTES: usize = 1;
 
 /// The usual handshake, with a deadline on every message that follows it.
 pub struct Watchdog<E> {
@@ -117,19 +123,25 @@ pub struct Watched<E, I> {
     patience: Duration,
 }
 
-impl<E, I> Watched<E, I> {
+impl<E: Clock, I: Stream> Watched<E, I> {
     fn new(clock: Arc<E>, receiver: cups::Receiver<Cipher, Greeted<I>>) -> Self {
         // The first ping is a round trip late, since the listener finishes its handshake last.
         Self { clock, receiver, patience: HANDSHAKE_TIMEOUT }
+    }
+
+    async fn next(&mut self) -> Result<IoBufs, Error> {
+        let deadline = self.clock.sleep(self.patience);
+        self.patience = SILENCE_TIMEOUT;
+        before(deadline, self.receiver.recv()).await
     }
 }
 
 impl<E: Clock, I: Stream> commonware_stream::Receiver for Watched<E, I> {
     type Error = Error;
 
+    /// Skips one ping. A second in a row is passed on, so that a flood of them is still slowed.
     async fn recv(&mut self) -> Result<IoBufs, Error> {
-        let deadline = self.clock.sleep(self.patience);
-        self.patience = SILENCE_TIMEOUT;
-        before(deadline, self.receiver.recv()).await
+        let message = self.next().await?;
+        if message.len() == PING_BYTES { self.next().await } else { Ok(message) }
     }
 }

@@ -18,6 +18,8 @@ struct State {
     delay: Duration,
     /// Connections made before this time carry nothing more, yet never close.
     frozen_before: SystemTime,
+    /// Nothing that is sent from now on arrives before this time.
+    held_until: SystemTime,
 }
 
 impl Link {
@@ -32,6 +34,7 @@ impl Link {
             target,
             delay,
             frozen_before: SystemTime::UNIX_EPOCH,
+            held_until: SystemTime::UNIX_EPOCH,
         })));
         let mut listener = context.bind(front).await.unwrap();
         let proxy = link.clone();
@@ -52,6 +55,11 @@ impl Link {
         self.0.lock().frozen_before = context.current();
     }
 
+    /// Holds all bytes back until `time`, as a short partition does.
+    pub fn hold(&self, time: SystemTime) {
+        self.0.lock().held_until = time;
+    }
+
     /// A simulated port can be bound only once, so a restarted listener needs a new one.
     pub fn redirect(&self, target: SocketAddr) {
         self.0.lock().target = target;
@@ -68,6 +76,7 @@ impl Link {
                 }
                 let closed = read.is_none();
                 let arrival = context.current() + link.0.lock().delay;
+                let arrival = arrival.max(link.0.lock().held_until);
                 if queue.unbounded_send((arrival, read)).is_err() || closed {
                     return;
                 }

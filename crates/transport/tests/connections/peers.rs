@@ -138,6 +138,25 @@ fn a_connection_that_died_in_silence_is_replaced() {
 }
 
 #[test]
+fn what_piled_up_during_a_short_partition_arrives_at_once() {
+    simulate(|context| async move {
+        let (mut guardians, links) = federation(&context, 2, Duration::from_millis(40)).await;
+        context.sleep(Duration::from_secs(1)).await;
+        let healed_at = context.current() + Duration::from_secs(5);
+        links[1].hold(healed_at);
+        for _ in 0..100 {
+            guardians[0].sender.send(Recipients::All, vec![0], false);
+            context.sleep(Duration::from_millis(50)).await;
+        }
+        for _ in 0..100 {
+            guardians[1].receiver.recv().await.unwrap();
+        }
+        let late = context.current().duration_since(healed_at).unwrap();
+        assert!(late < Duration::from_millis(250), "{late:?}");
+    });
+}
+
+#[test]
 fn a_paused_peer_does_not_hold_up_thirty_megabytes_a_second_to_another() {
     simulate(|context| async move {
         let (mut guardians, links) = federation(&context, 3, Duration::from_millis(40)).await;
