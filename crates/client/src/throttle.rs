@@ -149,7 +149,9 @@ impl Throttle {
                 self.later.calls.map(|calls| calls + calls * LIMIT_CUT_PERCENT / 100);
         }
         if refused_first || refused_later {
-            self.overloaded_for += THROTTLE_PERIOD;
+            // A stall leaves less of a crowd behind, so its hint is only as long as it has lasted.
+            let weight = if is_stalled { OVERLOAD_HINT_TIMES } else { 1 };
+            self.overloaded_for += THROTTLE_PERIOD / weight;
         }
     }
 
@@ -274,6 +276,18 @@ mod tests {
     fn a_short_stall_turns_nobody_away() {
         for start in (0..500).step_by(50) {
             assert_eq!(Model::warm().run(10_000, 15, 0, start..start + 600).firsts_refused, 0);
+        }
+    }
+
+    #[test]
+    fn a_stall_sends_nobody_away_for_longer_than_it_has_lasted() {
+        let mut model = Model::warm();
+        for lasted_ms in [3_000, 6_000] {
+            model.run(3_000, 15, 0, 0..3_000);
+            let refusal = model.throttle.admit(Attempt::First, model.in_flight.len());
+            let Err(Error::Busy { retry_after }) = refusal else { panic!("{refusal:?}") };
+            let hint_ms = retry_after.as_millis();
+            assert!((lasted_ms / 3..=lasted_ms).contains(&hint_ms), "{hint_ms}");
         }
     }
 
