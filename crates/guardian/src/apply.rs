@@ -43,7 +43,7 @@ pub(crate) async fn block<E: Runtime>(
         awaited.extend(announce(guardian, decisions, &stretch.drafts));
     }
     guardian.metrics.observe(Stage::Apply, since, guardian.context.current());
-    sign::release(guardian, awaited).await;
+    sign::release(guardian, block.anchor.height(), awaited).await;
     Ok(())
 }
 

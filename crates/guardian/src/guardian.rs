@@ -9,8 +9,8 @@ use harbormint_protocol::{
 use tokio::sync::{RwLock, Semaphore, mpsc};
 
 use crate::{
-    Conviction, Monitor, Runtime, admit::Staked, gates::Gates, metrics::Metrics, pool::Pool,
-    sign::DraftBudget, spread::Admitted, state::State, watches::Watches,
+    Conviction, Monitor, Runtime, admit::Staked, gates::Gates, lag::Lag, metrics::Metrics,
+    pool::Pool, sign::DraftBudget, spread::Admitted, state::State, watches::Watches,
 };
 
 pub(crate) struct Guardian<E: Runtime> {
@@ -21,6 +21,7 @@ pub(crate) struct Guardian<E: Runtime> {
     /// Only the task in `follow.rs` writes to it.
     pub state: RwLock<State<E>>,
     pub watches: Mutex<Watches>,
+    pub lag: Lag,
     pub pool: Pool<E>,
     pub gates: Gates,
     pub shared_batches: mpsc::Sender<Staked>,

@@ -36,6 +36,7 @@ mod follow;
 mod gates;
 mod guardian;
 mod intake;
+mod lag;
 mod limits;
 mod memory;
 mod metrics;

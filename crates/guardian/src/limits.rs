@@ -183,8 +183,8 @@ pub const HELD_BLOCKS_MAX: u64 = 1 << 16;
 pub const HELD_MEMORY_BYTES_MAX: usize = 64 << 20;
 /// A checkpoint travels in parts of this size.
 pub const CHECKPOINT_PART_BYTES: usize = 256 << 10;
-/// A checkpoint this many changes ahead is fetched,
-pub const JUMP_POSITIONS_MIN: u64 = 50_000;
+/// A checkpoint this many changes ahead is fetched. The blocks would take about as long.
+pub const JUMP_POSITIONS_MIN: u64 = 200_000;
 /// A nearer one is reached through the blocks, unless no block comes for this long,
 pub const JUMP_PATIENCE: Duration = Duration::from_secs(2);
 /// or it is this many epochs ahead and not reached in that time. Repeated requests change nothing.
@@ -193,6 +193,8 @@ pub const JUMP_EPOCHS_MIN: u64 = 4;
 pub const OFFER_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a fetch goes on once a newer checkpoint is known. It doubles each time that it runs out.
 pub const SUPERSEDED_PATIENCE: Duration = Duration::from_secs(1);
+/// A block this far below what is final gets no shares unasked. Under load that is about a second.
+pub const STALE_BLOCKS: u64 = 32;
 /// A guardian goes live when it is at most this many blocks behind its peers.
 pub const LIVE_LAG_BLOCKS_MAX: u64 = 8;
 /// How fast segments are read back to find rot: 300 million notes in about an hour.

@@ -35,6 +35,7 @@ use crate::{
     docket, folder, follow,
     gates::Gates,
     guardian::Guardian,
+    lag::Lag,
     limits::{LANE_QUEUE_ENTRIES_MAX, SCRUB_BYTES_PER_S, SHARED_QUEUE_REQUESTS_MAX, SIGN_JOBS_MAX},
     metrics::Metrics,
     misconduct::roster,
@@ -158,6 +159,7 @@ pub async fn run_on<E: Runtime>(
         me,
         state: RwLock::new(State { books: Books::new(federation.id()), store }),
         watches: Mutex::new(Watches::new(context.current())),
+        lag: Lag::default(),
         pool: Pool::new(context.child("pool"), metrics.clone(), setup.cores),
         gates: Gates::new(setup.cores.get()),
         shared_batches,
@@ -183,6 +185,7 @@ pub async fn run_on<E: Runtime>(
     let validator = Validator { guardian: guardian.clone(), queue: Arc::new(queue) };
     let (ordering, events) =
         ordering::start(context.child("ordering"), config, validator, channels.ordering).await?;
+    guardian.lag.attach(ordering.status());
     let metrics = Arc::downgrade(&guardian.metrics);
     guardian.monitor.attach(Instruments { metrics, heard: ordering.heard() });
 

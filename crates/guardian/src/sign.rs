@@ -11,7 +11,7 @@ use commonware_utils::sync::Mutex;
 use harbormint_crypto::bls::{self, BlindedMessage, EncodedPoint};
 use harbormint_ledger::Accepted;
 use harbormint_protocol::{
-    GuardianKeys, RequestId, Shares, Statement, Terms, Verified, VerifiedEntry,
+    GuardianKeys, Notice, RequestId, Shares, Statement, Terms, Verified, VerifiedEntry,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::Rng;
@@ -21,7 +21,7 @@ use crate::{
     Runtime,
     guardian::Guardian,
     limits::{DRAFT_JOB_OUTPUTS_MIN, DRAFT_OUTPUTS_PER_CORE, SIGN_OUTPUTS_TARGET},
-    metrics::Stage,
+    metrics::{Metrics, Stage},
     pool::holding,
     reply::Outbox,
 };
@@ -54,6 +54,9 @@ impl Drafts {
         author: u8,
         entries: &[VerifiedEntry],
     ) -> Self {
+        if guardian.lag.is_behind() {
+            return Self::default();
+        }
         let mut watched: Vec<_> =
             entries.iter().filter_map(VerifiedEntry::request).cloned().collect();
         let watches = guardian.watches.lock();
@@ -115,7 +118,14 @@ impl Awaited {
 }
 
 /// Gives the watchers their shares, in the background. Waits only if signing is far behind.
-pub(crate) async fn release<E: Runtime>(guardian: &Arc<Guardian<E>>, awaited: Vec<Awaited>) {
+///
+/// Once the block at `height` is stale, its watchers most likely have their shares from others.
+/// They are then only told to collect ours, if they still want them.
+pub(crate) async fn release<E: Runtime>(
+    guardian: &Arc<Guardian<E>>,
+    height: u64,
+    awaited: Vec<Awaited>,
+) {
     let (drafted, undrafted): (Vec<_>, _) = awaited.into_iter().partition(|it| it.draft.is_some());
     guardian.metrics.count("drafted", drafted.len());
     if !drafted.is_empty() {
@@ -128,9 +138,16 @@ pub(crate) async fn release<E: Runtime>(guardian: &Arc<Guardian<E>>, awaited: Ve
             }
         });
     }
+    if guardian.lag.is_stale(height) {
+        return leave_to_collect(&guardian.metrics, &undrafted);
+    }
     for job in jobs(undrafted, |awaited| awaited.accepted.terms()) {
         let turn = guardian.sign_jobs.clone().acquire_owned().await.expect("it is never closed");
+        let (lag, metrics) = (guardian.lag.clone(), guardian.metrics.clone());
         in_background(guardian, turn, move |keys, rng| {
+            if lag.is_stale(height) {
+                return leave_to_collect(&metrics, &job);
+            }
             let answers = sign(keys, job.iter().map(|awaited| &awaited.accepted), rng);
             job.iter().zip(answers).for_each(|(awaited, answer)| awaited.tell(answer));
         });
@@ -166,6 +183,13 @@ pub(crate) fn jobs<T>(items: Vec<T>, terms: fn(&T) -> &Terms) -> Vec<Vec<T>> {
         outputs += weight;
     }
     jobs
+}
+
+fn leave_to_collect(metrics: &Metrics, awaited: &[Awaited]) {
+    metrics.count("left_to_collect", awaited.len());
+    for Awaited { accepted, watchers, .. } in awaited {
+        watchers.iter().for_each(|watcher| watcher.notify(Notice::Known(accepted.acceptance().id)));
+    }
 }
 
 fn answer(accepted: &Accepted, shares: Vec<EncodedPoint>) -> Vec<Statement> {

@@ -73,8 +73,8 @@ impl<E: Runtime> harbormint_ordering::Validator for Validator<E> {
     ) -> impl Future<Output = Option<Checked>> + Send + 'static {
         let Self { guardian, queue } = self.clone();
         // Shares are needed from t guardians. So one that is short of cores lets the next wave
-        // verify in its place.
-        if guardian.pool.signing_wait() > SIGN_WAIT_DEFERS {
+        // verify in its place. So does one that is behind, since most of its batches are final.
+        if guardian.pool.signing_wait() > SIGN_WAIT_DEFERS || guardian.lag.is_behind() {
             vouchers.defer();
         }
         async move {

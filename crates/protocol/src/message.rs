@@ -79,7 +79,8 @@ pub enum Notice {
         /// When it may be worth asking again.
         retry_after_ms: u32,
     },
-    /// The watched request was accepted earlier. `Collect` its shares.
+    /// The watched request was accepted earlier, or the guardian has come to it late. `Collect` its
+    /// shares.
     Known(RequestId),
     /// The reserve knows no such transfer to this mint.
     NoSuchDeposit(TransferId),

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use commonware_runtime::Clock;
+use commonware_runtime::{Clock, Supervisor};
 use harbormint_client::{Answer, Error, Mint, Quorum, Route};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
@@ -26,6 +26,11 @@ pub struct Member {
 impl Member {
     pub fn new(context: Context, client: Quorum, reserve: LocalReserve, next_guardian: u8) -> Self {
         Self { context, client, reserve, notes: Vec::new(), next_guardian }
+    }
+
+    /// Another member of the same mint, who has no notes yet.
+    pub fn newcomer(&self) -> Self {
+        Self::new(self.context.child("newcomer"), self.client.clone(), self.reserve.clone(), 0)
     }
 
     pub async fn deposit(&mut self) {

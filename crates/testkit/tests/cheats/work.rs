@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::world::{World, simulate};
+use harbormint_testkit::attackers::Attack;
+
+use crate::world::{WAIT_MAX, World, simulate, simulate_one_epoch};
 
 /// How many guardians verified each request while the members paid, besides the one it came through.
 async fn verifiers_per_request(world: &mut World) -> f64 {
@@ -34,5 +36,32 @@ fn others_stand_in_for_slow_verifiers() {
         }
         world.pay_promptly(1).await;
         assert!(verifiers_per_request(world).await > 2.0);
+    });
+}
+
+/// They take eight seconds, which is too short for a connection to be given up.
+const DEPOSITS: u32 = 200;
+
+#[test]
+fn a_guardian_that_comes_back_is_level_within_a_second_and_does_not_sign_all_that_it_missed() {
+    simulate_one_epoch(4, async |world| {
+        let wait = world.deposit_without(3, DEPOSITS).await;
+        world.sleep(Duration::from_secs(1) - wait).await;
+        assert_eq!(world.status(3).mark, world.status(0).mark);
+        let unsigned = world.requests("left_to_collect");
+        assert!(unsigned > 0);
+        world.stop(2);
+        world.pay_promptly(1).await;
+        assert_eq!(world.requests("left_to_collect"), unsigned);
+    });
+}
+
+#[test]
+fn a_guardian_that_comes_back_signs_old_requests_that_still_lack_its_shares() {
+    simulate_one_epoch(4, async |world| {
+        world.cheat(2, Attack::WithholdShares, 1.0);
+        let wait = world.deposit_without(3, DEPOSITS).await;
+        assert!(wait < WAIT_MAX, "{wait:?}");
+        assert!(world.requests("left_to_collect") > 0);
     });
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use commonware_runtime::{Clock, Metrics, Runner, Supervisor, deterministic};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use harbormint_client::{Config, Quorum};
 use harbormint_guardian::{Misconduct, Monitor, Phase, Setup, Status, initialize_folder};
 use harbormint_ordering::Timing;
@@ -44,10 +44,19 @@ pub struct World {
 
 /// Runs `test` once `n` guardians are live and the members have notes.
 pub fn simulate(n: u8, test: impl AsyncFnOnce(&mut World)) {
+    simulate_with(n, EPOCHS, test);
+}
+
+/// Like [`simulate`], but no epoch ends. So only the blocks can bring a guardian back.
+pub fn simulate_one_epoch(n: u8, test: impl AsyncFnOnce(&mut World)) {
+    simulate_with(n, EpochRules { blocks_max: 1 << 12, ..EPOCHS }, test);
+}
+
+fn simulate_with(n: u8, epochs: EpochRules, test: impl AsyncFnOnce(&mut World)) {
     let config = deterministic::Config::default().with_cycle(Duration::from_micros(50));
     let config = config.with_timeout(Some(Duration::from_mins(30)));
     deterministic::Runner::new(config).start(async |runtime| {
-        let mut world = World::found(runtime, n).await;
+        let mut world = World::found(runtime, n, epochs).await;
         (0..n).for_each(|guardian| world.start(guardian));
         world.wait_until_live().await;
         join_all(world.members.iter_mut().map(Member::deposit)).await;
@@ -78,6 +87,26 @@ impl World {
     pub async fn pay_promptly(&mut self, rounds: usize) {
         let longest = self.pay(rounds).await;
         assert!(longest < WAIT_MAX, "a member waited {longest:?}");
+    }
+
+    /// Cuts `guardian` off from its peers, but not from clients, while `count` newcomers deposit one
+    /// after another. Returns how long after the healing the last of them had its notes.
+    pub async fn deposit_without(&self, guardian: u8, count: u32) -> Duration {
+        const GAP: Duration = Duration::from_millis(40);
+        let peers = self.federation.guardian_ids().map(|peer| peer.0);
+        let cuts = peers.flat_map(|peer| [(guardian, peer), (peer, guardian)]);
+        self.network.set_cuts(cuts.collect());
+        let deposit = async |number| {
+            self.sleep(GAP * number).await;
+            self.members[0].newcomer().deposit().await;
+        };
+        let heal = async {
+            self.sleep(GAP * count).await;
+            self.network.set_cuts(BTreeSet::new());
+            self.runtime.current()
+        };
+        let (_, healed_at) = join(join_all((0..count).map(deposit)), heal).await;
+        self.runtime.current().duration_since(healed_at).unwrap()
     }
 
     pub fn assert_did(&self, guardian: u8, attack: Attack, expected: &[&str]) {
@@ -204,9 +233,9 @@ impl World {
         self.client.wait_connected(self.honest().len()).await.unwrap();
     }
 
-    async fn found(runtime: deterministic::Context, n: u8) -> Self {
+    async fn found(runtime: deterministic::Context, n: u8, epochs: EpochRules) -> Self {
         let dealt = Dealt::new(n.into(), &mut ChaCha8Rng::seed_from_u64(0), |charter| {
-            charter.epochs = EPOCHS;
+            charter.epochs = epochs;
             for (number, guardian) in charter.guardians.iter_mut().enumerate() {
                 guardian.peer_address = format!("10.0.{number}.1:1");
                 guardian.client_address = format!("10.0.{number}.1:2");

@@ -1,0 +1,37 @@
+//! Tells work that the mint has long since done without this guardian.
+//!
+//! A guardian that was away for a few seconds finds all that it missed still waiting for it. To
+//! verify and sign that as if it were new would take longer than the absence did, and meanwhile the
+//! mint could bear one fault less.
+
+use std::sync::{Arc, OnceLock};
+
+use harbormint_ordering::Status;
+use tokio::sync::watch;
+
+use crate::limits::STALE_BLOCKS;
+
+/// Ordering's word on what is final, which f guardians cannot raise.
+#[derive(Clone, Default)]
+pub(crate) struct Lag(Arc<OnceLock<watch::Receiver<Status>>>);
+
+impl Lag {
+    /// Until then nothing is stale.
+    pub fn attach(&self, ordering: watch::Receiver<Status>) {
+        self.0.get_or_init(|| ordering);
+    }
+
+    /// Whether the block at `height` is far below what is final.
+    pub fn is_stale(&self, height: u64) -> bool {
+        self.holds(|status| status.finalized_height > height + STALE_BLOCKS)
+    }
+
+    /// Whether the blocks that come to be applied now are stale.
+    pub fn is_behind(&self) -> bool {
+        self.holds(|status| status.finalized_height > status.delivered_height + STALE_BLOCKS)
+    }
+
+    fn holds(&self, test: impl FnOnce(&Status) -> bool) -> bool {
+        self.0.get().is_some_and(|ordering| test(&ordering.borrow()))
+    }
+}
