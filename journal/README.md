@@ -15,6 +15,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [failover](failover.md): keeping the stall short when two guardians die.
 - [store](store.md): keeping 300 million spent notes.
 - [catching-up](catching-up.md): coming back with an old, rotten or empty disk.
+- [short-absences](short-absences.md): why a guardian that was away for five seconds stayed useless for five more.
 - [peer-network](peer-network.md): connections among guardians that heal by themselves.
 - [gathering-shares](gathering-shares.md): combining shares, and naming who gave a wrong one.
 
