@@ -28,6 +28,9 @@ only differences of an order of magnitude. The tests print them:
 | 1,000 forgers at a gateway: 10 reissues | 64 s | 1.9 s |
 | the same from the member's own address | not run | 1.1 s |
 
+Later, with huge pages and freed memory kept for 30 s, one run of each took 1,608 MB for the idle sessions
+and 296 MB for the stalled ones.
+
 The forgers' tests ask only that members are served, so the old code passes them too, slowly.
 
 Four more were fixed from reading alone. Anyone could take all 16 of the reserve's places for mints,
