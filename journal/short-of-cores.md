@@ -51,8 +51,11 @@ With all of a, the whole file still passed only one run in two (p99 1,092 and 92
 signature, one job to validate and one to sign, at every guardian. Each has a fixed cost. But a wider gap is
 pure delay where cores are idle. So the gap is twice as long as the last batch took, from 10 to 40 ms.
 
-**Huge pages are back.** [They had cost more than they saved](wire-and-batches.md) only because the allocator
-returned them at once. The gain is within the noise: 7% here, and none that we could see across machines.
+**Huge pages lost again.** [They had been dear](wire-and-batches.md) only because the allocator returned them
+at once, so commit `4f401cc` turned them on and kept freed memory for 30 s. The 7% in the table did not
+recur, there was no gain across machines, and 10,000 idle sessions took 1,608 MB instead of 783. They are off.
+Freed memory is still kept, since a seal needs the same few hundred megabytes in every epoch. That too is
+within the noise.
 
 ## Wrong guesses
 

@@ -14,8 +14,7 @@ const FREED_MEMORY_KEPT_MS: c_long = 30_000;
 /// Only a larger block than this goes back to the system at once.
 const FREED_BLOCK_KEPT_KIB_MAX: c_long = 256 << 10;
 
-/// Memory that has gone back to the system is cleared before we get it again, a huge page at a time.
-/// By default that takes a tenth of a busy guardian's time.
+/// Memory that has gone back to the system must be faulted in and cleared before we use it again.
 pub fn keep_freed_memory() {
     option_set(sys::mi_option_purge_delay, FREED_MEMORY_KEPT_MS);
     option_set(sys::mi_option_arena_purge_immediate_size, FREED_BLOCK_KEPT_KIB_MAX);
