@@ -46,7 +46,16 @@ One run each. The later binary also has other changes of that hour.
 | before | 75, 17, 0 | 26 | 2,036 | 3,715 |
 | after | 424, 636, 591 | 575 | 410 | 898 |
 
-That rate leaves the cores spare, so it shows the first change. We have not measured the other two at peak.
+At 4,000 a second, with a load of about 40, the machine was at its limit. These are all those runs, in order:
+
+| | reissues in seconds 10, 11, 12 | longest stall, ms | p99, ms | |
+|---|---|---:|---:|---|
+| after | 643, 2,050, 6,478 | 1,381 | 2,228 | We do not know the cause of this stall. |
+| before | 547, 0, 424 | 2,301 | 18,153 | The generator fell behind. |
+| after | 3,040, 3,594, 3,362 | 565 | 1,152 | 16 s long, without the bad shares. |
+
+In the last, guardian 3 was 163 blocks behind on waking, and level 0.9 s later. It signed for 1.0 core-seconds meanwhile,
+where that many requests usually took it 4. None of this has been measured at peak.
 
 ## Why those who were turned away waited 12 s
 
