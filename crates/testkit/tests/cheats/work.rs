@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbormint_testkit::attackers::Attack;
 
-use crate::world::{WAIT_MAX, World, simulate, simulate_one_epoch};
+use crate::world::{DEPOSIT_GAP, WAIT_MAX, World, simulate, simulate_one_epoch};
 
 /// How many guardians verified each request while the members paid, besides the one it came through.
 async fn verifiers_per_request(world: &mut World) -> f64 {
@@ -63,5 +63,24 @@ fn a_guardian_that_comes_back_signs_old_requests_that_still_lack_its_shares() {
         let wait = world.deposit_without(3, DEPOSITS).await;
         assert!(wait < WAIT_MAX, "{wait:?}");
         assert!(world.requests("left_to_collect") > 0);
+    });
+}
+
+/// Simulated cores take no time. So a guardian that was cut off applies its backlog almost as fast as
+/// it reads it, and hardly learns that it is behind. One whose disk stalls hears of it all along.
+#[test]
+fn a_guardian_whose_disk_stalled_leaves_most_of_what_it_missed_unsigned() {
+    // Only the first and the last 32 blocks get shares unasked. These deposits fill about 190.
+    const MISSED: u32 = 400;
+    simulate_one_epoch(4, async |world| {
+        world.machines[3].disk.stall(DEPOSIT_GAP * MISSED);
+        world.deposit(MISSED).await;
+        world.sleep(Duration::from_secs(1)).await;
+        assert_eq!(world.status(3).mark, world.status(0).mark);
+        let unsigned = world.requests("left_to_collect");
+        assert!(unsigned > u64::from(MISSED / 2), "{unsigned}");
+        world.stop(2);
+        world.pay_promptly(1).await;
+        assert_eq!(world.requests("left_to_collect"), unsigned);
     });
 }

@@ -26,6 +26,9 @@ use crate::member::Member;
 /// What a request may take while f guardians cheat.
 pub const WAIT_MAX: Duration = Duration::from_secs(2);
 
+/// The time between two newcomers.
+pub const DEPOSIT_GAP: Duration = Duration::from_millis(40);
+
 const EPOCHS: EpochRules =
     EpochRules { blocks_max: 16, batch_bytes_max: 4 << 20, segment_entries_min: 8 };
 
@@ -92,21 +95,25 @@ impl World {
     /// Cuts `guardian` off from its peers, but not from clients, while `count` newcomers deposit one
     /// after another. Returns how long after the healing the last of them had its notes.
     pub async fn deposit_without(&self, guardian: u8, count: u32) -> Duration {
-        const GAP: Duration = Duration::from_millis(40);
         let peers = self.federation.guardian_ids().map(|peer| peer.0);
         let cuts = peers.flat_map(|peer| [(guardian, peer), (peer, guardian)]);
         self.network.set_cuts(cuts.collect());
-        let deposit = async |number| {
-            self.sleep(GAP * number).await;
-            self.members[0].newcomer().deposit().await;
-        };
         let heal = async {
-            self.sleep(GAP * count).await;
+            self.sleep(DEPOSIT_GAP * count).await;
             self.network.set_cuts(BTreeSet::new());
             self.runtime.current()
         };
-        let (_, healed_at) = join(join_all((0..count).map(deposit)), heal).await;
+        let (_, healed_at) = join(self.deposit(count), heal).await;
         self.runtime.current().duration_since(healed_at).unwrap()
+    }
+
+    /// Has `count` newcomers deposit, one in each [`DEPOSIT_GAP`].
+    pub async fn deposit(&self, count: u32) {
+        let deposit = async |number| {
+            self.sleep(DEPOSIT_GAP * number).await;
+            self.members[0].newcomer().deposit().await;
+        };
+        join_all((0..count).map(deposit)).await;
     }
 
     pub fn assert_did(&self, guardian: u8, attack: Attack, expected: &[&str]) {

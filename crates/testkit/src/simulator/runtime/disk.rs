@@ -3,7 +3,13 @@
 //! Creating and removing a file are durable at once. A write is durable only once a sync that
 //! began after it has ended, and syncs take time.
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bytes::BufMut;
 use commonware_runtime::{
@@ -54,6 +60,7 @@ struct State {
     sync_time_max: Duration,
     is_erratic: bool,
     read_delay: Duration,
+    stalled_until: SystemTime,
     hung_partition: Option<String>,
     fault: Option<DiskFault>,
     has_failed: bool,
@@ -69,6 +76,7 @@ impl Disk {
             sync_time_max,
             is_erratic: false,
             read_delay: Duration::ZERO,
+            stalled_until: SystemTime::UNIX_EPOCH,
             hung_partition: None,
             fault: None,
             has_failed: false,
@@ -86,6 +94,11 @@ impl Disk {
     /// Has each read take `delay` longer.
     pub fn delay_reads(&self, delay: Duration) {
         self.state.lock().read_delay = delay;
+    }
+
+    /// Lets no new sync end before `duration` has passed.
+    pub fn stall(&self, duration: Duration) {
+        self.state.lock().stalled_until = self.clock.current() + duration;
     }
 
     /// The partitions that it holds.
@@ -263,7 +276,8 @@ impl Blob {
     /// Begins to save the last `count` changes, which goes on even if nobody waits.
     fn save(&self, count: usize) -> impl Future<Output = Result<(), Error>> + use<> {
         let now = self.disk.clock.current();
-        let done = now + self.disk.time_to_save(&self.partition);
+        let start = now.max(self.disk.state.lock().stalled_until);
+        let done = start + self.disk.time_to_save(&self.partition);
         let file = &mut *self.file.lock();
         file.is_poisoned |= self.disk.state.lock().fail_if(DiskFault::FailedSync).is_err();
         let result = if file.is_poisoned { Err(error(DiskFault::FailedSync)) } else { Ok(()) };
