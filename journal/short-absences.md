@@ -57,6 +57,9 @@ At 4,000 a second, with a load of about 40, the machine was at its limit. These 
 In the last, guardian 3 was 163 blocks behind on waking, and level 0.9 s later. It signed for 1.0 core-seconds meanwhile,
 where that many requests usually took it 4. None of this has been measured at peak.
 
+In the simulator, a guardian that was cut off for 8 s leaves only 12 of 200 requests unsigned. Its cores take no time,
+so it hardly learns that it is behind. One whose disk stalled for 16 s leaves 237 of 400, and that test asks for half.
+
 ## Why those who were turned away waited 12 s
 
 A gateway's hint is four times as long as it has been turning calls away, up to 10 s, and a wallet waits once to twice
