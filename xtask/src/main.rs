@@ -53,7 +53,9 @@ fn test() -> Outcome {
     let against_the_program = || web::test_in_browser().and(outside::test());
     beside(against_the_program, || {
         step("tests", &mut cargo(tests))?;
-        simulate(["--seeds", "0..200"].map(String::from))
+        // The tests have built it. `cargo run` would do so again, with fewer features.
+        let simulator = program().with_file_name("simulate");
+        step("simulation", command(simulator).args(["--seeds", "0..200"]))
     })
 }
 
