@@ -36,6 +36,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 **Speed**
 
 - [measuring](measuring.md): how the benchmark keeps us from fooling ourselves.
+- [earlier-runs](earlier-runs.md): what earlier versions measured, back to the first.
 - [ifma](ifma.md): curve arithmetic on eight points at once.
 - [pairings](pairings.md): the fixed cost of a batch.
 - [wire-and-batches](wire-and-batches.md): what a request costs besides the curve.

@@ -82,12 +82,25 @@ after the two woke. That did not recur, and we do not know why.
 Seven more runs that ended, at 5,000 a second or a load of 95 and more, drowned with either version,
 and stalled for 0.4 to 1.7 s.
 
-**Not shown.** None of this has run at peak. The stall on waking did not appear at 1,000 a second, so
-its cause is our reading of the records and of the simulation.
+At commit `d745db5` we ran both at 5,000 a second on 30 quiet cores, in turn. The leader and its successor go at
+the same moment, and the paused ones wake after 10 s.
+
+| `--rate 5000` | longest stall, ms | p99, ms | worst, ms |
+|---|---|---|---|
+| `two_killed.toml` | 351, 360, 386 | 494, 524, 543 | 818 |
+| `two_paused.toml` | 367, 351, 377 | 664, 644, 718 | 1,474 |
+
+At peak on separate machines, `peak_two_down.toml` kills two leaders 20 s apart, and its longest stall was 429 ms.
+The p99 of `peak.toml` was 365 ms, where it had been 352. Those are single runs on different hosts, and
+admission also changed, so we cannot say that steady p99 is exactly as good.
+
+**Not shown.** Two deaths at the same moment have not run at peak since these changes, and neither has the hunted
+leader. The cause of the stall on waking is our reading of the records and of the simulation. Another cause of it
+was [found later](short-absences.md).
 
 ## A slow disk among the last five
 
-In run 417 of the [benchmarks](../docs/benchmarks.md), with two down, ordering took ever longer for three
+In run 417 of the [earlier runs](earlier-runs.md#at-peak), with two down, ordering took ever longer for three
 seconds. No term ended, and blocks came at 22 to 30 a second where 33 were proposed. A leader paced
 itself by its own disk alone, so a slower one that the quorum needed built a queue. Now each report
 says what a view costs its sender, and the leader keeps the pace of the quickest quorum. f guardians

@@ -29,7 +29,7 @@ only differences of an order of magnitude. The tests print them:
 | the same from the member's own address | not run | 1.1 s |
 
 Later, with huge pages and freed memory kept for 30 s, one run of each took 1,608 MB for the idle sessions
-and 296 MB for the stalled ones.
+and 296 MB for the stalled ones. So huge pages are off again, which makes the first 783.
 
 The forgers' tests ask only that members are served, so the old code passes them too, slowly.
 
@@ -148,6 +148,9 @@ Pasted text now has all six kinds. In a sealed file a hash stands in for Argon2,
 | wallet operation | 5,038,858 | 5,038,858 | 57 |
 | watermark | 652,286 | 652,286 | 0 |
 | whole key file † | 2,932,600 | 2,932,600 | 32 |
+
+All 62 passed 10 million inputs each again at `d745db5`: `cargo xtask fuzz --inputs 312500 --threads 8 --seed N`, for N
+from 200 to 231.
 
 The web wallet has [a smaller fuzzer](../web/test/fuzz.test.ts). A decoder may only throw its own error, and
 soon. Each passed 600,000 inputs, in under six minutes on four cores: `FUZZ_INPUTS=150000 FUZZ_SEED=N npm test`,

@@ -49,6 +49,9 @@ wallet was a development build, except in the line marked *before*.
 | Chromium, a saver whose past the web wallet made | 5.6 (112), 5.6 (110) | |
 | Chromium, a saver whose past the command line made | **76** (84) | |
 
+At `d745db5`, near, in a release build and with 30 cores nearly free, the command line took 0.6 s for a spender and 2.3
+for a saver. Chromium took 3.4 s for that spender, and **28** for that saver, of which 10 went to finding the notes.
+
 The target is 10 s. The ledger's size does not show. What counts is how many requests still have a note,
 since collecting one means blinding *all* its outputs again, and JavaScript takes about 6 ms for each.
 

@@ -138,11 +138,11 @@ the latter. The store's `bad_donors_cost_only_time` does. [Security](../docs/sec
 
 ## What 10,000 seeds reached
 
-At commit `e3c5308`, mixed seeds 0 to 9,999 all passed, and so did seeds 0 to 95 of each of the six ordeals.
-We added up what 9,875 of the mixed seeds reached. Each kind of fault struck in 1,561 to 2,395 of them,
-and the attackers did 43 kinds of deed, the rarest in 9. A guardian jumped to a checkpoint in 2,993,
-recovered from a lost disk in 3,647, and cut a torn log in 755. A leader was deposed in 6,826, a client
-proved a lie in 1,776, and a donor gave wrong bytes in 14.
+At commit `d745db5`, mixed seeds 0 to 10,015 all passed, and so did seeds 0 to 63 of each of the ten ordeals.
+The mixed ones simulated 171,150 s. Each of 22 kinds of fault struck in 1,699 to 2,450 of them, and the attackers
+did 46 kinds of deed, the rarest in 6. A guardian jumped to a checkpoint in 2,990, recovered from a lost disk in
+3,617, and cut a torn log in 845. A leader was deposed in 4,526, a client proved a lie in 1,692, no peer sent
+a checkpoint in 41, and a donor gave wrong bytes in 20. As many seeds had passed at `e3c5308`.
 
 The sweeps below are older, and had the rarer floods and replays.
 The first sweep of seeds 0 to 9,999 failed once, at 8693. After that fix, all passed, in 17 minutes on 16 threads.
