@@ -8,8 +8,9 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
-use harbormint_guardian::dashboard::{
-    Backing, Charge, Health, OVERVIEW_PATH, Overview, PeerState, Sample, Verdict,
+use harbormint_guardian::{
+    Totals,
+    dashboard::{Backing, Charge, Health, OVERVIEW_PATH, Overview, PeerState, Sample, Verdict},
 };
 use harbormint_protocol::GuardianId;
 
@@ -74,7 +75,7 @@ fn describe(overview: &Overview) -> Vec<String> {
         lines.push(format!("  proof: {} {deed}.", name(overview, *guardian)));
     }
 
-    let outstanding: u128 = status.outstanding.values().map(|amount| u128::from(amount.0)).sum();
+    let outstanding = Totals::from(status).outstanding;
     let recent = &history[history.len().saturating_sub(CHART_SAMPLES)..];
     let chart = |unit, value| chart(recent, unit, value);
     let facts = [
