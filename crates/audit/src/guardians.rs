@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use futures::{StreamExt, stream::FuturesUnordered};
 use harbormint_guardian::{Certified, Report, Totals};
 use harbormint_protocol::{Federation, GuardianId, Nonce, decode};
-use harbormint_transport::tls;
+use harbormint_transport::{read_body, tls};
 use reqwest::{Client, redirect};
 use tokio::time::sleep;
 
@@ -80,13 +80,7 @@ async fn get<T: BorshDeserialize>(
     if !response.status().is_success() {
         return Err(format!("HTTP status {}", response.status()).into());
     }
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        if body.len() + chunk.len() > bytes_max {
-            return Err("the answer is too large".into());
-        }
-        body.extend_from_slice(&chunk);
-    }
+    let body = read_body(&mut response, bytes_max).await?.ok_or("the answer is too large")?;
     Ok(decode(&body)?)
 }
 

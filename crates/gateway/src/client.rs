@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use axum::http::{self, HeaderMap, HeaderValue, Method, header::CONTENT_TYPE};
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use harbormint_client::{Answer, Attempt, Error, Issued, Mint, Readings};
 use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
     decode, encode,
 };
-use harbormint_transport::{tls, version::VERSION};
+use harbormint_transport::{read_body, tls, version::VERSION};
 use reqwest::{Client, RequestBuilder, redirect};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
@@ -192,14 +192,9 @@ impl Response {
 
 async fn fetch(request: RequestBuilder) -> Result<Response, Failure> {
     let mut response = request.send().await?;
-    let mut body = BytesMut::new();
-    while let Some(chunk) = response.chunk().await? {
-        if body.len() + chunk.len() > RESPONSE_BYTES_MAX {
-            return Err("its response is too large".into());
-        }
-        body.extend_from_slice(&chunk);
-    }
-    Ok(Response { status: response.status().as_u16(), body: body.freeze() })
+    let body = read_body(&mut response, RESPONSE_BYTES_MAX).await?;
+    let body = body.ok_or("its response is too large")?;
+    Ok(Response { status: response.status().as_u16(), body: body.into() })
 }
 
 fn unreachable(failure: Failure) -> Error {

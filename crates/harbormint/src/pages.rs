@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use harbormint_transport::tls;
+use anyhow::{Context, Result, ensure};
+use harbormint_transport::{read_body, tls};
 use serde::de::DeserializeOwned;
 
 /// A page's server said no, with this status.
@@ -22,12 +22,10 @@ pub fn get<T: DeserializeOwned>(url: &str, path: &str, password: Option<&str>) -
         if password.is_some() {
             request = request.basic_auth("", password);
         }
-        let (mut response, mut page) = (request.send().await?, Vec::new());
+        let mut response = request.send().await?;
         ensure!(response.status().is_success(), Refused(response.status().as_u16()));
-        while let Some(chunk) = response.chunk().await? {
-            ensure!(page.len() + chunk.len() <= PAGE_BYTES_MAX, "the page is too large");
-            page.extend_from_slice(&chunk);
-        }
+        let page =
+            read_body(&mut response, PAGE_BYTES_MAX).await?.context("the page is too large")?;
         Ok(serde_json::from_slice(&page)?)
     })
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Account, Amount, Deposit, Federation, Paid, Receipt, TransferId};
-use harbormint_transport::tls;
+use harbormint_transport::{read_body, tls};
 use reqwest::{Client, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -129,13 +129,8 @@ impl Accounts for HttpReserve {
 async fn send<T: DeserializeOwned>(call: RequestBuilder) -> Result<T, Error> {
     let call = call.timeout(Duration::from_millis(CALL_TIMEOUT_MS));
     let mut response = call.send().await.map_err(unreachable)?;
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await.map_err(unreachable)? {
-        if body.len() + chunk.len() > BODY_BYTES_MAX {
-            return Err(forged());
-        }
-        body.extend_from_slice(&chunk);
-    }
+    let body = read_body(&mut response, BODY_BYTES_MAX).await.map_err(unreachable)?;
+    let body = body.ok_or_else(forged)?;
     if response.status().is_success() {
         return serde_json::from_slice(&body).map_err(|_| forged());
     }

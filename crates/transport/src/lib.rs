@@ -6,6 +6,7 @@
 //! sockets come from a commonware runtime, so the same code runs in the simulator.
 
 pub mod address;
+mod body;
 mod descriptors;
 mod error;
 mod handshake;
@@ -21,6 +22,7 @@ pub mod tls;
 pub mod version;
 mod watchdog;
 
+pub use body::read_body;
 pub use descriptors::descriptors_max;
 pub use error::Error;
 pub use room::{Guest, Place, Room};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbormint_protocol::{Digest, Federation, Invite};
-use harbormint_transport::tls;
+use harbormint_transport::{read_body, tls};
 
 use crate::{Error, Miss, Party, Routes, limits::FEDERATION_BYTES_MAX};
 
@@ -17,13 +17,8 @@ async fn fetch(url: &str, fingerprint: Digest) -> Result<Federation, Miss> {
     let http = tls::client_for([url]).build()?;
     let url = format!("{}/federation", url.trim_end_matches('/'));
     let mut response = http.get(url).send().await?.error_for_status()?;
-    let mut file = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        if file.len() + chunk.len() > FEDERATION_BYTES_MAX {
-            return Err(Miss::new("the federation file is too large"));
-        }
-        file.extend_from_slice(&chunk);
-    }
+    let file = read_body(&mut response, FEDERATION_BYTES_MAX).await?;
+    let file = file.ok_or_else(|| Miss::new("the federation file is too large"))?;
     let federation: Federation = serde_json::from_slice(&file)?;
     let other = || Miss::new("the federation file is not the one that the invite names");
     federation.pinned_by(fingerprint).ok_or_else(other)
