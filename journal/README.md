@@ -49,6 +49,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 **Finding what is wrong**
 
 - [history-checker](history-checker.md): judging a run from bytes and public keys.
+- [outside-checker](outside-checker.md): judging it again, with none of our code.
 - [simulator](simulator.md): whole federations under seeded faults, and the bugs that they showed.
 - [cheats](cheats.md): what cheating guardians achieved.
 - [hostile-clients](hostile-clients.md): floods, forgeries and damaged bytes.
