@@ -2,6 +2,22 @@
 # docs/operating.md says what to do about each.
 
 groups:
+  # A guardian has waited 3 s before it shows an outage, so these wait no longer. Scrape each second.
+  - name: harbormint-outages
+    interval: 1s
+    rules:
+      - alert: MintStalled
+        expr: harbormint_outage{reason!="unknown"} == 1
+        keep_firing_for: 30s
+        labels: { severity: page }
+        annotations: { summary: "The mint does not serve, as {{ $labels.instance }} sees it: {{ $labels.reason }}." }
+
+      - alert: GuardianStalled
+        expr: harbormint_obstacle{reason!="not_live"} == 1 unless on (instance) harbormint_outage{reason!="unknown"} == 1
+        keep_firing_for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is live and does not serve: {{ $labels.reason }}." }
+
   - name: harbormint
     rules:
       - alert: ReserveShort
@@ -16,14 +32,36 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The reserve holds too little for the notes and the payouts that wait." }
 
+      - alert: HistoryLost
+        expr: harbormint_halted == 1
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has halted: its ledger lacks a request that has a receipt." }
+
+      - alert: KeysetClosed
+        expr: harbormint_closed_keysets > 0
+        labels: { severity: page }
+        annotations: { summary: "More was spent than was issued. The mint issues no more notes of that keyset." }
+
+      - alert: MalformedBatchOrdered
+        expr: harbormint_void_batches_total > 0
+        labels: { severity: page }
+        annotations: { summary: "A malformed batch was finalized, so more than f guardians cheat." }
+
+      # This also covers a guardian that is not live, and so cannot raise GuardianStalled.
       - alert: QuorumLost
         expr: harbormint_health_voting < harbormint_health_quorum
         for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} hears only {{ $value }} guardians that vote." }
 
+      - alert: GatewayNotReady
+        expr: mint_ready{job="gateway"} == 0
+        for: 10s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has no quorum of guardians that are ready." }
+
       - alert: NoGuardianToSpare
-        expr: harbormint_health_voting == harbormint_health_quorum
+        expr: harbormint_health_ready == harbormint_health_quorum
         for: 5m
         labels: { severity: page }
         annotations: { summary: "One more failure stops the mint." }
@@ -49,7 +87,12 @@ groups:
         expr: harbormint_health_absent > 0
         for: 15m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $value }} guardians do not vote. `harbormint status` names them." }
+        annotations: { summary: "{{ $value }} guardians are down or not ready. `harbormint status` names them." }
+
+      - alert: FilesMovedAside
+        expr: harbormint_quarantine_files > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has moved {{ $value }} damaged files aside." }
 
       - alert: ReserveUnreachable
         expr: harbormint_health_reserve_up == 0
@@ -58,10 +101,16 @@ groups:
         annotations: { summary: "Deposits and payouts wait for the reserve." }
 
       - alert: PayoutsPilingUp
-        expr: harbormint_health_unpaid > 5000
+        expr: harbormint_health_unpaid > 10000
         for: 2m
         labels: { severity: page }
-        annotations: { summary: "{{ $value }} payouts wait. At 10,000, redemptions are turned away." }
+        annotations: { summary: "{{ $value }} payouts wait. One gateway may bring 14,000, and all together 28,000." }
+
+      - alert: RedemptionsTurnedAway
+        expr: rate(harbormint_requests_total{fate="no_payout_room"}[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has no room for some payouts: the reserve is slow or down, or a client floods." }
 
       - alert: Overloaded
         expr: rate(harbormint_requests_total{fate="turned_away"}[5m]) > 10

@@ -13,13 +13,14 @@ blocks after it. A start, a repair and an empty disk all take that one path.
 
 The first design had a new consensus engine for each epoch, and let a guardian that had lost its votes sign again from the next
 epoch. We departed from it. **One engine runs for ever, and epochs are the ledger's alone.** An epoch's end freezes the tail, and the
-writing and signing go on beside the next blocks. No engine starts, no leader changes, and no request waits for a signature.
+writing and signing go on beside the next blocks. No engine starts, no leader changes, and no request waits for a signature
+unless [three epochs](checkpoint-window.md) go by without one.
 The price is that a lost disk cannot wait for "the next epoch". It waits until a batch that it made after this boot is final, and twelve
 views more. The argument is in [`standing.rs`](../crates/ordering/src/simplex/standing.rs).
 
 ## What was wrong
 
-Someone who had not written the code read it, and then wrote the tests in
+A separate review read the code, and then added the tests in
 [`tests/recovery`](../crates/harbormint/tests/recovery), which run real processes: `cargo test -p harbormint --test recovery`.
 Six of the first fourteen failed.
 

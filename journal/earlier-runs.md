@@ -67,14 +67,14 @@ generator and the proxies. These cores also need 1.6 times as long for a request
 
 ## The baseline
 
-The tag `baseline`, commit `cd53d8c034a0`, is the first version on which the benchmark ran. Later
+The baseline, commit `cd53d8c`, is the first version on which the benchmark ran. Later
 versions are measured against it.
 
 **Its highest rate on `one_machine.toml` is 600 reissues a second**, with a p50 of about 460 ms and
 a p99 of 680 to 830 ms. The file asks for 7,500.
 
 ```sh
-git switch --detach baseline
+git switch --detach cd53d8c
 cargo build --release
 target/release/harbormint bench workloads/one_machine.toml --rate 600 --report report.json
 target/release/harbormint bench workloads/one_machine.toml --rate 700 --find-max
@@ -130,7 +130,7 @@ all requests were answered and no answer was wrong.
 We ran the baseline and commit `7521036` in turn on one machine, three times each:
 
 ```sh
-git worktree add ../baseline baseline
+git worktree add ../baseline cd53d8c
 for tree in ../baseline .; do (cd $tree && cargo build --release); done
 for round in 1 2 3; do for tree in ../baseline .; do
   (cd $tree && target/release/harbormint bench workloads/one_machine.toml --rate 600)

@@ -129,7 +129,7 @@ case. So we left it.
 
 ## What an attacker found
 
-Someone who had not written this attacked it, with two cheats that vote and lie only in their reports.
+A separate review attacked this, with two cheats that vote and lie only in their reports.
 Each row is a test in `tests/stragglers.rs` that failed. None touched safety.
 
 | attack | what happened | now |

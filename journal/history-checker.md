@@ -27,9 +27,8 @@ We did not find out why the larger took twice as long for each request.
 - Every guardian's signature is verified, and all logic is checked for every request. Notes, witnesses
   and shares take curve arithmetic, so they are checked for a sample, and for every request that its
   sender made in order to be rejected. The report says how many. `verify-history --full` does all.
-- Clients never see which payout a `Paid` change names. The checker guesses, within a budget, to work out
-  the chain of heads. Where there are too many to guess it only counts them, and it reports how many
-  positions it chained.
+- Clients never see a `Paid` change. Payouts are settled oldest first, so a whole record tells which one each
+  names. One part of a run chains only the stretches that have none.
 - One part of a run cannot show the totals, or a change that nobody asked for.
 - Times of different parts are never compared.
 - That a blinded message hides its serial is mathematics. A record shows only that no serial or final

@@ -2,8 +2,8 @@
 
 ## The problem
 
-Anyone can connect to a guardian, a gateway or the reserve, and a connection costs nothing. Someone
-who had not written the code read it as an attacker would, and wrote a test for each suspicion.
+Anyone can connect to a guardian, a gateway or the reserve, and a connection costs nothing. A separate
+review read the code as an attacker would, and added a test for each suspicion.
 
 Reading found no way to make money, spend twice, get a false signed answer or frame a guardian. It
 found one way to cheat a wallet, and several ways to stop a server.
@@ -47,8 +47,7 @@ Throwing out whoever has held a place longest needs neither: an attacker must no
 whole budget in the time that an honest call takes. Connections are fitted under the limit on open
 files, and all three HTTP servers are now one piece of code.
 
-**Forgers take turns** ([`admit.rs`](../crates/guardian/src/admit.rs),
-[`screen.rs`](../crates/gateway/src/screen.rs)). A forgery costs its maker nothing and us a pairing.
+**Forgers take turns,** by rules that [fair shares](fair-shares.md) have since replaced. A forgery costs its maker nothing and us a pairing.
 A session whose batches held one large forgery each never counted as a forger's, and a new session
 had no past at all. Now a session earns credit with sound requests, and an address that keeps sending
 forgeries is remembered for a minute. A suspect is not refused, since members may share its address.
@@ -60,7 +59,7 @@ A gateway verifies suspects' requests itself, or the guardians would take the ga
 - An attacker with many addresses gets a first burst from each.
 - There are no fees, so a flood of *valid* reissues, reads or watches competes on equal terms.
 - The reserve is a simulation. Its faucet can be run dry, and it checks signatures on one thread.
-- The peers' port was not attacked. It has commonware's limits for each address and subnet.
+- The peers' port was not attacked. That [came later](peer-network.md#strangers).
 
 ## Hostile bytes
 

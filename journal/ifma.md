@@ -54,11 +54,11 @@ that it can be, worked out from the formulas. Nothing branches on data, so one p
 differ the guardian stops before it sends any. That costs about 3% of signing. It catches a broken
 back end or processor at once, and a single stray bit flip only with luck.
 
-## A second reader
+## A separate review
 
-Someone who had not written it looked for an input on which the back ends, or a single and a batch
+The review looked for an input on which the back ends, or a single and a batch
 check, disagree, and found none. Nor did 300 rounds of the comparison with blst
-(`HARBORMINT_FUZZ_ROUNDS=300 cargo test --release -p harbormint-crypto --lib`). They did find that
+(`HARBORMINT_FUZZ_ROUNDS=300 cargo test --release -p harbormint-crypto --lib`). The review did find that
 `HARBORMINT_CURVE=blst` left Ed25519 batches on IFMA. It no longer does.
 
 The timing test (`--example timing`) saw no leak, in one run of 100,000 batches a line on the busy
@@ -118,7 +118,7 @@ A gateway's check of a combined signature fell from 5.9 µs to 4.9.
 loads. We saw no leak from it, but nothing promises that such a load takes constant time.
 
 The comparison with blst passed 100 rounds. The timing test's largest |t| was 1.5 for a sparse key,
-1.4 for a dense one and 45 for the planted leak. No second reader has seen this pass, and none of
+1.4 for a dense one and 45 for the planted leak. No separate review has covered this pass, and none of
 it has been timed on Zen 5.
 
 Dropped, by counting instructions and not by building them:

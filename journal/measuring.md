@@ -59,7 +59,7 @@ has answered nobody for 60 s. The late answers still count as lost in every figu
 Stage metrics were at first lost when a guardian was killed: a run that killed all seven showed
 6,420 µs a request, of which the stages explained 569. They are now read just before the kill.
 
-A second reader found two holes. A guardian that did not give its status within a second counted as
+A separate review found two holes. A guardian that did not give its status within a second counted as
 away. So with f dead and one more overloaded, every "try later" was excused and left out of the
 latency, just when the mint was at its worst. Silence now counts only if faults come from outside.
 And the checker ignored all that was signed by cheats alone, which dropped real certificates once

@@ -52,6 +52,10 @@ wallet was a development build, except in the line marked *before*.
 At `d745db5`, near, in a release build and with 30 cores nearly free, the command line took 0.6 s for a spender and 2.3
 for a saver. Chromium took 3.4 s for that spender, and **28** for that saver, of which 10 went to finding the notes.
 
+The rules of [linking.md](linking.md) made a spender's restore in Chromium slower. We ran `4fccf01` and the newer wallet side by side,
+each on a past that its own rules had made, at a development build of four guardians. A spender took 2.1, 2.8 and 5.2 s before, and
+4.2, 4.3 and **10.2** after (97, 90 and 173). A saver took 32 s with both (117).
+
 The target is 10 s. The ledger's size does not show. What counts is how many requests still have a note,
 since collecting one means blinding *all* its outputs again, and JavaScript takes about 6 ms for each.
 

@@ -95,8 +95,9 @@ of these. The second was found by reading, and then shown in [a test](../crates/
 | `unsigned` 6 and 15, of 18 seeds: guardians signed only their last four checkpoints, and the slowest was further behind. After 5,165 epochs just the first was certified, so nothing had been pruned. | The more factors of two an epoch's number has, the longer it is signed. That takes at most 32 signatures at once. |
 | While a guardian is away, only the cheat can complete an endorsement. It can keep one until honest donors have dropped that checkpoint, which takes 64 MiB of later ones. The guardian came back, was shown it, and waited for ever: no later one could be certified without it. | If no peer sends a checkpoint in 3 s, the blocks get as long. Both times double. |
 
-**Still open.** The slowest guardian cannot jump while such cheats go on, since nothing ahead of it is certified. In seed 6 it lost
-about one block in eleven, and the others must keep all that it lacks. It could fetch a checkpoint on the word of f+1, and then sign it. We have not built that.
+The slowest guardian cannot jump while such cheats go on, since nothing ahead of it is certified. In seed 6 it lost
+about one block in eleven, and the others had to keep all that it lacked. Now [a window](checkpoint-window.md) holds them back, and has
+replaced the rule about factors of two.
 
 ## That it has teeth
 

@@ -35,7 +35,7 @@ anyone can cause one by handing over a spent token.
 |---|---|
 | always a new counter | 100 spent tokens hide every later note. The test of this fails without the bound. |
 | reuse the counter after a refusal | The guardians can link each refused request to the member's next. |
-| **new counters, up to 64 past the last record** | Linkable only after 64 refusals in a row. |
+| **new counters, up to 64 past the last record** | Linkable only after 64 refusals in a row. A payer can cause those: see [linking](linking.md#tags). |
 
 ## The claim key needs no counter
 

@@ -1,5 +1,6 @@
 """Doctors a copy of a record. It holds the guardians' keys, so its lies are well signed."""
 
+import json
 import secrets
 import shutil
 from collections.abc import Callable
@@ -14,6 +15,8 @@ from outside.wire import U64, Acceptance, H, Malformed, Reader, Refusal, Request
 
 # It neither cheats nor crashes in the workload.
 HONEST = 5
+# It cheats throughout.
+CHEAT = 1
 
 # A position and its head. Where none is given, the forger signs the opening's, which is true.
 Mark = tuple[int, bytes]
@@ -66,9 +69,9 @@ class Forger:
             ]
             chunk.write_bytes(b"".join(kept))
 
-    def add(self, kind: Kind, fields: bytes):
+    def add(self, kind: Kind, fields: bytes, suffix: str = ".probe"):
         """Adds an event after all the others."""
-        with record.Writer(self.part, "forged", ".probe") as writer:
+        with record.Writer(self.part, "forged", suffix) as writer:
             writer.add(kind, fields)
 
     def attest(self, statement: bytes, guardian: int, mark: Mark | None = None) -> bytes:
@@ -83,8 +86,29 @@ class Forger:
     def add_outcome(self, statement: bytes, signatures: list[bytes] = (), **how):
         self.add(Kind.OUTCOME, self.certify(statement, **how) + listed(signatures))
 
-    def add_fetched(self, url: str, body: bytes | None, answer: bytes):
-        self.add(Kind.FETCHED, client.fetched(now_us(), url, body, 200, answer))
+    def replace_history(self, accepted: list[Acceptance], changes: list[bytes]):
+        """Leaves only these receipts, from the opening on, and the head after these changes."""
+        for kind in set(Kind) - {Kind.SENT}:
+            self.rewrite(kind, lambda _: None)
+        start, head = self.part.opening.position, self.part.opening.head
+        for change in changes:
+            head = H("head", head + change)
+        for position, fact in enumerate(accepted, start + 1):
+            moved = fact.raw[:33] + U64(position) + fact.raw[41:]
+            self.add_outcome(moved, mark=(start + len(changes), head))
+
+    def add_fetched(self, url: str, body: bytes | None, answer: bytes, suffix: str = ".probe"):
+        self.add(Kind.FETCHED, client.fetched(now_us(), url, body, 200, answer), suffix)
+
+    def endorse(self, heading: bytes, guardian: int) -> bytes:
+        digest = H("checkpoint-heading", self.federation.id + heading)
+        return self.keys[guardian].sign(to_sign(digest)).signature
+
+    def add_false_checkpoint(self, guardian: int, lie: bytes, truth: bytes, others: list[int]):
+        signers = listed([bytes([it]) + self.endorse(truth, it) for it in others])
+        file = bytes([2, guardian]) + lie + self.endorse(lie, guardian) + truth + signers
+        shown = json.dumps([{"guardian": guardian, "proof": file.hex()}])
+        self.add_fetched(f"{self.federation.urls[HONEST]}/proofs", None, shown.encode())
 
     def add_absence(self, path: str, key: bytes, position: int):
         """A read in which every guardian says that it has never heard of `key`."""
@@ -93,12 +117,13 @@ class Forger:
         answers = [said + self.attest(said, it) for it in range(self.federation.n)]
         self.add_fetched(f"http://gateway/{path}", nonce + listed([key]), listed(answers))
 
-    def add_report(self, position: int, outstanding: int):
+    def add_report(self, position: int, outstanding: int, closed_keysets: int = 0, suffix=".probe"):
         nonce = secrets.token_bytes(32)
-        report = U64(position) + bytes(48) + outstanding.to_bytes(16, "little") + U64(0)
+        report = U64(position) + bytes(48) + outstanding.to_bytes(16, "little")
+        report += U64(closed_keysets) + U64(0)
         signed = self.keys[HONEST].sign(to_sign(H("report", self.federation.id + nonce + report)))
         url = f"{self.federation.urls[HONEST]}/report/{nonce.hex()}"
-        self.add_fetched(url, None, report + signed.signature)
+        self.add_fetched(url, None, report + signed.signature, suffix)
 
 
 def acceptance(id: bytes, position: int) -> bytes:

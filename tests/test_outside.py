@@ -1,19 +1,20 @@
 """Checks the record of a small real run. Then doctors it in many ways, and sees each one caught."""
 
+import json
 import os
-import subprocess
 import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from blake3 import blake3
 from nacl.signing import SigningKey
 
-from forger import HONEST, Forger, acceptance
-from outside import probe, record
+from forger import CHEAT, HONEST, Forger, acceptance
+from outside import bench, client, probe
 from outside.digest import digest
 from outside.judge import Verdict, judge
-from outside.record import Kind
+from outside.record import Kind, now_us
 from outside.wire import U16, U64, listed, sized
 
 ROOT = Path(__file__).parent.parent
@@ -21,7 +22,13 @@ PROGRAM = os.environ.get("HARBORMINT_PROGRAM", ROOT / "target/debug/harbormint")
 EVERY_SIGNATURE, NO_SIGNATURE = 1, 2**64
 
 # A run this short need not reach these. Each has a doctored record below all the same.
-MAY_HAVE_NO_CASE = "told to try again", "the same shares", "emptied or rolled back"
+MAY_HAVE_NO_CASE = (
+    "told to try again",
+    "the same shares",
+    "emptied or rolled back",
+    "no room",
+    "(204)",
+)
 
 
 def setUpModule():
@@ -29,24 +36,20 @@ def setUpModule():
     scratch = Path(unittest.enterModuleContext(tempfile.TemporaryDirectory()))
     original = scratch / "record"
     workload = ROOT / "workloads/promises/quick.toml"
-    folders = "--record", original, "--work-dir", scratch
-    command = [PROGRAM, "bench", workload, "--seed", "1", *folders, "--hold"]
     # The bench's own verdict is left aside. It also judges speed, and the machine may be busy.
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as bench:
+    with bench.running(PROGRAM, workload, scratch, "--seed", 1) as running:
         with probe.watching(original):
-            assert bench.stdout.readline() == b"held\n", "the bench did not finish its run"
-        [part] = record.parts(original)
+            assert running.wait_for_end_of_run(), "the bench did not finish its run"
+        part = running.part
         with ThreadPoolExecutor() as pool:
             probe.revisit(part, pool)
         probe.visit(part)
-        keys = [_identity(guardian, key) for guardian, key in enumerate(part.federation.identities)]
-        bench.communicate()
+        identities = enumerate(part.federation.identities)
+        keys = [_identity(running.key_file(guardian), key) for guardian, key in identities]
 
 
-def _identity(guardian: int, public: bytes) -> SigningKey:
+def _identity(data: bytes, public: bytes) -> SigningKey:
     """Looks for a guardian's secret in its key file, whose form is its own business."""
-    [file] = scratch.glob(f"*/keys/guardian-{guardian}")
-    data = file.read_bytes()
     seeds = (data[at : at + 32] for at in reversed(range(len(data) - 31)))
     return next(key for key in map(SigningKey, seeds) if bytes(key.verify_key) == public)
 
@@ -78,9 +81,14 @@ class DoctoredRecord(unittest.TestCase):
         for rule in rules:
             self.assertTrue(any(rule in it for it in broken), f"{rule!r} is not among {broken}")
 
+    def breaches(self, rule: str) -> int:
+        [verdict] = (it for it in check(self.forger.part.folder, NO_SIGNATURE) if rule in it.rule)
+        return verdict.breaches
+
     def test_the_forger_by_itself_breaks_nothing(self):
         self.forger.add_outcome(self.reissue.raw)
         self.forger.add_absence("check", bytes(32), self.forger.end + 1000)
+        self.forger.add_false_checkpoint(CHEAT, U64(1) + b"a" * 56, U64(1) + b"b" * 56, [0, 2, 3])
         self.forger.rewrite(Kind.OUTCOME, lambda event: event.raw)
         self.assertFalse(any(it.breaches for it in check(self.forger.part.folder, NO_SIGNATURE)))
 
@@ -111,7 +119,11 @@ class DoctoredRecord(unittest.TestCase):
             self.forger.add_fetched(
                 f"{self.forger.federation.urls[HONEST]}/checkpoint", None, checkpoint
             )
-        self.assert_broken("one head at each position", "one checkpoint for each epoch")
+        self.assert_broken(
+            "one head at each position",
+            "one checkpoint for each epoch",
+            "checkpoint that is served",
+        )
 
     def test_3_receipts_that_tell_another_order_than_the_ledgers(self):
         swapped = {it.id: it for it in self.forger.accepted[:2]}
@@ -127,6 +139,15 @@ class DoctoredRecord(unittest.TestCase):
         self.forger.rewrite(Kind.OUTCOME, swap)
         self.assert_broken("heads follow from the receipts")
 
+    def test_3_payouts_are_acknowledged_out_of_order(self):
+        for order, breaches in ((0, 1), 0), ((1, 0), 1):
+            self.forger = Forger(original, scratch / f"{self.id()}-{order}", keys)
+            redemptions = [it for it in self.forger.accepted if it.payout][:2]
+            changes = [b"\0" + it.id for it in redemptions]
+            changes += [b"\1" + redemptions[it].id for it in order]
+            self.forger.replace_history(redemptions, changes)
+            self.assertEqual(self.breaches("heads follow from the receipts"), breaches)
+
     def test_3_a_read_from_before_the_receipt(self):
         self.forger.add_absence("check", self.request.notes[0].serial, self.reissue.position - 1)
         self.assert_broken("never older than a receipt", "never answers from before")
@@ -138,7 +159,31 @@ class DoctoredRecord(unittest.TestCase):
     def test_4_notes_off_the_books(self):
         self.forger.add_report(self.forger.end + 1000, self.forger.part.opening.outstanding * 2)
         self.forger.add_outcome(self.reissue.raw, mark=(self.forger.end + 1000, bytes(32)))
-        self.assert_broken("outstanding are the sum", "no change but the members' requests")
+        self.assert_broken(
+            "outstanding are the sum", "no change but the members' requests", "less redemptions"
+        )
+
+    def test_4_a_keyset_is_called_closed(self):
+        self.forger.add_report(self.forger.end + 1000, 0, closed_keysets=1)
+        for conflict in 203, 204:
+            self.forger.add_outcome(b"\1" + self.forger.loser.id + bytes([conflict]))
+        self.assertEqual(self.breaches("calls a keyset closed"), 1)
+        self.assertEqual(self.breaches("only a closed keyset refuses"), 2)
+
+    def test_4_more_is_spent_than_was_outstanding(self):
+        opening = self.forger.part.folder / "opening.bin"
+        opening.write_bytes(opening.read_bytes()[:-8] + U64(0))
+        self.forger.rewrite(Kind.SENT, lambda it: None if it.raw[4:5] == b"\1" else it.raw)
+        self.assert_broken("overdraws a keyset")
+
+    def test_4_a_payout_is_forgotten_and_another_is_called_paid(self):
+        self.forger.rewrite(Kind.CLOSING, lambda event: event.raw[:-8] + U64(7777))
+        mint = f"{self.forger.federation.reserve_url}/mints/{self.forger.federation.id.hex()}"
+        receipt = self.forger.certify(self.reissue.raw)[1:]
+        self.forger.add_fetched(f"{mint}/payouts", None, json.dumps([receipt.hex()]).encode())
+        paid = json.dumps({"requests": [self.reissue.id.hex()], "signature": "00" * 64})
+        self.forger.add_fetched(f"{mint}/payouts", receipt, paid.encode())
+        self.assert_broken("unpaid payouts are those", "calls paid is in", "signs its word")
 
     def test_4_a_redemption_is_paid_twice(self):
         self.forger.add(Kind.RESERVE_OUT, self.forger.first(Kind.RESERVE_OUT).raw)
@@ -158,6 +203,56 @@ class DoctoredRecord(unittest.TestCase):
         )
         self.forger.add(Kind.RESPONSE, U64(0) + b"\1" + U16(500) + sized(b'{"code": 0}'))
         self.assert_broken("ends in a receipt or a final refusal", "told to try again")
+
+    def test_5_only_collecting_what_a_closed_keyset_refused_may_be_given_up(self):
+        rule, id = "ends in a receipt or a final refusal", self.forger.loser.id
+        summary = self.forger.requests[id].summary
+        submission = next(
+            blake3(it.fields[0]).digest()
+            for it in self.forger.events
+            if it.kind == Kind.SENT and summary.terms.raw in it.fields[0]
+        )
+        submit = "submit", submission
+        collect = "collect", summary.inputs_digest + summary.terms.raw
+        cases = [
+            (203, [(*submit, True), (*collect, False)], 0),
+            (201, [(*submit, True), (*collect, False)], 1),
+            (203, [(*submit, False), (*collect, False)], 1),
+            (203, [(*collect, False), (*submit, True)], 1),
+        ]
+        for case, (conflict, calls, breaches) in enumerate(cases):
+            self.forger = Forger(original, scratch / f"{self.id()}-{case}", keys)
+            self.forger.add_outcome(b"\1" + id + bytes([conflict]))
+            for number, (path, body, is_answered) in enumerate(calls, 2**63):
+                url = f"http://gateway/{path}".encode()
+                self.forger.add(Kind.CALL, U64(number) + sized(url) + sized(body))
+                if is_answered:
+                    self.forger.add(Kind.RESPONSE, U64(number) + b"\1" + U16(200) + sized(b""))
+            self.forger.add(Kind.GAVE_UP, id)
+            self.assertEqual(self.breaches(rule), breaches, f"case {case}")
+
+    def test_5_a_reissue_is_told_that_there_is_no_room(self):
+        notices = b"\1" + listed([b"\6" + self.reissue.id])
+        self.forger.add(Kind.FRAME_RECEIVED, bytes([HONEST]) + sized(notices))
+        self.assertEqual(self.breaches("no room"), 1)
+        error = b"\1" + U16(503) + sized(b'{"code": 303}')
+        self.forger.rewrite(Kind.RESPONSE, lambda event: event.raw[:8] + error)
+        self.assertGreater(self.breaches("no room"), 1)
+
+    def test_5_ready_with_no_quorum(self):
+        url = f"{self.forger.federation.urls[HONEST]}/ready"
+        ready = client.fetched(now_us() + 10_000_000, url, None, 200, b"")
+        self.forger.add(Kind.FETCHED, ready, ".watch")
+        self.assert_broken("calls the mint ready")
+
+    def test_5_ready_while_requests_wait(self):
+        sent = bytes([Kind.SENT]) + self.forger.first(Kind.SENT).raw
+        load = b"".join(U64(second * 1_000_000) + sent for second in range(3600))
+        (self.forger.part.folder / "load.events").write_bytes(load)
+        url = f"{self.forger.federation.urls[HONEST]}/ready"
+        ready = client.fetched(now_us() + 10_000_000, url, None, 200, b"")
+        self.forger.add(Kind.FETCHED, ready, ".watch")
+        self.assert_broken("only if the ledger has moved")
 
     def test_6_an_output_that_was_not_blinded(self):
         self.forger.add_outcome(self.reissue.raw, [self.request.notes[0].signature])
@@ -182,13 +277,45 @@ class DoctoredRecord(unittest.TestCase):
         self.forger.add_report(
             self.forger.part.opening.position, self.forger.part.opening.outstanding
         )
-        self.assert_broken("emptied or rolled back")
+        self.assert_broken("whose disk was emptied", "says that it has lost its disk if")
+
+    def test_a_false_alarm_with_a_sound_disk_and_after_a_recovery(self):
+        def raise_alarm():
+            url = f"{self.forger.federation.urls[HONEST]}/status"
+            for lost_disk in False, True:
+                status = {"phase": "live", "lost_disk": lost_disk}
+                status |= {"height": 0, "certified_epoch": 0}
+                self.forger.add_fetched(url, None, json.dumps(status).encode(), ".watch")
+
+        rule = "only if that was harmed"
+        raise_alarm()
+        self.assertEqual(self.breaches(rule), 1)
+        late_us = min(it.time_us for it in self.forger.events if it.kind == Kind.SENT)
+        self.forger.add(Kind.HARMED_DISK, bytes([HONEST]) + U64(now_us() - late_us) * 2, ".watch")
+        raise_alarm()
+        self.assertEqual(self.breaches(rule), 1)
+        self.forger.add_report(self.forger.end + 1000, 0, suffix=".watch")
+        raise_alarm()
+        self.assertEqual(self.breaches(rule), 2)
+
+    def test_a_halt_and_a_log_that_outgrows_its_window(self):
+        url = self.forger.federation.urls[HONEST]
+        checkpoint = U64(1000) + bytes(56) + listed([])
+        self.forger.add_fetched(f"{url}/checkpoint", None, checkpoint)
+        height = 3 * self.forger.federation.file["charter"]["epochs"]["blocks_max"] + 1
+        status = {
+            "phase": {"halted": {}},
+            "lost_disk": False,
+            "height": height,
+            "certified_epoch": 1000,
+        }
+        self.forger.add_fetched(f"{url}/status", None, json.dumps(status).encode())
+        self.assert_broken("halts", "three epochs' blocks")
 
     def test_a_receipt_and_a_refusal_are_each_one_signer_short(self):
         self.forger.add_outcome(self.reissue.raw, signers=4)
         self.forger.add_outcome(self.forger.loser.raw, signers=2)
-        verdicts = check(self.forger.part.folder, NO_SIGNATURE)
-        self.assertEqual([it.breaches for it in verdicts if "enough guardians" in it.rule], [2])
+        self.assertEqual(self.breaches("refusal is signed by enough guardians"), 2)
 
     def test_a_signature_is_damaged(self):
         self.forger.add(
@@ -198,7 +325,7 @@ class DoctoredRecord(unittest.TestCase):
         self.forger.rewrite(
             Kind.FETCHED, lambda event: event.raw.replace(b'"after":0', b'"after":1')
         )
-        self.assert_broken("enough guardians", "every reading", "page and line")
+        self.assert_broken("refusal is signed by enough", "every reading", "page and line")
 
     def test_a_liar_that_nobody_set_on_goes_unnamed(self):
         for shares in [], [it.blinded for it in self.request.summary.terms.outputs]:
@@ -215,6 +342,17 @@ class DoctoredRecord(unittest.TestCase):
         lie = said + self.forger.attest(said, HONEST)
         self.forger.add(Kind.PROOF, b"\1" + lie + self.forger.certify(said))
         self.assert_broken("convicts its guardian")
+
+    def test_proofs_of_another_reason_or_of_no_false_checkpoint(self):
+        said = self.forger.loser.raw[:-1] + bytes(
+            [202 if self.forger.loser.conflict == 201 else 201]
+        )
+        lie = said + self.forger.attest(said, CHEAT)
+        self.forger.add(Kind.PROOF, b"\1" + lie + self.forger.certify(self.forger.loser.raw))
+        a, b, later = U64(1) + b"a" * 56, U64(1) + b"b" * 56, U64(2) + b"b" * 56
+        for truth, others in (a, [0, 2, 3]), (later, [0, 2, 3]), (b, [0, 2]), (b, [0, 2, 2]):
+            self.forger.add_false_checkpoint(CHEAT, a, truth, others)
+        self.assertEqual(self.breaches("convicts its guardian"), 5)
 
     def test_a_generators_part_is_missing(self):
         opening = self.forger.part.folder / "opening.bin"

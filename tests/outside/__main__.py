@@ -3,13 +3,11 @@
 import argparse
 import sys
 import tempfile
-from concurrent.futures import ProcessPoolExecutor
-from multiprocessing import cpu_count, get_context
 from pathlib import Path
 
 from . import probe, record
-from .digest import digest
-from .judge import judge
+from .digest import digest, processes
+from .judge import judge, report
 
 
 def main():
@@ -45,16 +43,14 @@ def _check(folder: Path, sample: int):
 
 def _digest(folder: Path, into: Path, sample: int):
     """Boil this machine's part of a record down to one file."""
-    with _processes(per_core=1) as pool:
+    with processes(per_core=1) as pool:
         digest(folder, into, sample, pool)
 
 
 def _judge(digests: list[Path]):
     """Hold the digests of all parts against the promises."""
     verdicts, figures = judge(digests)
-    print(f"{'':8}{'promise':>10}  {'cases':>11}", *verdicts, "", sep="\n")
-    for name, figure in figures.items():
-        print(f"{name}: {figure if figure is not None else 'none'}")
+    print(report(verdicts, figures))
     is_broken = any(verdict.breaches for verdict in verdicts)
     print("\nBROKEN" if is_broken else "\nNo promise was broken.")
     sys.exit(is_broken)
@@ -69,7 +65,7 @@ def _watch(folder: Path):
 def _revisit(folder: Path):
     """After a run, ask the mint again about the requests in this machine's part."""
     # Half of its time goes on waiting for the mint.
-    with _processes(per_core=2) as pool:
+    with processes(per_core=2) as pool:
         for part in record.parts(folder):
             probe.revisit(part, pool)
 
@@ -77,11 +73,6 @@ def _revisit(folder: Path):
 def _visit(folder: Path):
     """Once all generators are done, be a member and a thief, and copy the reserve's journal."""
     probe.visit(record.parts(folder)[0])
-
-
-def _processes(per_core: int) -> ProcessPoolExecutor:
-    # Not forked, because the database's library has threads.
-    return ProcessPoolExecutor(per_core * cpu_count(), get_context("spawn"))
 
 
 if __name__ == "__main__":

@@ -1,13 +1,12 @@
 """Works out the ledger's heads again from the receipts, and compares them with the signed ones.
 
 A head covers every change before it. So where they agree, the guardians' ledger holds exactly the
-requests that clients were told of, in that order.
-
-No client is told which payout an acknowledgement is for. Mostly it is the oldest ones, in the order
-of their ids. Where that guess fails, the stretch is left unconfirmed.
+requests that clients were told of, in that order. A position without a receipt must acknowledge the
+oldest payout that waits, unless an overdraft closed the keyset there.
 """
 
-from itertools import islice, pairwise
+from collections import deque
+from itertools import pairwise
 
 import duckdb
 
@@ -21,22 +20,31 @@ def follow(database: duckdb.DuckDBPyConnection) -> tuple[int, list[str]]:
     marks = database.sql("""SELECT position, head FROM honest_marks
                             UNION SELECT position, head FROM openings ORDER BY ALL""").fetchall()
     changes = database.sql("""SELECT position, unhex(whole_id), payout IS NOT NULL FROM accepted
-                              LEFT JOIN requests USING (id) ORDER BY ALL""").fetchall()
-    accepted = {position: id for position, id, _ in changes}
-    unpaid = (id for _, id, has_payout in changes if has_payout)
+                              LEFT JOIN requests USING (id)""").fetchall()
+    accepted = {position: (id, has_payout) for position, id, has_payout in changes}
+    closed = dict(
+        database.sql("SELECT c.position, unhex(keyset) FROM closing c, openings").fetchall()
+    )
 
-    confirmed, breaches = 0, []
+    confirmed, breaches, unpaid = 0, [], deque()
     for (start, head), (end, signed) in pairwise(marks):
-        if end - start > 2 * len(accepted):
-            breaches.append(f"from position {start} to {end}")
-            continue
-        ids = [accepted.get(position) for position in range(start + 1, end + 1)]
-        paid = iter(sorted(islice(unpaid, ids.count(None))))
         head = bytes.fromhex(head)
-        for id in ids:
-            head = H("head", head + (b"\0" + id if id else b"\1" + next(paid, b"")))
+        for position in range(start + 1, end + 1):
+            if position in accepted:
+                id, has_payout = accepted[position]
+                change = b"\0" + id
+                if has_payout:
+                    unpaid.append(id)
+            elif position in closed:
+                change = b"\2" + closed[position]
+            elif unpaid:
+                change = b"\1" + unpaid.popleft()
+            else:
+                head = b""
+                break
+            head = H("head", head + change)
         if head.hex() == signed:
-            confirmed += len(ids)
-        elif None not in ids:
+            confirmed += end - start
+        else:
             breaches.append(f"from position {start} to {end}")
     return confirmed, breaches

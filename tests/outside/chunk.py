@@ -12,8 +12,10 @@ from .record import Part
 from .rows import Rows, gist, short
 from .sample import Issue, Sample
 from .wire import (
+    NO_ROOM,
     Acceptance,
     Attested,
+    Bulletin,
     Certificate,
     Deposit,
     H,
@@ -31,6 +33,8 @@ from .wire import (
 CERTIFICATES = "signatures", "every receipt and final refusal is signed by enough guardians"
 STATEMENTS = "signatures", "every reading, bulletin and report is signed by its guardian"
 JOURNAL = "signatures", "every page and line of the reserve's journal is signed"
+PAID = "signatures", "the reserve signs its word that a payout is made"
+CHECKPOINTS = "signatures", "every checkpoint that is served is signed by enough guardians"
 PROOFS = "liars", "every proof that is shown convicts its guardian"
 ONE_FILE = "6", "every guardian serves the same keys"
 
@@ -94,7 +98,7 @@ class Chunk:
             self.sample.offer_issue(Issue(fact.id, signatures, None, self.clock, self.us))
 
     def gave_up(self, id: bytes):
-        self.rows.add("gave_up", short(id))
+        self.rows.add("gave_up", self.clock, self.us, short(id))
 
     def read(self, asked_us: int, believed: list[tuple[bytes, bool]], answers: list[Attested]):
         # A client that believed nothing has left only the answers to show what it asked.
@@ -106,28 +110,32 @@ class Chunk:
         """The requests in it are recorded by themselves."""
 
     def frame_received(self, guardian: int, frame: bytes):
-        if frame[:1] != b"\0":
-            return
         try:
-            bulletin = decode(frame[1:], Reader.bulletin)
-            is_sound = bulletin.header.guardian == guardian and self.federation.has_published(
-                bulletin
-            )
+            if Reader(frame).flag():
+                self._notices(guardian, decode(frame[1:], Reader.notices))
+            else:
+                self._bulletin(guardian, decode(frame[1:], Reader.bulletin))
         except Malformed:
-            is_sound = False
-        if not is_sound:
             self.rows.add("junk", self.clock, self.us, guardian)
-            return
+
+    def _notices(self, guardian: int, notices: list[tuple[int, bytes]]):
+        for case, id in notices:
+            if case == NO_ROOM:
+                self.rows.add("deferrals", self.clock, self.us, guardian, short(id))
+
+    def _bulletin(self, guardian: int, bulletin: Bulletin):
+        if bulletin.header.guardian != guardian or not self.federation.has_published(bulletin):
+            raise Malformed("the bulletin is not its sender's")
         self._verify(STATEMENTS, True)
         self._mark(bulletin.header)
         for said in bulletin.statements:
             match said:
                 case Acceptance():
-                    word = "accepted", said.position, _payout(said.payout)
+                    word = "accepted", said.position, _payout(said.payout), None
                 case Refusal():
-                    word = "refused", None, None
+                    word = "refused", None, None, said.conflict
                 case Shares():
-                    word = "shares", None, _joined(said.shares)
+                    word = "shares", None, _joined(said.shares), None
                     self.sample.offer_issue(
                         Issue(said.id, said.shares, guardian, self.clock, self.us)
                     )
@@ -151,23 +159,28 @@ class Chunk:
     def lost_disk(self, guardian: int):
         self.rows.add("lost_disks", guardian)
 
+    def harmed_disk(self, guardian: int, from_us: int, until_us: int):
+        self.rows.add("harmed_disks", guardian, from_us, until_us)
+
     def reserve_in(self, deposit: Deposit):
         self._paid_in(self.clock, *deposit[:3])
 
     def reserve_out(self, id: bytes, account: bytes, amount: int):
         self._paid_out(self.clock, id, Payout(account, amount))
 
-    def closing(self, word: Attested, position: int, outstanding: int, _unpaid: int):
+    def closing(self, word: Attested, position: int, outstanding: int, unpaid: int):
         header = word.attestation.header
         if self._verify(STATEMENTS, self.federation.attests(word.statement.raw, word.attestation)):
             self._mark(header)
-            self.rows.add(
-                "books", self.clock, None, self.us, header.guardian, position, outstanding
-            )
+            where = self.clock, None, self.us, header.guardian, position
+            self.rows.add("books", *where, outstanding, unpaid, None, None)
 
     def call(self, number: int, url: str, body: bytes):
         if url.endswith("/submit"):
-            self.rows.add("calls", self.clock, number, short(body))
+            self.rows.add("calls", self.clock, self.us, number, short(body))
+        elif url.endswith("/collect"):
+            id = decode(body, Reader.summary).id(self.federation.id)
+            self.rows.add("collects", self.clock, self.us, short(id))
 
     def response(self, number: int, status: int | None, body: bytes):
         if status is not None:
@@ -187,16 +200,22 @@ class Chunk:
         elif page == "report":
             self._report(asked_us, guardian, bytes.fromhex(url[-64:]), answer)
         elif page == "checkpoint":
-            reader = Reader(answer)
-            epoch, state, _signatures = reader.number(8), reader.take(56), reader.arrays(65)
-            self.rows.add("checkpoints", guardian, epoch, gist(state, answer[reader.at :]))
+            self._checkpoint(guardian, answer)
+        elif page == "ready":
+            self.rows.add("readies", self.clock, asked_us, self.us, guardian)
+        elif page == "status":
+            self._status(guardian, json.loads(answer))
         elif page == "federation":
             self._verify(ONE_FILE, json.loads(answer) == self.federation.file)
         elif page == "proofs":
             for shown in json.loads(answer):
-                self.convicted(shown["guardian"])
+                self._proof_file(shown["guardian"], bytes.fromhex(shown["proof"]))
         elif page == "journal":
             self._page(json.loads(answer))
+        elif page == "mints" and body:
+            self._paid(json.loads(answer))
+        elif page == "mints":
+            self._latest_payouts(json.loads(answer))
 
     def _read(
         self, asked_us: int, of_tags: bool, nonce: bytes, asked: list, answers: list[Attested]
@@ -234,8 +253,37 @@ class Chunk:
             STATEMENTS, is_signed(self.federation.identities[guardian], digest, report[-64:])
         ):
             reader = Reader(report)
-            position, _flows, outstanding = reader.number(8), reader.take(48), reader.number(16)
-            self.rows.add("books", self.clock, asked_us, self.us, guardian, position, outstanding)
+            where = self.clock, asked_us, self.us, guardian, reader.number(8)
+            deposited, redeemed, fees, outstanding = (reader.number(16) for _ in range(4))
+            backing, closed_keysets = deposited - redeemed - fees, reader.number(8)
+            self.rows.add("books", *where, outstanding, None, backing, closed_keysets)
+
+    def _status(self, guardian: int, status: dict):
+        columns = (status[name] for name in ("lost_disk", "height", "certified_epoch"))
+        self.rows.add("statuses", self.us, guardian, "halted" in status["phase"], *columns)
+
+    def _checkpoint(self, guardian: int, checkpoint: bytes):
+        reader = Reader(checkpoint)
+        heading, signers = reader.heading(), reader.signers()
+        self._verify(CHECKPOINTS, self.federation.endorses(heading, signers, self.federation.t))
+        content = gist(heading.raw, checkpoint[reader.at :])
+        self.rows.add("checkpoints", guardian, heading.epoch, heading.height, content)
+
+    def _proof_file(self, guardian: int, file: bytes):
+        convicts = proofs.file_convicts(self.federation, file, guardian)
+        if convicts is not None:
+            self._verify(PROOFS, convicts)
+        self.convicted(guardian)
+
+    def _paid(self, paid: dict):
+        if self._verify(PAID, reserve.is_signed_paid(self.federation, paid)):
+            for id in paid["requests"]:
+                self.rows.add("called_paid", short(bytes.fromhex(id)))
+
+    def _latest_payouts(self, receipts: list[str]):
+        for receipt in (decode(bytes.fromhex(it), Reader.receipt) for it in receipts):
+            self._verify(CERTIFICATES, self.federation.certifies(receipt))
+            self.rows.add("called_paid", short(receipt.fact.id))
 
     def _page(self, answer: dict):
         federation = self.federation

@@ -24,7 +24,8 @@ _opener = build_opener(ProxyHandler({}))
 
 
 def call(url: str, body: bytes | None = None, timeout_s: float = TIMEOUT_S) -> tuple[int, bytes]:
-    kind = "application/json" if url.endswith("/transfers") else "application/octet-stream"
+    is_json = url.endswith(("/transfers", "/payouts", "/endorsements"))
+    kind = "application/json" if is_json else "application/octet-stream"
     try:
         with _opener.open(
             Request(url, body, {"Content-Type": kind}), timeout=timeout_s

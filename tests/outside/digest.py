@@ -1,9 +1,11 @@
 """Boils the parts of a record that are on this machine down to one file."""
 
+import os
 import secrets
 import tempfile
-from concurrent.futures import Executor
+from concurrent.futures import Executor, ProcessPoolExecutor
 from functools import cache, partial
+from multiprocessing import get_context
 from pathlib import Path
 
 from . import record, sample
@@ -28,10 +30,17 @@ def digest(folder: Path, into: Path, one_in: int, pool: Executor):
         spool.save(into)
 
 
+def processes(per_core: int) -> ProcessPoolExecutor:
+    # Not forked, because the database's library has threads.
+    return ProcessPoolExecutor(per_core * len(os.sched_getaffinity(0)), get_context("spawn"))
+
+
 def _opening(part: Part) -> dict[str, str]:
     rows, (number, parts, position, head, outstanding) = Rows(), part.opening
     guardians = part.federation.n, part.federation.f
-    rows.add("openings", number, parts, *guardians, position, head.hex(), outstanding)
+    [keyset] = part.federation.keysets
+    terms = keyset.hex(), part.federation.file["charter"]["epochs"]["blocks_max"]
+    rows.add("openings", number, parts, *guardians, position, head.hex(), outstanding, *terms)
     return rows.as_csv()
 
 

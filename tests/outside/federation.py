@@ -6,7 +6,18 @@ from functools import lru_cache
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
-from .wire import U64, Attestation, Bulletin, Certificate, H, Header, Refusal, listed, sized
+from .wire import (
+    U64,
+    Attestation,
+    Bulletin,
+    Certificate,
+    H,
+    Header,
+    Heading,
+    Refusal,
+    listed,
+    sized,
+)
 
 PATH_MAX = 12
 
@@ -77,6 +88,19 @@ class Federation:
             len(signers) >= (self.f + 1 if isinstance(fact, Refusal) else self.t)
             and signers == sorted(set(signers))
             and all(self.attests(fact.raw, attestation) for attestation in attestations)
+        )
+
+    def endorses(self, heading: Heading, signers: list[tuple[int, bytes]], least: int) -> bool:
+        """Whether so many guardians, in ascending order, have signed a checkpoint's heading."""
+        guardians = [guardian for guardian, _ in signers]
+        digest = H("checkpoint-heading", self.id + heading.raw)
+        return (
+            len(guardians) >= least
+            and guardians == sorted(set(guardians))
+            and all(
+                guardian < self.n and is_signed(self.identities[guardian], digest, signature)
+                for guardian, signature in signers
+            )
         )
 
     def _has_signed(self, header: Header, root: bytes, signature: bytes) -> bool:

@@ -17,9 +17,17 @@ SELECT (SELECT count(DISTINCT body) FROM sent) AS "requests sent",
        (SELECT count(DISTINCT id) FROM refusals) AS "refused",
        (SELECT count(DISTINCT body) FROM sent WHERE flaw IS NOT NULL) AS "invalid",
        (SELECT count(*) FROM responses WHERE status >= 500) AS "calls told to try again",
+       (SELECT count(*) FROM responses WHERE error = 303) AS "of these, for want of room",
+       (SELECT max(payouts - (position::HUGEINT - explained)) FROM counted WHERE position > 0)
+           AS "most payouts waiting",
        (SELECT list(DISTINCT guardian ORDER BY guardian) FROM cheats) AS "made to cheat",
        (SELECT list(DISTINCT guardian ORDER BY guardian) FROM accused) AS "accused",
-       (SELECT list(DISTINCT guardian ORDER BY guardian) FROM lost_disks) AS "lost a disk",
+       (SELECT histogram(guardian) FROM lost_disks) AS "times that a disk was lost",
+       (SELECT histogram(guardian) FROM (
+           FROM statuses WINDOW own AS (PARTITION BY guardian ORDER BY us) QUALIFY lost_disk
+           AND (NOT lag(lost_disk, 1, false) OVER own OR height < lag(height) OVER own)))
+           AS "times seen to notice that",
+       (SELECT count(DISTINCT epoch) FROM checkpoints) AS "checkpoints",
        (SELECT histogram(guardian) FROM absences) AS "times seen to go away"
 """
 
@@ -51,6 +59,12 @@ def judge(digests: list[Path]) -> tuple[list[Verdict], dict[str, object]]:
         cases, breaches = chain.follow(database)
         verdicts.append(Verdict("3", chain.RULE, cases, len(breaches), breaches[:EXAMPLES_MAX]))
         return sorted(verdicts, key=lambda it: it.promise), _named(database.sql(FIGURES))[0]
+
+
+def report(verdicts: list[Verdict], figures: dict[str, object]) -> str:
+    lines = [f"{'':8}{'promise':>10}  {'cases':>11}", *map(str, verdicts), ""]
+    lines += [f"{name}: {'none' if it is None else it}" for name, it in figures.items()]
+    return "\n".join(lines)
 
 
 def _load(database: duckdb.DuckDBPyConnection, digests: list[Path]):

@@ -12,11 +12,13 @@ from nacl.signing import SigningKey
 from py_arkworks_bls12381 import Scalar
 
 from . import bls, reserve
-from .client import PATIENCE_S, Client, demand
+from .client import PATIENCE_S, Client, demand, insist
 from .federation import Federation, to_sign
 from .wire import (
     U64,
     Acceptance,
+    Attestation,
+    Certificate,
     H,
     Note,
     Reader,
@@ -72,7 +74,7 @@ class Member:
         deposit = self._deposit(12)
         claim = self._draft(deposit, [2, 2, 2])
         a, b, c = self._succeed(claim)
-        self._be_refused(self._draft(deposit, [3, 2]))
+        self._be_refused(self._draft(deposit, [3, 2]), 201)
 
         # Whoever sees a request swaps its outputs, has it paid out, or sends a damaged copy first.
         honest = self._draft(_handed_in(a), [1, 1])
@@ -84,11 +86,36 @@ class Member:
         self._be_rejected(honest._replace(witnesses=honest.witnesses[:-32] + bytes(32)))
         d, e = self._succeed(honest)
 
-        self._be_refused(self._draft(_handed_in(b, a), [3]))
-        self._be_refused(self._draft(_handed_in(b), [2], tag=honest.tag))
+        self._be_refused(self._draft(_handed_in(b, a), [3]), 201)
+        self._be_refused(self._draft(_handed_in(b), [2], tag=honest.tag), 202)
         _require(self._recover(honest) == [d, e], "a tag did not bring back its notes")
-        self._succeed(self._draft(_handed_in(b, c, d, e), [], payout=12))
+        redemption = self._draft(_handed_in(b, c, d, e), [], payout=12)
+        self._succeed(redemption)
         self._wait_for_balance(12)
+        self._be_paid_no_more(self.client.collect(redemption.summary)[0])
+        self._wait_for_balance(12)
+
+    def overdraw(self, mint_key: Scalar):
+        """Spends notes of the largest denomination that were forged with its leaked key."""
+        size = len(self.federation.keysets[self.keyset]) - 1
+        a, b = self._succeed(saved := self._draft(self._deposit(12), [2, 3]))
+        self._be_refused(self._draft(self._forge(size, mint_key), [], payout=1 << size), 204)
+        self._be_refused(self._draft(self._forge(size, mint_key), [size]), 203)
+
+        # What an honest member can still do.
+        self._be_refused(self._draft(_handed_in(a), [1, 1]), 203)
+        self._be_refused(self._draft(_handed_in(b), [2], payout=4), 203)
+        _require(self._recover(saved) == [a, b], "a closed keyset withheld what it had accepted")
+        self._succeed(self._draft(_handed_in(a, b), [], payout=12))
+        deposit = self._deposit(8)
+        self._be_refused(self._draft(deposit, [3]), 203)
+        self._succeed(self._draft(deposit, [], payout=8))
+        self._wait_for_balance(20)
+
+    def _forge(self, size: int, mint_key: Scalar) -> Inputs:
+        key = SigningKey.generate()
+        signature = (bls.hash_to_g1(_public(key)) * mint_key).to_xy_bytes_be()
+        return _handed_in(Owned(Note(self.keyset, size, _public(key), signature), key))
 
     def _deposit(self, amount: int) -> Inputs:
         claim, own = SigningKey.generate(), _public(self.account).hex()
@@ -134,9 +161,12 @@ class Member:
         )
         return self._unblind(draft.blanks, answer[1])
 
-    def _be_refused(self, draft: Draft):
+    def _be_refused(self, draft: Draft, conflict: int):
         answer = self.client.send(draft.raw)
-        _require(answer and isinstance(answer[0].fact, Refusal), "a second use was not refused")
+        is_refused = answer and isinstance(answer[0].fact, Refusal)
+        _require(
+            is_refused and answer[0].fact.conflict == conflict, f"there was no refusal {conflict}"
+        )
 
     def _be_rejected(self, draft: Draft):
         _require(self.client.send(draft.raw) is None, "a tampered request was given an outcome")
@@ -158,6 +188,24 @@ class Member:
             notes.append(Owned(Note(self.keyset, size, serial, signature.to_xy_bytes_be()), key))
         return notes
 
+    def _be_paid_no_more(self, receipt: Certificate):
+        """Shows the reserve a receipt again, and then its signatures under another request's id."""
+        mint = f"{self.federation.reserve_url}/mints/{self.federation.id.hex()}"
+        fact = receipt.fact.raw[1:]
+        attestations = listed([_attestation(it) for it in receipt.attestations])
+        again = json.dumps((fact + attestations).hex()).encode()
+        paid = json.loads(self.client.fetch(f"{mint}/payouts", again))
+        _require(paid["requests"] == [receipt.fact.id.hex()], "a payout was not called paid")
+
+        other = secrets.token_bytes(32) + fact[32:]
+        bulletins = [
+            (_attestation(it)[:41] + listed([b"\0" + other]) + it.signature).hex()
+            for it in receipt.attestations
+        ]
+        for path, forged in ("payouts", (other + attestations).hex()), ("endorsements", bulletins):
+            _, answer = insist(f"{mint}/{path}", json.dumps(forged).encode())
+            _require(json.loads(answer).get("code") == 622, f"/{path} did not reject a forgery")
+
     def _wait_for_balance(self, amount: int):
         url = f"{self.federation.reserve_url}/accounts/{_public(self.account).hex()}"
         deadline = time.monotonic() + PATIENCE_S
@@ -172,6 +220,11 @@ def _handed_in(*owned: Owned) -> Inputs:
         keyset + bytes([size]) + serial + signature for keyset, size, serial, signature in notes
     ]
     return Inputs(b"\0" + listed(encoded), notes_digest(notes), [key for _, key in owned])
+
+
+def _attestation(attestation: Attestation) -> bytes:
+    (guardian, position, head), path, signature = attestation
+    return bytes([guardian]) + U64(position) + head + listed(path) + signature
 
 
 def _public(key: SigningKey) -> bytes:

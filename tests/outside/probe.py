@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
+from itertools import count
 from pathlib import Path
 
 from . import client, record
@@ -18,6 +19,7 @@ from .wire import Acceptance, Malformed, Reader, decode
 
 REPORT_INTERVAL_S = 0.05
 REPORT_TIMEOUT_S = 1
+REPORTS_PER_READY = 10
 READ_ITEMS_MAX = 256
 
 # Of each chunk, which is about a thousand requests: so many are asked for again, and so many
@@ -55,13 +57,21 @@ def revisit(part: Part, pool: Executor):
 
 def visit(part: Part):
     """Uses the mint as a member would, and copies what the guardians and the reserve publish."""
-    federation = part.federation
     with Writer(part, "visit", ".probe") as writer:
+        Member(part.federation, Client(writer, client.gateways(part))).live()
+    copy_pages(part)
+
+
+def copy_pages(part: Part):
+    federation = part.federation
+    with Writer(part, "pages", ".probe") as writer:
         caller = Client(writer, client.gateways(part))
-        Member(federation, caller).live()
         for url in federation.urls:
-            for page in ("federation", "proofs", f"report/{secrets.token_hex(32)}"):
+            for page in ("ready", "federation", "proofs", f"report/{secrets.token_hex(32)}"):
                 caller.fetch(f"{url}/{page}")
+        for url in caller.gateways:
+            caller.fetch(f"{url}/ready")
+        caller.fetch(f"{federation.reserve_url}/mints/{federation.id.hex()}/payouts")
         after = 0
         while True:
             page = json.loads(caller.fetch(f"{federation.reserve_url}/journal?after={after}"))
@@ -73,7 +83,12 @@ def visit(part: Part):
 def _watch(part: Part, stop: threading.Event, guardian: int):
     origin, epoch, was_live = part.federation.urls[guardian], None, False
     with Writer(part, f"guardian-{guardian}", ".watch") as writer:
-        while not stop.wait(REPORT_INTERVAL_S):
+        for round in count():
+            if stop.wait(REPORT_INTERVAL_S):
+                return
+            if round % REPORTS_PER_READY == 0:
+                _ask_once(writer, f"{origin}/ready")
+                _ask_once(writer, f"{origin}/status")
             asked_us, url = now_us(), f"{origin}/report/{secrets.token_hex(32)}"
             status, report = client.call(url, timeout_s=REPORT_TIMEOUT_S)
             is_live = status == 200
@@ -82,14 +97,17 @@ def _watch(part: Part, stop: threading.Event, guardian: int):
             was_live = is_live
 
             # A report ends with its certified epoch and its signature.
-            if is_live and report[-72:-64] != epoch:
-                url = f"{origin}/checkpoint"
-                status, checkpoint = client.call(url, timeout_s=REPORT_TIMEOUT_S)
-                if status == 200:
-                    epoch = report[-72:-64]
-                    writer.add(
-                        Kind.FETCHED, client.fetched(asked_us, url, None, status, checkpoint)
-                    )
+            if is_live and report[-72:-64] != epoch and _ask_once(writer, f"{origin}/checkpoint"):
+                epoch = report[-72:-64]
+
+
+def _ask_once(writer: Writer, url: str) -> bool:
+    """Records a page, if it is served."""
+    asked_us = now_us()
+    status, answer = client.call(url, timeout_s=REPORT_TIMEOUT_S)
+    if status == 200:
+        writer.add(Kind.FETCHED, client.fetched(asked_us, url, None, status, answer))
+    return status == 200
 
 
 def _revisit(part: Part, gateways: list[str], chunk: Path):

@@ -1,4 +1,4 @@
-"""The four kinds of proof against a guardian."""
+"""The proofs against a guardian."""
 
 from typing import NamedTuple
 
@@ -8,12 +8,14 @@ from .wire import (
     Acceptance,
     Attested,
     Certificate,
+    Heading,
     Reader,
     Reading,
     Refusal,
     Request,
     Shares,
     Summary,
+    decode,
 )
 
 
@@ -75,6 +77,22 @@ class Outvoted(NamedTuple):
         )
 
 
+class FalseCheckpoint(NamedTuple):
+    guardian: int
+    lie: Heading
+    signature: bytes
+    truth: Heading
+    others: list[tuple[int, bytes]]
+
+    def convicts(self, federation: Federation) -> bool:
+        return (
+            self.lie.epoch == self.truth.epoch
+            and self.lie != self.truth
+            and federation.endorses(self.lie, [(self.guardian, self.signature)], 1)
+            and federation.endorses(self.truth, self.others, federation.f + 1)
+        )
+
+
 Proof = BadShare | FalseOutcome | FalseAbsence | Outvoted
 
 
@@ -97,6 +115,21 @@ def accused(proof: Proof) -> int:
 def convicts(federation: Federation, proof: Proof) -> bool:
     said, attestation = proof.lie
     return federation.attests(said.raw, attestation) and proof.shows_lie(federation)
+
+
+def file_convicts(federation: Federation, file: bytes, guardian: int) -> bool | None:
+    """Whether a proof file convicts this guardian. None for opaque evidence from ordering."""
+    match Reader(file).case(3):
+        case 0:
+            proof = decode(file[1:], read)
+            return accused(proof) == guardian and convicts(federation, proof)
+        case 1:
+            return None
+    proof = decode(
+        file[1:],
+        lambda r: FalseCheckpoint(r.number(1), r.heading(), r.take(64), r.heading(), r.signers()),
+    )
+    return proof.guardian == guardian and proof.convicts(federation)
 
 
 def _contradict(one: Attested, other: Attested) -> bool:

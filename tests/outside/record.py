@@ -32,6 +32,7 @@ class Kind(IntEnum):
     CALL = 15
     RESPONSE = 16
     FETCHED = 128
+    HARMED_DISK = 129
 
 
 class Event(NamedTuple):
@@ -127,4 +128,5 @@ _FIELDS = {
     Kind.CALL: lambda r: (r.number(8), r.blob().decode(), r.blob()),
     Kind.RESPONSE: lambda r: (r.number(8), r.number(2) if r.flag() else None, r.blob()),
     Kind.FETCHED: lambda r: (r.number(8), r.blob().decode(), r.blob(), r.number(2), r.blob()),
+    Kind.HARMED_DISK: lambda r: (r.number(1), r.number(8), r.number(8)),
 }

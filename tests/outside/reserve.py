@@ -21,6 +21,12 @@ def is_signed_page(federation: Federation, answer: dict) -> bool:
     return is_signed(federation.reserve, digest, bytes.fromhex(answer["signature"]))
 
 
+def is_signed_paid(federation: Federation, paid: dict) -> bool:
+    requests = listed([bytes.fromhex(id) for id in paid["requests"]])
+    digest = H("paid", federation.id + requests)
+    return is_signed(federation.reserve, digest, bytes.fromhex(paid["signature"]))
+
+
 def _movement(movement: dict) -> bytes:
     if signed := movement.get("transfer"):
         return b"\0" + _transfer(signed["transfer"]) + bytes.fromhex(signed["signature"])

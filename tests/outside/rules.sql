@@ -19,6 +19,22 @@ CREATE TABLE outstanding AS
 SELECT position, (SELECT max(outstanding) FROM openings) + sum(gain) OVER (ORDER BY position) AS due
 FROM (SELECT position, gain FROM accepted JOIN requests USING (id) UNION ALL SELECT 0, 0);
 
+-- Requests that spend more than was ever outstanding. Only leaked keys can make one.
+CREATE TABLE overdrafts AS SELECT id FROM requests WHERE -gain > (SELECT max(due) FROM outstanding);
+
+-- Where an overdraft closed the run's one keyset, if any did. Such a run must have no payout before that,
+-- so it is the first position that has no receipt.
+CREATE TABLE closing AS
+SELECT min(position) + 1 AS position FROM (SELECT position FROM accepted UNION SELECT position FROM openings)
+WHERE position + 1 NOT IN (SELECT position FROM accepted) HAVING EXISTS (FROM overdrafts);
+
+-- How many changes and payouts the members' requests account for. All other changes are acknowledgements.
+CREATE TABLE counted AS
+SELECT position, (SELECT max(position) FROM openings) + sum(changes) OVER (ORDER BY position) AS explained,
+       count(payout) OVER (ORDER BY position) AS payouts
+FROM (SELECT position, 1 AS changes, payout FROM accepted LEFT JOIN requests USING (id)
+      UNION ALL SELECT position, 1, NULL FROM closing UNION ALL SELECT 0, 0, NULL);
+
 -- A lie can take as long to arrive as a member waits, which is 30 s.
 CREATE MACRO was_cheating(at_clock, at_us, who) AS EXISTS (
     FROM cheats c WHERE c.clock = at_clock AND c.guardian = who
@@ -77,7 +93,7 @@ SELECT id, conflict, CASE conflict
                          WHERE NOT of_tag AND t.id IS DISTINCT FROM s.id)
     WHEN 202 THEN id IN (SELECT r.id FROM requests r JOIN taken t ON t.key = r.tag
                          WHERE of_tag AND t.id != r.id) END AS kept
-FROM (SELECT DISTINCT id, conflict FROM refusals);
+FROM (SELECT DISTINCT id, conflict FROM refusals WHERE conflict NOT IN (203, 204));
 
 -- 1: the other notes of a refused request stay unspent
 SELECT key, NOT present AS kept FROM reads
@@ -138,13 +154,33 @@ FROM honest_readings r JOIN sheets s USING (sheet) LEFT JOIN taken t USING (key)
 SELECT id, id IN (SELECT id FROM requests) AS kept FROM accepted;
 
 -- 4: the ledger has no change but the members' requests, and one acknowledgement for each payout
-WITH counted AS (
-    SELECT position, row_number() OVER (ORDER BY position) AS changes,
-           count(payout) OVER (ORDER BY position) AS payouts, (SELECT max(position) FROM openings) AS start
-    FROM accepted LEFT JOIN requests USING (id))
-SELECT position, position::HUGEINT - start - changes AS unexplained,
-       payouts, unexplained <= payouts AS kept
+SELECT position, position::HUGEINT - explained AS unexplained, payouts, unexplained <= payouts AS kept
 FROM (SELECT DISTINCT position FROM honest_marks) m ASOF JOIN counted c USING (position);
+
+-- 4: each guardian's unpaid payouts are those that the ledger has not acknowledged
+SELECT guardian, position, unpaid, payouts - (position::HUGEINT - explained) AS due, unpaid = due AS kept
+FROM books ASOF JOIN counted USING (position) WHERE unpaid IS NOT NULL;
+
+-- 4: each guardian's notes outstanding are its deposits, less redemptions and fees
+SELECT guardian, position, outstanding, backing, outstanding = backing AS kept FROM books WHERE backing IS NOT NULL;
+
+-- 4: a report calls a keyset closed from an overdraft on, and never before
+SELECT guardian, position, closed_keysets,
+       closed_keysets = (SELECT count(*) FROM closing c WHERE c.position <= b.position) AS kept
+FROM books b WHERE closed_keysets IS NOT NULL;
+
+-- 4: only a closed keyset refuses new notes (203), or a redemption that would overdraw it (204)
+SELECT id, conflict, EXISTS (FROM closing) AND CASE conflict
+    WHEN 203 THEN id IN (SELECT id FROM requests WHERE outputs > 0)
+    WHEN 204 THEN id IN (SELECT id FROM requests WHERE outputs = 0
+                         AND -gain > (SELECT arg_max(due, position) FROM outstanding)) END AS kept
+FROM (SELECT id, conflict FROM refusals
+      UNION SELECT id, conflict FROM words w WHERE NOT was_cheating(w.clock, w.us, w.guardian))
+WHERE conflict IN (203, 204);
+
+-- 4: no accepted request overdraws a keyset, or gets notes in a closed one
+SELECT id, position, due >= 0 AND (outputs = 0 OR position < ALL (FROM closing)) AS kept
+FROM accepted JOIN requests USING (id) JOIN outstanding USING (position);
 
 -- 4: each guardian's notes outstanding are the sum of the accepted requests
 SELECT guardian, position, outstanding, due, outstanding = due AS kept
@@ -168,18 +204,65 @@ FROM requests JOIN accepted USING (id) WHERE payout IS NOT NULL;
 SELECT copy, key, count(*) = 1 AND (key, content) IN (SELECT (id, payout) FROM receipts WHERE payout IS NOT NULL) AS kept
 FROM journal WHERE is_payout GROUP BY copy, key, content;
 
+-- 4: what the reserve calls paid is in its journal
+SELECT id, id IN (SELECT key FROM journal WHERE is_payout) AS kept FROM called_paid;
+
+-- payouts: the ledger never holds more than 28,000 that are unacknowledged
+SELECT position, payouts - (position::HUGEINT - explained) AS unpaid, unpaid <= 28_000 AS kept
+FROM counted WHERE position > 0;
+
+-- payouts: only a redemption is told that there is no room
+SELECT id, id IN (SELECT id FROM requests WHERE payout IS NOT NULL) AS kept FROM (
+    SELECT id FROM deferrals d WHERE NOT was_cheating(d.clock, d.us, d.guardian)
+    UNION ALL SELECT id FROM responses JOIN calls USING (clock, number)
+              JOIN (SELECT DISTINCT body, id FROM sent) USING (body) WHERE error = 303);
+
 -- durability: the reserve's journal never loses a line
 SELECT DISTINCT key, key IN (SELECT key FROM journal WHERE copy = -1) AS kept
 FROM journal WHERE copy != -1 AND EXISTS (FROM journal WHERE copy = -1);
 
 -- 5: every valid request ends in a receipt or a final refusal
+-- A generator that drops an answer later asks only to collect it, which is in vain if a closed keyset refused it.
+-- So it may give up on such a request if its last submission was answered, and it has tried to collect since.
+WITH submitted AS (
+    SELECT clock, id, called_us, status FROM calls JOIN (SELECT DISTINCT body, id FROM sent) USING (body)
+    LEFT JOIN responses USING (clock, number)),
+in_vain AS (
+    SELECT g.* FROM gave_up g ASOF JOIN submitted s ON g.clock = s.clock AND g.id = s.id AND g.us >= s.called_us
+    WHERE status = 200 AND g.id IN (SELECT id FROM refusals WHERE conflict = 203)
+    AND EXISTS (FROM collects c WHERE c.clock = g.clock AND c.id = g.id AND c.us BETWEEN s.called_us AND g.us))
 SELECT id, id IN (SELECT id FROM accepted UNION ALL SELECT id FROM refusals)
-       AND id NOT IN (SELECT id FROM gave_up) AS kept
+       AND id NOT IN (SELECT id FROM (FROM gave_up EXCEPT FROM in_vain)) AS kept
 FROM (SELECT id FROM requests UNION SELECT id FROM gave_up);
 
 -- 5: whoever gets no answer is told to try again
-SELECT clock, number, status, error, (status, error) IN ((503, 301), (504, 302)) AS kept
+SELECT clock, number, status, error, (status, error) IN ((503, 301), (504, 302), (503, 303)) AS kept
 FROM responses WHERE status NOT IN (200, 400, 413);
+
+-- 5: a guardian calls the mint ready only if a quorum was live in the last 5 s
+-- A second is added on each side, which is how long the prober waits for a report.
+SELECT r.guardian, r.us, count(DISTINCT b.guardian) AS live, live >= (SELECT max(guardians - f) FROM openings) AS kept
+FROM (FROM readies WHERE clock = -1) r
+LEFT JOIN (FROM books WHERE clock = -1) b ON b.us BETWEEN r.asked_us - 6_000_000 AND r.us + 1_000_000
+GROUP BY r.guardian, r.us;
+
+-- 5: under load, an honest guardian calls the mint ready only if the ledger has moved in the last 5 s
+-- The load lasts until the generator first rests for 2 s, which the prober's clock shows to within 3 s.
+WITH seen AS (FROM books WHERE clock = -1),
+moves AS (SELECT min(us) AS us FROM (SELECT us, max(position) OVER (ORDER BY us) AS best FROM seen) GROUP BY best),
+rests AS (SELECT us FROM sent WHERE clock = 0 QUALIFY lead(us, 1, us + 2_000_001) OVER (ORDER BY us) > us + 2_000_000)
+SELECT guardian, r.us, r.asked_us - m.us AS still_us, still_us <= 6_000_000 AS kept
+FROM readies r ASOF JOIN moves m ON r.us + 1_000_000 >= m.us
+WHERE clock = -1 AND guardian NOT IN (SELECT guardian FROM cheats) AND NOT EXISTS (FROM closing)
+AND r.us - (SELECT min(us) FROM seen) < (SELECT min(us) FROM rests) - 3_000_000;
+
+-- logs: no guardian is more than three epochs' blocks beyond the newest certified checkpoint
+-- Honest guardians are given two seconds to show that they know of a newer one. A cheat may keep one to itself.
+WITH newest AS (SELECT us, max(certified_epoch) OVER (ORDER BY us) AS epoch FROM statuses
+                WHERE guardian NOT IN (SELECT guardian FROM cheats))
+SELECT s.guardian, s.height, epoch, s.height <= c.height + 3 * (SELECT max(epoch_blocks) FROM openings) AS kept
+FROM statuses s ASOF JOIN newest n ON s.us + 2_000_000 >= n.us
+JOIN (SELECT DISTINCT epoch, height FROM checkpoints) c USING (epoch);
 
 -- 6: no note's signature was seen when it was issued, and no serial was shown as a tag
 SELECT key, signature NOT IN (SELECT signature FROM blind_signatures) AND key NOT IN (SELECT tag FROM requests) AS kept
@@ -207,3 +290,26 @@ SELECT *, position >= before AS kept FROM answered WHERE guardian NOT IN (SELECT
 
 -- 8: nor does a guardian whose disk was emptied or rolled back
 SELECT *, position >= before AS kept FROM answered WHERE guardian IN (SELECT guardian FROM lost_disks);
+
+-- 8: a guardian says that it has lost its disk if that was emptied or rolled back
+SELECT guardian, bool_or(lost_disk) AS kept FROM statuses
+WHERE guardian IN (SELECT guardian FROM lost_disks) GROUP BY guardian;
+
+-- restarts: an honest guardian says that it has lost its disk only if that was harmed since it last served
+-- It goes on saying so until it restarts, so only each new alarm counts. That was raised after the status before it.
+-- Where a record has no times for a guardian's faults, any lost disk excuses it.
+-- Faults are noted as if the load began with the record. It begins with the first request, about a second later.
+WITH harms AS (
+    SELECT guardian, from_us + late_us AS from_us, until_us + late_us AS until_us
+    FROM harmed_disks, (SELECT min(us) AS late_us FROM sent WHERE clock = 0)),
+looks AS (
+    SELECT guardian, us, lag(us, 1, 0) OVER own AS before_us,
+           lost_disk AND (NOT lag(lost_disk, 1, false) OVER own OR height < lag(height) OVER own) AS is_alarm
+    FROM statuses WHERE guardian NOT IN (SELECT guardian FROM cheats) WINDOW own AS (PARTITION BY guardian ORDER BY us))
+SELECT l.guardian, l.us, b.us AS served_us, NOT is_alarm
+       OR EXISTS (FROM harms h WHERE h.guardian = l.guardian AND from_us <= l.us AND until_us > coalesce(b.us, 0))
+       OR l.guardian IN (FROM lost_disks EXCEPT SELECT guardian FROM harmed_disks) AS kept
+FROM looks l ASOF LEFT JOIN (FROM books WHERE clock = -1) b ON l.guardian = b.guardian AND l.before_us >= b.us;
+
+-- restarts: no guardian halts for lost history
+SELECT guardian, NOT bool_or(is_halted) AS kept FROM statuses GROUP BY guardian;

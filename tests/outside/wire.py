@@ -9,6 +9,11 @@ from blake3 import blake3
 
 U16, U32, U64 = (struct.Struct(form).pack for form in ("<H", "<I", "<Q"))
 DENOMINATIONS = 40
+CONFLICTS = range(201, 205)
+
+# The size of what follows each case of a notice.
+NOTICE_BYTES = 33, 36, 32, 32, 1, 1, 32
+NO_ROOM = 6
 
 
 class Malformed(Exception):
@@ -136,6 +141,17 @@ class Certificate(NamedTuple):
     attestations: list[Attestation]
 
 
+class Heading(NamedTuple):
+    """What guardians sign of a checkpoint."""
+
+    epoch: int
+    raw: bytes
+
+    @property
+    def height(self) -> int:
+        return int.from_bytes(self.raw[8:16], "little")
+
+
 class Summary(NamedTuple):
     inputs_digest: bytes
     terms: Terms
@@ -235,7 +251,10 @@ class Reader:
 
     def refusal(self) -> Refusal:
         start = self.at
-        return Refusal(self.take(32), self.number(1), self._raw(1, start))
+        id, conflict = self.take(32), self.number(1)
+        if conflict not in CONFLICTS:
+            raise Malformed(f"{conflict} is no reason for a refusal")
+        return Refusal(id, conflict, self._raw(1, start))
 
     def shares(self) -> Shares:
         start = self.at
@@ -285,6 +304,16 @@ class Reader:
 
     def outcome(self) -> Certificate:
         return self.certificate(self.refusal if self.flag() else self.acceptance)
+
+    def notices(self) -> list[tuple[int, bytes]]:
+        return self.many(lambda: (case := self.case(7), self.take(NOTICE_BYTES[case])))
+
+    def heading(self) -> Heading:
+        raw = self.take(64)
+        return Heading(int.from_bytes(raw[:8], "little"), raw)
+
+    def signers(self) -> list[tuple[int, bytes]]:
+        return self.many(lambda: (self.number(1), self.take(64)))
 
     def _raw(self, case: int, start: int) -> bytes:
         return bytes([case]) + self.data[start : self.at]

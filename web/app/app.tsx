@@ -1,6 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import { BrowserCrew, InviteText, Wallet, type Overview } from "../core/index.ts";
-import { useRepeatedly, useRoute } from "./hooks.ts";
+import { useIsVisible, useRepeatedly, useRoute } from "./hooks.ts";
 import { Details } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
 import { Address, Receive } from "./screens/receive.tsx";
@@ -16,6 +16,7 @@ export interface Props extends Overview {
 }
 
 const RESUME_PAUSE_MS = 3000;
+const SENTINEL_PAUSE_MS = 60_000;
 const crew = new BrowserCrew("crew.js");
 
 export function App({ store }: { store: WatchedStore }) {
@@ -54,6 +55,9 @@ function Screens(given: {
     return store.watch(refresh);
   }, [wallet]);
   useRepeatedly(() => wallet.resume(), RESUME_PAUSE_MS, [wallet]);
+  const isVisible = useIsVisible();
+  const check = async () => isVisible && wallet.checkOvertaken();
+  useRepeatedly(check, SENTINEL_PAUSE_MS, [wallet, isVisible]);
 
   if (!overview) return null;
   const props = { wallet, ...overview };

@@ -1,13 +1,15 @@
 // How amounts and operations are put to a member.
 
-import { Code, Problem, type Operation } from "../core/index.ts";
+import { cashedOut, Code, paidOut, Problem, type Operation } from "../core/index.ts";
 
 export interface Wording {
   title: string;
   /** A word or two on where it stands, unless it is simply done. */
   badge?: string;
-  tone: "good" | "wait" | "bad";
+  tone: "good" | "plain" | "wait" | "bad";
   explanation: string;
+  /** What could still cost the member this money. */
+  warning?: string;
   /** What it did to the balance, fees aside. */
   change: bigint;
 }
@@ -26,11 +28,11 @@ export function when(timeMs: number): string {
 }
 
 export function parseAmount(typed: string): bigint {
-  // A comma is a decimal point to many, so it passes only where it can be nothing but a separator.
-  const text = typed.replace(/\s/g, "");
-  if (!/^(\d+|\d{1,3}(,\d{3})+)$/.test(text))
+  // To many a comma or a space comes before the cents, so each passes only between groups of three.
+  const text = typed.trim();
+  if (!/^(\d+|[1-9]\d{0,2}((,\d{3})+|(\s\d{3})+))$/.test(text))
     throw new Problem(Code.badAmount, "Type a whole number.");
-  return BigInt(text.replaceAll(",", ""));
+  return BigInt(text.replace(/\D/g, ""));
 }
 
 export function wordingOf(operation: Operation): Wording {
@@ -42,16 +44,36 @@ export function wordingOf(operation: Operation): Wording {
       badge: "Failed",
       tone: "bad",
       explanation: problem.message,
-      change: 0n,
+      change: -paidOut(operation),
     } as const;
     return { title: title === "Received" ? "Not received" : title, ...failed };
+  }
+  const out = cashedOut(operation);
+  if (out > 0n && status !== "pending") {
+    const explanation = `The mint has stopped issuing notes, so ${figure(out)} goes to your account at the reserve instead. That is not private: whoever knows the amount can find your account.`;
+    const rest = (kind === "send" ? -lost : change) - out;
+    return { title, badge: "Paid to your account", tone: "wait", explanation, change: rest };
+  }
+  if (status === "pending" && operation.isBacklogged) {
+    const explanation =
+      "Too many payouts are waiting for the reserve, which is slow or down. Payments still work. Do not repeat this: the wallet carries on by itself.";
+    return { title, badge: "Waiting for the reserve", tone: "wait", explanation, change };
   }
   if (status === "takenBack") {
     const explanation =
       lost > 0n
-        ? `${figure(lost)} had been claimed. The rest is yours again.`
-        : "The money is yours again, and the token is worthless.";
+        ? `${figure(lost)} was already spent. The rest came back to this wallet.`
+        : "The money came back to this wallet, and the token is worthless.";
     return { title, badge: "Taken back", tone: "good", explanation, change: -lost };
+  }
+  if (status === "returned") {
+    const explanation =
+      "The token came back to this wallet. What that brought has its own line in the history.";
+    return { title, badge: "Returned", tone: "plain", explanation, change };
+  }
+  if (status === "unclaimed" && operation.isPartlySpent) {
+    const explanation = "Some of this token is spent, so it no longer pays the whole amount.";
+    return { title, badge: "Partly spent", tone: "bad", explanation, change };
   }
   if (status === "unclaimed") {
     const explanation =
@@ -61,7 +83,12 @@ export function wordingOf(operation: Operation): Wording {
     return { title, badge: "Not seen claimed", tone: "wait", explanation, change };
   }
   if (status === "pending") return { title, ...pending, change };
-  if (lost > 0n && kind !== "send") {
+  if (kind === "send") return { title, badge: "Spent", tone: "plain", explanation: done, change };
+  if (kind === "overtaken") {
+    const explanation = `Another device with your 12 words has taken ${figure(amount)}, by a restore or a payment. ${done}`;
+    return { title, badge: "Gone", tone: "bad", explanation, change };
+  }
+  if (lost > 0n) {
     const explanation = `Of ${figure(amount)}, ${figure(lost)} was already spent. You got the rest.`;
     return { title, badge: "Partly spent", tone: "bad", explanation, change };
   }
@@ -71,17 +98,16 @@ export function wordingOf(operation: Operation): Wording {
 const WAITING = {
   badge: "Waiting",
   tone: "wait",
-  explanation: "The mint has not answered yet. The wallet keeps trying, so do not do it again.",
+  explanation: "No answer has come yet. The wallet keeps trying, so do not do it again.",
 } as const;
-const CLAIMED = "The payee has claimed it.";
-const YOURS = "The money is yours. Nobody else can spend it.";
+const REISSUED = "The mint has reissued it to this wallet, so the token cannot be spent again.";
 
 const KINDS: Record<
   Operation["kind"],
   {
     title: string;
     sign: bigint;
-    pending: Pick<Wording, "badge" | "tone" | "explanation"> & { title?: string };
+    pending: Pick<Wording, "badge" | "tone" | "explanation" | "warning"> & { title?: string };
     done: string;
   }
 > = {
@@ -89,19 +115,19 @@ const KINDS: Record<
     title: "Play money",
     sign: 0n,
     pending: WAITING,
-    done: "It is in your account at the reserve.",
+    done: "It was put in your account at the reserve.",
   },
   deposit: {
     title: "Deposit",
     sign: 1n,
     pending: WAITING,
-    done: "The notes are in your wallet, ready to spend.",
+    done: "The mint has issued the notes to this wallet.",
   },
   redeem: {
     title: "Redemption",
     sign: -1n,
     pending: WAITING,
-    done: "The guardians have told the reserve to pay it.",
+    done: "The guardians have signed the order for the reserve to pay it.",
   },
   change: {
     title: "Making change",
@@ -109,14 +135,26 @@ const KINDS: Record<
     pending: WAITING,
     done: "Notes were swapped for other sizes.",
   },
-  restore: { title: "Restored", sign: 1n, pending: WAITING, done: YOURS },
+  restore: {
+    title: "Restored",
+    sign: 1n,
+    pending: WAITING,
+    done: "The mint has reissued the notes to this wallet.",
+  },
+  overtaken: {
+    title: "To another device",
+    sign: -1n,
+    pending: WAITING,
+    done: "If that was not you, someone else has your words.",
+  },
   send: {
     title: "Sent",
     sign: -1n,
     pending: { ...WAITING, badge: "Taking back" },
-    done: CLAIMED,
+    done: "The token is spent. The mint does not say by whom: the payee, anyone else who saw it, or a restore with your 12 words. If in doubt, ask the payee.",
   },
-  lock: { title: "Sent, locked", sign: -1n, pending: WAITING, done: CLAIMED },
+  // Nobody else can spend a locked token, so here the wallet does know who did.
+  lock: { title: "Sent, locked", sign: -1n, pending: WAITING, done: "The payee has claimed it." },
   receive: {
     title: "Received",
     sign: 1n,
@@ -127,7 +165,7 @@ const KINDS: Record<
       explanation:
         "The notes are real, but the payer can still spend them until your wallet reaches the mint.",
     },
-    done: YOURS,
+    done: REISSUED,
   },
   receiveLocked: {
     title: "Received",
@@ -137,7 +175,9 @@ const KINDS: Record<
       tone: "good",
       explanation:
         "It is locked to you, so nobody else can spend it. It joins your balance when you are next online.",
+      warning:
+        "Your backup does not cover it until then. If you lose this device first, you will need the payer's token again.",
     },
-    done: YOURS,
+    done: REISSUED,
   },
 };

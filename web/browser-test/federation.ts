@@ -26,6 +26,14 @@ export class LocalFederation {
     });
   }
 
+  /** Stops every process, and carries on from the folder as `meanwhile` leaves it. */
+  async restart(meanwhile: () => void): Promise<void> {
+    await this.#stopChildren();
+    meanwhile();
+    this.#printed = "";
+    await this.start();
+  }
+
   /** With the invite code after its `#`. */
   get walletUrl(): string {
     return /http\S+#hminvite\w+/.exec(this.#printed)![0];
@@ -76,9 +84,13 @@ export class LocalFederation {
   }
 
   async stop(): Promise<void> {
+    await this.#stopChildren();
+    rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });
+  }
+
+  async #stopChildren(): Promise<void> {
     const running = this.#children.splice(0).filter((child) => child.kill());
     await Promise.all(running.map((child) => once(child, "exit")));
-    rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });
   }
 }
 

@@ -5,7 +5,7 @@ import { after, before, describe, test } from "node:test";
 import { InviteText, MemoryStore, Wallet, type Purse, type Store } from "../core/index.ts";
 import { decodeJson } from "../core/protocol/borsh.ts";
 import { Federation, FederationFile } from "../core/protocol/federation.ts";
-import { LocalFederation, PATIENCE_MS } from "./federation.ts";
+import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
 
 const mint = new LocalFederation();
 const patiently = { patienceMs: PATIENCE_MS };
@@ -195,6 +195,68 @@ describe("the library", () => {
     assert.equal(await heldOrPaidInFees(shop), 500n - 18n);
   });
 
+  test("more notes than a request holds are redeemed whole, and never merged in vain", async () => {
+    const store = new MemoryStore();
+    const [shop, payee] = [await withManyNotes(store), (await (await member()).overview()).address];
+    const spendable = async () => (await shop.overview()).balance.spendable;
+    assert.equal(await spendable(), 1040n);
+
+    for (const amount of [1040n, 1032n]) {
+      await assert.rejects(shop.lock(amount, payee), { code: 712, message: /fee/ });
+      assert.equal(await spendable(), 1040n);
+    }
+    const twin = await copyOf(store);
+    const { status, fee, receipts } = await shop.redeem(1040n);
+    assert.deepEqual([status, fee, receipts.length, await spendable()], ["done", 0n, 2, 0n]);
+    await until(async () => (await shop.reserveBalance()) === 2000n - 130n * 4n);
+    await assert.rejects(twin.redeem(1040n), { code: 712 });
+  });
+
+  test("only the last part of a redemption has change", async () => {
+    const shop = await withManyNotes(new MemoryStore());
+    const { status, fee, receipts } = await shop.redeem(1034n);
+    const payouts = receipts.map(({ fact }) => fact.payout?.amount);
+    assert.deepEqual([status, fee, payouts], ["done", 2n, [1024n, 10n]]);
+    assert.equal((await shop.overview()).balance.spendable, 4n);
+  });
+
+  test("a redemption that loses a race between its parts says what was paid", async () => {
+    const [store, other] = [new MemoryStore(), new MemoryStore()];
+    await withManyNotes(store);
+    const purse = (await store.read())!;
+    await other.write(() => ({ ...purse, notes: purse.notes.slice(0, 1) }));
+    const twin = (await Wallet.open(other, patiently))!;
+    let race: Promise<unknown> | undefined;
+    const racing: typeof fetch = async (url, options) => {
+      if (String(url).endsWith("/submit")) await (race ??= twin.redeem(8n));
+      return fetch(url, options);
+    };
+    const shop = (await Wallet.open(store, { ...patiently, fetch: racing }))!;
+    const { problem } = await shop.redeem(1040n);
+    assert.equal(problem?.code, 723);
+    assert.match(problem.message, /^Only 1024 of it is paid/);
+    assert.equal((await shop.overview()).balance.spendable, 8n);
+  });
+
+  test("a payment whose change is not made does not promise to go on", async () => {
+    const store = new MemoryStore();
+    await member(68n, store);
+    let isCut = false;
+    const cutting: typeof fetch = (url, options) =>
+      (isCut ||= String(url).endsWith("/submit")) ? Promise.reject() : fetch(url, options);
+    const ada = await Wallet.open(store, { ...patiently, fetch: cutting, isOffline: () => isCut });
+    await assert.rejects(ada!.send(5n), { code: 724 });
+  });
+
+  test("a token that is partly spent is not called untouched", async () => {
+    const store = new MemoryStore();
+    const ada = await member(102n, store);
+    const [twin, payment] = [await copyOf(store), await ada.send(96n)];
+    await twin.redeem(64n);
+    const { status, isPartlySpent } = await ada.checkClaimed(payment);
+    assert.deepEqual([status, isPartlySpent], ["unclaimed", true]);
+  });
+
   test("no token is made that the fee would take all of", async () => {
     await assert.rejects((await member(500n)).send(2n), { code: 711 });
   });
@@ -232,6 +294,15 @@ async function member(deposit = 0n, store: Store = new MemoryStore()): Promise<W
     await wallet.faucet(deposit);
     await wallet.deposit(deposit);
   }
+  return wallet;
+}
+
+/** It holds 1,040 in more notes than a request takes, since each deposit buys one note of 8. */
+async function withManyNotes(store: Store): Promise<Wallet> {
+  const wallet = await member(0n, store);
+  await wallet.faucet(2000n);
+  for (let round = 0; round < 13; round++)
+    await Promise.all(Array.from({ length: 10 }, () => wallet.deposit(12n)));
   return wallet;
 }
 

@@ -54,7 +54,7 @@ test("the web wallet", async (suite) => {
     assert.match(await cy("receive", token), /250/);
     await ada.setOffline(false);
     await ada.press("See if it is claimed");
-    await ada.sees("The payee has claimed it.");
+    await ada.sees("Spent");
     await ada.holds("4,750");
   });
 
@@ -109,11 +109,12 @@ test("the web wallet", async (suite) => {
     await cy("check");
     // A serial would tell the gateway whom Ada has paid, so it leaves only when she asks.
     const { payee, notes } = LockedTokenText.parse(token);
-    const isShown = () => Buffer.concat(sent).includes(lock(payee, notes[0]!).serial, "hex");
-    assert(!isShown());
+    const shown = () =>
+      notes.filter((note) => Buffer.concat(sent).includes(lock(payee, note).serial, "hex"));
+    assert.deepEqual(shown(), []);
     await ada.press("See if it is claimed");
     await ada.sees("The payee has claimed it.");
-    assert(isShown());
+    assert.deepEqual(shown(), notes.slice(-1), "any but the largest would betray the padding");
     await bo.receive(tokenIn(await cy("lock", "73", "--to", await bo.address())), "Done");
     await bo.holds("600");
   });
@@ -155,7 +156,7 @@ test("the web wallet", async (suite) => {
   await step("restores from the 12 words, with an unclaimed token but no spent note", async () => {
     await ada.send("9");
     await ada.go("Backup and settings");
-    await ada.press("Show the words");
+    await ada.press("Show the backup");
     await ada.page.getByLabel("Words").waitFor();
     const words = (await ada.page.getByRole("listitem").allTextContents()).join(" ");
     await photograph(ada.page, "settings");

@@ -11,6 +11,9 @@ export const Code = {
   senselessText: 154,
   spent: 201,
   tagUsed: 202,
+  keysetClosed: 203,
+  overdraft: 204,
+  payoutsBacklogged: 303,
   noWallet: 701,
   otherMintsWallet: 702,
   otherWords: 705,
@@ -24,7 +27,8 @@ export const Code = {
   lockedToEarlierAddress: 718,
   badWords: 719,
   noAnswer: 721,
-  unfinished: 722,
+  partlyPaid: 723,
+  changeUnfinished: 724,
 } as const;
 
 /** Anything that can go wrong without a bug. The message is fit to show to a member. */

@@ -9,20 +9,31 @@ export const PATH_DIGESTS_MAX = 12;
 
 // Shared by all wallets, so that any of them can restore what another wrote.
 export const AMOUNT_MAX = 2n ** 45n;
-export const COUNTER_LEAD_MAX = 64;
+export const COUNTER_GAP_MAX = 64;
+export const OWN_COUNTER_GAP_MAX = 96;
+export const SHARED_COUNTER_STEP = 32;
 export const RESTORE_GAP_TAGS = 100;
 export const SERIES_COUNT = 1024;
 export const SERIES_LENGTH = 2 ** 32;
 
-// This wallet's own.
+// Shared by all wallets, so that guardians cannot tell them apart. See `docs/wallet.md`.
+export const FRESH_COUNTERS_MIN = 48;
 export const STOCK_PER_DENOMINATION = 3;
-/** So many notes beyond that stock are merged. */
+export const STOCK_FEE_PARTS = 100n;
+export const REORDER_PAYMENTS = 2n;
+export const SPLIT_FACTOR = 8n;
+export const LOT_NOTES = 4;
+export const SWEPT_NOTES_MAX = 32;
 export const SPARE_NOTES_MAX = 64;
+
+// This wallet's own.
 export const ANSWER_BYTES_MAX = 8 * 2 ** 20;
 export const NEXT_GATEWAY_AFTER_MS = 2000;
 export const RETRY_MS_MIN = 250;
 export const RETRY_MS_MAX = 5000;
 export const PATIENCE_MS = 30_000;
+/** How long a payment waits to hear whether its notes are spent, before it is made as if offline. */
+export const SENTINEL_WAIT_MS = 2000;
 export const READS_AT_ONCE_MAX = 12;
 export const COLLECTIONS_AT_ONCE_MAX = 32;
 export const CREW_WORKERS_MAX = 16;

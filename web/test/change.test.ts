@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { RESTORE_GAP_TAGS } from "../core/limits.ts";
 import { worth } from "../core/protocol/notes.ts";
-import { atLeast, fewest, firstTooLarge, outputsFor, toTidy, upTo } from "../core/wallet/change.ts";
-import { markFiled, takeCounter } from "../core/wallet/counters.ts";
-import type { Purse } from "../core/wallet/purse.ts";
+import { atLeast, fewest, firstTooLarge, upTo } from "../core/wallet/change.ts";
+import { areScarce, markFiled, startOf, takeContested, takeOwn } from "../core/wallet/counters.ts";
+import { outputsFor, toTidy } from "../core/wallet/plan.ts";
 
 const notes = (denominations: number[]) => denominations.map((denomination) => ({ denomination }));
 
@@ -43,16 +45,42 @@ test("tidying comes to an end, with few notes that pay any price", () => {
   let held = notes(Array.from({ length: 1000 }, (_, i) => fewest(BigInt(i * 7919))).flat());
   const before = worth(held);
   for (let rounds = 0, some; (some = toTidy(held)); assert(++rounds < 200)) {
-    const gone = new Set(some);
+    const gone = new Set(some.inputs);
     held = held.filter((note) => !gone.has(note));
-    held.push(...notes(outputsFor(worth(some), 0n, held)));
+    held.push(...notes(some.outputs));
   }
   assert.deepEqual([worth(held), firstTooLarge(held)], [before, undefined]);
-  assert(held.length < 3 * 32 + 64);
+  // Beyond a stock of three, only what is left over from lots of four, and too few lots to merge.
+  const count = (exponent: number) => held.filter((it) => it.denomination === exponent).length;
+  const beyond = Array.from({ length: 40 }, (_, exponent) => Math.max(count(exponent) - 3, 0));
+  const leftOver = beyond.reduce((sum, notes) => sum + (notes % 4), 0);
+  assert(held.length - leftOver < 3 * 32 + 64);
+  assert(held.length <= 190);
 });
 
-test("the counter never runs more than 64 past the last one filed", () => {
-  const purse = { nextCounter: 0, filedCounter: -1 } as Purse;
-  markFiled(purse, 10);
-  assert.equal(Math.max(...Array.from({ length: 200 }, () => takeCounter(purse))), 74);
+test("no counter runs further past the last one filed than a restore looks", () => {
+  const furthest = (take: typeof takeOwn, filed: number) => {
+    const counters = startOf(0);
+    markFiled(counters, filed);
+    return Math.max(...Array.from({ length: 200 }, () => take(counters))) - filed;
+  };
+  for (let filed = 0; filed < 64; filed++) {
+    assert.equal(furthest(takeContested, filed), 1 + 64);
+    assert(furthest(takeOwn, filed) <= RESTORE_GAP_TAGS);
+  }
+});
+
+test("counters are taken as the vectors say", () => {
+  const vectors = readFileSync("../docs/wallet-vectors.txt", "utf8");
+  const lines = vectors.split("\n").filter((line) => line.startsWith("counters "));
+  assert(lines.length > 0);
+  let counters = startOf(0);
+  for (const line of lines) {
+    const [, verb, first, second] = line.split(" ");
+    const take = () => (verb === "own" ? takeOwn(counters) : takeContested(counters));
+    if (verb === "begin") counters = startOf(Number(first) / 2 ** 32);
+    else if (verb === "record") markFiled(counters, Number(first));
+    else if (verb === "scarce") assert.equal(String(areScarce(counters)), first, line);
+    else assert.equal(Array.from({ length: Number(first) }, take).at(-1), Number(second), line);
+  }
 });

@@ -18,6 +18,16 @@ for (const liar of Object.keys(LIARS)) {
   });
 }
 
+test("a redemption is told of a backlog of payouts once no gateway is left to ask", async () => {
+  const backlog = () => new Response('{"code": 303, "retry_after_ms": 1}', { status: 503 });
+  const fetch = async (url: unknown) => (url === "full" ? backlog() : new Response("paid"));
+  const connection = { fetch, patienceMs: PATIENCE_MS, isOffline: () => false };
+  const redeem = (urls: string[]) =>
+    ask(connection, urls, { path: "", hasPayout: true, verify: utf8 });
+  await assert.rejects(redeem(["full"]), { code: 303 });
+  assert.equal(await redeem(["full", "honest"]), "paid");
+});
+
 /** The gateways that one call is sent to, in simulated time. */
 async function askedBy(t: TestContext, urls: string[]): Promise<string[]> {
   const asked: string[] = [];

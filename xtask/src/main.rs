@@ -1,14 +1,16 @@
 //! `cargo xtask test`: every check that a change must pass. It installs the tools that it lacks.
 //! `cargo xtask simulate`: the deterministic simulator. See its `--help`.
 //! `cargo xtask fuzz`: 10 million hostile inputs for each decoder. The tests try 20,000.
+//! `cargo xtask mutants`: plants bugs in the code that decides money. Its tests must notice each.
 //!
 //! It has no dependencies, so that it starts at once on a clean clone.
 
+mod mutants;
 mod outside;
 mod web;
 
 use std::{
-    env,
+    env, fs,
     path::{Path, PathBuf},
     process::{Command, ExitCode, Stdio},
     thread,
@@ -17,7 +19,8 @@ use std::{
 
 const CARGO_DENY_VERSION: &str = "0.22.3";
 const USAGE: &str = "usage: cargo xtask test | lint | simulate [--seeds A..B] [--ordeal NAME] \
-                     | fuzz [--inputs N] [--threads N] [--seed N]";
+                     | fuzz [--inputs N] [--threads N] [--seed N] \
+                     | mutants [OPTIONS OF CARGO-MUTANTS]";
 
 fn main() -> ExitCode {
     let outcome = match env::args().nth(1).as_deref() {
@@ -25,6 +28,7 @@ fn main() -> ExitCode {
         Some("lint") => lint(),
         Some("simulate") => simulate(env::args().skip(2)),
         Some("fuzz") => fuzz(&env::args().skip(2).collect::<Vec<_>>()),
+        Some("mutants") => mutants::run(env::args().skip(2)),
         _ => Err(USAGE.into()),
     };
     if let Err(message) = outcome {
@@ -44,19 +48,26 @@ fn lint() -> Outcome {
     step("lints", lints.args(["--", "--deny", "warnings"]))?;
     let mut documentation = cargo("doc --workspace --no-deps --locked --profile lint");
     step("documentation", documentation.env("RUSTDOCFLAGS", "--deny warnings"))?;
-    step("dependencies", command(cargo_deny()?).args(["check", "licenses", "bans", "sources"]))
+    require_tool("deny", CARGO_DENY_VERSION)?;
+    step("dependencies", with_tools(&mut cargo("deny check licenses bans sources")))
 }
 
 fn test() -> Outcome {
     let tests = "test --workspace --locked --no-fail-fast";
+    require_faketime()?;
     beside(web::prepare, || beside(lint, || step("building", cargo(tests).arg("--no-run"))))?;
     let against_the_program = || web::test_in_browser().and(outside::test());
-    beside(against_the_program, || {
-        step("tests", &mut cargo(tests))?;
+    // Tests that cannot run on this machine say so here.
+    let skipped = program().with_file_name("skipped-tests.txt");
+    fs::write(&skipped, "").map_err(|error| format!("{}: {error}", skipped.display()))?;
+    let outcome = beside(against_the_program, || {
+        step("tests", cargo(tests).env("HARBORMINT_SKIPPED_FILE", &skipped))?;
         // The tests have built it. `cargo run` would do so again, with fewer features.
         let simulator = program().with_file_name("simulate");
         step("simulation", command(simulator).args(["--seeds", "0..200"]))
-    })
+    });
+    eprint!("{}", fs::read_to_string(&skipped).unwrap_or_default());
+    outcome
 }
 
 /// Does both at once, and both to their end.
@@ -98,18 +109,45 @@ fn require_component(subcommand: &str, component: &str) -> Outcome {
     step(component, command("rustup").args(["component", "add", component]))
 }
 
-/// The cargo-deny on the path, or else one of our own in the target folder.
-fn cargo_deny() -> Outcome<PathBuf> {
-    let tools = root().join("target/tools");
-    let own = tools.join("bin/cargo-deny");
-    let known = ["cargo-deny".into(), own.clone()];
-    if let Some(found) = known.into_iter().find(|path| runs(&mut command(path))) {
-        return Ok(found);
+/// A test steps real guardians' clocks with it, and looks for it in these folders.
+fn require_faketime() -> Outcome {
+    let debian = format!("/usr/lib/{}-linux-gnu", env::consts::ARCH);
+    let has_it = |folder| Path::new(folder).join("faketime/libfaketimeMT.so.1").exists();
+    if [&debian, "/usr/lib64", "/usr/lib", "/usr/local/lib"].into_iter().any(has_it) {
+        return Ok(());
+    }
+    install("libfaketime")
+}
+
+/// Installs a Debian package.
+fn install(package: &str) -> Outcome {
+    let script =
+        format!("apt-get update && apt-get install --yes --no-install-recommends {package}");
+    let mut install = command("sh");
+    install.args(["-c", &script]).env("DEBIAN_FRONTEND", "noninteractive");
+    quiet_step(&format!("installing {package}"), &mut install)
+        .map_err(|error| format!("{error}: install it by hand"))
+}
+
+/// Installs this subcommand of cargo in the target folder, unless it is there or on the path.
+fn require_tool(subcommand: &str, version: &str) -> Outcome {
+    if runs(with_tools(&mut cargo(subcommand))) {
+        return Ok(());
     }
     // Unoptimised, it builds several times sooner and still runs in seconds.
-    let mut install = cargo("install cargo-deny --locked --debug --version");
-    step("installing cargo-deny", install.arg(CARGO_DENY_VERSION).arg("--root").arg(tools))?;
-    Ok(own)
+    let mut install = cargo(&format!("install cargo-{subcommand} --locked --debug --version"));
+    step(&format!("installing cargo-{subcommand}"), install.args([version, "--root"]).arg(tools()))
+}
+
+/// Lets `command` find what [`require_tool`] has installed.
+fn with_tools(command: &mut Command) -> &mut Command {
+    let path = env::var_os("PATH").unwrap_or_default();
+    let folders = env::split_paths(&path).chain([tools().join("bin")]);
+    command.env("PATH", env::join_paths(folders).unwrap_or(path.clone()))
+}
+
+fn tools() -> PathBuf {
+    root().join("target/tools")
 }
 
 fn step(name: &str, command: &mut Command) -> Outcome {

@@ -2,7 +2,7 @@
 
 use std::{env, process::Command};
 
-use crate::{Outcome, command, program, quiet_step, root, runs};
+use crate::{Outcome, command, install, program, quiet_step, root, runs};
 
 /// Installs what is missing, and checks all that needs no federation.
 pub fn prepare() -> Outcome {
@@ -25,11 +25,7 @@ fn require_chromium() -> Outcome {
     if env::var_os("CHROMIUM").is_some() || names.iter().any(|name| runs(&mut command(name))) {
         return Ok(());
     }
-    let script = "apt-get update && apt-get install --yes --no-install-recommends chromium";
-    let mut install = command("sh");
-    install.args(["-c", script]).env("DEBIAN_FRONTEND", "noninteractive");
-    quiet_step("installing Chromium", &mut install)
-        .map_err(|error| format!("{error}: install it, or set CHROMIUM to its path"))
+    install("chromium").map_err(|error| format!("{error}, or set CHROMIUM to its path"))
 }
 
 fn npm(arguments: &str) -> Command {

@@ -130,7 +130,14 @@ mod fuzz {
             Movement::Transfer(deposit.sign(&reserve.public(), &member)),
             Movement::Payout { mint, receipt },
         ];
-        let totals = Totals { position, deposited: 9, redeemed: 4, fees: 0, outstanding: 5 };
+        let totals = Totals {
+            position,
+            deposited: 9,
+            redeemed: 4,
+            fees: 0,
+            outstanding: 5,
+            closed_keysets: 0,
+        };
 
         let audit = |(totals, movements): (Totals, Vec<Movement>)| {
             let mut journal = Journal::default();

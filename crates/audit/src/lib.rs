@@ -29,6 +29,9 @@ pub struct Findings {
     /// The books as they are now. An honest guardian's show at least this shortfall, and an honest
     /// guardian's at most this.
     pub current: Reckoning,
+    /// Whether an overdraft has closed a keyset, by the checkpoint or by more than f reports. The
+    /// books then understate what members hold, by an amount that nobody knows.
+    pub is_overdrawn: bool,
     /// How many of the reserve's movements were read.
     pub movements: u64,
 }
@@ -82,11 +85,15 @@ pub async fn audit(
     });
     let reckon = |answer: &Answer| (answer.guardian, Reckoning::new(answer.totals, &journal));
     let (reporter, current) = believed(answers.iter().map(reckon).collect(), federation.f());
+    let alarms = answers.iter().filter(|answer| answer.totals.closed_keysets > 0).count();
+    let is_overdrawn = alarms > federation.f()
+        || checkpoint.as_ref().is_some_and(|it| it.reckoning.totals.closed_keysets > 0);
     Ok(Findings {
         checkpoint,
         reports: answers.len(),
         reporter,
         current,
+        is_overdrawn,
         movements: journal.length,
     })
 }
@@ -120,7 +127,9 @@ mod tests {
         let shortfall = |claims: &[u128]| {
             let report = |deposited| {
                 let (position, outstanding) = (Position(1), deposited);
-                let totals = Totals { position, deposited, redeemed: 0, fees: 0, outstanding };
+                let (redeemed, fees, closed_keysets) = (0, 0, 0);
+                let totals =
+                    Totals { position, deposited, redeemed, fees, outstanding, closed_keysets };
                 (GuardianId(0), Reckoning::new(totals, &journal))
             };
             believed(claims.iter().copied().map(report).collect(), 2).1.shortfall()

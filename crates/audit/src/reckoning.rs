@@ -69,6 +69,7 @@ mod tests {
         redeemed: 300,
         fees: 5,
         outstanding: 695,
+        closed_keysets: 0,
     };
 
     /// What is owed and held, when the ledger has gone on to position 20.

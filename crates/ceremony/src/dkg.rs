@@ -7,16 +7,22 @@
 //! share. We allow no reveals. That keeps every share secret, and it gives the agreement that the
 //! DKG lacks: every log bears all n acknowledgements, and an honest guardian acknowledges only one
 //! commitment from each dealer, so honest guardians cannot end with different keys.
+//!
+//! commonware's DKG withstands f cheats, and a key must withstand t-1. So each commitment travels
+//! as a [`Contribution`]: hashed beforehand, and with a proof. An honest guardian deals only once
+//! it holds all n hashes, and acknowledges only what matches them. A log with all n
+//! acknowledgements thus shows a commitment that was fixed before any honest guardian dealt.
 
-use commonware_codec::{Copying, Decode, Encode, EncodeSize, RangeCfg, Read, Write};
+use commonware_codec::{Copying, Decode, EncodeFixed, EncodeSize, RangeCfg, Read, Write};
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::{
-    Dealer, DealerLogSummary, DealerPrivMsg, DealerPubMsg, Failure, FinalizeError, Info, Logs,
-    Player, PlayerAck, Reveal, SignedDealerLog,
+    Dealer, DealerLogSummary, DealerPrivMsg, Failure, FinalizeError, Info, Logs, Player, PlayerAck,
+    Reveal, SignedDealerLog,
 };
-use commonware_cryptography::bls12381::primitives::group::{G2, Share};
+use commonware_cryptography::bls12381::primitives::group::{G2, Private, Scalar, Share};
 use commonware_cryptography::bls12381::primitives::sharing::{Mode, Sharing};
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use commonware_cryptography::ed25519::PrivateKey;
+use commonware_math::algebra::Random;
 use commonware_parallel::Sequential;
 use commonware_utils::ordered::Set;
 use commonware_utils::{N3f1, NZU32, Participant};
@@ -27,22 +33,30 @@ use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
 use crate::Config;
+use crate::contribution::{Contribution, Origin};
 use crate::error::{Cheat, Offence};
 use crate::exchange::Message;
 
 /// One guardian, as a dealer and as a player.
 pub struct Party {
+    attempt: Digest,
+    me: usize,
     signer: PrivateKey,
     roster: Set<PeerKey>,
     t: usize,
     rng: ChaCha20Rng,
-    /// These three have one entry for each key. The dealers last from `deal` to `publish`.
+    /// These three have one entry for each key. The dealers last from `commit` to `publish`.
     infos: Vec<Info<MinSig, PeerKey>>,
     players: Vec<Player<MinSig, PrivateKey>>,
     dealers: Vec<Dealer<MinSig, PrivateKey>>,
+    /// Our dealings for each guardian, held back from `commit` to `deal`.
+    held_back: Vec<Message>,
+    /// What each guardian has committed to, for each key. Known from `deal` on.
+    hashes: Vec<Vec<[u8; 32]>>,
 }
 
-pub type Dealing = (DealerPubMsg<MinSig>, DealerPrivMsg);
+/// What one dealer tells one player of one key. The second part is that player's secret share.
+pub type Dealing = (Contribution, DealerPrivMsg);
 
 impl Party {
     /// Every signature is bound to `attempt`. The charter must be valid and list this guardian.
@@ -67,36 +81,84 @@ impl Party {
         let infos: Vec<_> = (0..key_count as u64).map(info).collect();
         let player = |info: &Info<_, _>| Player::new(info.clone(), signer.clone());
         let players = infos.iter().map(player).collect::<Result<_, _>>().expect("we are listed");
-        Self { signer, roster, t: config.charter.t(), rng, infos, players, dealers: Vec::new() }
+        Self {
+            attempt,
+            me: config.charter.find(&config.identity.public()).expect("we are listed").index(),
+            signer,
+            roster,
+            t: config.charter.t(),
+            rng,
+            infos,
+            players,
+            dealers: Vec::new(),
+            held_back: Vec::new(),
+            hashes: Vec::new(),
+        }
     }
 
-    /// Picks a secret polynomial for each key, and deals each guardian its value there.
-    pub fn deal(mut self) -> (Self, Vec<Message>) {
+    /// Picks a secret polynomial for each key, and tells everyone only its contribution's hash.
+    pub fn commit(mut self) -> (Self, Vec<Message>) {
         let mut dealings: Vec<Vec<Dealing>> = vec![Vec::new(); self.roster.len()];
-        for info in &self.infos {
-            let (dealer, commitment, values) =
-                Dealer::start::<N3f1>(&mut self.rng, info.clone(), self.signer.clone(), None)
-                    .expect("we are listed");
+        let mut hashes = Vec::new();
+        for (key, info) in self.infos.iter().enumerate() {
+            // The proof needs the constant term, which commonware lets us supply as a share.
+            let secret = Scalar::random(&mut self.rng);
+            let constant =
+                Share::new(Participant::new(self.me as u32), Private::new(secret.clone()));
+            let (dealer, commitment, values) = Dealer::start::<N3f1>(
+                &mut self.rng,
+                info.clone(),
+                self.signer.clone(),
+                Some(constant),
+            )
+            .expect("we are listed");
             self.dealers.push(dealer);
+
+            let origin = Origin { attempt: self.attempt, key, dealer: self.me };
+            let contribution = Contribution::prove(origin, commitment, &secret, &mut self.rng);
+            hashes.push(contribution.hash(origin).0);
             for (dealings, (_, value)) in dealings.iter_mut().zip(values) {
-                dealings.push((commitment.clone(), value));
+                dealings.push((contribution.clone(), value));
             }
         }
-        (self, dealings.iter().map(write).collect())
+        self.held_back = dealings.iter().map(write).collect();
+        let messages = vec![write(&hashes); self.roster.len()];
+        (self, messages)
     }
 
-    /// Checks what we were dealt against each dealer's commitments, and signs for it.
+    /// Now that every dealer is bound by its hashes, deals each guardian its share of our secrets.
+    pub fn deal(mut self, hashes: &[Message]) -> Result<(Self, Vec<Message>), Cheat> {
+        let read = |dealer| self.read(hashes, dealer, ());
+        self.hashes = (0..self.roster.len()).map(read).collect::<Result<_, _>>()?;
+        let messages = std::mem::take(&mut self.held_back);
+        Ok((self, messages))
+    }
+
+    /// Checks each dealing's hash, proof and share, and signs for it.
     pub fn acknowledge(mut self, dealings: &[Message]) -> Result<(Self, Vec<Message>), Cheat> {
         let mut messages = Vec::new();
         for (culprit, dealer) in self.roster.iter().enumerate() {
             let limits = (NZU32!(self.t as u32), ());
             let dealings: Vec<Dealing> = self.read(dealings, culprit, limits)?;
-            let acknowledge = |(player, (commitment, value)): (&mut Player<_, _>, Dealing)| {
-                player.dealer_message::<N3f1>(dealer.clone(), commitment, value).ok().flatten()
-            };
-            let acks: Option<Vec<_>> =
-                self.players.iter_mut().zip(dealings).map(acknowledge).collect();
-            messages.push(write(&acks.ok_or(Cheat { culprit, offence: Offence::BadDealing })?));
+            let mut acks = Vec::new();
+            for (key, (contribution, value)) in dealings.into_iter().enumerate() {
+                let origin = Origin { attempt: self.attempt, key, dealer: culprit };
+                if contribution.hash(origin).0 != self.hashes[culprit][key] {
+                    return Err(Cheat { culprit, offence: Offence::OtherDealing });
+                }
+                if !contribution.is_proved(origin) {
+                    return Err(Cheat { culprit, offence: Offence::BadProof });
+                }
+                let ack = self.players[key].dealer_message::<N3f1>(
+                    dealer.clone(),
+                    contribution.commitment,
+                    value,
+                );
+                acks.push(
+                    ack.ok().flatten().ok_or(Cheat { culprit, offence: Offence::BadDealing })?,
+                );
+            }
+            messages.push(write(&acks));
         }
         Ok((self, messages))
     }
@@ -123,7 +185,7 @@ impl Party {
         let mut shares = Vec::new();
         for (player, logs) in std::mem::take(&mut self.players).into_iter().zip(logs) {
             let (sharing, share) = self.add_up(player, logs)?;
-            keyset.denominations.push(self.public_keys(&sharing)?);
+            keyset.denominations.push(self.public_keys(&sharing));
             shares.push(secret_key(&share));
         }
         Ok((keyset, shares))
@@ -149,7 +211,8 @@ impl Party {
     }
 
     /// commonware uses the first t valid logs and passes over false ones without a word. A dealer
-    /// could show a false log to only some of us, so we insist on the first t.
+    /// could show a false log to only some of us, so we insist on the first t. With fewer than t
+    /// cheats one of those is honest, which is all that a key needs.
     fn add_up(
         &mut self,
         player: Player<MinSig, PrivateKey>,
@@ -175,20 +238,20 @@ impl Party {
     }
 
     /// One denomination's keys as the federation file has them.
-    pub fn public_keys(&self, sharing: &Sharing<MinSig>) -> Result<DenominationKeys, Cheat> {
-        // A dealer who waits for the other dealings can cancel what it was dealt. It cannot do so
-        // to anyone else, or to the whole key, since it never learns those values.
-        let share_key = |culprit: usize| {
-            let key = sharing.partial_public(Participant::new(culprit as u32)).expect("in range");
-            public_key(&key).ok_or(Cheat { culprit, offence: Offence::ZeroShare })
+    ///
+    /// An honest dealer's polynomial is in the sum, and no other depends on it. So the sum is
+    /// random: no key is zero, and the degree is full.
+    fn public_keys(&self, sharing: &Sharing<MinSig>) -> DenominationKeys {
+        let share_key = |guardian| {
+            public_key(&sharing.partial_public(Participant::new(guardian)).expect("in range"))
         };
-        let shares: Vec<_> = (0..self.roster.len()).map(share_key).collect::<Result<_, _>>()?;
-        let mint = public_key(sharing.public()).expect("an honest dealer made the key random");
+        let shares: Vec<_> = (0..self.roster.len() as u32).map(share_key).collect();
+        let mint = public_key(sharing.public());
         assert!(bls::is_sharing(&mint, &shares, self.t), "the DKG must yield a t-of-n sharing");
-        Ok(DenominationKeys {
+        DenominationKeys {
             mint: mint.encode(),
             shares: shares.iter().map(PublicKey::encode).collect(),
-        })
+        }
     }
 
     /// The items in the message from guardian `from`: exactly one for each key.
@@ -211,8 +274,8 @@ fn write(items: &(impl Write + EncodeSize)) -> Message {
     message
 }
 
-fn public_key(point: &G2) -> Option<PublicKey> {
-    PublicKey::decode(&EncodedKey(point.encode().as_ref().try_into().ok()?))
+fn public_key(point: &G2) -> PublicKey {
+    PublicKey::decode(&EncodedKey(point.encode_fixed())).expect("a random key is not infinity")
 }
 
 fn secret_key(share: &Share) -> SecretKey {

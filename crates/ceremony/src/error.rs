@@ -52,6 +52,10 @@ pub enum Offence {
     OtherCharter,
     #[error("sent a malformed message")]
     Malformed,
+    #[error("dealt something other than it had committed to")]
+    OtherDealing,
+    #[error("did not prove that it knows the secret that it dealt")]
+    BadProof,
     #[error("dealt a share that does not match its commitment")]
     BadDealing,
     #[error("sent a false acknowledgement")]
@@ -60,8 +64,6 @@ pub enum Offence {
     BadLog,
     #[error("published a log that lacks an acknowledgement")]
     Reveal,
-    #[error("arranged for its own key share to be zero")]
-    ZeroShare,
     #[error("signed a different federation")]
     OtherResult,
     #[error("restarts again and again")]

@@ -1,12 +1,14 @@
 //! The ceremony in which the guardians make the mint's keys, with no dealer.
 //!
 //! Each guardian calls [`hold`] with the same [`Charter`]. Each ends with the same [`Federation`]
-//! and its own share of every key. A whole key never exists anywhere.
+//! and its own share of every key. A whole key never exists anywhere, and fewer than t guardians
+//! can neither learn nor choose one. They can only throw random keys away, by starting over.
 //!
 //! Unlike the mint, the ceremony needs all n. It waits for a guardian who is missing, starts over
 //! when one restarts, and ends with an error that names one who cheats. It knows nothing of files
 //! or the ledger: saving the result is up to the caller.
 
+mod contribution;
 mod dkg;
 mod error;
 mod exchange;
@@ -144,7 +146,9 @@ where
     let attempt = exchange.gather().await?;
     let party = Party::new(config, attempt, DENOMINATIONS, rng);
 
-    let (party, dealings) = exchange.compute(|| Ok(party.deal())).await?;
+    let (party, hashes) = exchange.compute(|| Ok(party.commit())).await?;
+    let hashes = exchange.round("hashes of dealings", hashes).await?;
+    let (party, dealings) = party.deal(&hashes)?;
     let dealings = exchange.round("dealings", dealings).await?;
     let (party, acks) = exchange.compute(move || party.acknowledge(&dealings)).await?;
     let acks = exchange.round("acknowledgements", acks).await?;

@@ -11,7 +11,8 @@ pub const FRAME_BYTES_MAX: u32 = 256 << 10;
 /// To or from one guardian: a frame each tick, and room for one more each round.
 pub const FRAMES_PER_S_MAX: NonZeroU32 = NZU32!(20);
 
-/// How often one guardian may make the others start over.
+/// How often one guardian may make the others start over. This also bounds how many random keys
+/// cheats can look at and throw away.
 pub const RESTARTS_MAX: usize = 100;
 
 /// How often a guardian tells the others where it stands.

@@ -14,10 +14,11 @@ mod keys;
 
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
-use commonware_runtime::{Clock, Runner, Supervisor, tokio as runtime};
+use commonware_runtime::{Clock, Runner, Supervisor};
 use futures::future::join_all;
 use harbormint_client::{Answer, Error, Mint, Quorum};
 use harbormint_protocol::Request;
+use harbormint_runtime as runtime;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 

@@ -67,7 +67,7 @@ impl<T> Backlog<T> {
     /// When the next batch is due, unless more work or a free worker comes first.
     pub fn due(&self) -> Option<SystemTime> {
         let oldest = self.waiting.front().filter(|_| self.running < self.workers)?;
-        // The earlier of the two, in case the clock was set back.
+        // What the last batch left behind does not wait a whole gap again.
         Some(self.last_start.min(oldest.since) + self.gap)
     }
 

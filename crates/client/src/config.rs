@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
 
-use harbormint_protocol::{Federation, GuardianId};
+use harbormint_protocol::{Federation, GuardianId, ShownReceipt};
 
 /// The settings of a client that talks to the guardians itself.
 #[derive(Clone)]
@@ -19,8 +19,12 @@ pub struct Config {
     pub timeout: Duration,
     /// How long a request waits for busy guardians, before its caller is told to try later.
     pub hold: Duration,
+    /// Whether to keep asking the guardians if they are ready, for [`Quorum::ready`](crate::Quorum::ready).
+    pub asks_ready: bool,
     /// Sees all traffic.
     pub tap: Option<Tap>,
+    /// What to show each guardian when a session starts, until the client has a receipt of its own.
+    pub shown: Option<Box<ShownReceipt>>,
 }
 
 /// Is given each frame as it is sent to or received from a guardian. It must not block.
@@ -46,7 +50,9 @@ impl Config {
             // Long enough for a handshake and an ordering in which every message takes 5 s.
             timeout: Duration::from_secs(90),
             hold: Duration::ZERO,
+            asks_ready: false,
             tap: None,
+            shown: None,
         }
     }
 }

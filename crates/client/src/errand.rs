@@ -36,6 +36,8 @@ pub struct Errand {
     timed: Option<(GuardianId, SystemTime)>,
     tried: Set,
     busy: Set,
+    /// The guardians that had no room for its payout.
+    full: Set,
     retry_after: Duration,
     /// How many times patience has run out.
     timeouts: usize,
@@ -64,6 +66,7 @@ impl Errand {
             timed: None,
             tried: Set::default(),
             busy: Set::default(),
+            full: Set::default(),
             retry_after: Duration::ZERO,
             timeouts: 0,
             soundness: Soundness::Presumed,
@@ -74,6 +77,10 @@ impl Errand {
     pub fn failure(&mut self, world: &World) -> Option<Error> {
         if let Soundness::Damaged(rejection) = self.soundness {
             return Some(rejection.into());
+        }
+        // One lane may be full while the next is not, so all are tried that can be counted on.
+        if self.full.len() >= world.federation.t() {
+            return Some(Error::PayoutsBacklogged);
         }
         // f+1 include an honest one. After a timeout, a slow guardian may yet come through.
         let is_put_off = self.busy.len() > world.federation.f() && self.timeouts == 0;
@@ -137,6 +144,15 @@ impl Errand {
         if was_holder {
             self.busy.insert(guardian);
             self.retry_after = self.retry_after.max(retry_after.min(REST_MAX));
+        }
+        was_holder
+    }
+
+    /// Like [`Self::dropped_by`], for a guardian that has no room for another payout.
+    pub fn found_no_room_at(&mut self, guardian: GuardianId) -> bool {
+        let was_holder = self.dropped_by(guardian);
+        if was_holder && self.request.terms.payout.is_some() {
+            self.full.insert(guardian);
         }
         was_holder
     }

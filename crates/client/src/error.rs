@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use harbormint_protocol::Rejection;
 
+use crate::limits::PAYOUTS_RETRY_AFTER;
+
 /// Why there is no answer.
 ///
 /// None of these is an outcome. Only [`Answer::Refused`](crate::Answer::Refused) frees a request's
@@ -22,6 +24,9 @@ pub enum Error {
         /// When it may be worth asking again.
         retry_after: Duration,
     },
+    /// A redemption found no room, because too many earlier ones await their payout.
+    #[error("too many payouts are waiting for the reserve, which is slow or down: redeem later")]
+    PayoutsBacklogged,
     /// The question may have arrived, but no answer came in time.
     #[error("the outcome is unknown: {0}")]
     Unknown(String),
@@ -34,11 +39,24 @@ impl Error {
     /// The number of [`Self::Unknown`].
     pub const UNKNOWN: u16 = 302;
 
+    /// The number of [`Self::PayoutsBacklogged`].
+    pub const PAYOUTS_BACKLOGGED: u16 = 303;
+
+    /// When it may be worth asking again, if the mint has said "try later".
+    pub fn retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Busy { retry_after } => Some(*retry_after),
+            Self::PayoutsBacklogged => Some(PAYOUTS_RETRY_AFTER),
+            Self::Rejected(_) | Self::Unknown(_) => None,
+        }
+    }
+
     /// The number by which documents and other programs know it.
     pub fn code(&self) -> u16 {
         match self {
             Self::Rejected(rejection) => rejection.code(),
             Self::Busy { .. } => Self::BUSY,
+            Self::PayoutsBacklogged => Self::PAYOUTS_BACKLOGGED,
             Self::Unknown(_) => Self::UNKNOWN,
         }
     }

@@ -17,6 +17,7 @@ use crate::{
     evidence::Said,
     limits::{CROSS_CHECK_DELAY, RENEWAL_INTERVAL, REPEAT_INTERVAL},
     pace::since,
+    price,
     sessions::Set,
     shares::{Combination, Gathered},
     tally::Tally,
@@ -191,6 +192,12 @@ impl Exchange {
                     world.pace.busy(guardian, retry_after, world.now);
                 }
             }
+            // The pace is not told: this says nothing of the guardian's fitness for other requests.
+            Notice::NoPayoutRoom(_) => {
+                for errand in &mut self.errands {
+                    was_holder |= errand.found_no_room_at(guardian);
+                }
+            }
             Notice::Rejected { .. } => {
                 for errand in &mut self.errands {
                     was_holder |= errand.rejected_by(guardian, self.id, world);
@@ -273,9 +280,9 @@ impl Exchange {
                 world.sessions.send(guardian, Query::Inquire(errand.request.clone()));
             }
         } else {
-            world
-                .sessions
-                .send(guardian, Query::Watch { id: self.id, tag: self.summary.terms.tag });
+            let terms = &self.summary.terms;
+            let watch = Query::Watch { id: self.id, tag: terms.tag };
+            world.sessions.send_expecting(guardian, price::outcome(terms), watch);
         }
     }
 

@@ -92,9 +92,7 @@ impl Exchanges {
     pub fn sweep(&mut self, world: &mut World) -> usize {
         let (are_many, mut lingering) = (self.len() > SWEEP_ALL_MAX, 0);
         self.0.retain(|_, slot| {
-            // One that is due too far ahead means that the clock was set back.
-            let can_wait = world.now < slot.due && slot.due <= world.now + SWEEP_INTERVAL_MAX;
-            let goes_on = (are_many && can_wait) || slot.advance(world);
+            let goes_on = (are_many && world.now < slot.due) || slot.advance(world);
             lingering += usize::from(goes_on && slot.is_answered);
             goes_on
         });

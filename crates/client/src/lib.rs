@@ -29,6 +29,7 @@ mod metrics;
 mod mint;
 mod pace;
 mod poll;
+mod price;
 mod quorum;
 mod readings;
 mod receipts;

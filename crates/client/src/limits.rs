@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use harbormint_protocol::limits::WATCH_LIFE_MS;
+use harbormint_transport::fair::Size;
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -31,6 +32,12 @@ pub const REDIAL_DELAY_MIN: Duration = ms(50);
 /// to this.
 pub const REDIAL_DELAY_MAX: Duration = ms(1_000);
 
+/// How often a guardian is asked whether it is ready.
+pub const READY_INTERVAL: Duration = ms(500);
+
+/// Its answer stands until its session has carried nothing for this long.
+pub const READY_SILENCE_MAX: Duration = ms(3_000);
+
 /// How often a guardian is asked for a sign of life.
 pub const PING_INTERVAL: Duration = ms(5_000);
 
@@ -45,6 +52,10 @@ pub const WRITE_GAP: Duration = ms(2);
 
 /// Frames from one guardian that may wait for the switchboard.
 pub const UNREAD_FRAMES_MAX: usize = 8;
+
+/// What one guardian's replies may take beyond the answers that were asked for. An honest one's
+/// frames take up to half of it, and the burst is for the answers that a long stall has held back.
+pub const UNASKED_BUDGET: Size = Size { per_second: ms(40), burst: ms(250) };
 
 // Waiting for an outcome.
 
@@ -161,3 +172,6 @@ pub const HEAD_BYTES_MAX: usize = 28 << 10;
 
 /// Serials and tags of recently accepted requests, against which reads are held.
 pub const RECEIPT_KEYS_MAX: usize = 65_536;
+
+/// When to try a redemption again that found no room. A reserve that works frees it in about this.
+pub const PAYOUTS_RETRY_AFTER: Duration = Duration::from_secs(1);

@@ -1,6 +1,6 @@
 //! Keeps a session with one guardian, and turns its frames into statements that can stand alone.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use commonware_macros::select;
 use commonware_runtime::{Sink, Stream};
@@ -8,17 +8,22 @@ use harbormint_protocol::{
     Attested, Federation, GuardianId, Nonce, Notice, Query, Reply, decode, encode,
     limits::FRAME_BYTES_MAX,
 };
-use harbormint_transport::session::{self, Receiver, Sender};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use harbormint_transport::{
+    fair::{Allowance, Budget},
+    session::{self, Receiver, Sender},
+};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tracing::{debug, warn};
 
 use crate::{
     Direction, Runtime, Tap,
     event::Event,
     limits::{
-        PING_INTERVAL, REDIAL_DELAY_MAX, REDIAL_DELAY_MIN, SILENCE_TIMEOUT, UNREAD_FRAMES_MAX,
-        WRITE_GAP, WRITE_QUERIES_MAX,
+        PING_INTERVAL, READY_INTERVAL, READY_SILENCE_MAX, REDIAL_DELAY_MAX, REDIAL_DELAY_MIN,
+        SILENCE_TIMEOUT, UNASKED_BUDGET, UNREAD_FRAMES_MAX, WRITE_GAP, WRITE_QUERIES_MAX,
     },
+    price,
+    sessions::Set,
 };
 
 pub struct Link {
@@ -28,6 +33,8 @@ pub struct Link {
     pub queries_max: usize,
     pub tap: Option<Tap>,
     pub events: mpsc::UnboundedSender<Event>,
+    /// The guardians that say that they are ready, if we ask. Each link keeps its own guardian's part.
+    pub ready: Option<watch::Sender<Set>>,
 }
 
 /// What a link tells the switchboard.
@@ -42,7 +49,8 @@ pub enum News {
 
 /// The switchboard's end of a session. Dropping it hangs up.
 pub struct Session {
-    pub queries: mpsc::Sender<Query>,
+    /// Each with the price of its answer.
+    pub queries: mpsc::Sender<(Query, Duration)>,
     _hang_up: oneshot::Sender<Infallible>,
 }
 
@@ -65,6 +73,8 @@ impl Link {
         let identity = self.federation.charter().guardians[guardian.index()].identity;
         let namespace = self.federation.id().0;
         let unread = Arc::new(Semaphore::new(UNREAD_FRAMES_MAX));
+        let budget = Budget::start(context.child("unasked"), UNASKED_BUDGET);
+        let allowance = budget.allowance(Ipv4Addr::UNSPECIFIED.into());
         let mut delay = REDIAL_DELAY_MIN;
         let mut is_version_reported = false;
         loop {
@@ -73,9 +83,10 @@ impl Link {
                 Ok((sender, receiver)) => {
                     is_version_reported = false;
                     let steady_at = context.current() + REDIAL_DELAY_MAX;
-                    let end = self.converse(&context, sender, receiver, &unread).await;
+                    let end = self.converse(&context, sender, receiver, &unread, &allowance).await;
                     debug!(%guardian, %end, "session ended");
                     self.report(News::Disconnected);
+                    self.set_ready(false);
                     if context.current() >= steady_at {
                         delay = REDIAL_DELAY_MIN;
                     }
@@ -104,14 +115,15 @@ impl Link {
         sender: Sender<impl Sink>,
         receiver: Receiver<impl Stream>,
         unread: &Arc<Semaphore>,
+        allowance: &Allowance,
     ) -> End {
         let (queries, queue) = mpsc::channel(self.queries_max);
         let (hang_up, hung_up) = oneshot::channel();
         self.report(News::Connected(Session { queries, _hang_up: hang_up }));
         let Err(end) = select! {
             _ = hung_up => Err(End::Clogged),
-            end = self.write(context, sender, queue) => end,
-            end = self.read(context, receiver, unread) => end,
+            end = self.write(context, sender, queue, allowance) => end,
+            end = self.read(context, receiver, unread, allowance) => end,
         };
         end
     }
@@ -120,21 +132,35 @@ impl Link {
         &self,
         context: &impl Runtime,
         mut sender: Sender<impl Sink>,
-        mut queue: mpsc::Receiver<Query>,
+        mut queue: mpsc::Receiver<(Query, Duration)>,
+        allowance: &Allowance,
     ) -> Result<Infallible, End> {
-        let mut queries = Vec::new();
+        let (mut queries, mut queued) = (Vec::new(), Vec::new());
         let mut ping = Box::pin(context.sleep(PING_INTERVAL));
+        let ready_timer = |delay| async move {
+            match self.ready {
+                Some(_) => context.sleep(delay).await,
+                None => std::future::pending().await,
+            }
+        };
+        let mut ask_ready = Box::pin(ready_timer(Duration::ZERO));
         loop {
             select! {
+                _ = &mut ask_ready => {
+                    queries.push(Query::Ready);
+                    ask_ready.set(ready_timer(READY_INTERVAL));
+                },
                 _ = &mut ping => {
                     // A read of nothing, which a live guardian answers even if the mint has stalled.
                     queries.push(Query::Check { nonce: Nonce([0; 32]), serials: Vec::new() });
                     ping.set(context.sleep(PING_INTERVAL));
                 },
-                count = queue.recv_many(&mut queries, WRITE_QUERIES_MAX) => {
+                count = queue.recv_many(&mut queued, WRITE_QUERIES_MAX) => {
                     if count == 0 {
                         return Err(End::Clogged);
                     }
+                    allowance.earn(queued.iter().map(|(_, answer)| answer).sum());
+                    queries.extend(queued.drain(..).map(|(query, _)| query));
                 },
             }
             let mut frames = Vec::new();
@@ -156,16 +182,31 @@ impl Link {
         context: &impl Runtime,
         mut receiver: Receiver<impl Stream>,
         unread: &Arc<Semaphore>,
+        allowance: &Allowance,
     ) -> Result<Infallible, End> {
         loop {
             let permit = unread.clone().acquire_owned().await.expect("it is never closed");
+            let silence = async {
+                context.sleep(READY_SILENCE_MAX).await;
+                self.set_ready(false);
+                context.sleep(SILENCE_TIMEOUT - READY_SILENCE_MAX).await;
+            };
             let frame = select! {
                 frame = receiver.recv() => frame?,
-                _ = context.sleep(SILENCE_TIMEOUT) => return Err(End::Silent),
+                () = silence => return Err(End::Silent),
             };
             self.show(Direction::Received, &frame);
-            self.report(match decode(&frame).map_err(|_| End::Garbled)? {
-                Reply::Notices(notices) => News::Notices(notices, permit),
+            let reply = decode(&frame).map_err(|_| End::Garbled)?;
+            drop(allowance.pay(price::reply(&reply, frame.len())).await);
+            self.report(match reply {
+                Reply::Notices(notices) => {
+                    if let Some(Notice::Ready(is_ready)) =
+                        notices.iter().rfind(|notice| matches!(notice, Notice::Ready(_)))
+                    {
+                        self.set_ready(*is_ready);
+                    }
+                    News::Notices(notices, permit)
+                }
                 Reply::Bulletin(bulletin) => {
                     let open = bulletin.open(&self.federation);
                     let own = open.filter(|open| open.header().guardian == self.guardian);
@@ -173,6 +214,14 @@ impl Link {
                 }
             });
         }
+    }
+
+    fn set_ready(&self, is_ready: bool) {
+        let Some(ready) = &self.ready else { return };
+        ready.send_modify(|ready| match is_ready {
+            true => _ = ready.insert(self.guardian),
+            false => ready.remove(self.guardian),
+        });
     }
 
     fn show(&self, direction: Direction, frame: &[u8]) {

@@ -17,6 +17,7 @@ use crate::{
     caller::Caller,
     event::{Call, Event},
     limits::RETRY_AFTER,
+    sessions::Set,
     switchboard,
     throttle::Throttle,
 };
@@ -54,6 +55,7 @@ struct Handle {
     collects: Arc<Semaphore>,
     other_calls: Arc<Semaphore>,
     connected: watch::Receiver<usize>,
+    ready: watch::Receiver<Set>,
     convictions: watch::Receiver<Vec<Conviction>>,
     /// Random, for reads whose answers do not matter.
     nonce: Nonce,
@@ -65,7 +67,7 @@ impl Quorum {
         let mut nonce = Nonce([0; 32]);
         context.fill_bytes(&mut nonce.0);
         let (federation, calls_max) = (config.federation.clone(), config.calls_max);
-        let switchboard::Started { events, connected, convictions, throttle } =
+        let switchboard::Started { events, connected, ready, convictions, throttle } =
             switchboard::start(context, config);
         Self(Arc::new(Handle {
             federation,
@@ -76,6 +78,7 @@ impl Quorum {
             collects: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
             other_calls: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
             connected,
+            ready,
             convictions,
             nonce,
         }))
@@ -107,6 +110,11 @@ impl Quorum {
     /// How many guardians there is a session with.
     pub fn connected(&self) -> usize {
         *self.0.connected.borrow()
+    }
+
+    /// How many of them say that they are ready, given [`Config::asks_ready`]. The mint needs t.
+    pub fn ready(&self) -> usize {
+        self.0.ready.borrow().len()
     }
 
     /// Waits until there are sessions with `count` guardians.

@@ -5,7 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use harbormint_protocol::{Attested, Proof, Receipt, Request, Serial, Statement, Tag};
+use harbormint_protocol::{
+    Attested, Proof, Receipt, Request, Serial, ShownReceipt, Statement, Tag,
+};
 
 use crate::limits::RECEIPT_KEYS_MAX;
 
@@ -17,6 +19,9 @@ pub struct Receipts {
     /// It is never iterated, so its order is never seen.
     by_key: HashMap<Key, Arc<Kept>>,
     indexed: usize,
+    /// The one with the highest position. It is never forgotten for want of room.
+    furthest: Option<Arc<Kept>>,
+    given: Option<ShownReceipt>,
 }
 
 struct Kept {
@@ -31,10 +36,18 @@ enum Key {
 }
 
 impl Receipts {
+    pub fn new(given: Option<ShownReceipt>) -> Self {
+        Self { given, ..Self::default() }
+    }
+
     pub fn insert(&mut self, request: &Arc<Request>, receipt: &Receipt) {
-        let kept = Kept { request: request.clone(), receipt: receipt.clone() };
+        let kept = Arc::new(Kept { request: request.clone(), receipt: receipt.clone() });
+        if self.furthest.as_ref().is_none_or(|it| it.receipt.fact.position < receipt.fact.position)
+        {
+            self.furthest = Some(kept.clone());
+        }
         self.keys += kept.keys().count();
-        self.oldest_first.push_back(Arc::new(kept));
+        self.oldest_first.push_back(kept);
         while let Some(oldest) = self.oldest_first.pop_front_if(|_| self.keys > RECEIPT_KEYS_MAX) {
             self.keys -= oldest.keys().count();
             if self.indexed > 0 {
@@ -47,6 +60,14 @@ impl Receipts {
                 }
             }
         }
+    }
+
+    /// The receipt that a ledger which has lost history is likeliest to lack.
+    pub fn furthest(&self) -> Option<ShownReceipt> {
+        let Some(Kept { request, receipt }) = self.furthest.as_deref() else {
+            return self.given.clone();
+        };
+        Some(ShownReceipt { receipt: receipt.clone(), summary: Some(request.summary()) })
     }
 
     /// A proof against `read`, if it lacks something that the ledger held by its own position.

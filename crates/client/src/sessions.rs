@@ -1,8 +1,10 @@
 //! The state of the session with each guardian.
 
+use std::time::Duration;
+
 use harbormint_protocol::{GuardianId, Query};
 
-use crate::link::Session;
+use crate::{link::Session, price};
 
 pub struct Sessions {
     states: Vec<State>,
@@ -36,8 +38,14 @@ impl Sessions {
 
     /// Queues `query`, if there is a session. All that is pending is asked again in the next one.
     pub fn send(&mut self, guardian: GuardianId, query: Query) {
+        self.send_expecting(guardian, price::answer(&query), query);
+    }
+
+    /// [`Self::send`], for a query that does not show the price of its `answer`.
+    pub fn send_expecting(&mut self, guardian: GuardianId, answer: Duration, query: Query) {
         let state = &self.states[guardian.index()];
-        if matches!(state, State::Connected(session) if session.queries.try_send(query).is_err()) {
+        if matches!(state, State::Connected(session) if session.queries.try_send((query, answer)).is_err())
+        {
             self.set(guardian, State::Dialling);
         }
     }

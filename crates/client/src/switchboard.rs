@@ -34,7 +34,7 @@ use crate::{
     pace::Pace,
     poll::{self, Poll},
     receipts::Receipts,
-    sessions::{Sessions, State},
+    sessions::{Sessions, Set, State},
     shares::{self, Combination, Lies},
     throttle::Throttle,
     world::World,
@@ -45,6 +45,7 @@ pub struct Started {
     /// Bounded by its senders: each call holds a slot, each frame a permit, each result a worker.
     pub events: mpsc::UnboundedSender<Event>,
     pub connected: watch::Receiver<usize>,
+    pub ready: watch::Receiver<Set>,
     pub convictions: watch::Receiver<Vec<Conviction>>,
     pub throttle: Arc<Mutex<Throttle>>,
 }
@@ -67,14 +68,26 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
     let (events, inbox) = mpsc::unbounded_channel();
     let (connected, convictions) = (watch::Sender::new(0), watch::Sender::new(Vec::new()));
     let throttle = Arc::new(Mutex::new(Throttle::new(context.current())));
+    let ready = watch::Sender::new(Set::default());
     let started = Started {
         events: events.clone(),
         connected: connected.subscribe(),
+        ready: ready.subscribe(),
         convictions: convictions.subscribe(),
         throttle: throttle.clone(),
     };
     context.spawn(move |mut context| {
-        let Config { federation, addresses, workers, calls_max, timeout, hold, tap } = config;
+        let Config {
+            federation,
+            addresses,
+            workers,
+            calls_max,
+            timeout,
+            hold,
+            asks_ready,
+            tap,
+            shown,
+        } = config;
         for (guardian, public) in federation.guardian_ids().zip(&federation.charter().guardians) {
             let link = Link {
                 federation: federation.clone(),
@@ -84,6 +97,7 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
                 queries_max: 2 * calls_max + WRITE_QUERIES_MAX,
                 tap: tap.clone(),
                 events: events.clone(),
+                ready: asks_ready.then(|| ready.clone()),
             };
             context.child("link").spawn(|context| link.run(context));
         }
@@ -97,7 +111,7 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
             sessions: Sessions::new(n),
             pace: Pace::new(n, context.next_u32() as usize),
             evidence: Evidence::new(n, convictions),
-            receipts: Receipts::default(),
+            receipts: Receipts::new(shown.map(|shown| *shown)),
             combinations: Backlog::new(calls_max, workers, BATCH_GAP),
             cross_checks: Backlog::new(calls_max, workers.div_ceil(2), CROSS_CHECK_GAP),
             doubts: Backlog::new(DOUBTS_MAX, workers.div_ceil(4), BATCH_GAP),
@@ -147,9 +161,7 @@ impl<E: Runtime> Switchboard<E> {
                     Event::Resolved(verdicts) => self.resolved(verdicts),
                 }
             }
-            // A sweep that is due too far ahead means that the clock was set back.
-            let now = self.world.now;
-            if now >= self.sweep_at || now + SWEEP_INTERVAL < self.sweep_at {
+            if self.world.now >= self.sweep_at {
                 self.sweep();
             }
             self.dispatch();
@@ -210,6 +222,9 @@ impl<E: Runtime> Switchboard<E> {
             News::Connected(session) => {
                 world.sessions.set(guardian, State::Connected(session));
                 // The guardian may have lost its disk since it was last told.
+                if let Some(receipt) = world.receipts.furthest() {
+                    world.sessions.send(guardian, Query::Show(Box::new(receipt)));
+                }
                 for proof in world.evidence.proofs() {
                     world.sessions.send(guardian, Query::Accuse(Box::new(proof)));
                 }
@@ -259,7 +274,10 @@ impl<E: Runtime> Switchboard<E> {
 
     fn notice(&mut self, guardian: GuardianId, notice: Notice) {
         match notice {
-            Notice::Rejected { id, .. } | Notice::Busy { id, .. } | Notice::Known(id) => {
+            Notice::Rejected { id, .. }
+            | Notice::Busy { id, .. }
+            | Notice::Known(id)
+            | Notice::NoPayoutRoom(id) => {
                 self.exchanges.update(id, &mut self.world, |exchange, world| {
                     exchange.notice(guardian, notice, world)
                 });
@@ -269,6 +287,8 @@ impl<E: Runtime> Switchboard<E> {
                 self.update_poll(key, |poll, world| poll.deny(guardian, world));
             }
             Notice::Unreadable(rejection) => debug!(%guardian, %rejection, "query not understood"),
+            // The link has noted it.
+            Notice::Ready(_) => {}
         }
     }
 

@@ -50,7 +50,7 @@ pub struct Problem {
     pub code: u16,
     /// For people.
     pub message: String,
-    /// With [`Error::BUSY`]: like the `Retry-After` header, but finer.
+    /// With a "try later": like the `Retry-After` header, but finer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u64>,
 }
@@ -94,12 +94,8 @@ impl PublishedProof {
 
 impl From<&Error> for Problem {
     fn from(error: &Error) -> Self {
-        let (message, retry_after_ms) = match error {
-            Error::Rejected(_) => (error.to_string(), None),
-            Error::Busy { retry_after } => (error.to_string(), Some(milliseconds(*retry_after))),
-            Error::Unknown(why) => (why.clone(), None),
-        };
-        Self { code: error.code(), message, retry_after_ms }
+        let message = if let Error::Unknown(why) = error { why.clone() } else { error.to_string() };
+        Self { code: error.code(), message, retry_after_ms: error.retry_after().map(milliseconds) }
     }
 }
 
@@ -108,6 +104,9 @@ impl From<Problem> for Error {
         if problem.code == Self::BUSY {
             let hint = problem.retry_after_ms.map_or(RETRY_AFTER, Duration::from_millis);
             return Self::Busy { retry_after: hint.min(RETRY_AFTER_MAX) };
+        }
+        if problem.code == Self::PAYOUTS_BACKLOGGED {
+            return Self::PayoutsBacklogged;
         }
         // A rejection's encoding is its number.
         if let Ok(Ok(rejection)) = u8::try_from(problem.code).map(|code| decode(&[code])) {

@@ -6,10 +6,12 @@
 //! secret and knows nothing of the ledger. `docs/protocol.md` describes the API.
 
 mod api;
+mod backlog;
 mod client;
 mod config;
 mod limits;
 mod line;
+mod payer;
 mod rate;
 mod routes;
 mod screen;

@@ -2,6 +2,9 @@
 
 use std::{num::NonZeroU32, time::Duration};
 
+use harbormint_client::Error;
+use harbormint_transport::fair::Size;
+
 /// Members' connections that may be open at once, if the system allows as many.
 pub const CONNECTIONS_MAX: usize = 32_768;
 
@@ -11,20 +14,58 @@ pub const SPARE_DESCRIPTORS: usize = 128;
 /// The time in which a member must send a body.
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// All bodies that are still arriving and all answers that have not been read, together.
+/// All calls that are not yet answered and all answers that have not been read, together.
 pub const HELD_BYTES_MAX: usize = 256 << 20;
 
-/// Requests from suspect addresses that may wait to be verified. A connection has only one.
-pub const SCREENED_MAX: usize = 4_096;
+/// Each guardian's time that members may stake on requests. Accepted ones give theirs back, so
+/// the burst need cover only the requests that pile up during a leader's death.
+pub const REQUESTS_BUDGET: Size =
+    Size { per_second: Duration::from_millis(250), burst: Duration::from_secs(2) };
 
-/// How long a request is followed after its member has hung up, to learn whether it was forged.
-pub const VERDICT_PATIENCE: Duration = Duration::from_secs(2);
+/// Each guardian's time that members may spend on collecting, and again on all other questions. The
+/// burst is a large restore.
+pub const QUESTIONS_BUDGET: Size =
+    Size { per_second: Duration::from_millis(500), burst: Duration::from_secs(2) };
 
-/// How long a request that was let in waits for busy guardians. It outlasts a leader's death.
+/// An unanswered question counts as work under way for this long. After that it most likely waits
+/// for something that does not exist, which costs the guardians nothing.
+pub const QUESTION_WORK_MAX: Duration = Duration::from_millis(400);
+
+/// Questions that may wait for the guardians. The client has 4,096 slots, and is slow to free one
+/// whose caller has left.
+pub const QUESTIONS_WAITING_MAX: usize = 3_072;
+
+/// How long a call waits for its turn, and a request that was let in for busy guardians. It
+/// outlasts a leader's death.
 pub const HOLD: Duration = Duration::from_secs(1);
 
 /// The hint given when the gateway itself is full.
 pub const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// What the gateway then says.
+pub const BUSY: Error = Error::Busy { retry_after: RETRY_AFTER };
+
+/// Redemptions that may be under way while there is no room for payouts,
+pub const BACKLOG_PROBES: usize = 256;
+
+/// and by what factor that grows once there is. After 10 s it is enough for 7,000 a second.
+pub const BACKLOG_GROWTH_PER_SECOND: f64 = 1.25;
+
+/// How long the screen stays up after a forgery. A flood that comes when it is down gets a moment's start.
+pub const SCREEN_UP_FOR: Duration = Duration::from_mins(10);
+
+/// What members may lose of each second on the screen's cores. A forgery in a batch can take twice
+/// its stake to find.
+pub const SCREEN_TIME_PER_CORE: Duration = Duration::from_millis(500);
+
+/// The screen verifies a batch this often at most, since each needs pairings of its own,
+pub const SCREEN_GAP: Duration = Duration::from_millis(5);
+
+/// or when it has so many requests. A forgery takes longer to find in a larger one.
+pub const SCREEN_BATCH_MAX: usize = 32;
+
+/// Requests that may wait for the screen. Its budget pays for fewer at a time.
+pub const SCREEN_QUEUE_MAX: usize = 4_096;
 
 /// What one address may ask in the long run, unless the operator says otherwise,
 pub const RATE_CALLS_PER_S: u32 = 10;

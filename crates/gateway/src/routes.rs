@@ -1,6 +1,10 @@
 //! From HTTP to a [`Quorum`] and back.
 
-use std::{io, sync::Arc, time::Instant};
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Extension, Json, Router,
@@ -20,20 +24,23 @@ use commonware_runtime::{
     telemetry::metrics::{Counter, CounterFamily, EncodeLabelSet, Histogram, MetricsExt},
 };
 use futures::StreamExt;
-use harbormint_client::{Attempt, Error, Mint, Quorum, Route};
+use harbormint_client::{Answer, Attempt, Error, Mint, Quorum, Route};
 use harbormint_protocol::{
-    GuardianId, Rejection, decode, encode,
-    limits::{FRAME_BYTES_MAX, REQUEST_BYTES_MAX},
+    GuardianId, Rejection, Summary, decode, encode,
+    limits::{FRAME_BYTES_MAX, READ_ITEMS_MAX, REQUEST_BYTES_MAX},
+    price,
 };
-use harbormint_transport::version::VERSION;
+use harbormint_transport::{fair::Rewarded, version::VERSION};
 use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 
 use crate::{
     Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
+    backlog::Backlog,
     limits::{self, BODY_TIMEOUT},
+    payer::Payer,
     rate::Limiter,
-    screen::{Screen, Visitor},
+    screen::Screen,
 };
 
 const LATENCY_BUCKETS_S: [f64; 12] =
@@ -42,6 +49,8 @@ const LATENCY_BUCKETS_S: [f64; 12] =
 struct Desk {
     quorum: Quorum,
     screen: Screen,
+    backlog: Backlog,
+    rewarded: Rewarded,
     limiter: Option<Limiter>,
     rate_limited: Counter,
     calls: CounterFamily<Call>,
@@ -64,6 +73,8 @@ pub fn router(
     let desk = Desk {
         quorum,
         screen,
+        backlog: Backlog::new(),
+        rewarded: Rewarded::default(),
         limiter,
         rate_limited: registry.counter("rate_limited", "Calls over their address's limit"),
         calls: registry.family("calls", "Members' calls, by path and by error code or 0"),
@@ -73,17 +84,23 @@ pub fn router(
             LATENCY_BUCKETS_S,
         ),
     };
-    let registry = Arc::new(registry);
+    let is_ready =
+        registry.gauge("mint_ready", "1 while a quorum of guardians says that it is ready");
+    let (registry, is_ready) = (Arc::new(registry), Arc::new(is_ready));
+    let metrics = async move |State(desk): State<Arc<Desk>>| {
+        is_ready.set((desk.quorum.ready() >= desk.quorum.federation().t()).into());
+        registry.encode()
+    };
     let mut router = Router::new()
         .route("/federation", get(async || ([(CONTENT_TYPE, "application/json")], federation)))
-        .route("/metrics", get(async move || registry.encode()))
+        .route("/metrics", get(metrics))
         .route("/proofs", get(proofs))
         .route("/ready", get(ready));
     use Endpoint::{Accuse, AttestDeposit, Check, Collect, Find, Submit};
     for endpoint in [Submit, Collect, Check, Find, AttestDeposit, Accuse] {
         let handler =
-            async move |State(desk): State<Arc<Desk>>, Extension(visitor), request: Request| {
-                desk.respond(endpoint, &visitor, request).await
+            async move |State(desk): State<Arc<Desk>>, Extension(payer), request: Request| {
+                desk.respond(endpoint, &payer, request).await
             };
         router = router.route(endpoint.path(), post(handler));
     }
@@ -96,16 +113,25 @@ async fn proofs(State(desk): State<Arc<Desk>>) -> Json<Vec<PublishedProof>> {
 }
 
 async fn ready(State(desk): State<Arc<Desk>>) -> Response {
-    if desk.quorum.connected() < desk.quorum.federation().t() {
-        return problem(&Error::Busy { retry_after: limits::RETRY_AFTER });
+    let (quorum, t) = (&desk.quorum, desk.quorum.federation().t());
+    let (connected, ready) = (quorum.connected(), quorum.ready());
+    if ready >= t {
+        return "ready\n".into_response();
     }
-    "ready\n".into_response()
+    let message = if connected < t {
+        format!("this gateway reaches {connected} guardians, and it takes {t}")
+    } else {
+        format!("the mint does not serve: {ready} guardians are ready, and it takes {t}")
+    };
+    let busy = Error::Busy { retry_after: limits::RETRY_AFTER };
+    (problem(&busy).into_parts().0, Json(Problem { message, ..Problem::from(&busy) }))
+        .into_response()
 }
 
 impl Desk {
-    async fn respond(&self, endpoint: Endpoint, visitor: &Visitor, request: Request) -> Response {
+    async fn respond(&self, endpoint: Endpoint, payer: &Payer, request: Request) -> Response {
         let began = Instant::now();
-        let result = self.call(endpoint, visitor, request).await;
+        let result = self.call(endpoint, payer, request).await;
         let code = result.as_ref().map_or_else(Error::code, |_| 0);
         self.calls.get_or_create(&Call { path: endpoint.path(), code }).inc();
         if endpoint == Endpoint::Submit && result.is_ok() {
@@ -117,7 +143,7 @@ impl Desk {
     async fn call(
         &self,
         endpoint: Endpoint,
-        visitor: &Visitor,
+        payer: &Payer,
         request: Request,
     ) -> Result<Vec<u8>, Error> {
         let (quorum, Hints { first, attempt }) = (&self.quorum, hints(request.headers()));
@@ -127,33 +153,61 @@ impl Desk {
         // Also of a call that is turned away, so that its connection can carry the next.
         let body = read(request.into_body(), bytes_max).await?;
         version?;
-        self.charge(visitor, body.len())?;
+        self.charge(payer, body.len())?;
         match endpoint {
             Endpoint::Submit => {
                 quorum.admit(attempt)?;
-                let (request, route) = (parse(body)?, first.map_or(Route::Any, Route::Prefer));
-                encoded(self.screen.submit(quorum, visitor, request, route).await)
+                let request: Arc<harbormint_protocol::Request> = parse(body)?;
+                request.check_shape(quorum.federation())?;
+                let redeems = request.terms.payout.is_some();
+                let submit = self.submit(payer, request, first.map_or(Route::Any, Route::Prefer));
+                encoded(if redeems { self.backlog.redeem(submit).await } else { submit.await })
             }
             Endpoint::Collect => {
                 quorum.admit(attempt)?;
-                encoded(quorum.collect(parse(body)?).await)
+                let summary: Summary = parse(body)?;
+                let price = price::PAGE + price::shares(&summary.terms);
+                encoded(payer.collect(price, quorum.collect(summary)).await)
             }
             Endpoint::Check => {
-                let (nonce, serials) = parse(body)?;
-                encoded(quorum.check(nonce, serials).await)
+                let (nonce, serials): (_, Vec<_>) = parse(body)?;
+                let price = price_of_reading(serials.len())?;
+                encoded(payer.ask(price, quorum.check(nonce, serials)).await)
             }
             Endpoint::Find => {
-                let (nonce, tags) = parse(body)?;
-                encoded(quorum.find(nonce, tags).await)
+                let (nonce, tags): (_, Vec<_>) = parse(body)?;
+                let price = price_of_reading(tags.len())?;
+                encoded(payer.ask(price, quorum.find(nonce, tags)).await)
             }
-            Endpoint::AttestDeposit => encoded(quorum.attest_deposit(parse(body)?).await),
-            Endpoint::Accuse => encoded(quorum.accuse(parse(body)?).await),
+            Endpoint::AttestDeposit => {
+                encoded(payer.ask(price::DEPOSIT, quorum.attest_deposit(parse(body)?)).await)
+            }
+            Endpoint::Accuse => {
+                let price = price::PROOF + harbormint_transport::price::bytes(body.len());
+                encoded(payer.ask(price, async { quorum.accuse(parse(body)?).await }).await)
+            }
         }
     }
 
-    fn charge(&self, visitor: &Visitor, bytes: usize) -> Result<(), Error> {
+    async fn submit(
+        &self,
+        payer: &Payer,
+        request: Arc<harbormint_protocol::Request>,
+        route: Route,
+    ) -> Result<Answer, Error> {
+        let (Self { quorum, screen, rewarded, .. }, n) = (self, self.quorum.federation().n());
+        let submit = quorum.submit_via(request.clone(), route);
+        if screen.is_up() {
+            let screened = payer.screen(&request, screen.verify(request.clone())).await?;
+            payer.submit(&request, n, rewarded, Some(screened), submit).await
+        } else {
+            payer.submit(&request, n, rewarded, None, screen.watch(request.clone(), submit)).await
+        }
+    }
+
+    fn charge(&self, payer: &Payer, bytes: usize) -> Result<(), Error> {
         let Some(limiter) = &self.limiter else { return Ok(()) };
-        limiter.charge(visitor.address, bytes, Instant::now()).map_err(|wait| {
+        limiter.charge(payer.address, bytes, Instant::now()).map_err(|wait| {
             self.rate_limited.inc();
             Error::Busy { retry_after: wait.max(limits::RETRY_AFTER) }
         })
@@ -178,6 +232,11 @@ async fn read(body: Body, bytes_max: usize) -> Result<Vec<u8>, Error> {
         Ok(bytes)
     };
     timeout(BODY_TIMEOUT, read).await.map_err(|_| incomplete())?
+}
+
+fn price_of_reading(items: usize) -> Result<Duration, Rejection> {
+    let price = || price::QUERY + price::PAGE * items as u32;
+    (items <= READ_ITEMS_MAX).then(price).ok_or(Rejection::TooManyItems)
 }
 
 /// Takes the body, so that it is not kept while the call waits.
@@ -214,8 +273,9 @@ fn problem(error: &Error) -> Response {
             (StatusCode::PAYLOAD_TOO_LARGE, body).into_response()
         }
         Error::Rejected(_) => (StatusCode::BAD_REQUEST, body).into_response(),
-        Error::Busy { retry_after } => {
-            let seconds = retry_after.as_millis().div_ceil(1_000).to_string();
+        Error::Busy { .. } | Error::PayoutsBacklogged => {
+            let seconds =
+                error.retry_after().unwrap_or_default().as_millis().div_ceil(1_000).to_string();
             (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, seconds)], body).into_response()
         }
         Error::Unknown(_) => (StatusCode::GATEWAY_TIMEOUT, body).into_response(),

@@ -1,108 +1,97 @@
-//! Keeps a flood of forgeries from the guardians.
+//! Verifies requests before the guardians see them, for as long as forgeries keep coming.
 //!
-//! A guardian sees a gateway as one client, and slows down a client that sends mostly forgeries. So
-//! a forger could have all our members slowed down. Requests from an address that has been sending
-//! forgeries are therefore verified here first, each connection in its turn.
+//! Forgeries cost a stranger nothing to make, and each one that is passed on costs the gateway what
+//! forty accepted requests have earned it at a guardian. Verifying here would always be safe, but
+//! adds a third to a gateway's work. So the screen goes up at the first forgery. It is the same for
+//! all members, and they pay for it by [fair shares](harbormint_transport::fair).
 
-use std::{
-    net::{IpAddr, SocketAddr},
-    num::NonZeroUsize,
-    sync::Arc,
-    time::SystemTime,
+use std::{num::NonZeroUsize, sync::Arc, time::Instant};
+
+use commonware_runtime::telemetry::metrics::{Counter, MetricsExt};
+use commonware_utils::sync::Mutex;
+use futures::{FutureExt, StreamExt};
+use harbormint_client::{Answer, Error, Runtime};
+use harbormint_protocol::{Federation, Rejection, Request, verify_all};
+use harbormint_transport::batches::batches;
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::spawn_blocking,
 };
 
-use commonware_utils::sync::Mutex;
-use futures::future::BoxFuture;
-use harbormint_client::{Answer, Error, Quorum, Route};
-use harbormint_protocol::{Federation, Request, verify_all};
-use harbormint_transport::Suspects;
-use tokio::{runtime::Handle, sync::Semaphore, task::spawn_blocking, time::timeout};
+use crate::limits::{BUSY, SCREEN_BATCH_MAX, SCREEN_GAP, SCREEN_QUEUE_MAX, SCREEN_UP_FOR};
 
-use crate::limits::{RETRY_AFTER, SCREENED_MAX, VERDICT_PATIENCE};
-
-pub struct Screen {
-    federation: Arc<Federation>,
-    suspects: Arc<Mutex<Suspects>>,
-    waiting: Semaphore,
-    cores: Arc<Semaphore>,
-}
-
-/// One member's connection.
+/// One gateway's screen. Clones share it.
 #[derive(Clone)]
-pub struct Visitor {
-    pub address: IpAddr,
-    turn: Arc<Semaphore>,
+pub struct Screen {
+    queue: mpsc::Sender<Suspect>,
+    last_forgery: Arc<Mutex<Option<Instant>>>,
 }
 
-/// A forger would hang up before the verdict. But so does an honest member who has been answered
-/// elsewhere, so hanging up is no offence: the call goes on for a moment without them.
-struct Followed(Option<BoxFuture<'static, Result<Answer, Error>>>);
+type Suspect = (Arc<Request>, oneshot::Sender<Result<(), Rejection>>);
+
+/// Has a request verified when dropped, since a forger need not wait for the guardians' verdict.
+struct Unsettled<'a>(&'a Screen, Option<Arc<Request>>);
 
 impl Screen {
-    pub fn new(federation: Arc<Federation>, cores: NonZeroUsize) -> Self {
-        Self {
-            federation,
-            suspects: Arc::default(),
-            waiting: Semaphore::new(SCREENED_MAX),
-            cores: Arc::new(Semaphore::new(cores.get().div_ceil(4))),
-        }
+    /// Starts a screen that is down, and that verifies on so many `cores` at most.
+    pub fn start(context: impl Runtime, federation: Arc<Federation>, cores: NonZeroUsize) -> Self {
+        let (queue, suspects) = mpsc::channel(SCREEN_QUEUE_MAX);
+        let screen = Self { queue, last_forgery: Arc::default() };
+        let last_forgery = screen.last_forgery.clone();
+        let verified: Counter = context.counter("verified", "Requests that the screen verified");
+        context.spawn(async move |clock| {
+            let each = |batch: Vec<Suspect>| {
+                let (federation, last_forgery) = (federation.clone(), last_forgery.clone());
+                let (verified, count) = (&verified, batch.len() as u64);
+                spawn_blocking(move || judge(&federation, batch, &last_forgery))
+                    .map(move |_| verified.inc_by(count))
+            };
+            let batches = batches(&clock, suspects, || SCREEN_GAP, || SCREEN_BATCH_MAX, |_| 1);
+            batches.map(each).buffer_unordered(cores.get()).count().await
+        });
+        screen
     }
 
-    pub async fn submit(
-        &self,
-        quorum: &Quorum,
-        visitor: &Visitor,
-        request: Arc<Request>,
-        route: Route,
-    ) -> Result<Answer, Error> {
-        request.check_shape(&self.federation)?;
-        let (suspects, address) = (self.suspects.clone(), visitor.address);
-        if suspects.lock().contains(address, SystemTime::now()) {
-            self.verify(visitor, request.clone()).await?;
-        }
+    /// Whether requests are to be [verified](Self::verify) before they are passed on.
+    pub fn is_up(&self) -> bool {
+        self.last_forgery.lock().is_some_and(|at| at.elapsed() < SCREEN_UP_FOR)
+    }
 
-        let quorum = quorum.clone();
-        let call = async move {
-            let answer = quorum.submit_via(request, route).await;
-            match answer {
-                Ok(Answer::Issued(_)) => suspects.lock().credit(address, SystemTime::now()),
-                Err(Error::Rejected(_)) => suspects.lock().blame(address, SystemTime::now()),
-                Ok(Answer::Refused(_)) | Err(Error::Busy { .. } | Error::Unknown(_)) => {}
-            }
-            answer
-        };
-        let mut followed = Followed(None);
-        let answer = followed.0.insert(Box::pin(call)).await;
-        followed.0 = None;
+    /// Verifies `request`, in a batch with others.
+    pub async fn verify(&self, request: Arc<Request>) -> Result<(), Error> {
+        let (reply, verdict) = oneshot::channel();
+        self.queue.try_send((request, reply)).map_err(|_| BUSY)?;
+        Ok(verdict.await.map_err(|_| BUSY)??)
+    }
+
+    /// Waits for the guardians' answer to an unverified request, and goes up if that is a forgery.
+    pub async fn watch(
+        &self,
+        request: Arc<Request>,
+        answer: impl Future<Output = Result<Answer, Error>>,
+    ) -> Result<Answer, Error> {
+        let mut unsettled = Unsettled(self, Some(request));
+        let answer = answer.await;
+        unsettled.1.take_if(|_| !matches!(answer, Err(Error::Rejected(_))));
         answer
     }
-
-    async fn verify(&self, visitor: &Visitor, request: Arc<Request>) -> Result<(), Error> {
-        let busy = || Error::Busy { retry_after: RETRY_AFTER };
-        let _turn = visitor.turn.try_acquire().map_err(|_| busy())?;
-        let _waiting = self.waiting.try_acquire().map_err(|_| busy())?;
-        let core = self.cores.clone().acquire_owned().await.map_err(|_| busy())?;
-        let (federation, suspects) = (self.federation.clone(), self.suspects.clone());
-        let address = visitor.address;
-        let verdict = spawn_blocking(move || {
-            let _core = core;
-            let verdict = verify_all(&federation, [request], &mut rand::rng()).remove(0).map(drop);
-            verdict.inspect_err(|_| suspects.lock().blame(address, SystemTime::now()))
-        });
-        Ok(verdict.await.map_err(|_| busy())??)
-    }
 }
 
-impl Drop for Followed {
+impl Drop for Unsettled<'_> {
     fn drop(&mut self) {
-        if let (Some(call), Ok(runtime)) = (self.0.take(), Handle::try_current()) {
-            runtime.spawn(async { timeout(VERDICT_PATIENCE, call).await });
+        if let Some(request) = self.1.take() {
+            _ = self.0.queue.try_send((request, oneshot::channel().0));
         }
     }
 }
 
-impl Visitor {
-    pub fn new(address: SocketAddr) -> Self {
-        Self { address: address.ip(), turn: Arc::new(Semaphore::new(1)) }
+fn judge(federation: &Federation, batch: Vec<Suspect>, last_forgery: &Mutex<Option<Instant>>) {
+    let (requests, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+    let verdicts = verify_all(federation, requests, &mut rand::rng());
+    if verdicts.iter().any(Result::is_err) {
+        *last_forgery.lock() = Some(Instant::now());
+    }
+    for (reply, verdict) in replies.into_iter().zip(verdicts) {
+        _ = reply.send(verdict.map(drop));
     }
 }

@@ -1,22 +1,23 @@
 //! Starting a gateway.
 
-use std::{fs, io, num::NonZeroUsize, sync::Arc, thread};
+use std::{fs, io, num::NonZeroUsize, sync::Arc, thread, time::Duration};
 
 use harbormint_client::{Quorum, Runtime, Tap};
 use harbormint_protocol::Federation;
+use harbormint_runtime as runtime;
 use harbormint_transport::{
     descriptors_max,
     http::{self, Entrance},
-    runtime,
     tls::Tls,
 };
 
 use crate::{
     Config, RateLimit,
     limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, HOLD, SPARE_DESCRIPTORS},
+    payer::Budgets,
     rate::Limiter,
     routes,
-    screen::{Screen, Visitor},
+    screen::Screen,
 };
 
 /// Runs a gateway for ever, unless it cannot start. It is safe to kill at any moment.
@@ -46,7 +47,7 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
     })?
 }
 
-/// [`serve`], for a caller that has commonware's Tokio runtime and a socket already.
+/// [`serve`], for a caller that has the real runtime and a socket already.
 pub async fn serve_on(
     context: impl Runtime,
     entrance: Entrance,
@@ -54,13 +55,19 @@ pub async fn serve_on(
     rate: Option<RateLimit>,
 ) -> io::Result<()> {
     client.hold = HOLD;
+    client.asks_ready = true;
     let (address, tls) = (entrance.listener.local_addr()?, entrance.tls.is_some());
     tracing::info!(%address, tls, "gateway listening");
-    let screen = Screen::new(client.federation.clone(), client.workers);
+    let screen_cores = client.workers.div_ceil(NonZeroUsize::new(2).expect("it is not zero"));
+    let screen = Screen::start(context.child("screen"), client.federation.clone(), screen_cores);
+    let budgets = Budgets::start(context.child("budgets"), screen_cores);
+    let time_per_second = Duration::from_millis(500) * network_threads(client.workers) as u32;
     let quorum = Quorum::start(context.child("quorum"), client);
-    let capacity = http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX };
+    let capacity =
+        http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX, time_per_second };
     let router = routes::router(context, quorum, screen, rate.map(Limiter::new))?;
-    match http::serve(entrance, router, capacity, Visitor::new).await {}
+    match http::serve(entrance, router, capacity, |address, http| budgets.payer(address, http))
+        .await {}
 }
 
 fn read_federation(config: &Config) -> io::Result<Federation> {

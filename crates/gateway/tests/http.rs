@@ -8,13 +8,20 @@ mod fakes;
 #[path = "../../client/tests/quorum/keys.rs"]
 mod keys;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
-use futures::future::join_all;
+use commonware_runtime::{Runner, Spawner, Supervisor};
+use futures::future::{join_all, select_all};
 use harbormint_client::{Answer, Error, Mint};
 use harbormint_gateway::{Endpoint, Gateway, Hints, Problem, Response, serve_on};
-use harbormint_protocol::{GuardianId, Nonce, Rejection, Request, encode};
+use harbormint_protocol::{
+    GuardianId, Nonce, Query, Rejection, Request, TransferId, encode, price,
+};
+use harbormint_runtime as runtime;
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -43,6 +50,7 @@ fn run(test: impl AsyncFnOnce(Scene)) {
         context.child("gateway").spawn(|context| serve_on(context, listener.into(), config, None));
         let scene = Scene { fakes, address, gateway: Gateway::new(&url(address)).unwrap() };
         until(async || scene.get("/metrics").await.contains("quorum_connected 7")).await;
+        until(async || scene.gateway.ready().await.is_ok()).await;
         timeout(Duration::from_secs(120), test(scene)).await.unwrap();
     });
 }
@@ -133,27 +141,71 @@ async fn hang_up_on(Scene { gateway, fakes, .. }: &Scene, request: Arc<Request>)
 }
 
 #[test]
-fn members_who_give_up_on_a_stalled_mint_do_not_make_their_address_a_suspect() {
+fn members_who_give_up_on_a_stalled_mint_do_not_hold_up_their_address() {
     run(async |scene| {
         scene.fakes.state().stalled = true;
         for number in 0..30 {
             assert!(hang_up_on(&scene, request(number)).await);
         }
         scene.fakes.state().stalled = false;
-        // A suspect would get one call at a time on a connection.
         let proxy = Gateway::multiplexed(&url(scene.address)).unwrap();
         join_all((30..50).map(|number| reissue(&proxy, number))).await;
     });
 }
 
 #[test]
-fn a_forger_who_hangs_up_is_soon_kept_from_the_guardians() {
+fn a_member_who_hangs_up_gets_no_more_of_the_guardians_than_the_budget() {
+    // Sound ones, which the screen would pass.
+    let rivals: Vec<_> = (0..120).map(|variant| keys::spend(0, variant, &[0; 256], &[8])).collect();
     run(async |scene| {
         scene.fakes.state().delay = [Duration::from_millis(200); 7];
-        let mut number = 0;
-        while hang_up_on(&scene, damaged(&request(number))).await {
-            number += 1;
+        let began = Instant::now();
+        for (passed, rival) in (1..).zip(rivals) {
+            assert!(hang_up_on(&scene, rival).await);
+            let allowed = Duration::from_secs(2) + began.elapsed() / 4;
+            assert!(price::PAGE * 256 * passed <= allowed, "{passed} requests passed");
         }
+    });
+}
+
+#[test]
+fn after_one_forgery_the_guardians_see_no_more_even_if_its_sender_hung_up() {
+    for hangs_up in [false, true] {
+        run(async |scene| {
+            let verified = async |count| {
+                scene.get("/metrics").await.contains(&format!("screen_verified_total {count}\n"))
+            };
+            reissue(&scene.gateway, 0).await;
+            assert!(verified(0).await);
+            if hangs_up {
+                scene.fakes.state().delay = [Duration::from_secs(1); 7];
+                assert!(hang_up_on(&scene, damaged(&request(1))).await);
+            } else {
+                scene.gateway.submit(damaged(&request(1))).await.unwrap_err();
+            }
+            until(async || verified(1).await).await;
+
+            let forgeries: Vec<_> = (2..50).map(|number| damaged(&request(number))).collect();
+            let answers = join_all(forgeries.iter().map(|it| scene.gateway.submit(it.clone())));
+            let (answers, _) = tokio::join!(answers, reissue(&scene.gateway, 50));
+            assert!(answers.iter().all(|it| *it == Err(Rejection::BadWitness.into())));
+            let is_forged = |it: &Query| matches!(it, Query::Submit(it) if forgeries.contains(it));
+            assert!(scene.fakes.asked(is_forged).is_empty());
+        });
+    }
+}
+
+#[test]
+fn a_flood_of_questions_waits_at_the_gateway_while_the_guardians_are_slow() {
+    run(async |scene| {
+        scene.fakes.state().delay = [Duration::from_secs(2); 7];
+        let (gateway, began) = (Gateway::multiplexed(&url(scene.address)).unwrap(), Instant::now());
+        let ask = |number| Box::pin(gateway.attest_deposit(TransferId([number; 32])));
+        _ = select_all((0..=u8::MAX).map(ask)).await;
+
+        let passed = scene.fakes.asked(|query| matches!(query, Query::AttestDeposit(_))).len() / 7;
+        let allowed = Duration::from_millis(50) + began.elapsed() / 8;
+        assert!(passed > 0 && price::DEPOSIT * passed as u32 <= allowed, "{passed} passed");
     });
 }
 
@@ -180,6 +232,24 @@ fn without_a_quorum_members_are_told_to_try_later() {
         {
             assert!(response.contains(part), "{part} in {response}");
         }
+    });
+}
+
+#[test]
+fn a_gateway_with_all_its_sessions_is_not_ready_while_the_mint_is_stalled_or_silent() {
+    run(async |scene| {
+        let says = async |words| until(async || scene.get("/ready").await.contains(words)).await;
+        (0..2).for_each(|guardian| scene.fakes.set(guardian, Conduct::AlwaysReady));
+        scene.fakes.state().stalled = true;
+        says("the mint does not serve: 2 guardians are ready").await;
+        assert!(matches!(scene.gateway.ready().await, Err(Error::Busy { .. })));
+        assert!(scene.get("/metrics").await.contains("\ngateway_mint_ready 0\n"));
+
+        scene.fakes.state().stalled = false;
+        says(" 200 ").await;
+        assert!(scene.get("/metrics").await.contains("\ngateway_mint_ready 1\n"));
+        (0..3).for_each(|guardian| scene.fakes.set(guardian, Conduct::Mute));
+        says("the mint does not serve: 4 guardians are ready").await;
     });
 }
 
@@ -222,6 +292,8 @@ fn a_lying_gateway_can_neither_stall_a_wallet_for_long_nor_write_to_its_terminal
     let retry_after = Duration::from_secs(10);
     let for_ever = r#"{"code": 301, "message": "", "retry_after_ms": 18446744073709551615}"#;
     assert_eq!(error(for_ever), Err(Error::Busy { retry_after }));
+    let backlog = r#"{"code": 303, "message": "", "retry_after_ms": 18446744073709551615}"#;
+    assert_eq!(error(backlog), Err(Error::PayoutsBacklogged));
     for body in [r#"{"code": 201, "message": "\u001b[2J"}"#, "<html>"] {
         assert!(matches!(error(body), Err(Error::Unknown(why)) if !why.contains('\u{1b}')));
     }

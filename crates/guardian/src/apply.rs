@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use harbormint_ledger::{Decision, View, keys};
+use harbormint_ledger::{Decision, Ordered, View, keys};
 use harbormint_ordering::{Batch, Block};
-use harbormint_protocol::{Statement, VerifiedEntry};
+use harbormint_protocol::{GuardianId, Notice, Statement, price};
 
 use crate::{
     Error, Runtime,
@@ -12,7 +12,7 @@ use crate::{
     entries::vouched,
     guardian::Guardian,
     limits::{APPLY_ENTRIES_TARGET, FOLLOW_INTERVAL},
-    metrics::{Stage, show},
+    metrics::Stage,
     sign::{self, Awaited, Drafts},
 };
 
@@ -22,7 +22,7 @@ use crate::{
 /// work on a small batch, so a block's batches go together.
 #[derive(Default)]
 struct Stretch {
-    entries: Vec<VerifiedEntry>,
+    entries: Vec<Ordered>,
     drafts: Drafts,
 }
 
@@ -37,7 +37,11 @@ pub(crate) async fn block<E: Runtime>(
         while stretch.entries.len() < APPLY_ENTRIES_TARGET
             && let Some(batch) = batches.next()
         {
-            stretch.add(guardian, batch).ok_or(Error::InvalidBlock(block.anchor.height()))?;
+            if stretch.add(guardian, batch).is_none() {
+                let height = block.anchor.height();
+                tracing::error!(height, "skipping a malformed batch: more than f guardians cheat");
+                guardian.metrics.void_batches.inc();
+            }
         }
         let decisions = decide(guardian, &stretch.entries).await?;
         awaited.extend(announce(guardian, decisions, &stretch.drafts));
@@ -48,15 +52,17 @@ pub(crate) async fn block<E: Runtime>(
 }
 
 impl Stretch {
-    /// `None` if the batch does not decode.
+    /// `None` if the batch is malformed. Every guardian then leaves out all of it.
     fn add<E: Runtime>(&mut self, guardian: &Guardian<E>, batch: &Batch<Checked>) -> Option<()> {
+        let in_lane = |entry| (GuardianId(batch.author), entry);
         if let Some(checked) = &batch.checked {
             guardian.metrics.observe(Stage::Order, checked.since, guardian.context.current());
-            self.entries.extend_from_slice(&checked.entries);
+            self.entries.extend(checked.entries.iter().cloned().map(in_lane));
             self.drafts.take_over(&checked.drafts);
         } else {
             let decode = || vouched(&guardian.federation, &batch.payload);
-            self.entries.extend(guardian.metrics.charge(Stage::Apply, decode)?);
+            self.entries
+                .extend(guardian.metrics.charge(Stage::Apply, decode)?.into_iter().map(in_lane));
         }
         Some(())
     }
@@ -64,27 +70,23 @@ impl Stretch {
 
 async fn decide<E: Runtime>(
     guardian: &Guardian<E>,
-    entries: &[VerifiedEntry],
+    entries: &[Ordered],
 ) -> Result<Vec<Decision>, Error> {
     // Only this task writes to the state, so the view is still true when the lock is taken.
     let view = view(guardian, entries).await?;
     let mut state = guardian.state.write().await;
     guardian.metrics.charge(Stage::Apply, || {
-        let applied = state.books.apply(view, entries)?;
+        let applied = state.books.apply(&guardian.federation, view, entries)?;
         for (key, value) in &applied.inserts {
             state.store.insert(*key, value);
         }
-        guardian.monitor.show_books(&state.books);
-        show(&guardian.metrics.position, state.books.mark().position.0);
+        guardian.show_books(&state.books);
         Ok(applied.decisions)
     })
 }
 
 /// Waits for the repair of a damaged segment, since no block can be skipped.
-async fn view<E: Runtime>(
-    guardian: &Guardian<E>,
-    entries: &[VerifiedEntry],
-) -> Result<View, Error> {
+async fn view<E: Runtime>(guardian: &Guardian<E>, entries: &[Ordered]) -> Result<View, Error> {
     loop {
         match guardian.view(keys(entries)).await {
             Ok((view, _)) => return Ok(view),
@@ -103,20 +105,35 @@ fn announce<E: Runtime>(
     drafts: &Drafts,
 ) -> Vec<Awaited> {
     let refused = decisions.iter().filter(|d| matches!(d, Decision::Refused(_))).count();
+    let deferred = decisions.iter().filter(|d| matches!(d, Decision::Deferred { .. })).count();
     guardian.metrics.count("refused", refused);
-    guardian.metrics.count("accepted", decisions.len() - refused);
+    guardian.metrics.count("deferred", deferred);
+    guardian.metrics.count("accepted", decisions.len() - refused - deferred);
 
     let mut awaited = Vec::new();
     let mut watches = guardian.watches.lock();
     for decision in decisions {
-        let watchers = watches.take(decision.id());
+        // A copy in another's full lane ends no watch, or a cheat could end them at will.
+        if matches!(decision, Decision::Deferred { lane, .. } if lane != guardian.me) {
+            continue;
+        }
+        let watch = watches.take(decision.id());
         match decision {
-            Decision::Accepted(_) if watchers.is_empty() => {}
-            Decision::Accepted(accepted) => awaited.push(Awaited::new(accepted, watchers, drafts)),
+            Decision::Accepted(accepted) => {
+                let reward = accepted.verified().map(|it| price::reward(it.request()));
+                let watchers = watch.accepted(reward.unwrap_or_default());
+                if let Some(first) = watchers.first() {
+                    guardian.give_merit(first, accepted.acceptance());
+                    awaited.push(Awaited::new(accepted, watchers, drafts));
+                }
+            }
+            Decision::Deferred { id, .. } => {
+                watch.refused().iter().for_each(|it| it.notify(Notice::NoPayoutRoom(id)));
+            }
             Decision::Refused(refusal) => {
-                watchers
-                    .iter()
-                    .for_each(|watcher| watcher.state(vec![Statement::Refused(refusal)]));
+                for watcher in watch.refused() {
+                    watcher.state(vec![Statement::Refused(refusal)]);
+                }
             }
         }
     }

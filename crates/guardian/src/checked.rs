@@ -23,8 +23,8 @@ pub(crate) struct Checked {
     pub drafts: Arc<Drafts>,
     pub since: SystemTime,
     _queued: Arc<Queued>,
-    /// For a batch of our own: its bytes, counted until it is applied or lost.
-    pub unapplied: Option<Arc<Waiting>>,
+    /// For a batch of our own: its bytes and its redemptions, counted until it is applied or lost.
+    pub unapplied: Arc<[Waiting]>,
 }
 
 /// Counts towards a backlog until it is dropped. Ordering may lose interest at any moment.
@@ -41,7 +41,7 @@ impl Checked {
             entries: entries.into(),
             since: guardian.context.current(),
             _queued: Arc::new(guardian.metrics.enqueue(Stage::Order)),
-            unapplied: None,
+            unapplied: Arc::new([]),
         }
     }
 }

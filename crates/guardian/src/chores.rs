@@ -1,8 +1,10 @@
-//! Slow work that a session asks for, done beside its reading and within a share of the cores.
+//! Slow work that a session asks for. It is done beside the session's reading, once it is paid for.
+
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use harbormint_ledger::Accepted;
-use harbormint_protocol::{Notice, Output, Statement, TransferId};
+use harbormint_protocol::{Notice, Output, Statement, TransferId, price};
 use harbormint_reserve::Reserve;
 use harbormint_transport::Place;
 use tokio::sync::mpsc;
@@ -10,30 +12,48 @@ use tokio::sync::mpsc;
 use crate::{
     Runtime,
     guardian::Guardian,
+    intake::{self, Keyed},
     limits::{CHORES_QUEUED_MAX, CHORES_RUNNING_MAX, RESERVE_TIMEOUT},
-    memory::Memory,
+    metrics::Stage,
+    read::{self, Read},
     reply::Outbox,
+    resources::Resources,
+    session::Session,
     sign,
 };
 
 pub(crate) enum Chore {
     /// Promise 2: the shares of an accepted request can be had again, for ever.
     Shares(Vec<Accepted>),
-    Deposit(TransferId),
+    /// A question that needs so many pages of the disk.
+    Question(Keyed, u32),
+    /// A read that needs so many.
+    Read(Read, u32),
 }
 
-/// One session's chores, waiting to be done.
-pub(crate) struct Queue {
-    chores: mpsc::Sender<(Chore, Place)>,
-    memory: Memory,
+/// One session's work of one kind, waiting to be done.
+pub(crate) struct Queue<T> {
+    items: mpsc::Sender<(T, Place)>,
+    resources: Arc<Resources>,
 }
 
-impl Queue {
-    pub fn new(memory: Memory) -> (Self, mpsc::Receiver<(Chore, Place)>) {
-        let (chores, receiver) = mpsc::channel(CHORES_QUEUED_MAX);
-        (Self { chores, memory }, receiver)
+/// The other end of a [`Queue`].
+pub(crate) struct Queued<T>(mpsc::Receiver<(T, Place)>);
+
+impl<T> Queue<T> {
+    pub fn new(resources: Arc<Resources>) -> (Self, Queued<T>) {
+        let (items, receiver) = mpsc::channel(CHORES_QUEUED_MAX);
+        (Self { items, resources }, Queued(receiver))
     }
 
+    fn push(&self, item: T, bytes: usize) -> bool {
+        let Ok(slot) = self.items.try_reserve() else { return false };
+        slot.send((item, self.resources.hold(size_of::<T>() + bytes)));
+        true
+    }
+}
+
+impl Queue<Chore> {
     /// Returns whether there was room.
     pub fn offer(&self, chore: Chore) -> bool {
         let weigh = |accepted: &Accepted| {
@@ -41,47 +61,81 @@ impl Queue {
         };
         let bytes = match &chore {
             Chore::Shares(accepted) => accepted.iter().map(weigh).sum(),
-            Chore::Deposit(_) => size_of::<Chore>(),
+            Chore::Question(keyed, _) => keyed.bytes(),
+            Chore::Read(read, _) => read.bytes(),
         };
-        self.chores.try_send((chore, self.memory.hold(bytes))).is_ok()
+        self.push(chore, bytes)
+    }
+}
+
+impl Queue<TransferId> {
+    /// If there is no room, the client asks again.
+    pub fn offer(&self, transfer: TransferId) {
+        self.push(transfer, 0);
+    }
+}
+
+impl<T> Queued<T> {
+    async fn for_each<F: Future<Output = ()>>(mut self, outbox: &Outbox, work: impl Fn(T) -> F) {
+        let each = async |(item, _place)| {
+            outbox.room().await;
+            work(item).await;
+        };
+        let items = stream::poll_fn(|cx| self.0.poll_recv(cx));
+        items.for_each_concurrent(CHORES_RUNNING_MAX, each).await;
+    }
+}
+
+impl Chore {
+    fn price(&self) -> Duration {
+        match self {
+            Self::Shares(accepted) => accepted.iter().map(|it| price::shares(it.terms())).sum(),
+            Self::Question(_, pages) | Self::Read(_, pages) => price::PAGE * *pages,
+        }
     }
 }
 
 pub(crate) async fn run<E: Runtime>(
     guardian: &Guardian<E>,
-    reserve: &impl Reserve,
-    outbox: &Outbox,
-    mut chores: mpsc::Receiver<(Chore, Place)>,
+    session: &Session,
+    chores: Queued<Chore>,
 ) {
-    let each = |(chore, place)| async move {
-        let _place = place;
-        outbox.room().await;
+    let outbox = &session.outbox;
+    let each = |chore: Chore| async move {
+        let _payment = outbox.resources().answers.pay(chore.price()).await;
         match chore {
             Chore::Shares(accepted) => {
                 let keys = guardian.keys.clone();
-                let answers =
-                    guardian.spare(move |rng| sign::sign(&keys, accepted.iter(), rng)).await;
-                answers.into_iter().for_each(|answer| outbox.state(answer));
+                let sign = move |rng: &mut _| sign::sign(&keys, accepted.iter(), rng);
+                guardian
+                    .pool
+                    .run(Stage::Chore, sign)
+                    .await
+                    .into_iter()
+                    .for_each(|it| outbox.state(it));
             }
-            Chore::Deposit(transfer) => {
-                attest_deposit(guardian, reserve.clone(), outbox, transfer).await
-            }
+            Chore::Question(keyed, _) => intake::answer_from_disk(guardian, session, keyed).await,
+            Chore::Read(read, _) => read::answer_from_disk(guardian, outbox, read).await,
         }
     };
-    stream::poll_fn(|cx| chores.poll_recv(cx)).for_each_concurrent(CHORES_RUNNING_MAX, each).await;
+    chores.for_each(outbox, each).await;
 }
 
-async fn attest_deposit<E: Runtime>(
+pub(crate) async fn attest_deposits<E: Runtime>(
     guardian: &Guardian<E>,
-    reserve: impl Reserve,
+    reserve: &impl Reserve,
     outbox: &Outbox,
-    transfer: TransferId,
+    transfers: Queued<TransferId>,
 ) {
-    let _turn = guardian.gates.reserve.acquire().await;
-    let ask = async move { reserve.deposit(transfer).await };
-    match guardian.context.timeout(RESERVE_TIMEOUT, ask).await {
-        Ok(Ok(Some(deposit))) => outbox.state(vec![Statement::Deposited(deposit)]),
-        Ok(Ok(None)) => outbox.notify(Notice::NoSuchDeposit(transfer)),
-        Ok(Err(_)) | Err(_) => tracing::debug!(%transfer, "the reserve did not answer"),
-    }
+    let each = |transfer| async move {
+        let _payment = outbox.resources().deposits.pay(price::DEPOSIT).await;
+        let (_call, reserve) = (guardian.reserve_calls.acquire().await, reserve.clone());
+        let ask = async move { reserve.deposit(transfer).await };
+        match guardian.context.timeout(RESERVE_TIMEOUT, ask).await {
+            Ok(Ok(Some(deposit))) => outbox.state(vec![Statement::Deposited(deposit)]),
+            Ok(Ok(None)) => outbox.notify(Notice::NoSuchDeposit(transfer)),
+            Ok(Err(_)) | Err(_) => tracing::debug!(%transfer, "the reserve did not answer"),
+        }
+    };
+    transfers.for_each(outbox, each).await;
 }

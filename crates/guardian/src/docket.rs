@@ -4,12 +4,13 @@
 
 use std::{convert::Infallible, sync::Arc};
 
+use harbormint_disk::{Partition, Quarantine, whole};
 use harbormint_protocol::{GuardianId, Proof, decode, encode};
 use tokio::sync::mpsc;
 
-use crate::{Error, Misconduct, Runtime, folder, guardian::Guardian};
+use crate::{Error, Misconduct, Runtime, guardian::Guardian, metrics::Stage};
 
-const PARTITION: &str = "proofs";
+const PARTITION: Partition = Partition::PROOFS;
 
 /// A proof that has been checked.
 #[derive(Clone, Debug)]
@@ -46,7 +47,8 @@ impl<E: Runtime> Guardian<E> {
         let check = move |rng: &mut _| {
             Some(Conviction { guardian: misconduct.culprit(&federation, rng)?, misconduct })
         };
-        let conviction = self.spare(check).await.filter(|c| self.monitor.convict(c))?;
+        let conviction =
+            self.pool.run(Stage::Chore, check).await.filter(|c| self.monitor.convict(c))?;
         let (guardian, offence) = conviction.charge();
         tracing::error!(%guardian, offence, "there is proof that a guardian has cheated");
         self.metrics.convict(guardian, offence);
@@ -57,23 +59,18 @@ impl<E: Runtime> Guardian<E> {
 /// Loads the proofs on disk, then writes each new one.
 pub(crate) async fn run<E: Runtime>(
     guardian: Arc<Guardian<E>>,
+    quarantine: Quarantine,
     mut convictions: mpsc::UnboundedReceiver<Conviction>,
 ) -> Result<Infallible, Error> {
-    for (_, bytes) in folder::read_all(&guardian.context, PARTITION).await? {
-        if let Ok(misconduct) = decode(&bytes) {
-            guardian.convict(misconduct).await;
-        }
+    for (name, bytes) in whole::read_all(&guardian.context, &quarantine, PARTITION).await? {
+        let misconduct = decode(&bytes).map_err(|_| Error::ForeignFile(PARTITION.path(&name)))?;
+        guardian.convict(misconduct).await;
     }
     while let Some(conviction) = convictions.recv().await {
         let (culprit, offence) = conviction.charge();
         let name = format!("{culprit}-{offence}");
-        folder::write(
-            &guardian.context,
-            PARTITION,
-            name.as_bytes(),
-            encode(&conviction.misconduct),
-        )
-        .await?;
+        let proof = encode(&conviction.misconduct);
+        whole::write(&guardian.context, PARTITION, name.as_bytes(), &proof).await?;
     }
     Err(Error::Stopped)
 }

@@ -18,8 +18,13 @@ pub enum Error {
     ForeignFolder,
     #[error("cannot listen on {0}: {1}")]
     Listen(std::net::SocketAddr, String),
-    #[error("cannot use the data folder (is the disk full?): {0}")]
-    Disk(#[source] commonware_runtime::Error),
+    #[error(transparent)]
+    Disk(#[from] harbormint_disk::Error),
+    #[error(
+        "{0} is undamaged, but this program cannot use it: it was written by another program, or \
+         for another federation"
+    )]
+    ForeignFile(String),
     #[error(transparent)]
     Store(#[from] harbormint_store::Error),
     #[error(transparent)]
@@ -28,8 +33,6 @@ pub enum Error {
     Transport(#[from] harbormint_transport::Error),
     #[error(transparent)]
     Imbalance(#[from] harbormint_ledger::Imbalance),
-    #[error("block {0} holds a batch that no honest guardian would vote for")]
-    InvalidBlock(u64),
     #[error(
         "this guardian's state at the end of epoch {0} differs from the certified one: keep the \
          data folder as evidence, and start with an empty one"

@@ -4,13 +4,15 @@ use std::sync::{Arc, atomic::AtomicUsize};
 
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Bulletin, Federation, GuardianId, GuardianKeys, Header, OpenBulletin, Statement,
+    Acceptance, Bulletin, Federation, GuardianId, GuardianKeys, Header, OpenBulletin, Statement,
 };
-use tokio::sync::{RwLock, Semaphore, mpsc};
+use harbormint_transport::fair::Rewarded;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::{
-    Conviction, Monitor, Runtime, admit::Staked, gates::Gates, lag::Lag, metrics::Metrics,
-    pool::Pool, sign::DraftBudget, spread::Admitted, state::State, watches::Watches,
+    Conviction, Monitor, Runtime, admit::Staked, lag::Lag, lock::WriterFirst,
+    lost_history::LostHistory, metrics::Metrics, payouts::PayoutRoom, pool::Pool, reply::Outbox,
+    sign::DraftBudget, spread::Admitted, state::State, watches::Watches,
 };
 
 pub(crate) struct Guardian<E: Runtime> {
@@ -19,16 +21,21 @@ pub(crate) struct Guardian<E: Runtime> {
     pub keys: Arc<GuardianKeys>,
     pub me: GuardianId,
     /// Only the task in `follow.rs` writes to it.
-    pub state: RwLock<State<E>>,
+    pub state: WriterFirst<State<E>>,
     pub watches: Mutex<Watches>,
+    /// The positions of the accepted requests whose merit a session has had.
+    pub rewarded: Rewarded,
     pub lag: Lag,
+    pub lost_history: LostHistory,
     pub pool: Pool<E>,
-    pub gates: Gates,
+    /// Calls to the reserve on behalf of clients, each of which takes a connection.
+    pub reserve_calls: Semaphore,
     pub shared_batches: mpsc::Sender<Staked>,
     pub draft_budget: DraftBudget,
     pub sign_jobs: Arc<Semaphore>,
     pub lane: mpsc::Sender<Admitted>,
     pub unapplied_bytes: Arc<AtomicUsize>,
+    pub payout_room: PayoutRoom,
     /// Bounded by there being one conviction for each guardian and offence.
     pub docket: mpsc::UnboundedSender<Conviction>,
     pub monitor: Monitor,
@@ -36,6 +43,13 @@ pub(crate) struct Guardian<E: Runtime> {
 }
 
 impl<E: Runtime> Guardian<E> {
+    /// Counts an accepted request to the merit of the first session that shows that it knows of it.
+    pub fn give_merit(&self, session: &Outbox, acceptance: Acceptance) {
+        if self.rewarded.is_first(acceptance.position.0) {
+            session.resources().add_merit();
+        }
+    }
+
     /// Puts this guardian's name to `statements`.
     pub fn attest(&self, statements: Vec<Statement>) -> OpenBulletin {
         let header = Header { guardian: self.me, mark: self.monitor.read(|status| status.mark) };

@@ -31,6 +31,11 @@ impl Lag {
         self.holds(|status| status.finalized_height > status.delivered_height + STALE_BLOCKS)
     }
 
+    /// Whether ordering waits for a checkpoint to be certified.
+    pub fn is_window_full(&self) -> bool {
+        self.holds(|status| status.is_window_full)
+    }
+
     fn holds(&self, test: impl FnOnce(&Status) -> bool) -> bool {
         self.0.get().is_some_and(|ordering| test(&ordering.borrow()))
     }

@@ -13,9 +13,11 @@
 //! | `sign.rs` | Accepted requests get their shares. |
 //! | `reply.rs` | Statements go out, many under one signature. |
 //!
+//! A session pays for each of the first three steps, as `resources.rs` says.
 //! `run.rs` starts these steps and joins their queues, and `guardian.rs` holds what they share.
 //! `follow.rs` takes the blocks from ordering and decides when the guardian may answer, and
-//! [`checkpoint`] lets it catch up. The double-spend check is not here but in the ledger:
+//! [`checkpoint`] lets it catch up. `lost_history` halts it if the ledger lacks a receipt.
+//! The double-spend check is not here but in the ledger:
 //! [`View::judge`](harbormint_ledger::View::judge).
 //!
 //! All but the `process` module takes its clock, randomness, disk and network from a commonware
@@ -24,45 +26,52 @@
 
 mod admit;
 mod apply;
-mod batches;
+mod channels;
 mod checked;
 pub mod checkpoint;
 mod chores;
 mod docket;
 mod entries;
 mod error;
+#[cfg(test)]
+mod fixtures;
 mod folder;
 mod follow;
-mod gates;
 mod guardian;
 mod intake;
 mod lag;
 mod limits;
-mod memory;
+mod lock;
+mod lost_history;
 mod metrics;
 mod misconduct;
 mod payouts;
 mod pool;
 mod process;
+mod quarantine;
 mod read;
+mod readiness;
 mod reply;
 mod report;
+mod resources;
 mod run;
 mod session;
 mod sign;
 mod spread;
 mod state;
 mod status;
-mod trust;
 mod validate;
 mod watches;
 
+pub use channels::{Channels, connect};
 pub use checkpoint::{Certified, Checkpoint};
 pub use docket::Conviction;
 pub use error::Error;
 pub use folder::initialize_folder;
+pub use harbormint_disk::Folder;
 pub use misconduct::Misconduct;
 pub use process::{Config, dashboard, initialize, initialize_from, secrets, serve};
+pub use readiness::{Census, Obstacle, Outage, Readiness};
 pub use report::{Report, Totals};
-pub use run::{Channels, Runtime, Setup, connect, run, run_on};
+pub use run::{Runtime, Setup, run, run_on};
 pub use status::{Monitor, Phase, Status};

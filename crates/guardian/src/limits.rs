@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbormint_ordering::LANE_WINDOW_BYTES;
 use harbormint_protocol::limits::{
-    EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, OUTPUTS_MAX, SEGMENT_ENTRIES_MAX,
+    EPOCH_BATCH_BYTES_MAX, FRAME_QUERIES_MAX, GUARDIANS_MAX, OUTPUTS_MAX, SEGMENT_ENTRIES_MAX,
 };
 use harbormint_store::limits::FILE_BYTES_MAX;
 
@@ -16,9 +16,17 @@ pub const SESSIONS_MAX: usize = 16_384;
 pub const SESSIONS_CLOSING_MAX: usize = 64;
 /// How long a session stays open to say why it is ending.
 pub const FAREWELL: Duration = Duration::from_secs(1);
-/// Frames, queued work and unread replies, of all sessions together. The oldest makes way.
+/// What sessions may take of each core's second without having earned it.
+pub const FREE_TIME_PER_CORE: Duration = Duration::from_micros(62_500);
+/// The same for calls to the reserve. Half of [`RESERVE_CALLS_MAX`] can then be under way.
+pub const RESERVE_TIME_PER_SECOND: Duration = Duration::from_millis(320);
+/// A session with such earnings is *established*. It takes a few hundred accepted requests a second.
+pub const ESTABLISHED_BALANCE_MIN: Duration = Duration::from_millis(100);
+/// It goes back among the strangers' threads only when they have fallen to this.
+pub const LAPSED_BALANCE_MAX: Duration = Duration::from_millis(10);
+/// Frames, queued work and unread replies, of all established sessions, and again of all others.
 pub const SESSION_BYTES_MAX: usize = 512 << 20;
-/// A frame is counted this many times over, for the queries that it is decoded into.
+/// A frame that is arriving, and then its queries, are counted as this many times its length.
 pub const FRAME_WEIGHT: usize = 8;
 /// A read this short is a frame's header, for which an idle session waits. It is not counted.
 pub const FRAME_HEADER_BYTES_MAX: usize = 64;
@@ -32,20 +40,36 @@ pub const BULLETIN_BYTES_TARGET: usize = 256 << 10;
 pub const BULLETIN_GAP: Duration = Duration::from_millis(4);
 /// Notices in one frame.
 pub const FRAME_NOTICES_MAX: usize = 4096;
-/// Queries that are looked up in one view of the ledger.
-pub const INTAKE_QUERIES_MAX: usize = 512;
-/// Slow jobs that wait for one session.
-pub const CHORES_QUEUED_MAX: usize = 256;
+/// Slow jobs of one kind that wait for one session: the questions of two full frames.
+pub const CHORES_QUEUED_MAX: usize = 2 * FRAME_QUERIES_MAX;
 /// Slow jobs that run for one session.
 pub const CHORES_RUNNING_MAX: usize = 16;
 /// Deposits that are looked up at once, each over a connection to the reserve.
 pub const RESERVE_CALLS_MAX: usize = 32;
 /// How long the reserve has to answer.
 pub const RESERVE_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long after its start a guardian waits for the reserve's latest payouts before it serves, and
+/// how soon it asks again if none came.
+pub const COMPARE_PATIENCE: Duration = Duration::from_secs(1);
+/// Between comparisons of the ledger with those payouts.
+pub const COMPARE_INTERVAL: Duration = Duration::from_secs(30);
+/// How long a session waits for the verdict on the receipt that it has shown.
+pub const SHOWN_WAIT_MAX: Duration = Duration::from_secs(1);
+/// A true receipt with its summary takes at most 41 KB.
+pub const SHOWN_BYTES_MAX: usize = 64 << 10;
 /// Connections to the status pages,
 pub const HTTP_CONNECTIONS_MAX: usize = 1024;
-/// and what their calls and answers may hold.
+/// what their calls and answers may hold,
 pub const HTTP_BYTES_MAX: usize = 64 << 20;
+/// and the time that they may take.
+pub const HTTP_TIME_PER_SECOND: Duration = Duration::from_millis(100);
+
+// Readiness.
+
+/// How often a guardian judges whether it and the mint serve.
+pub const READINESS_INTERVAL: Duration = Duration::from_millis(100);
+/// Work that waits this long with none of it done is stalled. A change of leader takes under 1 s.
+pub const STALL_PATIENCE: Duration = Duration::from_secs(3);
 
 // The dashboard.
 
@@ -90,20 +114,8 @@ pub const POOL_WAIT_MAX: Duration = Duration::from_millis(200);
 pub const UNAPPLIED_BYTES_MAX: usize = 4 << 20;
 /// What a client is told when it is turned away.
 pub const RETRY_AFTER_MS: u32 = 100;
-/// Notes in the first batch of a session, and in each batch of a forger.
-pub const PROBATION_NOTES_MAX: usize = 64;
-/// A sound request earns a session one credit, up to this,
-pub const CREDIT_MAX: isize = 1024;
-/// and a bad one costs it this many.
-pub const CREDIT_PER_REJECTION: isize = 3;
-/// Notes in a batch that holds only one session's requests. All of them may be forged.
-pub const OWN_BATCH_NOTES_TARGET: usize = 1024;
-/// A request joins the shared batches if this many of its session's sound notes back it.
-pub const TRUST_NOTES_PER_STAKE: usize = 1024;
-/// A bad request cancels this many,
-pub const TRUST_NOTES_PER_REJECTION: usize = TRUST_NOTES_PER_STAKE;
-/// and a session saves up no more than this.
-pub const TRUST_NOTES_MAX: usize = 128 * TRUST_NOTES_PER_STAKE;
+/// A session's own batch takes requests until their stakes come to this. All may be forged.
+pub const OWN_BATCH_STAKE_TARGET: Duration = Duration::from_millis(16);
 /// Requests of all sessions that wait for a shared batch.
 pub const SHARED_QUEUE_REQUESTS_MAX: usize = 2048;
 
@@ -147,13 +159,11 @@ pub const SIGN_JOBS_MAX: usize = 1536;
 // Payouts.
 
 /// How often unpaid payouts are delivered.
-pub const PAYOUT_INTERVAL: Duration = Duration::from_millis(200);
-/// Payouts in one delivery.
-pub const PAYOUT_DELIVERY_MAX: usize = 512;
+pub const PAYOUT_INTERVAL: Duration = Duration::from_millis(100);
+/// While deliveries bring no acknowledgement, that interval doubles up to this.
+pub const PAYOUT_INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// How long an acknowledgement may take to be ordered before the payout is delivered again.
 pub const PAYOUT_ORDERING_PATIENCE: Duration = Duration::from_secs(5);
-/// Redemptions are turned away while this many are unpaid.
-pub const UNPAID_MAX: usize = 10_000;
 
 // Checkpoints and catching up.
 
@@ -163,14 +173,20 @@ pub const NEWS_INTERVAL: Duration = Duration::from_millis(250);
 pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 /// Checkpoints that may wait to be written before the next block has to wait.
 pub const SNAPSHOTS_QUEUED_MAX: usize = 4;
-/// A guardian signs a checkpoint for this many epochs, if it is not certified sooner.
-pub const SIGNING_EPOCHS: u64 = 4;
-/// That doubles for each factor of two in the epoch's number, up to this many times.
-pub const SIGNING_DOUBLINGS_MAX: u32 = 14;
-/// So it signs no more than this many at once.
+/// Ordering pauses this many epochs beyond the newest certified checkpoint. So a checkpoint has
+/// two epochs' time to be written and signed, and a restart replays no more than three.
+pub const WINDOW_EPOCHS: u64 = 3;
+/// However short the charter's epochs are, the window holds this many blocks,
+pub const WINDOW_BLOCKS_MIN: u64 = 256;
+/// and this much of their batches, so that waiting for signatures does not set the mint's pace.
+pub const WINDOW_BYTES_MIN: u64 = 64 << 20;
+/// Signatures are exchanged for this many epochs after the newest certified one.
 pub const SIGNED_CHECKPOINTS_MAX: usize = 32;
 /// Endorsements that are remembered, for a guardian that reaches their epochs late.
 pub const ENDORSEMENTS_REMEMBERED_MAX: usize = 256;
+/// How often the quarantine is counted, and room is made in it.
+pub const QUARANTINE_INTERVAL: Duration = Duration::from_secs(2);
+
 /// Certified checkpoints kept on disk, with their files and the blocks after them.
 pub const CHECKPOINTS_KEPT: usize = 2;
 /// What lies ahead of a peer is kept too, until it has been silent for this long,
@@ -183,6 +199,10 @@ pub const HELD_BLOCKS_MAX: u64 = 1 << 16;
 pub const HELD_MEMORY_BYTES_MAX: usize = 64 << 20;
 /// A checkpoint travels in parts of this size.
 pub const CHECKPOINT_PART_BYTES: usize = 256 << 10;
+/// What may wait from one peer, or for it, on the checkpoint channel.
+pub const CHECKPOINT_QUEUE_BYTES_MAX: usize = 2 << 20;
+/// What may wait from one peer, or for it, on the channel for segments: twice a donor's window.
+pub const TRANSFER_QUEUE_BYTES_MAX: usize = 16 << 20;
 /// A checkpoint this many changes ahead is fetched. The blocks would take about as long.
 pub const JUMP_POSITIONS_MIN: u64 = 200_000;
 /// A nearer one is reached through the blocks, unless no block comes for this long,
@@ -199,6 +219,12 @@ pub const STALE_BLOCKS: u64 = 32;
 pub const LIVE_LAG_BLOCKS_MAX: u64 = 8;
 /// How fast segments are read back to find rot: 300 million notes in about an hour.
 pub const SCRUB_BYTES_PER_S: u64 = 4_000_000;
+
+// The longest acknowledgement fits in a batch that was just short of its target.
+const _: () = assert!(
+    LANE_BATCH_BYTES_TARGET + 128 + 32 * harbormint_reserve::limits::DELIVERY_PAYOUTS_MAX
+        <= harbormint_ordering::limits::PAYLOAD_BYTES_MAX
+);
 
 // Under any charter, a tail fits in a file: what was too short to seal, one more epoch, and the
 // block that ends it. A request takes fewer bytes in the store than in a batch.

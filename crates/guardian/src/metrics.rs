@@ -5,10 +5,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use commonware_runtime::telemetry::metrics::{Counter, Gauge, GaugeExt};
 use commonware_runtime::telemetry::metrics::{
     CounterFamily, GaugeFamily, MetricsExt, Registered, raw,
 };
-use commonware_runtime::telemetry::metrics::{Gauge, GaugeExt};
 use commonware_utils::sync::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -37,9 +37,17 @@ pub(crate) struct Metrics {
     requests: CounterFamily<Label>,
     convictions: GaugeFamily<[(&'static str, String); 2]>,
     pub sessions: Gauge,
+    pub free_time_waiting: Gauge,
+    pub free_time_spent_ms: Gauge,
     pub live: Gauge,
     pub position: Gauge,
     pub certified_epoch: Gauge,
+    pub quarantine_files: Gauge,
+    pub quarantine_bytes: Gauge,
+    pub halted: Gauge,
+    pub closed_keysets: Gauge,
+    pub own_unpaid: Gauge,
+    pub void_batches: Counter,
     /// The waits of [`Stage::Order`] since the dashboard last took them.
     pub order_waits: Mutex<Waits>,
 }
@@ -69,9 +77,18 @@ impl Metrics {
             requests: context.family("requests", "Requests, by what became of them here"),
             convictions: context.family("convictions", "1 for each proof held against a guardian"),
             sessions: context.gauge("sessions", "Clients that are connected"),
+            free_time_waiting: context.gauge("free_time_waiting", "Work that waits for free time"),
+            free_time_spent_ms: context
+                .gauge("free_time_spent_ms", "Free time given since the start"),
             live: context.gauge("live", "1 while this guardian votes and answers"),
             position: context.gauge("position", "Changes applied to the ledger"),
             certified_epoch: context.gauge("certified_epoch", "The newest checkpoint on disk"),
+            quarantine_files: context.gauge("quarantine_files", "Files that were moved aside"),
+            quarantine_bytes: context.gauge("quarantine_bytes", "Their lengths together"),
+            halted: context.gauge("halted", "1 while there is proof that the ledger lost history"),
+            own_unpaid: context.gauge("own_unpaid", "Unpaid payouts that came through its lane"),
+            closed_keysets: context.gauge("closed_keysets", "Keysets that an overdraft has closed"),
+            void_batches: context.counter("void_batches", "Malformed batches in finalized blocks"),
             order_waits: Mutex::default(),
         }
     }

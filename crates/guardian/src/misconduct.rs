@@ -6,7 +6,7 @@ use harbormint_protocol::{Federation, GuardianId, Proof, decode};
 use harbormint_transport::keys::{self, PeerKey};
 use rand_core::CryptoRng;
 
-use crate::entries::verify_batches;
+use crate::{checkpoint::FalseCheckpoint, entries::verify_batches};
 
 /// Signed bytes that no honest guardian would have signed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +15,8 @@ pub enum Misconduct {
     Statement(Box<Proof>),
     /// A lie to the other guardians.
     Ordering(Evidence),
+    /// A signature on a state that is not the ledger's.
+    Checkpoint(Box<FalseCheckpoint>),
 }
 
 impl Misconduct {
@@ -22,6 +24,7 @@ impl Misconduct {
     pub fn culprit(&self, federation: &Federation, rng: &mut impl CryptoRng) -> Option<GuardianId> {
         let evidence = match self {
             Self::Statement(proof) => return proof.culprit(federation),
+            Self::Checkpoint(proof) => return proof.culprit(federation),
             Self::Ordering(evidence) => evidence,
         };
         match evidence.verify(&federation.id().0, &roster(federation).ok()?)? {
@@ -40,6 +43,7 @@ impl Misconduct {
             Self::Ordering(Evidence::ForkedLane(_)) => "forked_lane",
             Self::Ordering(Evidence::DoubleVote(_)) => "double_vote",
             Self::Ordering(Evidence::InvalidBatch { .. }) => "invalid_batch",
+            Self::Checkpoint(_) => FalseCheckpoint::OFFENCE,
         }
     }
 
@@ -57,6 +61,7 @@ impl Misconduct {
                 "voted twice in one view: it cheated, or its disk was rolled back"
             }
             Self::Ordering(Evidence::InvalidBatch { .. }) => "signed a batch that is not valid",
+            Self::Checkpoint(_) => "signed a checkpoint that more than f guardians contradict",
         }
     }
 }

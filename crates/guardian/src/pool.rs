@@ -133,7 +133,7 @@ impl Lines {
     }
 }
 
-/// `job`, keeping `turn` until it ends. A job runs on even if the client who caused it hangs up.
+/// `job`, keeping `turn` until it ends.
 pub(crate) fn holding<T>(
     turn: impl Send + 'static,
     job: impl FnOnce(&mut ChaCha20Rng) -> T + Send + 'static,

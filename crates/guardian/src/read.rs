@@ -5,50 +5,74 @@
 
 use harbormint_ledger::View;
 use harbormint_protocol::{
-    LedgerKey, Nonce, Notice, Reading, Rejection, Serial, Statement, Tag, limits::READ_ITEMS_MAX,
+    LedgerKey, Nonce, Notice, Position, Reading, Rejection, Serial, Statement, Tag,
+    limits::READ_ITEMS_MAX,
 };
 
-use crate::{Runtime, guardian::Guardian, reply::Outbox};
+use crate::{Runtime, chores::Chore, guardian::Guardian, reply::Outbox, session::Session};
 
-pub(crate) async fn check<E: Runtime>(
-    guardian: &Guardian<E>,
-    outbox: &Outbox,
-    nonce: Nonce,
-    serials: Vec<Serial>,
-) {
-    let spent = |view: &View, serial: &Serial| view.holds(&serial.ledger_key());
-    if let Some(reading) = read(guardian, outbox, nonce, serials, Serial::ledger_key, spent).await {
-        outbox.state(vec![Statement::Checked(reading)]);
-    }
+/// See [`Query`](harbormint_protocol::Query).
+pub(crate) enum Read {
+    Check(Nonce, Vec<Serial>),
+    Find(Nonce, Vec<Tag>),
 }
 
-pub(crate) async fn find<E: Runtime>(
-    guardian: &Guardian<E>,
-    outbox: &Outbox,
-    nonce: Nonce,
-    tags: Vec<Tag>,
-) {
-    if let Some(reading) = read(guardian, outbox, nonce, tags, Tag::ledger_key, View::record).await
-    {
-        outbox.state(vec![Statement::Found(reading)]);
+/// Answers at once if memory is enough. A read that finds its queue full is asked again.
+pub(crate) async fn answer<E: Runtime>(guardian: &Guardian<E>, session: &Session, read: Read) {
+    let outbox = &session.outbox;
+    outbox.room().await;
+    if read.len() > READ_ITEMS_MAX {
+        return outbox.notify(Notice::Unreadable(Rejection::TooManyItems));
+    }
+    let keys = read.keys();
+    let glance = guardian.glance(&keys, |books| books.mark().position).await;
+    match glance.pages(keys) {
+        0 => outbox.state(vec![read.statement(&glance.view, glance.books)]),
+        pages => _ = session.chores.offer(Chore::Read(read, pages)),
     }
 }
 
 /// There is no answer from a damaged segment. The other guardians will give one.
-async fn read<E: Runtime, Q: Copy, A>(
+pub(crate) async fn answer_from_disk<E: Runtime>(
     guardian: &Guardian<E>,
     outbox: &Outbox,
-    nonce: Nonce,
-    asked: Vec<Q>,
-    key: fn(&Q) -> LedgerKey,
-    answer: fn(&View, &Q) -> A,
-) -> Option<Reading<(Q, A)>> {
-    outbox.room().await;
-    if asked.len() > READ_ITEMS_MAX {
-        outbox.notify(Notice::Unreadable(Rejection::TooManyItems));
-        return None;
+    read: Read,
+) {
+    if let Ok((view, position)) = guardian.view(read.keys()).await {
+        outbox.state(vec![read.statement(&view, position)]);
     }
-    let (view, position) = guardian.view(asked.iter().map(key).collect()).await.ok()?;
-    let items = asked.iter().map(|item| (*item, answer(&view, item))).collect();
-    Some(Reading { nonce, position, items })
+}
+
+impl Read {
+    /// What it takes in memory.
+    pub fn bytes(&self) -> usize {
+        self.len() * size_of::<Serial>()
+    }
+
+    fn len(&self) -> usize {
+        match self {
+            Self::Check(_, serials) => serials.len(),
+            Self::Find(_, tags) => tags.len(),
+        }
+    }
+
+    fn keys(&self) -> Vec<LedgerKey> {
+        match self {
+            Self::Check(_, serials) => serials.iter().map(Serial::ledger_key).collect(),
+            Self::Find(_, tags) => tags.iter().map(Tag::ledger_key).collect(),
+        }
+    }
+
+    fn statement(self, view: &View, position: Position) -> Statement {
+        match self {
+            Self::Check(nonce, serials) => {
+                let items = serials.into_iter().map(|it| (it, view.holds(&it.ledger_key())));
+                Statement::Checked(Reading { nonce, position, items: items.collect() })
+            }
+            Self::Find(nonce, tags) => {
+                let items = tags.into_iter().map(|tag| (tag, view.record(&tag)));
+                Statement::Found(Reading { nonce, position, items: items.collect() })
+            }
+        }
+    }
 }

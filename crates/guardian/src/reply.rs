@@ -7,7 +7,7 @@ use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
     Notice, Reply, RequestId, Statement, encode, limits::BULLETIN_STATEMENTS_MAX,
 };
-use harbormint_transport::{Place, session::Sender};
+use harbormint_transport::{Place, price, session::Sender};
 use tokio::sync::Notify;
 
 use crate::{
@@ -17,8 +17,8 @@ use crate::{
         BULLETIN_BYTES_TARGET, BULLETIN_GAP, FRAME_NOTICES_MAX, OUTBOX_BYTES_MAX,
         OUTBOX_BYTES_PAUSE, RETRY_AFTER_MS,
     },
-    memory::Memory,
     metrics::Stage,
+    resources::Resources,
 };
 
 /// Takes replies for one session. It never waits: a client that falls too far behind is dropped.
@@ -29,7 +29,7 @@ pub(crate) struct Outbox(Arc<Shared>);
 pub(crate) struct Replies(Arc<Shared>);
 
 struct Shared {
-    memory: Memory,
+    resources: Arc<Resources>,
     /// `None` once closed.
     queue: Mutex<Option<Queue>>,
     filled: Notify,
@@ -49,11 +49,16 @@ struct Queue {
 const NOTICE_BYTES: usize = size_of::<Notice>();
 
 impl Outbox {
-    pub fn new(memory: Memory) -> (Self, Replies) {
+    pub fn new(resources: Arc<Resources>) -> (Self, Replies) {
         let (filled, drained) = Default::default();
         let queue = Mutex::new(Some(Queue::default()));
-        let shared = Arc::new(Shared { memory, queue, filled, drained });
+        let shared = Arc::new(Shared { resources, queue, filled, drained });
         (Self(shared.clone()), Replies(shared))
+    }
+
+    /// The means of the session that it belongs to.
+    pub fn resources(&self) -> &Resources {
+        &self.0.resources
     }
 
     /// Queues a few statements, to be signed together.
@@ -90,7 +95,7 @@ impl Outbox {
         match slot.as_mut() {
             Some(queue) if queue.bytes + bytes <= OUTBOX_BYTES_MAX => {
                 queue.bytes += bytes;
-                queue.place.get_or_insert_with(|| self.0.memory.hold(0)).grow(bytes);
+                queue.place.get_or_insert_with(|| self.0.resources.hold(0)).grow(bytes);
                 add(queue);
             }
             _ => *slot = None,
@@ -106,15 +111,18 @@ pub(crate) async fn write<E: Runtime>(
     mut sender: Sender<SinkOf<E>>,
 ) {
     loop {
-        let take = |queue: &mut Queue| queue.take(&replies.0.memory);
-        let Some((statements, notices, place)) = replies.0.queue.lock().as_mut().map(take) else {
+        let take = |queue: &mut Queue| queue.take(&replies.0.resources);
+        let Some((statements, notices, bytes)) = replies.0.queue.lock().as_mut().map(take) else {
             return;
         };
         if statements.is_empty() && notices.is_empty() {
             replies.0.filled.notified().await;
             continue;
         }
+        let place = replies.0.resources.hold(bytes);
         replies.0.drained.notify_waiters();
+        // Beforehand: a reply can be many times its question, and an overdraft would hold up others.
+        drop(replies.0.resources.frames.pay(price::MESSAGE + price::bytes(bytes)).await);
 
         let (since, queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Reply));
         let frames: Vec<_> = guardian.metrics.charge(Stage::Reply, || {
@@ -138,8 +146,8 @@ pub(crate) async fn write<E: Runtime>(
 }
 
 impl Queue {
-    /// As much as fits in one bulletin and one frame of notices.
-    fn take(&mut self, memory: &Memory) -> (Vec<Statement>, Vec<Notice>, Option<Place>) {
+    /// As much as fits in one bulletin and one frame of notices, and its length in bytes.
+    fn take(&mut self, resources: &Resources) -> (Vec<Statement>, Vec<Notice>, usize) {
         let (mut statements, mut bytes) = (Vec::new(), 0);
         while let Some((group, len)) = self.statements.pop_front_if(|(group, _)| {
             bytes < BULLETIN_BYTES_TARGET
@@ -154,8 +162,8 @@ impl Queue {
         self.bytes -= taken;
         // What is left gets a new place, so a client that keeps reading is never the oldest.
         self.place = None;
-        self.place = (self.bytes > 0).then(|| memory.hold(self.bytes));
-        (statements, notices, (taken > 0).then(|| memory.hold(taken)))
+        self.place = (self.bytes > 0).then(|| resources.hold(self.bytes));
+        (statements, notices, taken)
     }
 }
 
@@ -189,7 +197,7 @@ mod tests {
 
     #[test]
     fn a_client_that_does_not_read_is_paused_and_then_dropped() {
-        let (outbox, _replies) = Outbox::new(Memory::plenty());
+        let (outbox, _replies) = Outbox::new(Resources::plenty());
         let len = encode(&largest_shares()).len();
         assert!(outbox.room().now_or_never().is_some());
         (0..OUTBOX_BYTES_MAX / len).for_each(|_| outbox.state(largest_shares()));
@@ -200,13 +208,13 @@ mod tests {
 
     #[test]
     fn a_backlog_comes_out_whole_in_frames_that_fit() {
-        let (outbox, replies) = Outbox::new(Memory::plenty());
+        let (outbox, replies) = Outbox::new(Resources::plenty());
         let most = OUTBOX_BYTES_MAX / encode(&largest_shares()).len();
         (0..most).for_each(|_| outbox.state(largest_shares()));
         let mut queue = replies.0.queue.lock().take().unwrap();
         let mut taken = 0;
         while queue.bytes > 0 {
-            let (statements, ..) = queue.take(&Memory::plenty());
+            let (statements, ..) = queue.take(&Resources::plenty());
             assert!(encode(&statements).len() < FRAME_BYTES_MAX / 2);
             taken += statements.len();
         }

@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 use harbormint_ledger::Books;
-use harbormint_protocol::{Amount, Federation, GuardianId, Nonce, Position, hash};
+use harbormint_protocol::{Federation, GuardianId, Nonce, Position, hash};
 
 use crate::Status;
 
@@ -22,6 +22,8 @@ pub struct Totals {
     pub fees: u128,
     /// What the unspent notes are worth.
     pub outstanding: u128,
+    /// How many keysets an overdraft has closed.
+    pub closed_keysets: u64,
 }
 
 /// One guardian's word on where it stands, after it was given a nonce.
@@ -62,7 +64,8 @@ impl From<&Books> for Totals {
             deposited: books.deposited(),
             redeemed: books.redeemed(),
             fees: books.fees(),
-            outstanding: sum(books.outstanding().values()),
+            outstanding: sum(books.supply().outstanding().values()),
+            closed_keysets: books.supply().closed().len() as u64,
         }
     }
 }
@@ -71,12 +74,14 @@ impl From<&Status> for Totals {
     fn from(status: &Status) -> Self {
         let Status { mark, deposited, redeemed, fees, .. } = *status;
         let outstanding = sum(status.outstanding.values());
-        Self { position: mark.position, deposited, redeemed, fees, outstanding }
+        let closed_keysets = status.closed.len() as u64;
+        Self { position: mark.position, deposited, redeemed, fees, outstanding, closed_keysets }
     }
 }
 
-fn sum<'a>(amounts: impl Iterator<Item = &'a Amount>) -> u128 {
-    amounts.map(|amount| u128::from(amount.0)).sum()
+/// A status may be a liar's, and its amounts as large as it likes.
+fn sum<'a>(amounts: impl Iterator<Item = &'a u128>) -> u128 {
+    amounts.fold(0, |sum, amount| sum.saturating_add(*amount))
 }
 
 fn message(federation: &Federation, nonce: Nonce, totals: Totals, epoch: u64) -> [u8; 32] {

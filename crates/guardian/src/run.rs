@@ -5,42 +5,50 @@ use std::{
     net::SocketAddr,
     num::{NonZeroU64, NonZeroUsize},
     sync::Arc,
+    time::Duration,
 };
 
 use commonware_p2p::{Receiver, Sender};
 use commonware_runtime::{Clock, Handle, Network, Resolver, Spawner, Storage};
 use commonware_utils::{NZU64, sync::Mutex};
 use futures::future::select_all;
+use harbormint_disk::Folder;
 use harbormint_ledger::Books;
 use harbormint_ordering::{self as ordering, Timing};
 use harbormint_protocol::{Federation, GuardianKeys};
 use harbormint_reserve::Reserve;
 use harbormint_store::{Files, Manifest, Store, transfer};
 use harbormint_transport::{
+    fair::Rewarded,
     keys::{self, PeerKey},
-    peers,
 };
 use rand_core::CryptoRng;
-use tokio::sync::{Mutex as AsyncMutex, RwLock, Semaphore, mpsc, watch};
+use tokio::sync::{Mutex as AsyncMutex, Semaphore, mpsc, watch};
 
 use crate::{
-    Checkpoint, Error, Monitor, admit,
+    Channels, Checkpoint, Error, Monitor, admit,
     checkpoint::{
+        self,
         catch_up::{self, CatchUp},
         notary,
         offers::Offers,
         shelf::{self, Shelf},
-        wire,
     },
-    docket, folder, follow,
-    gates::Gates,
+    connect, docket, folder, follow,
     guardian::Guardian,
     lag::Lag,
-    limits::{LANE_QUEUE_ENTRIES_MAX, SCRUB_BYTES_PER_S, SHARED_QUEUE_REQUESTS_MAX, SIGN_JOBS_MAX},
+    limits::{
+        LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S, SHARED_QUEUE_REQUESTS_MAX,
+        SIGN_JOBS_MAX,
+    },
+    lock::WriterFirst,
+    lost_history::{self, LostHistory},
     metrics::Metrics,
     misconduct::roster,
-    payouts,
+    payouts::{self, PayoutRoom},
     pool::Pool,
+    quarantine, readiness,
+    resources::Commons,
     session,
     sign::DraftBudget,
     spread,
@@ -68,6 +76,8 @@ pub struct Setup<R> {
     pub federation: Arc<Federation>,
     /// This guardian's secrets. The caller has checked them with [`GuardianKeys::owner`].
     pub keys: Arc<GuardianKeys>,
+    /// Where the runtime's storage lies.
+    pub folder: Folder,
     /// Where the backing is kept.
     pub reserve: R,
     /// Where to listen for the other guardians.
@@ -80,6 +90,8 @@ pub struct Setup<R> {
     pub cores: NonZeroUsize,
     /// How many clients may be connected at once.
     pub sessions_max: usize,
+    /// The time that they may take each second, beyond what accepted requests have earned them.
+    pub free_time_per_second: Duration,
     /// Ordering's timeouts.
     pub timing: Timing,
     /// The most that it sends to guardians that are catching up.
@@ -88,51 +100,20 @@ pub struct Setup<R> {
     pub monitor: Monitor,
 }
 
-/// A guardian's channels to its peers.
-pub struct Channels<S, R> {
-    /// Lanes and votes.
-    pub ordering: ordering::Channels<S, R>,
-    /// Signatures on checkpoints.
-    pub checkpoints: (S, R),
-    /// Segment files.
-    pub transfer: (S, R),
-}
-
 type Task = Handle<Result<Infallible, Error>>;
 
 /// Runs a guardian until something stops it.
 pub async fn run<E: Runtime>(context: E, setup: Setup<impl Reserve>) -> Result<Infallible, Error> {
     let channels = connect(&context, &setup)?;
-    run_on(context, setup, channels).await
-}
-
-/// Starts the network among the guardians.
-pub fn connect<E: Runtime, R>(
-    context: &E,
-    setup: &Setup<R>,
-) -> Result<Channels<peers::Sender<E>, peers::Receiver>, Error> {
-    let identities = setup.federation.charter().guardians.iter().map(|guardian| guardian.identity);
-    let config = peers::Config {
-        namespace: setup.federation.id().0.to_vec(),
-        identity: setup.keys.identity.clone(),
-        listen: setup.listen_peers,
-        roster: identities.zip(setup.peers.iter().cloned()).collect(),
-        message_bytes_max: (ordering::MESSAGE_BYTES_MAX as u32).max(transfer::MESSAGE_BYTES_MAX),
-    };
-    let (mut network, _) = peers::network(context.child("peers"), config)?;
-    let mut numbers = 0..;
-    let mut register = |quota| network.register(numbers.next().expect("it has no end"), quota);
-    let channels = Channels {
-        ordering: ordering::channel_quotas().map(&mut register),
-        checkpoints: register(wire::QUOTA),
-        transfer: register(transfer::QUOTA),
-    };
-    network.start();
-    Ok(channels)
+    run_on(context.child("clients"), context, setup, channels).await
 }
 
 /// Like [`run`], over channels that the caller has made.
+///
+/// Strangers' sessions run on `front`. If that is another runtime than `context`, then votes, the
+/// log, applying and established sessions share no thread with them.
 pub async fn run_on<E: Runtime>(
+    front: E,
     context: E,
     setup: Setup<impl Reserve>,
     channels: Channels<impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>>,
@@ -140,15 +121,19 @@ pub async fn run_on<E: Runtime>(
     let Setup { federation, keys, reserve, monitor, .. } = setup;
     let me = federation.charter().find(&keys.identity.public()).ok_or(Error::ForeignKeys)?;
     let roster = roster(&federation)?;
-    folder::claim(&context, &federation).await?;
+    // Before anything that may take long, since the network is up.
+    let channels = channels.guard(&context, &roster);
+    folder::claim(&context, &setup.folder, &federation).await?;
+    let quarantine = setup.folder.quarantine();
     let listener = context.bind(setup.listen_clients).await;
     let listener =
         listener.map_err(|error| Error::Listen(setup.listen_clients, error.to_string()))?;
 
     // The state starts out empty. `follow` fills it from the newest checkpoint.
-    let files = Files::open(context.child("store")).await?;
+    let files = Files::open_with(context.child("store"), quarantine.clone()).await?;
     let store = Store::open(context.child("salt"), files.clone(), &Manifest::default()).await?;
     let metrics = Arc::new(Metrics::new(&context));
+    let gauges = readiness::Gauges::new(&context);
     let (shared_batches, staked) = mpsc::channel(SHARED_QUEUE_REQUESTS_MAX);
     let (lane, admitted) = mpsc::channel(LANE_QUEUE_ENTRIES_MAX);
     let (docket, convictions) = mpsc::unbounded_channel();
@@ -157,22 +142,26 @@ pub async fn run_on<E: Runtime>(
         federation: federation.clone(),
         keys,
         me,
-        state: RwLock::new(State { books: Books::new(federation.id()), store }),
+        state: WriterFirst::new(State { books: Books::new(federation.id()), store }),
         watches: Mutex::new(Watches::new(context.current())),
+        rewarded: Rewarded::default(),
         lag: Lag::default(),
+        lost_history: LostHistory::default(),
         pool: Pool::new(context.child("pool"), metrics.clone(), setup.cores),
-        gates: Gates::new(setup.cores.get()),
+        reserve_calls: Semaphore::new(RESERVE_CALLS_MAX),
         shared_batches,
         draft_budget: DraftBudget::new(federation.n(), setup.cores.get()),
         sign_jobs: Arc::new(Semaphore::new(SIGN_JOBS_MAX)),
         lane,
         unapplied_bytes: Arc::default(),
+        payout_room: PayoutRoom::new(federation.unpaid_per_lane_max()),
         docket,
         monitor,
         metrics,
     });
 
-    let kept = shelf::load(&context, &federation).await?;
+    let kept = shelf::load(&context, &quarantine, &federation).await?;
+    kept.iter().for_each(|kept| files.expect_whole(&kept.checkpoint.manifest));
     let newest = kept.back().map(|newest| newest.checkpoint.anchor.clone());
     let config = ordering::Config {
         namespace: federation.id().0,
@@ -180,6 +169,8 @@ pub async fn run_on<E: Runtime>(
         roster: roster.clone(),
         anchor: newest.unwrap_or_else(|| Checkpoint::genesis(&federation).anchor),
         timing: setup.timing,
+        window: checkpoint::window(federation.charter().epochs),
+        quarantine: quarantine.clone(),
     };
     let (queue, unvalidated) = validate::Queue::new(federation.n(), setup.cores.get());
     let validator = Validator { guardian: guardian.clone(), queue: Arc::new(queue) };
@@ -187,7 +178,8 @@ pub async fn run_on<E: Runtime>(
         ordering::start(context.child("ordering"), config, validator, channels.ordering).await?;
     guardian.lag.attach(ordering.status());
     let metrics = Arc::downgrade(&guardian.metrics);
-    guardian.monitor.attach(Instruments { metrics, heard: ordering.heard() });
+    let muted_until = channels.checkpoints.1.muter().policer().muted_until();
+    guardian.monitor.attach(Instruments { metrics, heard: ordering.heard(), muted_until });
 
     let peers = roster.iter().filter(|peer| **peer != roster[me.index()]).cloned().collect();
     let config = transfer::Config { peers, donate_bytes_per_s: setup.donate_bytes_per_s };
@@ -196,9 +188,14 @@ pub async fn run_on<E: Runtime>(
     let offers = Arc::new(Mutex::new(Offers::new(federation.n(), &kept)));
     let shelf = Shelf { kept, files: files.clone(), ordering: ordering.clone(), offers };
     let shelf = Arc::new(AsyncMutex::new(shelf));
+    guardian.resume_halt(&quarantine).await?;
+    let rng = context.child("nonces");
+    let inquiries =
+        lost_history::peers::run(rng, guardian.clone(), roster.clone(), channels.receipts);
     let (desk, notary) =
         notary::open(guardian.clone(), roster, shelf.clone(), channels.checkpoints).await;
     let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };
+    let commons = Commons::start(front.child("commons"), setup.free_time_per_second);
     let (go_live, live) = watch::channel(false);
 
     let scrub = files.clone().scrub(NZU64!(SCRUB_BYTES_PER_S));
@@ -206,17 +203,34 @@ pub async fn run_on<E: Runtime>(
     first_failure([
         spawn(&context, "follow", follow::run(catch_up, events, ordering.status(), go_live)),
         spawn(&context, "notary", notary),
-        spawn(&context, "repair", catch_up::repair(files, fetcher)),
+        spawn(&context, "readiness", readiness::run(guardian.clone(), ordering.clone(), gauges)),
+        spawn(&context, "repair", catch_up::repair(files.clone(), fetcher)),
         spawn(
             &context,
+            "quarantine",
+            quarantine::run(guardian.clone(), quarantine.clone(), files.clone()),
+        ),
+        spawn(&context, "reads", async move { Err(files.failure().await.into()) }),
+        spawn(
+            &front,
             "sessions",
-            session::listen(guardian.clone(), reserve.clone(), listener, setup.sessions_max, live),
+            session::listen(
+                front.child("clients"),
+                guardian.clone(),
+                reserve.clone(),
+                listener,
+                commons,
+                setup.sessions_max,
+                live,
+            ),
         ),
         spawn(&context, "admit", admit::run_shared(guardian.clone(), staked)),
         spawn(&context, "spread", spread::run(guardian.clone(), admitted, ordering)),
         spawn(&context, "validate", validate::run(guardian.clone(), unvalidated)),
+        spawn(&context, "inquiries", inquiries),
+        spawn(&context, "compare", lost_history::reserve::run(guardian.clone(), reserve.clone())),
         spawn(&context, "payouts", payouts::run(guardian.clone(), reserve)),
-        spawn(&context, "docket", docket::run(guardian, convictions)),
+        spawn(&context, "docket", docket::run(guardian, quarantine, convictions)),
     ])
     .await
 }

@@ -1,141 +1,242 @@
 //! Clients' connections. Each is one task, and takes its queued work with it when it ends.
 
-use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use commonware_macros::select;
 use commonware_runtime::{Handle, Listener, SinkOf, StreamOf};
-use futures::{StreamExt, stream::FuturesUnordered};
-use harbormint_protocol::{Notice, Query, Rejection, decode, limits::FRAME_BYTES_MAX};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, join},
+    stream::FuturesUnordered,
+};
+use harbormint_protocol::{
+    Notice, Query, Rejection, TransferId, decode,
+    limits::{FRAME_BYTES_MAX, FRAME_QUERIES_MAX},
+    price,
+};
 use harbormint_reserve::Reserve;
 use harbormint_transport::{
-    Guest, Place, Room,
+    Place, Room, price as wire,
     session::{self, Receiver},
 };
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::{
     Error, Runtime, admit,
     chores::{self, Chore},
     guardian::Guardian,
-    intake,
-    limits::{FAREWELL, INTAKE_QUERIES_MAX, SESSION_BYTES_MAX, SESSIONS_CLOSING_MAX},
-    memory::{Counted, Memory},
+    intake::{self, Question},
+    limits::{
+        ESTABLISHED_BALANCE_MIN, FAREWELL, FRAME_WEIGHT, LAPSED_BALANCE_MAX, SAMPLE_INTERVAL,
+        SESSIONS_CLOSING_MAX,
+    },
     metrics::show,
-    read,
+    read::{self, Read},
     reply::{self, Outbox},
+    resources::{Commons, Metered, Resources},
 };
 
 /// Where one client's work goes.
 pub(crate) struct Session {
     pub outbox: Outbox,
     pub admit: admit::Queue,
-    pub chores: chores::Queue,
+    pub chores: chores::Queue<Chore>,
+    deposits: chores::Queue<TransferId>,
 }
 
-/// A client that has just connected.
-struct Arrival {
-    address: IpAddr,
-    /// Renewed by each frame.
-    seat: Place,
-    memory: Memory,
+/// A query that is paid for, and the memory that is counted for its frame.
+type Received = (Query, Arc<Place>);
+
+/// A session's task, which can move from one runtime to the other.
+struct Task {
+    work: BoxFuture<'static, ()>,
+    resources: Arc<Resources>,
+    is_established: bool,
 }
 
 /// Serves clients while `live` is true. Promise 8: at other times nobody is answered.
+///
+/// Strangers are served on `context`. A session that is established moves to the guardian's own
+/// runtime, where it stands in no queue behind them.
 pub(crate) async fn listen<E: Runtime>(
+    context: E,
     guardian: Arc<Guardian<E>>,
     reserve: impl Reserve,
     mut listener: E::Listener,
+    commons: Commons,
     sessions_max: usize,
     mut live: watch::Receiver<bool>,
 ) -> Result<Infallible, Error> {
-    let mut sessions = FuturesUnordered::<Handle<()>>::new();
-    let (seats, room) = (Room::new(sessions_max), Room::new(SESSION_BYTES_MAX));
+    let (mut sessions, seats) = (FuturesUnordered::new(), Room::new(sessions_max));
     let sockets_max = sessions_max + SESSIONS_CLOSING_MAX;
     loop {
         select! {
             changed = live.changed() => {
                 changed.map_err(|_| Error::Stopped)?;
-                sessions.iter().for_each(Handle::abort);
+                std::mem::take(&mut sessions).iter().for_each(Handle::abort);
             },
-            _ = next_to_end(&mut sessions) => {},
+            moving = next_to_end(&mut sessions) => {
+                sessions.extend(moving.map(|task| task.spawn(&context, &guardian.context)));
+            },
+            () = context.sleep(SAMPLE_INTERVAL) => {},
             accepted = listener.accept() => match accepted {
                 Ok((address, sink, stream)) if *live.borrow() && sessions.len() < sockets_max => {
-                    let (guardian, reserve) = (guardian.clone(), reserve.clone());
-                    let memory = Memory { room: room.clone(), guest: Guest::default() };
-                    let (guest, seat) = (memory.guest.clone(), seats.take(&memory.guest, 1));
-                    let arrival = Arrival { address: address.ip(), seat, memory };
-                    sessions.push(guardian.context.child("session").spawn(|context| async move {
-                        select! {
-                            () = guest.evicted() => {},
-                            () = serve(context, guardian, reserve, arrival, sink, stream) => {},
-                        }
-                    }));
+                    let resources = commons.enter(address.ip());
+                    let seat = seats.take(&resources.guest, 1);
+                    let work = serve(
+                        context.child("handshake"),
+                        guardian.clone(),
+                        reserve.clone(),
+                        resources.clone(),
+                        seat,
+                        (sink, stream),
+                    );
+                    let task = Task { work: work.boxed(), resources, is_established: false };
+                    sessions.push(task.spawn(&context, &guardian.context));
                 }
                 Ok(_) => {}
                 // Most likely the process is out of file descriptors.
-                Err(_) => guardian.context.sleep(Duration::from_millis(10)).await,
+                Err(_) => context.sleep(Duration::from_millis(10)).await,
             },
         }
         show(&guardian.metrics.sessions, sessions.len());
+        show(&guardian.metrics.free_time_waiting, commons.time.waiting());
+        show(&guardian.metrics.free_time_spent_ms, commons.time.spent().as_millis());
     }
 }
 
-async fn next_to_end(sessions: &mut FuturesUnordered<Handle<()>>) {
-    if sessions.next().await.is_none() {
-        std::future::pending().await
+/// Returns the task if it has ended only to move.
+async fn next_to_end(sessions: &mut FuturesUnordered<Handle<Option<Task>>>) -> Option<Task> {
+    match sessions.next().await {
+        Some(ended) => ended.ok().flatten(),
+        None => std::future::pending().await,
     }
 }
 
+impl Task {
+    fn spawn<E: Runtime>(mut self, strangers: &E, established: &E) -> Handle<Option<Self>> {
+        let home = if self.is_established { established } else { strangers };
+        home.child("session").spawn(async move |clock| {
+            let earnings = &self.resources.frames;
+            let standing_changes = async {
+                if !self.is_established {
+                    return earnings.has_earned(ESTABLISHED_BALANCE_MIN).await;
+                }
+                while earnings.balance() > LAPSED_BALANCE_MAX {
+                    clock.sleep(SAMPLE_INTERVAL).await;
+                }
+            };
+            select! {
+                () = self.resources.guest.evicted() => return None,
+                () = &mut self.work => return None,
+                () = standing_changes => {},
+            }
+            Some(Self { is_established: !self.is_established, ..self })
+        })
+    }
+}
+
+/// Each frame renews the client's `seat`.
 async fn serve<E: Runtime>(
     context: E,
     guardian: Arc<Guardian<E>>,
     reserve: impl Reserve,
-    Arrival { address, seat, memory }: Arrival,
-    sink: SinkOf<E>,
-    stream: StreamOf<E>,
+    resources: Arc<Resources>,
+    seat: Place,
+    (sink, stream): (SinkOf<E>, StreamOf<E>),
 ) {
+    drop(resources.frames.pay(wire::HANDSHAKE).await);
     let (namespace, identity) = (guardian.federation.id().0, &guardian.keys.identity);
-    let stream = memory.count(stream);
+    let stream = resources.meter(stream);
     let handshake =
         session::accept(context, &namespace, identity, sink, stream, FRAME_BYTES_MAX as u32);
     let Ok((sender, receiver)) = handshake.await else { return };
 
-    let (outbox, replies) = Outbox::new(memory.clone());
-    let (admit, candidates) = admit::Queue::new(address, outbox.clone(), memory.clone());
-    let (chores, queued_chores) = chores::Queue::new(memory);
-    let session = Session { outbox, admit, chores };
+    let (outbox, replies) = Outbox::new(resources.clone());
+    let (admit, candidates) = admit::Queue::new(outbox.clone());
+    let (chores, queued_chores) = chores::Queue::new(resources.clone());
+    let (deposits, transfers) = chores::Queue::new(resources);
+    let session = Session { outbox, admit, chores, deposits };
+    let (received, queries) = mpsc::channel(FRAME_QUERIES_MAX);
+    let read = read_frames(&guardian, &session.outbox, seat, receiver, received);
     select! {
+        () = join(read, answer_queries(&guardian, &session, queries)).map(drop) => {},
         () = reply::write(&guardian, replies, sender) => {},
         () = admit::run(&guardian, &session.admit, candidates) => {},
-        () = chores::run(&guardian, &reserve, &session.outbox, queued_chores) => {},
-        () = read_frames(&guardian, &session, seat, receiver) => {},
+        () = chores::run(&guardian, &session, queued_chores) => {},
+        () = chores::attest_deposits(&guardian, &reserve, &session.outbox, transfers) => {},
     }
 }
 
 async fn read_frames<E: Runtime>(
     guardian: &Arc<Guardian<E>>,
-    session: &Session,
+    outbox: &Outbox,
     mut seat: Place,
-    mut receiver: Receiver<Counted<StreamOf<E>>>,
+    mut receiver: Receiver<Metered<StreamOf<E>>>,
+    received: mpsc::Sender<Received>,
 ) {
+    let (resources, mut has_shown) = (outbox.resources(), false);
     let error = loop {
         let frame = match receiver.recv().await {
             Ok(frame) => frame,
             Err(error) => break error,
         };
         seat.renew();
-        match decode::<Vec<Query>>(&frame) {
-            Ok(queries) => dispatch(guardian, session, queries).await,
-            Err(rejection) => session.outbox.notify(Notice::Unreadable(rejection)),
+        let count = count_queries(&frame);
+        drop(resources.frames.pay(wire::MESSAGE + price::QUERY * count.unwrap_or(0)).await);
+        match count.and_then(|_| decode::<Vec<Query>>(&frame)) {
+            Ok(mut queries) => {
+                // One receipt for each handshake, so that showing them is no cheaper than dialling.
+                let shown = queries.extract_if(.., |query| matches!(query, Query::Show(_))).next();
+                if let Some(Query::Show(shown)) = shown
+                    && !std::mem::replace(&mut has_shown, true)
+                {
+                    drop(resources.answers.pay(price::PAGE + price::PROOF).await);
+                    if !guardian.hear_receipt(*shown).await {
+                        return;
+                    }
+                }
+                let place = Arc::new(resources.hold(frame.len() * FRAME_WEIGHT));
+                let Ok(slots) = received.reserve_many(queries.len()).await else { return };
+                slots.zip(queries).for_each(|(slot, query)| slot.send((query, place.clone())));
+            }
+            Err(rejection) => outbox.notify(Notice::Unreadable(rejection)),
         }
-        session.outbox.room().await;
-        // A client that never pauses must not keep this thread from the other tasks.
-        commonware_runtime::reschedule().await;
+        outbox.room().await;
     };
     // Such a frame is not read, so the next one cannot be found.
     if error.is_too_large() {
-        session.outbox.notify(Notice::Unreadable(Rejection::TooLarge));
+        outbox.notify(Notice::Unreadable(Rejection::TooLarge));
         guardian.context.sleep(FAREWELL).await;
+    }
+}
+
+/// Takes all that has come at once. A gateway sends hundreds of frames a second, and on a busy
+/// machine each wait for the ledger or for a thread is longer than the gap between them.
+async fn answer_queries<E: Runtime>(
+    guardian: &Arc<Guardian<E>>,
+    session: &Session,
+    mut received: mpsc::Receiver<Received>,
+) {
+    loop {
+        let mut batch = Vec::new();
+        if received.recv_many(&mut batch, FRAME_QUERIES_MAX).await == 0 {
+            return;
+        }
+        let (queries, _places): (_, Vec<_>) = batch.into_iter().unzip();
+        dispatch(guardian, session, queries).await;
+        // A client that never pauses must not keep this thread from the other tasks.
+        commonware_runtime::reschedule().await;
+    }
+}
+
+/// A query of one byte takes a hundred once it is decoded, so their number is checked before.
+fn count_queries(frame: &[u8]) -> Result<u32, Rejection> {
+    let count = u32::from_le_bytes(*frame.first_chunk().ok_or(Rejection::Malformed)?);
+    match count as usize {
+        0..=FRAME_QUERIES_MAX => Ok(count),
+        many if many < frame.len() => Err(Rejection::TooManyItems),
+        _ => Err(Rejection::Malformed),
     }
 }
 
@@ -143,20 +244,27 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
     let mut questions = Vec::new();
     for query in queries {
         match query {
-            Query::Submit(request) => questions.push(intake::Question::Submit(request)),
-            Query::Inquire(request) => questions.push(intake::Question::Inquire(request)),
-            Query::Watch { id, tag } => questions.push(intake::Question::Watch(id, tag)),
-            Query::Collect(summary) => questions.push(intake::Question::Collect(summary)),
+            Query::Submit(request) => questions.push(Question::Submit(request)),
+            Query::Inquire(request) => questions.push(Question::Inquire(request)),
+            Query::Watch { id, tag } => questions.push(Question::Watch(id, tag)),
+            Query::Collect(summary) => questions.push(Question::Collect(summary)),
             Query::Check { nonce, serials } => {
-                read::check(guardian, &session.outbox, nonce, serials).await
+                read::answer(guardian, session, Read::Check(nonce, serials)).await
             }
-            Query::Find { nonce, tags } => read::find(guardian, &session.outbox, nonce, tags).await,
-            // If it is dropped, the client asks again.
-            Query::AttestDeposit(transfer) => _ = session.chores.offer(Chore::Deposit(transfer)),
-            Query::Accuse(proof) => guardian.hear(*proof).await,
-        }
-        if questions.len() == INTAKE_QUERIES_MAX {
-            intake::answer(guardian, session, std::mem::take(&mut questions)).await;
+            Query::Find { nonce, tags } => {
+                read::answer(guardian, session, Read::Find(nonce, tags)).await
+            }
+            Query::AttestDeposit(transfer) => session.deposits.offer(transfer),
+            // In its place, so that the answer to a later read shows that the proof has been heard.
+            Query::Accuse(proof) => {
+                let _payment = session.outbox.resources().answers.pay(price::PROOF).await;
+                guardian.hear(*proof).await;
+            }
+            Query::Ready => {
+                let obstacle = guardian.monitor.read(|status| status.readiness.obstacle);
+                session.outbox.notify(Notice::Ready(obstacle.is_none()));
+            }
+            Query::Show(_) => {}
         }
     }
     if !questions.is_empty() {

@@ -30,7 +30,11 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Drafts(Mutex<BTreeMap<RequestId, Draft>>);
 
-type Draft = oneshot::Receiver<Vec<EncodedPoint>>;
+type Draft = oneshot::Receiver<Signed>;
+
+/// One request's shares. There are none if an output is no valid point, for which more than f
+/// guardians must have vouched falsely.
+type Signed = Option<Vec<EncodedPoint>>;
 
 /// How much of each lane may wait to be drafted.
 ///
@@ -192,9 +196,10 @@ fn leave_to_collect(metrics: &Metrics, awaited: &[Awaited]) {
     }
 }
 
-fn answer(accepted: &Accepted, shares: Vec<EncodedPoint>) -> Vec<Statement> {
+fn answer(accepted: &Accepted, shares: Signed) -> Vec<Statement> {
     let acceptance = accepted.acceptance();
-    vec![Statement::Accepted(acceptance), Statement::Shares(Shares { id: acceptance.id, shares })]
+    let shares = shares.map(|shares| Statement::Shares(Shares { id: acceptance.id, shares }));
+    [Statement::Accepted(acceptance)].into_iter().chain(shares).collect()
 }
 
 fn in_background<E: Runtime>(
@@ -215,10 +220,10 @@ fn shares<'a>(
     keys: &GuardianKeys,
     requests: impl Iterator<Item = (&'a Terms, Option<&'a [BlindedMessage]>)>,
     rng: &mut impl Rng,
-) -> Vec<Vec<EncodedPoint>> {
+) -> Vec<Signed> {
     let requests = check_outputs(requests.collect());
     let mut pairs = Vec::new();
-    for (terms, blinded) in &requests {
+    for (terms, blinded) in requests.iter().flatten() {
         let share =
             |denomination| keys.share(terms.keyset, denomination).expect("the keyset was verified");
         pairs.extend(terms.outputs.iter().map(|o| share(o.denomination)).zip(blinded.iter()));
@@ -233,22 +238,27 @@ fn shares<'a>(
         );
     }
     let mut shares = shares.into_iter();
-    requests.iter().map(|(terms, _)| shares.by_ref().take(terms.outputs.len()).collect()).collect()
+    let mut take = |terms: &Terms| shares.by_ref().take(terms.outputs.len()).collect();
+    requests.iter().map(|request| request.as_ref().map(|(terms, _)| take(terms))).collect()
 }
+
+type Points<'a> = Cow<'a, [BlindedMessage]>;
 
 /// A key share never touches a point that this process has not checked itself.
 fn check_outputs<'a>(
     requests: Vec<(&'a Terms, Option<&'a [BlindedMessage]>)>,
-) -> Vec<(&'a Terms, Cow<'a, [BlindedMessage]>)> {
+) -> Vec<Option<(&'a Terms, Points<'a>)>> {
     let unchecked = requests.iter().filter(|(_, checked)| checked.is_none());
     let points: Vec<_> =
         unchecked.flat_map(|(terms, _)| &terms.outputs).map(|o| o.blinded).collect();
-    let decoded = BlindedMessage::decode_all(&points).into_iter();
-    let mut decoded =
-        decoded.map(|point| point.expect("an honest guardian verified these outputs"));
+    let mut decoded = BlindedMessage::decode_all(&points).into_iter();
     let complete = |(terms, checked): (&'a Terms, Option<_>)| match checked {
-        Some(checked) => (terms, Cow::Borrowed(checked)),
-        None => (terms, decoded.by_ref().take(terms.outputs.len()).collect()),
+        Some(checked) => Some((terms, Cow::Borrowed(checked))),
+        None => {
+            // All its points are taken, also after a bad one, or the next request would get them.
+            let own: Vec<_> = decoded.by_ref().take(terms.outputs.len()).collect();
+            Some((terms, own.into_iter().collect::<Option<_>>()?))
+        }
     };
     requests.into_iter().map(complete).collect()
 }
@@ -256,6 +266,29 @@ fn check_outputs<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_request_with_a_bad_point_gets_no_shares_and_its_neighbours_get_theirs() {
+        use harbormint_protocol::{Dealt, Denomination, OutputSecret, Tag};
+        use rand_core::SeedableRng;
+
+        let rng = &mut ChaCha20Rng::seed_from_u64(1);
+        let dealt = Dealt::new(4, rng, |_| ()).unwrap();
+        let output = |seed| OutputSecret::from_seed(Denomination::LARGEST, &[seed; 32]).output();
+        let terms = |seed| Terms {
+            tag: Tag([seed; 32]),
+            keyset: dealt.federation.active_keyset().id(),
+            outputs: vec![output(seed), output(seed + 1)],
+            payout: None,
+        };
+        let (mut bad, good) = (terms(1), terms(3));
+        bad.outputs[0].blinded = EncodedPoint([0; 96]);
+
+        let keys = &dealt.guardians[0];
+        let alone = shares(keys, [(&good, None)].into_iter(), rng).remove(0);
+        assert!(alone.is_some());
+        assert_eq!(shares(keys, [(&bad, None), (&good, None)].into_iter(), rng), [None, alone]);
+    }
 
     #[test]
     fn a_lane_drafts_only_its_part_however_it_is_cut() {

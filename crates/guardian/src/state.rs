@@ -1,23 +1,82 @@
 //! The ledger's two halves, which always stand at the same position.
 
+use std::collections::BTreeMap;
+
 use harbormint_ledger::{Books, View};
 use harbormint_protocol::{LedgerKey, Position};
 use harbormint_store::{Error, Store};
 
-use crate::{Runtime, guardian::Guardian};
+use crate::{Runtime, guardian::Guardian, metrics::show};
 
 pub(crate) struct State<E: Runtime> {
     pub books: Books,
     pub store: Store<E>,
 }
 
+/// What memory alone says about some keys.
+pub(crate) struct Glance<T> {
+    /// It lacks the keys that need the disk.
+    pub view: View,
+    /// What was read of the books, at the same position.
+    pub books: T,
+    /// How many pages each of those keys needs.
+    cold: BTreeMap<LedgerKey, u32>,
+}
+
+impl<T> Glance<T> {
+    /// How many pages a look-up of `keys` would read. If none, the view has them all.
+    pub fn pages(&self, keys: impl IntoIterator<Item = LedgerKey>) -> u32 {
+        keys.into_iter().filter_map(|key| self.cold.get(&key)).sum()
+    }
+}
+
 impl<E: Runtime> Guardian<E> {
+    /// Looks up those of `keys` that need no disk, and reads the books at the same position.
+    pub async fn glance<T>(&self, keys: &[LedgerKey], read: impl FnOnce(&Books) -> T) -> Glance<T> {
+        let ((values, pages), books) = {
+            let state = self.state.read().await;
+            (state.store.glance(keys), read(&state.books))
+        };
+        let mut cold = BTreeMap::new();
+        for pages in pages.chunk_by(usize::eq) {
+            cold.insert(keys[pages[0]], pages.len() as u32);
+        }
+        let known = keys.iter().copied().zip(values).filter(|(key, _)| !cold.contains_key(key));
+        let (keys, values) = known.unzip();
+        Glance { view: View::new(keys, values), books, cold }
+    }
+
     /// Looks up all of `keys` at one position, and says which. No lock is held while the disk works.
     pub async fn view(&self, keys: Vec<LedgerKey>) -> Result<(View, Position), Error> {
-        let (values, position) = {
+        self.view_with(keys, |books| books.mark().position).await
+    }
+
+    /// Looks up all of `keys`, and reads the books at the same position.
+    pub async fn view_with<T>(
+        &self,
+        keys: Vec<LedgerKey>,
+        read: impl FnOnce(&Books) -> T,
+    ) -> Result<(View, T), Error> {
+        let (values, read) = {
             let state = self.state.read().await;
-            (state.store.lookup(&keys), state.books.mark().position)
+            (state.store.lookup(&keys), read(&state.books))
         };
-        Ok((View::new(keys, values.await?), position))
+        Ok((View::new(keys, values.await?), read))
+    }
+
+    /// Tells operators what the books now say. A closed keyset is logged once in each run.
+    pub fn show_books(&self, books: &Books) {
+        let closed = books.supply().closed();
+        for keyset in closed {
+            if self.monitor.read(|status| !status.closed.contains(keyset)) {
+                tracing::error!(%keyset, "a keyset is closed: more was spent of it than was issued");
+            }
+        }
+        self.monitor.show_books(books);
+        let unpaid = books.unpaid().count_in(self.me);
+        self.payout_room.set_unpaid(unpaid);
+        show(&self.metrics.own_unpaid, unpaid);
+        show(&self.metrics.closed_keysets, closed.len());
+        show(&self.metrics.position, books.mark().position.0);
     }
 }

@@ -1,20 +1,21 @@
 //! What a guardian shows of itself.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     sync::{Arc, Weak},
+    time::SystemTime,
 };
 
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use harbormint_ledger::Books;
 use harbormint_ordering::Heard;
-use harbormint_protocol::{Amount, Federation, GuardianId, KeysetId, Mark};
+use harbormint_protocol::{Federation, GuardianId, KeysetId, Mark, Position};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Conviction, metrics::Metrics};
+use crate::{Conviction, Readiness, metrics::Metrics};
 
 /// A window on a running guardian.
 #[derive(Clone)]
@@ -31,6 +32,7 @@ pub struct Monitor {
 pub(crate) struct Instruments {
     pub metrics: Weak<Metrics>,
     pub heard: watch::Receiver<Vec<Option<Heard>>>,
+    pub muted_until: watch::Receiver<Vec<SystemTime>>,
 }
 
 /// Where a guardian stands. This is its own word, and is not signed.
@@ -38,6 +40,10 @@ pub(crate) struct Instruments {
 pub struct Status {
     /// What it is doing.
     pub phase: Phase,
+    /// Whether it has found its data folder empty, old or damaged at this start.
+    pub lost_disk: bool,
+    /// Whether it and the mint make progress.
+    pub readiness: Readiness,
     /// How far its ledger goes.
     pub mark: Mark,
     /// The last block that it applied.
@@ -55,7 +61,9 @@ pub struct Status {
     /// All fees ever paid.
     pub fees: u128,
     /// What the unspent notes of each keyset are worth.
-    pub outstanding: BTreeMap<KeysetId, Amount>,
+    pub outstanding: BTreeMap<KeysetId, u128>,
+    /// The keysets that an overdraft has closed.
+    pub closed: BTreeSet<KeysetId>,
     /// How many payouts the reserve has yet to acknowledge.
     pub unpaid: usize,
     /// What they come to.
@@ -88,8 +96,22 @@ pub enum Phase {
         /// How many there are.
         blocks_behind: u64,
     },
+    /// Making sure that its ledger holds the reserve's latest payouts.
+    Comparing,
     /// Voting and answering.
     Live,
+    /// It has proof that its ledger has lost history, and answers nobody.
+    Halted {
+        /// The position of the receipt that the ledger lacks.
+        receipt_position: Position,
+    },
+}
+
+impl Status {
+    /// Whether this guardian and the mint both serve. The phase may be newer than the readiness.
+    pub fn is_ready(&self) -> bool {
+        self.phase == Phase::Live && self.readiness.is_ready()
+    }
 }
 
 impl Monitor {
@@ -97,6 +119,8 @@ impl Monitor {
     pub fn new(federation: &Federation) -> Self {
         let status = Status {
             phase: Phase::Starting,
+            lost_disk: false,
+            readiness: Readiness::at_start(federation.n(), federation.t()),
             mark: Books::new(federation.id()).mark(),
             height: 0,
             epoch: 0,
@@ -106,6 +130,7 @@ impl Monitor {
             redeemed: 0,
             fees: 0,
             outstanding: BTreeMap::new(),
+            closed: BTreeSet::new(),
             unpaid: 0,
             unpaid_amount: 0,
             convicted: Vec::new(),
@@ -150,10 +175,10 @@ impl Monitor {
             status.deposited = books.deposited();
             status.redeemed = books.redeemed();
             status.fees = books.fees();
-            status.outstanding.clone_from(books.outstanding());
-            status.unpaid = books.unpaid().len();
-            let payouts = books.unpaid().filter_map(|acceptance| acceptance.payout);
-            status.unpaid_amount = payouts.map(|payout| u128::from(payout.amount.0)).sum();
+            status.outstanding.clone_from(books.supply().outstanding());
+            status.closed.clone_from(books.supply().closed());
+            status.unpaid = books.unpaid().count();
+            status.unpaid_amount = books.unpaid().amount();
         });
     }
 
@@ -198,7 +223,15 @@ impl fmt::Display for Phase {
             Self::Following { blocks_behind } => {
                 write!(f, "catching up: {blocks_behind} blocks to go")
             }
+            Self::Comparing => {
+                write!(f, "starting: comparing its ledger with the reserve's payouts")
+            }
             Self::Live => write!(f, "live"),
+            Self::Halted { receipt_position } => write!(
+                f,
+                "halted: its ledger has lost history, and lacks the request with a receipt for \
+                 position {receipt_position}. See \"Lost history\" in the guide for operators"
+            ),
         }
     }
 }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use harbormint_protocol::{RequestId, limits::WATCH_LIFE_MS};
+use harbormint_transport::fair::Stake;
 
 use crate::{
     limits::{WATCHERS_MAX, WATCHES_MAX},
@@ -21,10 +22,11 @@ pub(crate) struct Watches {
 }
 
 #[derive(Default)]
-struct Watch {
+pub(crate) struct Watch {
+    /// In the order of their coming.
     watchers: Vec<Outbox>,
-    /// When a sound copy last went into this guardian's lane.
-    admitted: Option<SystemTime>,
+    /// When a sound copy last went into this guardian's lane, and what is staked on it.
+    admitted: Option<Box<(SystemTime, Stake)>>,
 }
 
 const LIFE: Duration = Duration::from_millis(WATCH_LIFE_MS);
@@ -34,15 +36,19 @@ impl Watches {
         Self { young: HashMap::new(), old: HashMap::new(), young_since: now }
     }
 
-    pub fn add(&mut self, id: RequestId, watcher: &Outbox, now: SystemTime) {
-        if self.young.len() >= WATCHES_MAX || now >= self.young_since + LIFE {
-            self.old = mem::take(&mut self.young);
+    /// Begins a new generation if it is time to, and returns the watches that have expired.
+    pub fn age(&mut self, now: SystemTime) -> Option<HashMap<RequestId, Watch>> {
+        (self.young.len() >= WATCHES_MAX || now >= self.young_since + LIFE).then(|| {
             self.young_since = now;
-        }
+            mem::replace(&mut self.old, mem::take(&mut self.young))
+        })
+    }
+
+    pub fn add(&mut self, id: RequestId, watcher: &Outbox) {
         let watch =
             self.young.entry(id).or_insert_with(|| self.old.remove(&id).unwrap_or_default());
-        watch.watchers.retain(|other| other != watcher && other.is_open());
-        if watch.watchers.len() < WATCHERS_MAX {
+        watch.watchers.retain(Outbox::is_open);
+        if watch.watchers.len() < WATCHERS_MAX && !watch.watchers.contains(watcher) {
             watch.watchers.push(watcher.clone());
         }
     }
@@ -56,10 +62,9 @@ impl Watches {
         }
     }
 
-    /// Ends every watch on a request that has been decided, and returns whom to tell.
-    pub fn take(&mut self, id: RequestId) -> Vec<Outbox> {
-        let watch = self.young.remove(&id).or_else(|| self.old.remove(&id));
-        watch.map(|watch| watch.watchers).unwrap_or_default()
+    /// Ends every watch on a request that has been decided.
+    pub fn take(&mut self, id: RequestId) -> Watch {
+        self.young.remove(&id).or_else(|| self.old.remove(&id)).unwrap_or_default()
     }
 
     pub fn contains(&self, id: RequestId) -> bool {
@@ -68,12 +73,12 @@ impl Watches {
 
     /// Whether the request is on its way through this guardian's lane, so that a copy adds nothing.
     pub fn is_admitted(&mut self, id: RequestId, now: SystemTime) -> bool {
-        self.get(id).and_then(|watch| watch.admitted).is_some_and(|at| now < at + LIFE)
+        self.get(id).and_then(|watch| watch.admitted.as_ref()).is_some_and(|it| now < it.0 + LIFE)
     }
 
-    pub fn mark_admitted(&mut self, id: RequestId, now: SystemTime) {
+    pub fn mark_admitted(&mut self, id: RequestId, stake: Stake, now: SystemTime) {
         if let Some(watch) = self.get(id) {
-            watch.admitted = Some(now);
+            watch.admitted = Some(Box::new((now, stake)));
         }
     }
 
@@ -82,39 +87,82 @@ impl Watches {
     }
 }
 
+impl Watch {
+    /// Whom to tell of an acceptance. The stake goes back, and the first watcher gets `reward`:
+    /// whoever brought the request knew its id before anybody else.
+    pub fn accepted(self, reward: Duration) -> Vec<Outbox> {
+        if let Some(admitted) = self.admitted {
+            admitted.1.refund();
+        }
+        if let Some(first) = self.watchers.first() {
+            first.resources().earn(reward);
+        }
+        self.watchers
+    }
+
+    /// Whom to tell of a refusal. The stake is forfeit.
+    pub fn refused(self) -> Vec<Outbox> {
+        self.watchers
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::memory::Memory;
+    use crate::resources::Resources;
 
     const START: SystemTime = SystemTime::UNIX_EPOCH;
 
     #[test]
     fn a_watch_lasts_at_least_its_life_and_not_for_ever() {
         let (mut watches, (outbox, _replies)) =
-            (Watches::new(START), Outbox::new(Memory::plenty()));
-        let [kept, forgotten, other] = [1, 2, 3].map(|byte| RequestId([byte; 32]));
+            (Watches::new(START), Outbox::new(Resources::plenty()));
+        let [kept, forgotten] = [1, 2].map(|byte| RequestId([byte; 32]));
         let just_before = START + LIFE - Duration::from_millis(1);
-        watches.add(kept, &outbox, just_before);
-        watches.add(forgotten, &outbox, just_before);
+        watches.age(just_before);
+        watches.add(kept, &outbox);
+        watches.add(forgotten, &outbox);
 
-        watches.add(other, &outbox, just_before + LIFE);
-        assert_eq!(watches.take(kept).len(), 1);
-        watches.add(other, &outbox, just_before + 2 * LIFE);
-        assert!(watches.take(forgotten).is_empty());
+        watches.age(just_before + LIFE);
+        assert_eq!(watches.take(kept).watchers.len(), 1);
+        watches.age(just_before + 2 * LIFE);
+        assert!(watches.take(forgotten).watchers.is_empty());
     }
 
     #[test]
     fn a_session_is_told_once_and_closed_sessions_make_room() {
         let (mut watches, id) = (Watches::new(START), RequestId([1; 32]));
         for _ in 0..2 * WATCHERS_MAX {
-            let (gone, _replies) = Outbox::new(Memory::plenty());
-            watches.add(id, &gone, START);
+            let (gone, _replies) = Outbox::new(Resources::plenty());
+            watches.add(id, &gone);
         }
-        let (outbox, _replies) = Outbox::new(Memory::plenty());
-        watches.add(id, &outbox, START);
-        watches.add(id, &outbox, START);
-        assert!(watches.take(id) == [outbox]);
-        assert!(watches.take(id).is_empty());
+        let (outbox, _replies) = Outbox::new(Resources::plenty());
+        watches.add(id, &outbox);
+        watches.add(id, &outbox);
+        assert!(watches.take(id).watchers == [outbox]);
+        assert!(watches.take(id).watchers.is_empty());
+    }
+
+    #[test]
+    fn only_an_acceptance_returns_the_stake_and_only_the_first_watcher_earns() {
+        let (stake, reward) = (Duration::from_millis(7), Duration::from_millis(1));
+        let sessions = [(); 2].map(|()| Outbox::new(Resources::plenty()));
+        let balances = || sessions.each_ref().map(|(it, _)| it.resources().requests.balance());
+        let (mut watches, id) = (Watches::new(START), RequestId([1; 32]));
+        let mut watch = || {
+            [0, 1, 0].into_iter().for_each(|number| watches.add(id, &sessions[number].0));
+            let requests = &sessions[1].0.resources().requests;
+            requests.earn(stake);
+            watches.mark_admitted(
+                id,
+                requests.pay_leaving(stake, Duration::ZERO).expect("earned"),
+                START,
+            );
+            watches.take(id)
+        };
+        watch().refused();
+        assert_eq!(balances(), [Duration::ZERO; 2]);
+        watch().accepted(reward);
+        assert_eq!(balances(), [reward, stake]);
     }
 }

@@ -11,7 +11,8 @@ use harbormint_wallet::fetch_federation;
 
 /// Check that the reserve covers all that a mint owes. Anyone can.
 ///
-/// The exit status is 0 if it is fully backed, 1 if there is a shortfall, and 3 if there is no verdict.
+/// The exit status is 0 if it is fully backed, 1 if there is a shortfall or an overdraft, and 3 if
+/// there is no verdict.
 #[derive(Args)]
 pub struct Command {
     /// The mint's invite code.
@@ -35,7 +36,8 @@ impl Command {
         match self.investigate() {
             Ok((federation, findings)) => {
                 describe(&federation, &findings);
-                if findings.shortfall() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+                let is_backed = findings.shortfall() == 0 && !findings.is_overdrawn;
+                if is_backed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
             }
             Err(error) => {
                 eprintln!("No verdict: {error}");
@@ -72,7 +74,13 @@ fn describe(federation: &Federation, findings: &Findings) {
     );
     tabulate(&findings.current);
     println!("{TAKEN_ON_TRUST}\n");
+    if findings.is_overdrawn {
+        println!("A keyset is closed, because more was spent of it than was issued.");
+    }
     match findings.shortfall() {
+        0 if findings.is_overdrawn => {
+            println!("The mint is NOT backed: more notes exist than its books show.");
+        }
         0 => println!("The mint is fully backed."),
         shortfall => println!("The mint is NOT backed: it has a shortfall of {shortfall}."),
     }

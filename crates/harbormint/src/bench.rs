@@ -51,7 +51,8 @@ pub struct Command {
     #[arg(long, value_name = "FOLDER")]
     work_dir: Option<PathBuf>,
 
-    /// How many connections each generator keeps to the gateways [default: enough for its rate].
+    /// How many connections each generator keeps to the gateways, or with TLS how many pools of
+    /// them [default: enough for its rate].
     #[arg(long, value_name = "COUNT")]
     connections: Option<usize>,
 
@@ -88,7 +89,7 @@ struct Files {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Across machines (all but --parts and --results the same on each)")]
 struct Machines {
-    /// What this machine plays: `reserve`, `guardian-N`, `gateway-N`, `generator-N`.
+    /// What this machine plays: `reserve`, `guardian-N`, `gateway-N`, `generator-N`, `strangers-N`.
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["report", "html"])]
     #[arg(requires_all = ["seed", "guardian_hosts", "gateway_hosts", "reserve_host"])]
     parts: Vec<Part>,
@@ -117,7 +118,7 @@ struct Machines {
     #[arg(long, value_name = "FILE", requires = "parts")]
     results: Option<PathBuf>,
 
-    /// Do not add the workload's delay between guardians, because the network has its own.
+    /// Do not add the workload's round trips and caps, because the network has its own.
     #[arg(long, requires = "parts")]
     real_network: bool,
 
@@ -219,7 +220,7 @@ impl Command {
             parts,
             work_dir: self.work_dir.clone().unwrap_or_else(env::temp_dir),
             record: self.record.clone(),
-            adds_delay: !self.machines.real_network,
+            real_network: self.machines.real_network,
             outside_faults: self.machines.outside_faults,
             connections: self.connections,
         };

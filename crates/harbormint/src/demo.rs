@@ -11,13 +11,13 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::future::try_join_all;
 use harbormint_client::{self as client, Answer, Config, Quorum};
-use harbormint_protocol::{Address, Amount, GuardianId, Invite, Token, TrySum};
+use harbormint_protocol::{Address, Amount, GuardianId, Invite, Token};
 use harbormint_reserve::HttpReserve;
+use harbormint_runtime as runtime;
 use harbormint_testkit::{
     draft::Draft,
     local::{Layout, Local, Node, Ports},
 };
-use harbormint_transport::runtime;
 use harbormint_wallet::{Error, Network, Route, Seed, Wallet, fetch_federation};
 
 /// Start seven guardians on this machine, and show what the mint does.
@@ -207,7 +207,7 @@ impl Story {
         let (position, head) = (books.mark.position, abridged(&books.mark.head));
         done(format!("All seven have the same history: {position} changes, ending in {head}"));
 
-        let outstanding = books.outstanding.values().copied().try_sum()?.0;
+        let outstanding = u64::try_from(books.outstanding.values().sum::<u128>())?;
         let figures = [
             ("deposited, less redeemed", (books.deposited - books.redeemed).try_into()?),
             ("notes outstanding, by the ledger", outstanding),

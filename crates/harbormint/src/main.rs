@@ -13,6 +13,7 @@ mod process;
 mod proof;
 mod reserve;
 mod setup;
+mod show_receipt;
 mod status;
 mod verify_history;
 mod wallet;

@@ -11,9 +11,9 @@ use harbormint_guardian::Misconduct;
 use harbormint_protocol::{Federation, GuardianId, decode, encode};
 use serde::Deserialize;
 
-use crate::{files, pages};
+use crate::{files, pages, show_receipt};
 
-/// Fetch and check proofs that a guardian has cheated.
+/// Fetch and check proofs that a guardian has cheated, or show one that the ledger has lost history.
 #[derive(Subcommand)]
 pub enum Command {
     /// Check a proof file, and name the guardian that it convicts. This needs no network.
@@ -38,6 +38,15 @@ pub enum Command {
         #[arg(long, value_name = "FOLDER", default_value = ".")]
         to: PathBuf,
     },
+    /// Show a member's receipt to all guardians, who halt if their ledger has lost it.
+    Show {
+        /// A file with the receipt's `bytes`, as `harbormint wallet history --json` prints them.
+        file: PathBuf,
+
+        /// The federation file.
+        #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
+        federation: PathBuf,
+    },
 }
 
 /// An item at `/proofs`. The rest of it is only the server's word.
@@ -52,6 +61,9 @@ impl Command {
         match self {
             Self::Verify { file, federation } => verify(&file, &read_federation(&federation)?),
             Self::Fetch { url, federation, to } => fetch(&url, &read_federation(&federation)?, &to),
+            Self::Show { file, federation } => {
+                show_receipt::run(&files::read(&file)?, read_federation(&federation)?)
+            }
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::{
     pages::{self, Refused},
 };
 
-/// Show how a guardian and its peers are doing. It exits with 1 if the guardian does not serve.
+/// Show how a guardian and its peers are doing. It exits with 1 if it or the mint does not serve.
 #[derive(Args)]
 pub struct Command {
     /// The guardian's HTTP address.
@@ -100,6 +100,7 @@ fn roster(Overview { guardians, status, .. }: &Overview) -> impl Iterator<Item =
         let state = match peer.state {
             PeerState::Up => "up",
             PeerState::Lagging => "lagging",
+            PeerState::Unready => "unready",
             PeerState::Recovering => "recovering",
             PeerState::Down => "down",
         };
@@ -109,7 +110,8 @@ fn roster(Overview { guardians, status, .. }: &Overview) -> impl Iterator<Item =
             (None, None) => "not heard yet".into(),
         };
         let leads = if status.leader == Some(id) && peer.state.votes() { "leads" } else { "" };
-        let mark = if status.convicted.contains(&id) { "CONVICTED" } else { leads };
+        let mark = if peer.muted { "MUTED" } else { leads };
+        let mark = if status.convicted.contains(&id) { "CONVICTED" } else { mark };
         format!("  {id:>2}  {state:<10}  {lag:<20}  {mark:<9}  {}", short(&peer.name))
     })
 }
@@ -162,10 +164,13 @@ mod fuzz {
     #[test]
     fn overviews() {
         let seed = r#"{"mint":"a","fingerprint":"HASH","version":"1","me":0,"quorum":3,"health":"well",
-            "headline":"b","status":{"phase":"live","mark":{"position":1,"head":"HASH"},"height":1,
+            "headline":"b","status":{"phase":"live","lost_disk":false,
+            "readiness":{"obstacle":"not_ordered","outage":null,
+            "census":{"guardians":4,"heard":4,"voting":4,"ready":3,"quorum":3}},
+            "mark":{"position":1,"head":"HASH"},"height":1,
             "epoch":1,"certified_epoch":1,"leader":0,"deposited":5,"redeemed":1,"fees":0,
-            "outstanding":{"0011223344556677":4},"unpaid":0,"unpaid_amount":0,"convicted":[1]},
-            "guardians":[{"name":"c","state":"up","lag_blocks":1,"silent_ms":2}],
+            "outstanding":{"0011223344556677":4},"closed":[],"unpaid":0,"unpaid_amount":0,"convicted":[1]},
+            "guardians":[{"name":"c","state":"up","lag_blocks":1,"silent_ms":2,"muted":true}],
             "backing":{"balance":4,"verdict":{"backed":4},"age_ms":2},
             "charges":[{"guardian":1,"offence":"d","deed":"e"}],
             "history":[{"decided_per_s":9,"turned_away_per_s":0,"order_mean_ms":7}]}"#;

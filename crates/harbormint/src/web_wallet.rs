@@ -2,7 +2,7 @@
 //!
 //! Whoever serves a wallet can take its money. So no gateway does, since members do not trust one.
 
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, time::Duration};
 
 use axum::{
     Router,
@@ -18,11 +18,12 @@ pub fn spawn(address: SocketAddr) -> io::Result<()> {
             [(CONTENT_TYPE, kind), (CACHE_CONTROL, "no-cache"), (X_FRAME_OPTIONS, "DENY")];
         router.route(path, get(async move || (headers, bytes)))
     });
-    tokio::spawn(http::serve(http::listen(address)?, router, CAPACITY, drop));
+    tokio::spawn(http::serve(http::listen(address)?, router, CAPACITY, |_, _| ()));
     Ok(())
 }
 
-const CAPACITY: http::Capacity = http::Capacity { connections: 256, bytes: 16 << 20 };
+const CAPACITY: http::Capacity =
+    http::Capacity { connections: 256, bytes: 16 << 20, time_per_second: Duration::from_secs(1) };
 
 macro_rules! built {
     ($name:literal) => {

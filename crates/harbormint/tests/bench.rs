@@ -34,6 +34,22 @@ fault = [
 expect = { completed = 1.0, liars = [] }
 "#;
 
+/// Every flood, each at a small part of its strength.
+const FLOODS: &str = r#"
+name = "floods"
+guardians = 4
+phase = [{ seconds = 8, rate = 10 }]
+mix = { reissue = 4, redeem = 1 }
+shape = [{ inputs = 2, outputs = 3 }]
+fault = [
+    { at_s = 0, for_s = 5, guardians = [3], kind = "flood_redemptions", share = 0.02 },
+    { at_s = 6, for_s = 2, guardians = [3], kind = "flood_certificates", share = 0.01 },
+    { at_s = 0, for_s = 8, guardians = [0], kind = "flood_reads", share = 0.002 },
+    { at_s = 0, for_s = 8, guardians = [2], kind = "flood_collects", share = 0.0005 },
+]
+expect = { liars = [] }
+"#;
+
 #[test]
 fn the_smoke_workload_passes_and_leaves_only_what_was_asked_for() {
     let folder = TempDir::new().unwrap();
@@ -57,10 +73,53 @@ fn the_smoke_workload_passes_and_leaves_only_what_was_asked_for() {
     assert!((1..=rejections.count()).contains(&invalid.count()));
 }
 
+/// The clocks stay wrong until every request has been answered or given up, so a guardian that
+/// waited for its wall clock would leave some unanswered.
+#[test]
+fn wall_clocks_that_step_by_a_day_stop_nothing() {
+    let folder = TempDir::new().unwrap();
+    let workload = r#"
+        name = "clocks"
+        guardians = 4
+        phase = [{ seconds = 5, rate = 20 }]
+        mix = { reissue = 1 }
+        shape = [{ inputs = 2, outputs = 3 }]
+        fault = [
+            { at_s = 1, guardians = [0, 1], kind = "clock_step", step_s = -86_400 },
+            { at_s = 2, guardians = [2], kind = "clock_step", step_s = 86_400 },
+            { at_s = 2, for_s = 1, guardians = [1], kind = "kill" },
+        ]
+        expect = { served = 1.0, liars = [] }
+    "#;
+    fs::write(folder.path().join("clocks.toml"), workload).unwrap();
+    succeeds(&mut harbormint(&folder, "bench clocks.toml"));
+}
+
+#[test]
+fn a_clock_step_that_nobody_saw_fails_the_run() {
+    let folder = TempDir::new().unwrap();
+    let workload = r#"
+        name = "unseen"
+        guardians = 4
+        phase = [{ seconds = 2, rate = 5 }]
+        mix = { reissue = 1 }
+        shape = [{ inputs = 2, outputs = 3 }]
+        fault = [
+            { guardians = [3], kind = "pause" },
+            { guardians = [3], kind = "clock_step", step_s = 60 },
+        ]
+    "#;
+    fs::write(folder.path().join("unseen.toml"), workload).unwrap();
+    let output = harbormint(&folder, "bench unseen.toml").output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(!output.status.success() && said.contains("`clock_step` did nothing"), "{said}");
+}
+
 #[test]
 fn parts_that_share_no_folder_make_one_run() {
     let (folder, ports) = (TempDir::new().unwrap(), Ports::any().unwrap());
-    fs::write(folder.path().join("small.toml"), SMALL).unwrap();
+    let far = "jitter_ms = 2, gateway_round_trip_ms = 200, tls = true, link_mbit_s = 20";
+    fs::write(folder.path().join("small.toml"), SMALL.replace("jitter_ms = 2", far)).unwrap();
     let machines = [
         "guardian-0,guardian-1,gateway-0",
         "guardian-2,guardian-3,gateway-1,reserve",
@@ -81,6 +140,7 @@ fn parts_that_share_no_folder_make_one_run() {
     };
     (0..4).for_each(|number| succeeds(&mut machine(number, "")));
 
+    #[expect(clippy::disallowed_methods, reason = "the start is given in wall time")]
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 20;
     let start = format!("--start-at {start}");
     let mut servers = [0, 1].map(|number| Running(machine(number, &start).spawn().unwrap()));
@@ -101,9 +161,98 @@ fn parts_that_share_no_folder_make_one_run() {
     let (_, closed_pipe) = io::pipe().unwrap();
     let merge = "bench-merge 0.json 1.json 2.json 3.json --report report.json";
     succeeds(harbormint(&folder, merge).stdout(closed_pipe));
-    assert!(report(&folder)["p50_ms"].as_f64() > Some(20.0));
+    assert!(report(&folder)["p50_ms"].as_f64() > Some(220.0));
+    assert!(report(&folder)["guardian_bytes_per_request"]["3"]["sent"].as_f64() > Some(0.0));
     assert!(report(&folder)["history"].as_str().unwrap().contains("kept    the guardians' totals"));
     succeeds(&mut harbormint(&folder, "verify-history record"));
+}
+
+#[test]
+fn far_gateways_and_racers_wait_for_their_round_trip() {
+    let far = "network = { gateway_round_trip_ms = 400 }";
+    let (_, report) = run_plain("reissue = 1", far);
+    assert!(report["p50_ms"].as_f64() > Some(400.0), "{report}");
+    let (_, report) = run_plain("race = 1", far);
+    assert!(report["timeline"][1]["answer_p99_ms"].as_f64() > Some(400.0), "{report}");
+}
+
+#[test]
+fn with_tls_members_call_gateways_by_https() {
+    let (folder, _) =
+        run_plain("reissue = 4, check = 1, malformed = 1", "network = { tls = true }");
+    let events = History::open(&folder.path().join("record")).unwrap().events().unwrap();
+    let urls = events.iter().filter_map(|(_, event)| match event {
+        Event::Call { url, .. } => Some(url),
+        _ => None,
+    });
+    assert!(urls.clone().count() > 0 && urls.clone().all(|url| url.starts_with("https://")));
+}
+
+/// Without the cap, either flood is over 100 Mbit/s. The bytes are the receivers' own count, in
+/// which no proxy has a part.
+#[test]
+fn a_guardian_sends_and_receives_no_more_than_its_link_carries() {
+    let received_mbit_s = |flood: &str, receivers: &[&str]| {
+        let more =
+            format!("network = {{ link_mbit_s = 6 }}\nfault = [{{ guardians = [3], {flood} }}]");
+        let (_, report) = run_plain("reissue = 1", &more);
+        let bytes = |it: &&str| report["guardian_bytes_per_request"][it]["received"].as_f64();
+        let bytes: f64 = receivers.iter().map(bytes).sum::<Option<_>>().unwrap();
+        bytes * report["requests_per_s"].as_f64().unwrap() * 8e-6
+    };
+    let from_strangers = received_mbit_s("kind = 'flood_reads', share = 0.004", &["3"]);
+    assert!(from_strangers > 0.0 && from_strangers < 9.0, "{from_strangers} Mbit/s");
+    // This includes the little that the honest three send each other.
+    let from_the_cheat = received_mbit_s("kind = 'flood', share = 0.05", &["0", "1", "2"]);
+    assert!(from_the_cheat < 12.0, "{from_the_cheat} Mbit/s");
+}
+
+#[test]
+fn a_mint_without_a_quorum_is_not_reported_as_serving() {
+    let folder = TempDir::new().unwrap();
+    let outage = r#"fault = [{ guardians = [0, 1], kind = "kill" }]
+        expect = { served = 0.5 }"#;
+    fs::write(folder.path().join("plain.toml"), plain("reissue = 1", outage)).unwrap();
+    fails(&mut harbormint(&folder, "bench plain.toml --work-dir work"), "served is 0.");
+}
+
+#[test]
+fn a_guardian_returns_from_rot() {
+    let fault = r#"{ at_s = 2, for_s = 1, guardians = [3], kind = "rot" }"#;
+    let (text, report) = run_with_faults(fault);
+    assert!(text.contains("flipped bit") && report["rejoin_s"].is_number(), "{text}");
+}
+
+/// Without guardian 0, which is paused for as long, every answer needs guardian 3.
+#[test]
+fn a_stale_guardian_is_slow_until_it_is_killed() {
+    let faults = r#"
+        { at_s = 0, for_s = 3, guardians = [0], kind = "pause" },
+        { at_s = 3, for_s = 1, guardians = [3], kind = "stale_disk", delay_ms = 300 }"#;
+    let (_, report) = run_with_faults(faults);
+    assert!(report["timeline"][1]["p50_ms"].as_f64() > Some(300.0), "{}", report["timeline"]);
+    assert!(report["rejoin_s"].is_number());
+}
+
+#[test]
+fn each_flood_bites_and_the_record_still_adds_up() {
+    let folder = TempDir::new().unwrap();
+    fs::write(folder.path().join("floods.toml"), FLOODS).unwrap();
+    succeeds(&mut harbormint(&folder, "bench floods.toml --work-dir work --report report.json"));
+
+    let report = report(&folder);
+    let count = |path: &str| report.pointer(path).and_then(Value::as_u64).unwrap_or(0);
+    for path in [
+        "/flood_payouts/3",
+        "/deeds/3/flood_certificates/invalid_vote",
+        "/deeds/3/flood_certificates/invalid_certificate",
+        "/floods/2/sessions_served",
+        "/floods/3/sessions_served",
+    ] {
+        assert!(count(path) > 0, "{path} in {report}");
+    }
+    assert!(count("/flood_payouts/3") <= count("/deeds/3/flood_redemptions/own_redemption"));
+    assert!(report["history"].as_str().unwrap().contains("kept    the guardians' totals"));
 }
 
 #[test]
@@ -112,6 +261,37 @@ fn a_missed_expectation_fails_the_command() {
     let hopeless = SMALL.replace("completed = 1.0", "p99_ms = 10");
     fs::write(folder.path().join("hopeless.toml"), hopeless).unwrap();
     fails(&mut harbormint(&folder, "bench hopeless.toml --rate 5 --work-dir work"), "p99_ms is");
+}
+
+/// What the small workload prints and reports with these faults in place of its own.
+fn run_with_faults(faults: &str) -> (String, Value) {
+    let folder = TempDir::new().unwrap();
+    let (start, _) = SMALL.split_once("fault = [").unwrap();
+    let start = start.replace("seconds = 8, rate = 5", "seconds = 5, rate = 25");
+    let workload = format!("{start}fault = [{faults}]\nexpect = {{ liars = [] }}");
+    fs::write(folder.path().join("faults.toml"), workload).unwrap();
+    let arguments = "bench faults.toml --work-dir work --report report.json";
+    let (success, text) = run(&mut harbormint(&folder, arguments));
+    assert!(success, "{text}");
+    (text, report(&folder))
+}
+
+/// Four guardians and three seconds of `mix`, with `more` keys.
+fn plain(mix: &str, more: &str) -> String {
+    format!(
+        "name = 'plain'\nguardians = 4\nphase = [{{ seconds = 3, rate = 10 }}]\n\
+         shape = [{{ inputs = 2, outputs = 3 }}]\nmix = {{ {mix} }}\n{more}"
+    )
+}
+
+/// The folder with the record of a [`plain`] run that passed, and its report.
+fn run_plain(mix: &str, more: &str) -> (TempDir, Value) {
+    let folder = TempDir::new().unwrap();
+    fs::write(folder.path().join("plain.toml"), plain(mix, more)).unwrap();
+    let arguments = "bench plain.toml --work-dir work --report report.json --record record";
+    succeeds(&mut harbormint(&folder, arguments));
+    let report = report(&folder);
+    (folder, report)
 }
 
 /// Killed when dropped.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use harbormint_gateway::Gateway;
-use harbormint_protocol::{Amount, GuardianId, Invite};
+use harbormint_protocol::{Amount, Charter, GuardianId, Invite};
 use harbormint_reserve::HttpReserve;
 use harbormint_testkit::{
     attackers::{Attack, GatewayLie, LyingGateway},
@@ -92,6 +92,24 @@ fn a_wallet_with_no_gateway_gets_valid_notes_and_names_the_liar() {
     run("redeem 7 --direct").unwrap();
 }
 
+#[test]
+fn a_false_checkpoint_is_a_proof_that_holds_offline() {
+    let folder = tempfile::tempdir().unwrap();
+    let (layout, ports) = (Layout::new(folder.path().join("mint")), Ports::any().unwrap());
+    let short_epochs = |charter: &mut Charter| charter.epochs.blocks_max = 1;
+    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, short_epochs).unwrap();
+    local.corrupt(CHEAT);
+    local.start_all().unwrap();
+    let run = |arguments: &str| harbormint(folder.path(), arguments);
+    local.cheat(CHEAT, &[(Attack::BadCheckpoints, 1.0)].into()).unwrap();
+    until(|| local.get(JUDGE, "/proofs").unwrap().contains("false_checkpoint"));
+    run(&format!("proof fetch {}", local.url(JUDGE))).unwrap();
+
+    local.nodes().for_each(|node| local.kill(node).unwrap());
+    let verdict = run("proof verify guardian-2-false_checkpoint.proof").unwrap();
+    assert!(verdict.starts_with("Guardian 2 ") && verdict.contains("checkpoint"), "{verdict}");
+}
+
 #[tokio::test]
 async fn a_lying_gateway_only_delays_a_wallet() {
     let folder = tempfile::tempdir().unwrap();
@@ -135,10 +153,19 @@ fn assert_alerts_name_real_metrics(metrics: &str) {
     let rules = include_str!("../../../deploy/alerts.yml");
     let expressions = rules.lines().filter_map(|line| line.trim().strip_prefix("expr:"));
     let words = expressions.flat_map(|it| it.split(|c: char| !c.is_alphanumeric() && c != '_'));
-    let others =
-        ["histogram_quantile", "predict_linear", "node_filesystem_avail_bytes", "turned_away"];
+    let others = [
+        "histogram_quantile",
+        "predict_linear",
+        "node_filesystem_avail_bytes",
+        "turned_away",
+        "no_payout_room",
+        "not_live",
+    ];
     let names: Vec<_> = words.filter(|word| word.contains('_') && !others.contains(word)).collect();
     assert!(!names.is_empty());
+    for series in [r#"_obstacle{reason="not_live"}"#, r#"_outage{reason="unknown"}"#] {
+        assert!(metrics.contains(series), "{series}");
+    }
     for name in names {
         assert!(metrics.lines().any(|line| line.split(['{', ' ']).next() == Some(name)), "{name}");
     }

@@ -1,11 +1,12 @@
 //! The small part of the state: totals, unpaid payouts and the head of the history.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
-    Acceptance, Amount, FederationId, Inputs, KeysetId, Mark, Position, Request, RequestId, hash,
+    Acceptance, Amount, FederationId, GuardianId, Inputs, KeysetId, Mark, Position, Request,
+    RequestId, hash,
 };
+
+use crate::{Supply, Unpaid};
 
 /// What the mint owes, and how it came to. A checkpoint holds a copy.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,11 +16,11 @@ pub struct Books {
     deposited: u128,
     redeemed: u128,
     fees: u128,
-    outstanding: BTreeMap<KeysetId, Amount>,
-    unpaid: BTreeMap<RequestId, Acceptance>,
+    supply: Supply,
+    unpaid: Unpaid,
 }
 
-/// Promise 4 is broken. Only a bug or more than f cheats can do that, and the guardian must stop.
+/// Promise 4 is broken. No entry can do that, only a bug, and the guardian must stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the books do not balance at position {0}")]
 pub struct Imbalance(pub Position);
@@ -29,6 +30,7 @@ pub struct Imbalance(pub Position);
 enum Change {
     Accepted(RequestId),
     Paid(RequestId),
+    Closed(KeysetId),
 }
 
 impl Books {
@@ -40,8 +42,8 @@ impl Books {
             deposited: 0,
             redeemed: 0,
             fees: 0,
-            outstanding: BTreeMap::new(),
-            unpaid: BTreeMap::new(),
+            supply: Supply::default(),
+            unpaid: Unpaid::default(),
         }
     }
 
@@ -56,7 +58,7 @@ impl Books {
         Self {
             mark: Mark { position, head },
             deposited: outstanding.0.into(),
-            outstanding: [(keyset, outstanding)].into(),
+            supply: Supply::opening(keyset, outstanding),
             ..Self::new(federation)
         }
     }
@@ -81,19 +83,19 @@ impl Books {
         self.fees
     }
 
-    /// What the unspent notes of each keyset are worth.
-    pub fn outstanding(&self) -> &BTreeMap<KeysetId, Amount> {
-        &self.outstanding
+    /// What the unspent notes of each keyset are worth, and which keysets are closed.
+    pub fn supply(&self) -> &Supply {
+        &self.supply
     }
 
-    /// The redemptions whose payout the reserve has not yet acknowledged, by id.
-    pub fn unpaid(&self) -> impl ExactSizeIterator<Item = &Acceptance> {
-        self.unpaid.values()
+    /// The redemptions whose payout the reserve has not yet acknowledged.
+    pub fn unpaid(&self) -> &Unpaid {
+        &self.unpaid
     }
 
     /// Promise 4: the notes outstanding are the deposits minus the redemptions and the fees.
     pub fn check(&self) -> Result<(), Imbalance> {
-        let outstanding: u128 = self.outstanding.values().map(|amount| u128::from(amount.0)).sum();
+        let outstanding: u128 = self.supply.outstanding().values().sum();
         let backing = self.deposited.checked_sub(self.redeemed);
         let balanced =
             backing.and_then(|backing| backing.checked_sub(self.fees)) == Some(outstanding);
@@ -104,21 +106,34 @@ impl Books {
         &mut self,
         id: RequestId,
         request: &Request,
+        lane: GuardianId,
     ) -> Result<Acceptance, Imbalance> {
         let position = self.advance(Change::Accepted(id));
         self.post(request).ok_or(Imbalance(position))?;
         let acceptance = Acceptance { id, position, payout: request.terms.payout };
         if acceptance.payout.is_some() {
-            self.unpaid.insert(id, acceptance);
+            self.unpaid.push(acceptance, lane);
         }
         Ok(acceptance)
     }
 
     /// Several guardians pass on the same acknowledgement. Only the first changes anything.
+    ///
+    /// Payouts are settled strictly oldest first, so the receipts alone give the whole history.
     pub(crate) fn settle(&mut self, id: RequestId) {
-        if self.unpaid.remove(&id).is_some() {
+        if self.unpaid.pop(id) {
             self.advance(Change::Paid(id));
         }
+    }
+
+    /// Closes each keyset that `request` would overdraw. Returns whether there was one.
+    pub(crate) fn close_overdrawn(&mut self, request: &Request) -> bool {
+        let overdrawn: Vec<_> = self.supply.overdrawn_by(request).collect();
+        for &keyset in &overdrawn {
+            self.supply.close(keyset);
+            self.advance(Change::Closed(keyset));
+        }
+        !overdrawn.is_empty()
     }
 
     fn post(&mut self, request: &Request) -> Option<()> {
@@ -126,12 +141,7 @@ impl Books {
         if let Inputs::Deposit(deposit) = inputs {
             self.deposited = self.deposited.checked_add(deposit.fact.amount.0.into())?;
         }
-        for note in inputs.notes() {
-            let outstanding = self.outstanding.get_mut(&note.keyset)?;
-            *outstanding = outstanding.try_sub(note.denomination.amount()).ok()?;
-        }
-        let outstanding = self.outstanding.entry(terms.keyset).or_default();
-        *outstanding = outstanding.try_add(terms.issued().ok()?).ok()?;
+        self.supply.post(request)?;
         if let Some(payout) = terms.payout {
             self.redeemed = self.redeemed.checked_add(payout.amount.0.into())?;
         }

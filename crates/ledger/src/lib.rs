@@ -5,14 +5,18 @@
 //! the caller looks up the [`keys`] that some entries touch, passes them in as a [`View`], and
 //! stores what comes back.
 //!
-//! The double-spend check is [`View::judge`].
+//! The double-spend check is [`View::judge`], and the rule against overdrafts [`Supply::judge`].
 
 mod accepted;
 mod apply;
 mod books;
+mod supply;
+mod unpaid;
 mod view;
 
 pub use accepted::Accepted;
-pub use apply::{Applied, Decision, keys};
+pub use apply::{Applied, Decision, Ordered, keys};
 pub use books::{Books, Imbalance};
-pub use view::{Standing, View};
+pub use supply::Supply;
+pub use unpaid::Unpaid;
+pub use view::{Standing, View, receipt_key};

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use harbormint_protocol::{
-    Acceptance, Conflict, FederationId, LedgerKey, Record, Refusal, RequestId, Summary, Tag,
-    decode, encode,
+    Acceptance, Conflict, FederationId, LedgerKey, Position, Record, Refusal, RequestId,
+    ShownReceipt, Summary, Tag, decode, encode,
 };
 
 use crate::Accepted;
@@ -25,6 +25,14 @@ pub enum Standing {
     Accepted(Acceptance),
     /// It never can be.
     Refused(Refusal),
+}
+
+/// The key that [`View::holds_receipt`] needs, if the ledger can tell at all.
+pub fn receipt_key(ShownReceipt { receipt, summary }: &ShownReceipt) -> Option<LedgerKey> {
+    match summary {
+        Some(summary) => Some(summary.terms.tag.ledger_key()),
+        None => receipt.fact.payout.map(|_| receipt.fact.id.redemption_key()),
+    }
 }
 
 impl View {
@@ -77,12 +85,36 @@ impl View {
         Some(Accepted::earlier(acceptance, summary.terms))
     }
 
+    /// Whether the ledger holds the request of a receipt, at the receipt's position. Without its
+    /// summary, it can tell only for a redemption.
+    ///
+    /// A ledger that has lost a request can accept it again, so the id alone would not tell.
+    pub fn holds_receipt(&self, shown: &ShownReceipt) -> Option<bool> {
+        let fact = shown.receipt.fact;
+        Some(match &shown.summary {
+            Some(summary) => self.acceptance(fact.id, &summary.terms.tag) == Some(fact),
+            // Anything else under the key only collides with it, and is no proof of a loss.
+            None => self.get(&receipt_key(shown)?).is_some_and(|filed| {
+                !decode::<(RequestId, Position)>(filed)
+                    .is_ok_and(|(id, position)| id == fact.id && position != fact.position)
+            }),
+        })
+    }
+
     pub(crate) fn spend(&mut self, key: LedgerKey) -> (LedgerKey, Bytes) {
         self.insert(key, Bytes::new())
     }
 
     pub(crate) fn file(&mut self, tag: &Tag, record: &Record) -> (LedgerKey, Bytes) {
         self.insert(tag.ledger_key(), encode(record).into())
+    }
+
+    pub(crate) fn file_redemption(
+        &mut self,
+        key: LedgerKey,
+        Acceptance { id, position, .. }: Acceptance,
+    ) -> (LedgerKey, Bytes) {
+        self.insert(key, encode(&(id, position)).into())
     }
 
     fn insert(&mut self, key: LedgerKey, value: Bytes) -> (LedgerKey, Bytes) {

@@ -20,7 +20,7 @@ use commonware_cryptography::{
     ed25519::{PrivateKey, PublicKey},
 };
 use commonware_p2p::{Address, AddressableManager as _, authenticated::lookup};
-use commonware_runtime::{Quota, Runner as _, Supervisor as _, tokio as runtime};
+use commonware_runtime::{Quota, Runner as _, Supervisor as _};
 use commonware_stream::{
     cups::{self, Cups},
     sake::{self, Sake},
@@ -28,9 +28,11 @@ use commonware_stream::{
 use commonware_utils::{NZU32, NZUsize, ordered::Map};
 use futures::executor::block_on;
 use harbormint_ordering::{
-    Anchor, Config, Event, Handle, MESSAGE_BYTES_MAX, Timing, Validator, Vouchers, channel_quotas,
-    initialize, start,
+    Anchor, Config, Event, Handle, MESSAGE_BYTES_MAX, Timing, Validator, Vouchers, initialize,
+    start, tariffs,
 };
+use harbormint_runtime as runtime;
+use harbormint_transport::policer::Policer;
 
 const GUARDIANS: usize = 7;
 const FIRST_PORT: u16 = 27_310;
@@ -107,11 +109,13 @@ fn spawn_guardian(me: usize, folder: &Path) -> Handle<Option<Instant>> {
     let mut signers: Vec<_> = (0..GUARDIANS as u64).map(PrivateKey::from_seed).collect();
     signers.sort_by_key(PrivateKey::public_key);
     let config = Config {
+        quarantine: Default::default(),
         namespace: [0; 32],
         signer: signers[me].clone(),
         roster: signers.iter().map(PrivateKey::public_key).collect(),
         anchor: Anchor::origin([0; 32], 0, GUARDIANS),
         timing: Timing::default(),
+        window: harbormint_ordering::Window::ENDLESS,
     };
     let settings = runtime::Config::new().with_worker_threads(3).with_tcp_nodelay(Some(true));
     let runner = runtime::Runner::new(settings.with_storage_directory(folder.join(me.to_string())));
@@ -121,8 +125,12 @@ fn spawn_guardian(me: usize, folder: &Path) -> Handle<Option<Instant>> {
             lookup::Network::new(context.child("network"), network_config(me, &config.signer));
         let peers = (0..GUARDIANS).map(|it| (config.roster[it].clone(), address(it).into()));
         oracle.track(0, Map::<PublicKey, Address>::from_iter_dedup(peers));
-        let quotas = channel_quotas();
-        let channels = std::array::from_fn(|it| network.register(it as u64, quotas[it]));
+        let policer = Policer::new(context.child("policer"), config.roster.clone());
+        let channels = std::array::from_fn(|it| {
+            let tariff = tariffs(GUARDIANS)[it];
+            let (sender, receiver) = network.register(it as u64, tariff.quota);
+            (sender, policer.guard(context.child("policer"), tariff, receiver))
+        });
         network.start();
 
         initialize(context.child("ceremony")).await.expect("the folder is writable");

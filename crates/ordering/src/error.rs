@@ -1,6 +1,7 @@
 //! Why ordering stopped, or would not start.
 
 use commonware_runtime::Error as RuntimeError;
+use harbormint_disk::Error as FileError;
 
 /// Ordering cannot go on. The guardian should stop and show this to its operator.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +17,9 @@ pub enum Error {
     /// A start that finds this recovers as from a lost disk, so it stops only a running guardian.
     #[error("{0} is damaged: start the guardian again, and it will recover from the others")]
     Damaged(String),
+    /// A file is of another version, cannot be read, or cannot be moved aside.
+    #[error(transparent)]
+    File(FileError),
     /// The consensus engine ended by itself.
     #[error("the consensus engine stopped")]
     Engine,
@@ -34,17 +38,23 @@ impl Error {
 
     /// Tells bad contents, which cost this guardian its vote for a while, from a failing system.
     pub(crate) fn reading(what: &str, cause: RuntimeError) -> Self {
-        match cause {
-            RuntimeError::BlobCorrupt(..)
-            | RuntimeError::BlobLayoutMismatch { .. }
-            | RuntimeError::BlobVersionMismatch { .. }
-            | RuntimeError::InvalidChecksum => Self::damaged(what, cause),
-            _ => Self::disk(cause),
+        if FileError::is_damage(&cause) {
+            return Self::damaged(what, cause);
         }
+        Self::disk(format_args!("{what}: {cause}"))
     }
 
     pub(crate) fn damaged(what: &str, cause: impl std::fmt::Display) -> Self {
         Self::Damaged(format!("{what} ({cause})"))
+    }
+}
+
+impl From<FileError> for Error {
+    fn from(error: FileError) -> Self {
+        match error {
+            FileError::Damaged { file, cause } => Self::damaged(&file, cause),
+            _ => Self::File(error),
+        }
     }
 }
 

@@ -33,6 +33,11 @@ impl<C> Handle<C> {
         self.wishes.send_modify(|wishes| wishes.prune = wishes.prune.max(height));
     }
 
+    /// Moves the [`Window`](crate::Window) up to a certified checkpoint at `height`.
+    pub fn slide_window(&self, height: u64) {
+        self.wishes.send_modify(|wishes| wishes.certified = wishes.certified.max(height));
+    }
+
     /// Carries on from a certified checkpoint's anchor, unless ordering is past it already.
     ///
     /// Blocks up to the anchor may still be queued in [`Events`], and the caller skips them. Those
@@ -43,6 +48,11 @@ impl<C> Handle<C> {
                 wishes.jump = Some(anchor);
             }
         });
+    }
+
+    /// Sets what peers see as this guardian's [`Heard::ready`].
+    pub fn set_ready(&self, ready: bool) {
+        self.wishes.send_if_modified(|wishes| std::mem::replace(&mut wishes.ready, ready) != ready);
     }
 
     /// What ordering is doing, now and as it changes.
@@ -61,14 +71,25 @@ impl<C> Handle<C> {
 pub struct Status {
     /// Whether this guardian votes.
     pub role: Role,
+    /// Whether it has had to recover since this start.
+    pub lost_disk: bool,
     /// The guardian that proposes blocks now, as far as we know.
     pub leader: Option<u8>,
     /// The height of the last block put in [`Events`], or jumped over.
     pub delivered_height: u64,
     /// The greatest height known to be final.
     pub finalized_height: u64,
+    /// The height of a final block that was made after this start, once we have come to one.
+    ///
+    /// It is above every block that was final before, whatever has happened to this guardian's disk.
+    pub fresh_height: Option<u64>,
+    /// The sequence number of this guardian's oldest batch that is not ordered, if there is one.
+    /// When a peer's batch is overdue we make one, so that a halt shows here at every guardian.
+    pub awaited: Option<u64>,
     /// Peers no longer hold the next block that we need. Only [`Handle::jump`] helps.
     pub needs_jump: bool,
+    /// We vote for no new block until [`Handle::slide_window`] makes room.
+    pub is_window_full: bool,
     /// The blocks that have not been pruned.
     pub kept: Extent,
 }
@@ -82,6 +103,8 @@ pub struct Heard {
     pub height: u64,
     /// Whether the peer votes.
     pub voting: bool,
+    /// What the peer last gave to [`Handle::set_ready`].
+    pub ready: bool,
 }
 
 /// The size of a run of blocks.
@@ -100,8 +123,7 @@ pub enum Role {
     Probing,
     /// Its disk was empty or old. It follows, and must neither vote nor answer.
     Recovering,
-    /// It is a full guardian. The blocks delivered by the time it takes this role after
-    /// recovering include every block that it can have known before the loss.
+    /// It votes. It may answer once it has come to [`Status::fresh_height`].
     Voting,
 }
 
@@ -158,5 +180,7 @@ pub struct Batch<C> {
 #[derive(Clone, Default)]
 pub(crate) struct Wishes {
     pub prune: u64,
+    pub certified: u64,
+    pub ready: bool,
     pub jump: Option<Anchor>,
 }

@@ -53,10 +53,17 @@ pub(crate) const ANSWER_BATCHES_MAX: usize = 64;
 pub(crate) const ANSWER_BLOCKS_MAX: usize = 512;
 /// How fast one peer is served.
 pub(crate) const SERVE_BYTES_PER_S: u64 = 64 << 20;
+/// Answers that a peer may owe us. Requests that it never answers would otherwise add up.
+pub(crate) const OWED_ANSWERS_MAX: usize = 4 * PEER_REQUESTS_MAX;
 /// The largest message that carries no batch and is no answer.
-pub(crate) const CONTROL_BYTES_MAX: usize = 16 << 10;
-/// Messages from one peer that wait to have their signatures checked.
-pub(crate) const PEER_MESSAGES_MAX: usize = 128;
+pub(crate) const CONTROL_BYTES_MAX: usize = 4 << 10;
+/// The largest vote: a proposal, a signer and a signature.
+pub(crate) const VOTE_BYTES_MAX: usize = 160;
+/// What may wait from one peer, or for it, on the bulk channel: every answer, and a lane's window.
+pub(crate) const BULK_QUEUE_BYTES_MAX: usize =
+    PEER_REQUESTS_MAX * MESSAGE_BYTES_MAX + LANE_WINDOW_BYTES;
+/// The same on each other channel.
+pub(crate) const SMALL_QUEUE_BYTES_MAX: usize = 1 << 20;
 /// Messages that wait between two tasks.
 pub(crate) const MAILBOX_MESSAGES_MAX: usize = 256;
 
@@ -77,6 +84,11 @@ pub(crate) const VIEW_TIMEOUTS: u32 = 2;
 
 /// How often timeouts may double.
 pub(crate) const TIMEOUT_DOUBLINGS_MAX: u32 = 7;
+
+/// The largest certificate, also as an answer to the engine's resolver.
+pub(crate) const fn certificate_bytes_max(guardians: usize) -> usize {
+    VOTE_BYTES_MAX + 64 * guardians
+}
 
 /// How many guardians may be faulty.
 pub(crate) const fn faults(guardians: usize) -> usize {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::{Receiver, Recipients, Sender};
-use commonware_runtime::{IoBuf, Spawner};
-use tokio::sync::mpsc;
+use commonware_p2p::{Receiver as _, Recipients, Sender};
+use commonware_runtime::Spawner;
+use harbormint_transport::policer;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::{
     Cut, SignedBatch,
-    limits::{ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, CONTROL_BYTES_MAX},
-    limits::{MAILBOX_MESSAGES_MAX, PEER_MESSAGES_MAX},
+    limits::{ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, OWED_ANSWERS_MAX},
     metrics::Metrics,
     wire::{Bulk, Control, encode},
 };
@@ -43,11 +43,18 @@ impl Federation {
 #[derive(Clone)]
 pub(crate) struct Outbox<S> {
     pub federation: Arc<Federation>,
-    pub bulk: S,
-    pub control: S,
+    bulk: S,
+    control: S,
+    /// For each guardian, a permit for each of our requests that it has yet to answer.
+    owed: Arc<[Semaphore]>,
 }
 
 impl<S: Sender<PublicKey = PublicKey>> Outbox<S> {
+    pub fn new(federation: Arc<Federation>, bulk: S, control: S) -> Self {
+        let owed = federation.guardians().map(|_| Semaphore::new(0)).collect();
+        Self { federation, bulk, control, owed }
+    }
+
     /// Sends to one guardian, or to all. Returns the message's size.
     pub fn send_bulk(&mut self, to: Option<u8>, message: &Bulk) -> usize {
         let bytes = encode(message);
@@ -58,6 +65,11 @@ impl<S: Sender<PublicKey = PublicKey>> Outbox<S> {
 
     /// Sends to one guardian, or to all.
     pub fn send(&mut self, to: Option<u8>, message: &Control) {
+        if let (Some(peer), Control::GetBlocks { .. } | Control::GetBatches { .. }) = (to, message)
+        {
+            let owed = &self.owed[usize::from(peer)];
+            owed.add_permits(usize::from(owed.available_permits() < OWED_ANSWERS_MAX));
+        }
         self.control.send(self.recipients(to), encode(message), true);
     }
 
@@ -70,93 +82,92 @@ impl<S: Sender<PublicKey = PublicKey>> Outbox<S> {
 /// Well-formed messages: every batch is signed by its author, and every list of tips has n.
 pub(crate) struct Inbox {
     pub bulk: mpsc::Receiver<(u8, Bulk)>,
-    pub control: mpsc::Receiver<(u8, Control)>,
+    pub control: ControlInbox,
 }
 
-impl Inbox {
-    pub fn start<R: Receiver<PublicKey = PublicKey>>(
-        context: &impl Spawner,
-        federation: &Arc<Federation>,
-        metrics: &Arc<Metrics>,
-        bulk: R,
-        control: R,
-    ) -> Self {
-        let gate = Gate { federation: federation.clone(), metrics: metrics.clone() };
-        let (bulk_out, bulk_in) = mpsc::channel(federation.size());
-        let (control_out, control_in) = mpsc::channel(MAILBOX_MESSAGES_MAX);
-
-        // Each peer has its own queue and task, so that a flood of signatures delays only itself.
-        let checkers = federation.guardians().map(|peer| {
-            let (queue, queued) = mpsc::channel(PEER_MESSAGES_MAX);
-            let (gate, out) = (gate.clone(), bulk_out.clone());
-            context.child("check").spawn(move |_| gate.check_bulk(peer, queued, out));
-            queue
-        });
-        let (checkers, sorter) = (checkers.collect(), gate.clone());
-        context.child("bulk").spawn(move |_| sorter.sort_bulk(bulk, checkers));
-        context.child("control").spawn(move |_| gate.check_control(control, control_out));
-        Self { bulk: bulk_in, control: control_in }
-    }
+pub(crate) struct ControlInbox {
+    channel: policer::Inbox,
+    checker: Checker,
 }
 
 #[derive(Clone)]
-struct Gate {
+struct Checker {
     federation: Arc<Federation>,
     metrics: Arc<Metrics>,
+    owed: Arc<[Semaphore]>,
 }
 
-impl Gate {
-    async fn sort_bulk(
-        self,
-        mut channel: impl Receiver<PublicKey = PublicKey>,
-        checkers: Vec<mpsc::Sender<IoBuf>>,
-    ) {
-        while let Ok((key, bytes)) = channel.recv().await {
-            let Some(peer) = self.federation.peer(&key) else { continue };
-            if checkers[usize::from(peer)].try_send(bytes).is_err() {
-                self.count_drop(peer);
+impl Inbox {
+    /// Takes only as many answers from a peer as `outbox` has sent it requests.
+    pub fn start<S>(
+        context: &impl Spawner,
+        outbox: &Outbox<S>,
+        metrics: Arc<Metrics>,
+        bulk: policer::Inbox,
+        control: policer::Inbox,
+    ) -> Self {
+        let (federation, owed) = (outbox.federation.clone(), outbox.owed.clone());
+        let (checked, queue) = mpsc::channel(federation.size());
+        let checker = Checker { federation, metrics, owed };
+        // Each peer has its own task, so that its signatures delay only itself.
+        for channel in bulk.split() {
+            let (checker, checked) = (checker.clone(), checked.clone());
+            context.child("check").spawn(move |_| checker.check_bulk(channel, checked));
+        }
+        Self { bulk: queue, control: ControlInbox { channel: control, checker } }
+    }
+}
+
+impl ControlInbox {
+    /// Cancelling the wait loses nothing.
+    pub async fn recv(&mut self) -> Option<(u8, Control)> {
+        loop {
+            let (key, bytes) = self.channel.recv().await.ok()?;
+            let Some(peer) = self.checker.federation.peer(&key) else { continue };
+            match borsh::from_slice(bytes.as_ref()) {
+                Ok(message) if self.checker.admits_control(&message) => {
+                    return Some((peer, message));
+                }
+                _ => self.checker.count_drop(peer),
             }
         }
     }
+}
 
-    async fn check_bulk(
-        self,
-        peer: u8,
-        mut queued: mpsc::Receiver<IoBuf>,
-        out: mpsc::Sender<(u8, Bulk)>,
-    ) {
-        while let Some(bytes) = queued.recv().await {
-            match borsh::from_slice(bytes.as_ref()).ok().filter(|m| self.admits_bulk(peer, m)) {
-                Some(message) => drop(out.send((peer, message)).await),
+impl Checker {
+    async fn check_bulk(self, mut channel: policer::Inbox, checked: mpsc::Sender<(u8, Bulk)>) {
+        while let Ok((key, bytes)) = channel.recv().await {
+            let Some(peer) = self.federation.peer(&key) else { continue };
+            match self.decode_bulk(peer, bytes.as_ref()) {
+                Some(message) if self.is_authentic(&message) => {
+                    drop(checked.send((peer, message)).await);
+                }
+                // An honest guardian has checked every batch that it passes on.
+                Some(_) => channel.muter().mute(&key, "a batch that its author did not sign"),
                 None => self.count_drop(peer),
             }
         }
     }
 
-    async fn check_control(
-        self,
-        mut channel: impl Receiver<PublicKey = PublicKey>,
-        out: mpsc::Sender<(u8, Control)>,
-    ) {
-        while let Ok((key, bytes)) = channel.recv().await {
-            let Some(peer) = self.federation.peer(&key) else { continue };
-            let small = Some(bytes.as_ref()).filter(|bytes| bytes.len() <= CONTROL_BYTES_MAX);
-            let message = small.and_then(|bytes| borsh::from_slice(bytes).ok());
-            match message.filter(|message| self.admits_control(message)) {
-                Some(message) => drop(out.send((peer, message)).await),
-                None => self.count_drop(peer),
-            }
+    fn decode_bulk(&self, peer: u8, bytes: &[u8]) -> Option<Bulk> {
+        if !Bulk::is_push(bytes) {
+            self.owed[usize::from(peer)].try_acquire().ok()?.forget();
         }
+        let whole = |cut: &Cut| cut.tips.len() == self.federation.size();
+        borsh::from_slice(bytes).ok().filter(|message| match message {
+            Bulk::Push(batch) => batch.signed.header.author == peer,
+            Bulk::Batches(all) => all.len() <= ANSWER_BATCHES_MAX,
+            Bulk::Blocks(all) => all.len() <= ANSWER_BLOCKS_MAX && all.iter().all(whole),
+        })
     }
 
-    fn admits_bulk(&self, peer: u8, message: &Bulk) -> bool {
+    fn is_authentic(&self, message: &Bulk) -> bool {
         let Federation { namespace, roster, .. } = &*self.federation;
         let authentic = |batch: &SignedBatch| batch.is_authentic(namespace, roster);
-        let whole = |cut: &Cut| cut.tips.len() == roster.len();
         match message {
-            Bulk::Push(batch) => batch.signed.header.author == peer && authentic(batch),
-            Bulk::Batches(all) => all.len() <= ANSWER_BATCHES_MAX && all.iter().all(authentic),
-            Bulk::Blocks(all) => all.len() <= ANSWER_BLOCKS_MAX && all.iter().all(whole),
+            Bulk::Push(batch) => authentic(batch),
+            Bulk::Batches(all) => all.iter().all(authentic),
+            Bulk::Blocks(_) => true,
         }
     }
 
@@ -167,7 +178,10 @@ impl Gate {
             Control::Report(report) => report.tips.len() == guardians,
             Control::GetBatches { author, .. } => usize::from(*author) < guardians,
             Control::Signed { votes, .. } => votes.len() <= 3,
-            Control::GetBlocks { .. } | Control::Probe(_) | Control::Dispute(_) => true,
+            Control::GetBlocks { .. }
+            | Control::Probe(_)
+            | Control::Dispute(_)
+            | Control::Milestone(_) => true,
         }
     }
 

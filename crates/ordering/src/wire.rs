@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Cut, Digest, SignedBatch, Tip};
+use crate::{Cut, Digest, Milestone, SignedBatch, Tip};
 
 /// A large message, on the fourth channel. It yields to all others.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +15,13 @@ pub enum Bulk {
     Batches(Vec<SignedBatch>),
     /// Answers [`Control::GetBlocks`], newest first. It may stop short.
     Blocks(Vec<Cut>),
+}
+
+impl Bulk {
+    /// Whether `bytes` claim to be a [`Bulk::Push`], without decoding a megabyte to find out.
+    pub(crate) fn is_push(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&0)
+    }
 }
 
 /// A small message, on the fifth channel.
@@ -48,11 +55,15 @@ pub enum Control {
         nonce: u64,
         /// The asker's newest vote of each kind, in the engine's encoding.
         votes: Vec<Vec<u8>>,
+        /// The asker's newest milestone.
+        milestone: Option<Milestone>,
         /// The newest finalization, which may bear the asker's signature too.
         finalization: Option<Vec<u8>>,
     },
     /// The leader's vote as the sender got it, in a view where the recipient voted for another block.
     Dispute(Vec<u8>),
+    /// How far the sender's disk goes, to be shown back to it in [`Control::Signed`].
+    Milestone(Milestone),
 }
 
 /// Where a guardian stands. Nothing here is proven, so safety never rests on fewer than f+1.
@@ -66,6 +77,8 @@ pub struct Report {
     pub tips: Vec<Tip>,
     /// Whether it votes.
     pub voting: bool,
+    /// Whether it finds itself fit to serve. That is shown to operators, and decides nothing.
+    pub ready: bool,
     /// The term whose leader it wants replaced.
     pub complaint: Option<u64>,
     /// The peers that have fallen silent towards it, with a bit for each.

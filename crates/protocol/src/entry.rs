@@ -11,7 +11,7 @@ use crate::{Paid, Request, RequestId, Verified};
 pub enum Entry {
     /// A member's request.
     Request(Arc<Request>),
-    /// The reserve's word that a payout is made, so that guardians stop delivering it.
+    /// The reserve's word that payouts are made, so that guardians stop delivering them.
     Paid(Paid),
 }
 
@@ -20,8 +20,8 @@ pub enum Entry {
 pub enum VerifiedEntry {
     /// A member's request.
     Request(Arc<Verified>),
-    /// The payout of this request has been made.
-    Paid(RequestId),
+    /// The payouts of these requests have been made.
+    Paid(Arc<[RequestId]>),
 }
 
 impl VerifiedEntry {

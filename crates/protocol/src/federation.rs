@@ -130,6 +130,7 @@ const VERSION: u32 = 1;
 #[derive(Clone, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct File {
+    #[serde(deserialize_with = "known_version")]
     version: u32,
     charter: Charter,
     keysets: Vec<KeysetSpec>,
@@ -198,6 +199,11 @@ impl Federation {
     /// How many guardians it takes to issue a note, sign a receipt or pay out.
     pub fn t(&self) -> usize {
         self.charter().t()
+    }
+
+    /// How many unpaid payouts the ledger takes from one guardian's lane.
+    pub fn unpaid_per_lane_max(&self) -> usize {
+        crate::limits::UNPAID_MAX / self.n()
     }
 
     /// Every guardian's number, in order.
@@ -286,13 +292,18 @@ impl File {
     }
 }
 
+/// The version comes first in the file, so it is refused before any field that it may have changed.
+fn known_version<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
+    match <u32 as Deserialize>::deserialize(deserializer)? {
+        VERSION => Ok(VERSION),
+        other => Err(serde::de::Error::custom(FederationError::Version(other))),
+    }
+}
+
 impl TryFrom<File> for Federation {
     type Error = FederationError;
 
     fn try_from(file: File) -> Result<Self, FederationError> {
-        if file.version != VERSION {
-            return Err(FederationError::Version(file.version));
-        }
         let Charter { name, guardians, reserve, epochs, note_fee } = &file.charter;
         file.charter.check()?;
         let keysets: Option<Vec<_>> =

@@ -146,3 +146,15 @@ fn wipe((identity, keysets): &mut KeyFile) {
     identity.zeroize();
     keysets.iter_mut().for_each(|(_, shares)| shares.zeroize());
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_secret_is_left_in_a_wiped_key_file() {
+        let mut file = ([1; 32], vec![(KeysetId([2; 8]), vec![[3; 32]])]);
+        wipe(&mut file);
+        assert_eq!(file, ([0; 32], vec![(KeysetId([2; 8]), Vec::new())]));
+    }
+}

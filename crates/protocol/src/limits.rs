@@ -31,11 +31,18 @@ pub const REQUEST_BYTES_MAX: usize = 96 << 10;
 /// readings of records, by a liar and the f+1 who outvote it in the largest federation.
 pub const FRAME_BYTES_MAX: usize = 1280 << 10;
 
+/// Queries in one frame.
+pub const FRAME_QUERIES_MAX: usize = 1024;
+
 /// Hashes in a Merkle path.
 pub const PATH_LEN_MAX: usize = 12;
 
 /// Statements under one signature: as many as the longest path can reach.
 pub const BULLETIN_STATEMENTS_MAX: usize = 1 << PATH_LEN_MAX;
+
+/// Payouts that may await the reserve's acknowledgement. Each lane has an equal part of this room.
+/// It bounds the books in a checkpoint, at 82 bytes each.
+pub const UNPAID_MAX: usize = 28_000;
 
 /// A guardian keeps a watch for at least this long. A client that waits longer renews it.
 pub const WATCH_LIFE_MS: u64 = 20_000;

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Bulletin, Nonce, Proof, Rejection, Request, RequestId, Serial, Summary, Tag, TransferId,
+    Bulletin, Nonce, Proof, Rejection, Request, RequestId, Serial, ShownReceipt, Summary, Tag,
+    TransferId,
 };
 
 /// What a client asks of a guardian.
@@ -51,6 +52,10 @@ pub enum Query {
     AttestDeposit(TransferId),
     /// Keep this proof against a guardian. There is no answer.
     Accuse(Box<Proof>),
+    /// Say whether you are fit to serve. The answer is [`Notice::Ready`].
+    Ready,
+    /// Halt if the ledger has lost this receipt. There is no answer, and only a session's first counts.
+    Show(Box<ShownReceipt>),
 }
 
 /// What a guardian sends to a client.
@@ -86,4 +91,9 @@ pub enum Notice {
     NoSuchDeposit(TransferId),
     /// A frame or a read was bad. The guardian ignored it.
     Unreadable(Rejection),
+    /// Whether the guardian hears a quorum, and the work that waits at it gets done.
+    Ready(bool),
+    /// The guardian has no room for this redemption until earlier payouts are made. Another guardian
+    /// may have, and this one is as fit as ever for other requests.
+    NoPayoutRoom(RequestId),
 }

@@ -43,13 +43,11 @@ pub struct Payout {
     pub amount: Amount,
 }
 
-/// The reserve's word that it has made a request's payout.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+/// The reserve's word that it has made some payouts. One signature covers a whole delivery.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Paid {
-    /// The redemption.
-    pub request: RequestId,
+    /// The redemptions, in the order in which they were delivered.
+    pub requests: Vec<RequestId>,
     /// By the reserve's identity key.
     pub signature: Signature,
 }
@@ -62,18 +60,18 @@ impl TransferId {
 }
 
 impl Paid {
-    /// Acknowledges the payout of `request`.
-    pub fn sign(reserve: &SigningKey, federation: FederationId, request: RequestId) -> Self {
-        Self { request, signature: reserve.sign(&Self::message(federation, request)) }
+    /// Acknowledges the payouts of `requests`.
+    pub fn sign(reserve: &SigningKey, federation: FederationId, requests: Vec<RequestId>) -> Self {
+        Self { signature: reserve.sign(&Self::message(federation, &requests)), requests }
     }
 
     /// Whether the federation's reserve signed this.
     pub fn verify(&self, federation: &Federation) -> bool {
-        let message = Self::message(federation.id(), self.request);
+        let message = Self::message(federation.id(), &self.requests);
         federation.charter().reserve.identity.verify(&message, &self.signature)
     }
 
-    fn message(federation: FederationId, request: RequestId) -> [u8; 32] {
-        hash("harbormint/1/paid", &(federation, request)).0
+    fn message(federation: FederationId, requests: &[RequestId]) -> [u8; 32] {
+        hash("harbormint/1/paid", &(federation, requests)).0
     }
 }

@@ -55,16 +55,16 @@ pub struct Acceptance {
     pub payout: Option<Payout>,
 }
 
-/// That a request lost to an earlier one.
+/// That a request can never be accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Refusal {
     /// The request.
     pub id: RequestId,
-    /// What the earlier one took.
+    /// Why not. Honest guardians at different positions may give different reasons.
     pub conflict: Conflict,
 }
 
-/// What another request has taken. When both apply, a guardian names the first.
+/// What stands in a request's way for ever. When several apply, a guardian names the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -74,6 +74,10 @@ pub enum Conflict {
     InputSpent = 201,
     #[error("another request has used this recovery tag")]
     TagUsed = 202,
+    #[error("the mint has closed this keyset, and issues no more notes in it")]
+    KeysetClosed = 203,
+    #[error("the notes are worth more than the mint has left for their closed keyset")]
+    Overdraft = 204,
 }
 
 /// One guardian's part of the signatures on a request's outputs.

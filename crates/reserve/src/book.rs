@@ -4,15 +4,15 @@ use std::{collections::BTreeMap, io};
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Account, Amount, Deposit, Federation, FederationId, Paid, Receipt, TransferId, hash,
+    Account, Amount, Deposit, Federation, FederationId, Paid, Receipt, RequestId, TransferId, hash,
 };
 use rusqlite::{Connection, Result};
 
 use crate::{
     Movement, Page, Refusal, Rejection, SignedTransfer, Transfer,
-    endorsements::Endorsements,
+    endorsements::{Delivery, Endorsements},
     limits::{FAUCET_AMOUNT_MAX, SUPPLY_MAX},
-    tables::{MovementId, Tables},
+    tables::{self, MovementId, Tables},
     wire::{Balance, Transfers, Verdict},
 };
 
@@ -28,6 +28,9 @@ pub(crate) struct Book {
 /// The book's answer to a call.
 pub(crate) type Answer<T> = Result<Result<T, Rejection>>;
 
+/// A receipt that t guardians have signed.
+pub(crate) struct Genuine(Receipt);
+
 struct Mint {
     federation: Federation,
     endorsements: Endorsements,
@@ -35,6 +38,13 @@ struct Mint {
 
 impl Book {
     pub fn open(connection: Connection, identity: SigningKey) -> io::Result<Self> {
+        if let Some(found) = tables::foreign_version(&connection).map_err(io::Error::other)? {
+            return Err(io::Error::other(format!(
+                "the reserve's database is of version {found}, and this program knows only \
+                 version {}: run the program that wrote it",
+                tables::VERSION
+            )));
+        }
         let tables = Tables::new(connection, &identity.public()).map_err(io::Error::other)?;
         if tables.identity().map_err(io::Error::other)? != identity.public() {
             return Err(io::Error::other("the reserve's database was made with another key"));
@@ -74,7 +84,7 @@ impl Book {
             return Ok(Err(Rejection::UnknownMint));
         }
         let mut refusal = self.tables.refusal(id.0)?;
-        if refusal.is_none() && self.tables.movement(id.0)?.is_none() {
+        if refusal.is_none() && !self.tables.has_movement(id.0)? {
             refusal = self.objection(&transfer)?;
             match refusal {
                 Some(refusal) => self.tables.add_refusal(id.0, refusal)?,
@@ -95,20 +105,37 @@ impl Book {
         })
     }
 
-    pub fn endorse(&mut self, mint: FederationId, receipts: Vec<Receipt>) -> Answer<Vec<Paid>> {
-        if !self.mints.contains_key(&Account(mint.0)) {
-            return Ok(Err(Rejection::UnknownMint));
+    pub fn federations(&self) -> impl Iterator<Item = &Federation> {
+        self.mints.values().map(|mint| &mint.federation)
+    }
+
+    /// Pays what now has t attestations. `delivery` was opened with this mint's federation file.
+    pub fn endorse(&mut self, mint: FederationId, delivery: &Delivery) -> Result<Paid> {
+        let (mut paid, mut all_paid) = (Vec::new(), true);
+        for (fact, attest) in delivery.redemptions() {
+            // Paying removes the attestations, so the journal need not be asked about what is held.
+            let was_paid = !self.endorsements(mint).holds(&fact)
+                && self.tables.has_movement(payout_id(mint, fact.id))?;
+            // Promise 7: fewer than t guardians move nothing.
+            all_paid &= was_paid
+                || match self.endorsements(mint).add(fact, attest()) {
+                    Some(receipt) => self.pay(mint, receipt)?,
+                    None => false,
+                };
+            paid.extend(all_paid.then_some(fact.id));
         }
-        let mut paid = Vec::new();
-        for partial in receipts {
-            let request = partial.fact.id;
-            // Promise 4: each redemption is paid once.
-            let id = hash("harbormint/1/reserve/payout", &(mint, request)).0;
-            if self.tables.movement(id)?.is_some() || self.pay(id, mint, partial)? {
-                paid.push(Paid::sign(&self.identity, mint, request));
-            }
-        }
-        Ok(Ok(paid))
+        Ok(Paid::sign(&self.identity, mint, paid))
+    }
+
+    /// Pays on a whole receipt that was verified with this mint's federation file.
+    pub fn present(&mut self, mint: FederationId, receipt: Genuine) -> Result<Paid> {
+        let request = receipt.0.fact.id;
+        let paid = self.pay(mint, receipt.0)?.then_some(request);
+        Ok(Paid::sign(&self.identity, mint, paid.into_iter().collect()))
+    }
+
+    pub fn latest_payouts(&self, mint: FederationId) -> Result<Vec<Receipt>> {
+        self.tables.latest_payouts(mint)
     }
 
     pub fn balance(&self, account: Account) -> Result<Balance> {
@@ -141,24 +168,25 @@ impl Book {
         })
     }
 
-    /// Makes a payout that has not been made, if `partial` brings its attestations to t.
-    fn pay(&mut self, id: MovementId, mint: FederationId, partial: Receipt) -> Result<bool> {
-        let account = Account(mint.0);
-        let (Some(payout), Some(payer)) = (partial.fact.payout, self.mints.get_mut(&account))
-        else {
-            return Ok(false);
-        };
-        // Promise 7: fewer than t guardians move nothing.
-        let Some(receipt) = payer.endorsements.add(&payer.federation, partial) else {
-            return Ok(false);
-        };
-        if self.tables.balance(account)? < payout.amount {
-            tracing::error!(%mint, request = %receipt.fact.id, "a mint cannot cover a payout");
-            return Ok(false);
+    /// Makes the payout of a good receipt, unless it is made. Returns whether it now is.
+    fn pay(&mut self, mint: FederationId, receipt: Receipt) -> Result<bool> {
+        let (fact, id) = (receipt.fact, payout_id(mint, receipt.fact.id));
+        let Some(payout) = fact.payout else { return Ok(false) };
+        // Promise 4: each redemption is paid once.
+        if !self.tables.has_movement(id)? {
+            if self.tables.balance(Account(mint.0))? < payout.amount {
+                tracing::error!(%mint, request = %fact.id, "a mint cannot cover a payout");
+                return Ok(false);
+            }
+            self.make(id, &Movement::Payout { mint, receipt })?;
         }
-        payer.endorsements.remove(&receipt.fact);
-        self.make(id, &Movement::Payout { mint, receipt })?;
+        self.endorsements(mint).remove(&fact);
         Ok(true)
+    }
+
+    fn endorsements(&mut self, mint: FederationId) -> &mut Endorsements {
+        let mint = self.mints.get_mut(&Account(mint.0));
+        &mut mint.expect("the caller has its federation file from this book").endorsements
     }
 
     /// The only place where a balance changes. The caller has checked that the payer can pay.
@@ -176,8 +204,18 @@ impl Book {
     }
 }
 
+impl Genuine {
+    pub fn verify(federation: &Federation, receipt: Receipt) -> Result<Self, Rejection> {
+        receipt.verify(federation).then_some(Self(receipt)).ok_or(Rejection::BadSignature)
+    }
+}
+
 impl Mint {
     fn new(federation: Federation) -> Self {
         Self { endorsements: Endorsements::new(&federation), federation }
     }
+}
+
+fn payout_id(mint: FederationId, request: RequestId) -> MovementId {
+    hash("harbormint/1/reserve/payout", &(mint, request)).0
 }

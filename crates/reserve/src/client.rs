@@ -3,15 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::{Account, Amount, Deposit, Federation, Paid, Receipt, TransferId};
+use harbormint_protocol::{
+    Account, Amount, Bulletin, Deposit, Federation, Paid, Receipt, RequestId, TransferId,
+};
 use harbormint_transport::{read_body, tls};
 use reqwest::{Client, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Accounts, Error, Page, Reserve, SignedTransfer, Transfer,
-    limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS, RECEIPTS_MAX},
-    wire::{Balance, Deposited, Endorsement, Problem, Signed, Statement, Transfers, Verdict},
+    endorsements::redemption,
+    limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS},
+    wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
 };
 
 /// A client for one federation's reserve. It needs a Tokio runtime. Clones share connections.
@@ -69,6 +72,11 @@ impl HttpReserve {
         send(self.http.post(format!("{}{path}", self.url)).json(body)).await
     }
 
+    fn check(&self, paid: Paid, delivered: &[RequestId]) -> Result<Paid, Error> {
+        let is_true = delivered.starts_with(&paid.requests) && paid.verify(&self.federation);
+        is_true.then_some(paid).ok_or_else(forged)
+    }
+
     fn open<S: Statement>(&self, signed: Signed<S>, fits: impl Fn(&S) -> bool) -> Result<S, Error> {
         signed.open(self.identity()).filter(fits).ok_or_else(forged)
     }
@@ -83,22 +91,22 @@ impl Reserve for HttpReserve {
         found.map(|signed| Ok(self.open(signed, fits)?.deposit)).transpose()
     }
 
-    async fn endorse(&self, receipts: Vec<Receipt>) -> Result<Vec<Paid>, Error> {
-        let path = format!("/mints/{}/payouts", self.federation.id());
-        let endorsements: Vec<_> = receipts.into_iter().map(Endorsement).collect();
-        let mut all_paid = Vec::new();
-        for part in endorsements.chunks(RECEIPTS_MAX) {
-            let paid: Vec<Paid> = self.post(&path, part).await?;
-            let fits = |paid: &Paid| {
-                part.iter().any(|Endorsement(receipt)| receipt.fact.id == paid.request)
-                    && paid.verify(&self.federation)
-            };
-            if paid.len() > part.len() || !paid.iter().all(fits) {
-                return Err(forged());
-            }
-            all_paid.extend(paid);
-        }
-        Ok(all_paid)
+    async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {
+        let statements = bulletins.iter().flat_map(|bulletin| &bulletin.statements);
+        let delivered: Vec<_> = statements.filter_map(redemption).map(|fact| fact.id).collect();
+        let path = format!("/mints/{}/endorsements", self.federation.id());
+        let body: Vec<_> = bulletins.into_iter().map(Hex).collect();
+        self.check(self.post(&path, &body).await?, &delivered)
+    }
+
+    async fn present(&self, receipt: Receipt) -> Result<bool, Error> {
+        let (path, id) = (format!("/mints/{}/payouts", self.federation.id()), receipt.fact.id);
+        Ok(self.check(self.post(&path, &Hex(receipt)).await?, &[id])?.requests == [id])
+    }
+
+    async fn latest_payouts(&self) -> Result<Vec<Receipt>, Error> {
+        let latest: Vec<_> = self.get(format!("/mints/{}/payouts", self.federation.id())).await?;
+        Ok(latest.into_iter().map(|Hex(receipt)| receipt).collect())
     }
 }
 

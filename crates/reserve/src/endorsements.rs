@@ -4,47 +4,71 @@
 
 use std::collections::BTreeMap;
 
-use harbormint_crypto::ed25519::Signed;
 use harbormint_protocol::{
-    Acceptance, Attestation, Fact, Federation, Position, Receipt, RequestId,
+    Acceptance, Attestation, Bulletin, Federation, OpenBulletin, Position, Receipt, RequestId,
+    Statement,
 };
 
-use crate::limits::ENDORSEMENTS_PER_GUARDIAN_MAX;
+use crate::{
+    Rejection,
+    limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX, ENDORSEMENTS_PER_GUARDIAN_MAX},
+};
+
+/// Bulletins whose signatures are good. Opening them needs no book, so any thread may do it.
+pub(crate) struct Delivery(Vec<OpenBulletin>);
 
 /// One mint's unpaid redemptions. Each guardian has a pile of its own, and can fill no other.
 pub(crate) struct Endorsements {
     piles: Vec<BTreeMap<Key, (Acceptance, Attestation)>>,
-    /// A guardian signs many redemptions at once, so one check usually serves for the next.
-    last_verified: Option<Signed>,
+    quorum: usize,
 }
 
 type Key = (Position, RequestId);
 
-impl Endorsements {
-    pub fn new(federation: &Federation) -> Self {
-        Self { piles: vec![BTreeMap::new(); federation.n()], last_verified: None }
+impl Delivery {
+    pub fn open(federation: &Federation, bulletins: Vec<Bulletin>) -> Result<Self, Rejection> {
+        let statements = bulletins.iter().flat_map(|bulletin| &bulletin.statements);
+        if bulletins.len() > DELIVERY_BULLETINS_MAX
+            || statements.clone().count() > DELIVERY_PAYOUTS_MAX
+            || statements.into_iter().any(|statement| redemption(statement).is_none())
+        {
+            return Err(Rejection::Malformed);
+        }
+        let opened = bulletins.into_iter().map(|bulletin| bulletin.open(federation));
+        opened.collect::<Option<_>>().map(Self).ok_or(Rejection::BadSignature)
     }
 
-    /// Takes in the good attestations of `partial`, and returns a receipt if t now agree.
-    pub fn add(&mut self, federation: &Federation, partial: Receipt) -> Option<Receipt> {
-        let fact = partial.fact;
-        for attestation in partial.attestations.into_iter().take(federation.n()) {
-            let guardian = attestation.guardian().index();
-            if self.held(guardian, &fact).is_none() && self.verify(federation, fact, &attestation) {
-                self.piles[guardian].insert(key(&fact), (fact, attestation));
-            }
-        }
-        let held = (0..federation.n()).filter_map(|guardian| self.held(guardian, &fact));
-        let held: Vec<_> = held.take(federation.t()).collect();
-        let receipt = (held.len() == federation.t())
-            .then(|| Receipt::new(fact, held.into_iter().cloned().collect()));
+    /// Each redemption, with the way to make its attestation. Most never need one.
+    pub fn redemptions(&self) -> impl Iterator<Item = (Acceptance, impl FnOnce() -> Attestation)> {
+        self.0.iter().flat_map(|bulletin| {
+            bulletin.statements().iter().enumerate().filter_map(move |(index, statement)| {
+                Some((redemption(statement)?, move || bulletin.attestation(index)))
+            })
+        })
+    }
+}
+
+impl Endorsements {
+    pub fn new(federation: &Federation) -> Self {
+        Self { piles: vec![BTreeMap::new(); federation.n()], quorum: federation.t() }
+    }
+
+    /// Whether some guardian's attestation of `fact` is held.
+    pub fn holds(&self, fact: &Acceptance) -> bool {
+        self.held(fact).next().is_some()
+    }
+
+    /// Takes in an attestation that is known to be good, and returns a receipt if t now agree.
+    pub fn add(&mut self, fact: Acceptance, attestation: Attestation) -> Option<Receipt> {
+        let guardian = attestation.guardian().index();
+        self.piles[guardian].insert(key(&fact), (fact, attestation));
+        let receipt = (self.held(&fact).count() >= self.quorum)
+            .then(|| Receipt::new(fact, self.held(&fact).take(self.quorum).cloned().collect()));
 
         // Dropping the newest makes all honest piles hold the same oldest redemptions, so even a
-        // backlog far longer than a pile gets paid, in whatever order it is delivered.
-        for pile in &mut self.piles {
-            if pile.len() > ENDORSEMENTS_PER_GUARDIAN_MAX {
-                pile.pop_last();
-            }
+        // backlog far longer than a pile gets paid, whoever delivers it and in whatever order.
+        if self.piles[guardian].len() > ENDORSEMENTS_PER_GUARDIAN_MAX {
+            self.piles[guardian].pop_last();
         }
         receipt
     }
@@ -56,19 +80,16 @@ impl Endorsements {
         }
     }
 
-    fn held(&self, guardian: usize, fact: &Acceptance) -> Option<&Attestation> {
-        let (attested, attestation) = self.piles.get(guardian)?.get(&key(fact))?;
-        (attested == fact).then_some(attestation)
+    fn held(&self, fact: &Acceptance) -> impl Iterator<Item = &Attestation> {
+        let entries = self.piles.iter().filter_map(|pile| pile.get(&key(fact)));
+        entries.filter_map(move |(attested, attestation)| (attested == fact).then_some(attestation))
     }
+}
 
-    fn verify(&mut self, federation: &Federation, fact: Acceptance, by: &Attestation) -> bool {
-        let Some(signed) = by.signed(federation, &fact.statement()) else { return false };
-        let valid = self.last_verified == Some(signed)
-            || signed.key.verify(&signed.message, &signed.signature);
-        if valid {
-            self.last_verified = Some(signed);
-        }
-        valid
+pub(crate) fn redemption(statement: &Statement) -> Option<Acceptance> {
+    match statement {
+        Statement::Accepted(fact) if fact.payout.is_some() => Some(*fact),
+        _ => None,
     }
 }
 

@@ -39,21 +39,44 @@ pub(crate) fn open(folder: &Path, identity: SigningKey) -> io::Result<(Book, Fil
 }
 
 const KEY_FILE: &str = "identity.key";
+/// What the key file has before the key.
+const KEY_LINE: &[u8] = b"harbormint reserve key 1\n";
 
 fn read_key(folder: &Path) -> io::Result<SigningKey> {
     let bytes = Zeroizing::new(fs::read(folder.join(KEY_FILE))?);
-    let damaged = |_| io::Error::new(ErrorKind::InvalidData, "the reserve's key file is damaged");
-    bytes.as_slice().try_into().map(SigningKey::from_seed).map_err(damaged)
+    let seed = bytes.strip_prefix(KEY_LINE).and_then(|seed| seed.try_into().ok());
+    let why = "the reserve's key file is damaged, or of a version that this program does not know";
+    seed.map(SigningKey::from_seed).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, why))
 }
 
 /// The file appears whole or not at all, with owner-only rights. The first writer wins.
 fn write_key(folder: &Path, key: &SigningKey) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    file.write_all(KEY_LINE)?;
     file.write_all(key.seed())?;
     file.as_file().sync_all()?;
     match file.persist_noclobber(folder.join(KEY_FILE)) {
         Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => Err(failed.error),
         _ => File::open(folder)?.sync_all(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_database_of_another_version_is_refused_untouched() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, path) = (folder.path(), folder.path().join("reserve.sqlite"));
+        let reopen = || open(folder, identity(folder).unwrap()).map(drop);
+        reopen().and_then(|()| reopen()).unwrap();
+        for version in [0, 1, 3] {
+            Connection::open(&path).unwrap().pragma_update(None, "user_version", version).unwrap();
+            let before = fs::read(&path).unwrap();
+            assert!(reopen().unwrap_err().to_string().contains(&format!("of version {version},")));
+            assert!(fs::read(&path).unwrap() == before);
+        }
     }
 }

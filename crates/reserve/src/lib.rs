@@ -15,12 +15,13 @@ mod folder;
 mod journal;
 pub mod limits;
 mod local;
+mod price;
 mod server;
 mod tables;
 mod transfer;
 mod wire;
 
-use harbormint_protocol::{Account, Amount, Deposit, Paid, Receipt, TransferId};
+use harbormint_protocol::{Account, Amount, Bulletin, Deposit, Paid, Receipt, TransferId};
 
 pub use client::HttpReserve;
 pub use error::{Error, Refusal, Rejection};
@@ -40,14 +41,21 @@ pub trait Reserve: Clone + Send + Sync + 'static {
         transfer: TransferId,
     ) -> impl Future<Output = Result<Option<Deposit>, Error>> + Send;
 
-    /// Delivers attestations of redemptions, and returns the reserve's word for each that is paid.
+    /// Delivers one guardian's acceptances of redemptions, oldest first. Returns the reserve's word
+    /// for those that are paid, up to the first that is not.
     ///
-    /// A receipt here may have any number of attestations: a guardian delivers only its own. The
-    /// reserve pays once t agree. It may forget the others, so deliver them until they are paid.
-    fn endorse(
-        &self,
-        receipts: Vec<Receipt>,
-    ) -> impl Future<Output = Result<Vec<Paid>, Error>> + Send;
+    /// The reserve pays once t guardians agree. It may forget the others, so deliver them until they
+    /// are paid. [`limits`] bounds a delivery.
+    fn endorse(&self, bulletins: Vec<Bulletin>)
+    -> impl Future<Output = Result<Paid, Error>> + Send;
+
+    /// Delivers a redemption's whole receipt. Returns whether it is paid, now or earlier.
+    fn present(&self, receipt: Receipt) -> impl Future<Output = Result<bool, Error>> + Send;
+
+    /// The receipts on which it last paid out of this federation's account, newest first.
+    ///
+    /// They are not verified. Each speaks for itself, and that one is missing proves nothing.
+    fn latest_payouts(&self) -> impl Future<Output = Result<Vec<Receipt>, Error>> + Send;
 }
 
 /// What members and auditors need from the reserve. Every call is safe to repeat or to drop.

@@ -1,5 +1,7 @@
 //! Every limit of the reserve.
 
+use std::time::Duration;
+
 use harbormint_protocol::Amount;
 
 /// All the money that there can be. No balance is larger, so each fits an SQLite integer.
@@ -8,11 +10,16 @@ pub const SUPPLY_MAX: Amount = Amount(i64::MAX as u64);
 /// What the faucet gives at a time.
 pub const FAUCET_AMOUNT_MAX: Amount = Amount(1 << 52);
 
-/// Unpaid redemptions for which one guardian's attestation is held.
-pub const ENDORSEMENTS_PER_GUARDIAN_MAX: usize = 4096;
+/// Redemptions in one delivery. A guardian has one delivery under way, and needs up to two to learn
+/// of a payout, so this is what it can do in two round trips.
+pub const DELIVERY_PAYOUTS_MAX: usize = 8192;
 
-/// Receipts in one HTTP request. The client splits longer lists.
-pub const RECEIPTS_MAX: usize = 128;
+/// Bulletins in one delivery. Each takes a signature check, but the smaller they are, the shorter
+/// are the Merkle paths in the journal's receipts.
+pub const DELIVERY_BULLETINS_MAX: usize = 64;
+
+/// Unpaid redemptions for which one guardian's attestation is held.
+pub const ENDORSEMENTS_PER_GUARDIAN_MAX: usize = DELIVERY_PAYOUTS_MAX;
 
 /// Movements in a page of the journal, or of one account's transfers.
 pub const PAGE_MOVEMENTS_MAX: usize = 256;
@@ -23,8 +30,15 @@ pub const BODY_BYTES_MAX: usize = 8 << 20;
 /// Open connections, if the system allows as many. The longest unused makes way.
 pub const CONNECTIONS_MAX: usize = 16_384;
 
-/// All bodies that are still arriving and all answers that have not been read, together.
+/// All calls that are not yet answered and all answers that have not been read, together.
 pub const HELD_BYTES_MAX: usize = 256 << 20;
+
+/// The time that all callers may take between them for HTTP: half of its two threads.
+pub const HTTP_TIME_PER_SECOND: Duration = Duration::from_secs(1);
+
+/// The same for what they ask of the book. A tenth of it may be under way, which is the most that a
+/// call finds ahead of it.
+pub const BOOK_TIME_PER_SECOND: Duration = Duration::from_secs(2);
 
 /// Calls that may wait for the book. One more is told that the reserve is busy.
 pub const CALLS_WAITING_MAX: usize = 4096;
@@ -34,3 +48,6 @@ pub const CALLS_PER_COMMIT_MAX: usize = 512;
 
 /// How long the client waits for an answer.
 pub const CALL_TIMEOUT_MS: u64 = 20_000;
+
+/// Receipts in the answer about a mint's latest payouts.
+pub const LATEST_PAYOUTS_MAX: usize = 32;

@@ -4,11 +4,15 @@ use std::sync::{Arc, Mutex};
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Account, Amount, Deposit, Federation, FederationId, Paid, Receipt, TransferId,
+    Account, Amount, Bulletin, Deposit, Federation, Paid, Receipt, TransferId,
 };
 use rusqlite::Connection;
 
-use crate::{Accounts, Error, Page, Reserve, SignedTransfer, Transfer, book::Book};
+use crate::{
+    Accounts, Error, Page, Reserve, SignedTransfer, Transfer,
+    book::{Book, Genuine},
+    endorsements::Delivery,
+};
 
 /// The same rules as the server's, kept in memory. Each call is ready when it is first polled.
 ///
@@ -16,7 +20,7 @@ use crate::{Accounts, Error, Page, Reserve, SignedTransfer, Transfer, book::Book
 #[derive(Clone)]
 pub struct LocalReserve {
     book: Arc<Mutex<Book>>,
-    mint: FederationId,
+    mint: Arc<Federation>,
 }
 
 impl LocalReserve {
@@ -25,7 +29,7 @@ impl LocalReserve {
         let connection = Connection::open_in_memory().expect(IN_MEMORY);
         let mut book = Book::open(connection, identity).expect(IN_MEMORY);
         book.register(federation.clone()).expect("it names this reserve");
-        Self { book: Arc::new(Mutex::new(book)), mint: federation.id() }
+        Self { book: Arc::new(Mutex::new(book)), mint: Arc::new(federation.clone()) }
     }
 
     fn call<T>(&self, call: impl FnOnce(&mut Book) -> rusqlite::Result<T>) -> T {
@@ -37,11 +41,21 @@ const IN_MEMORY: &str = "a database in memory does not fail";
 
 impl Reserve for LocalReserve {
     async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
-        Ok(self.call(|book| book.deposit(self.mint, transfer)))
+        Ok(self.call(|book| book.deposit(self.mint.id(), transfer)))
     }
 
-    async fn endorse(&self, receipts: Vec<Receipt>) -> Result<Vec<Paid>, Error> {
-        Ok(self.call(|book| book.endorse(self.mint, receipts))?)
+    async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {
+        let delivery = Delivery::open(&self.mint, bulletins)?;
+        Ok(self.call(|book| book.endorse(self.mint.id(), &delivery)))
+    }
+
+    async fn present(&self, receipt: Receipt) -> Result<bool, Error> {
+        let receipt = Genuine::verify(&self.mint, receipt)?;
+        Ok(!self.call(|book| book.present(self.mint.id(), receipt)).requests.is_empty())
+    }
+
+    async fn latest_payouts(&self) -> Result<Vec<Receipt>, Error> {
+        Ok(self.call(|book| book.latest_payouts(self.mint.id())))
     }
 }
 

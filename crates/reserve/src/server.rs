@@ -1,9 +1,11 @@
 //! The HTTP API. One thread keeps the book, and the calls that are waiting share one fsync.
+//!
+//! The book serves its calls in order, so they pay before they join its line, and few are let in.
 
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::{
         DefaultBodyLimit, Path, Query, State,
         rejection::{JsonRejection, PathRejection, QueryRejection},
@@ -13,24 +15,32 @@ use axum::{
     routing::{get, post},
 };
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Account, Federation, FederationId, Paid, TransferId};
-use harbormint_transport::{descriptors_max, http};
+use harbormint_protocol::{Account, Bulletin, Federation, FederationId, Paid, Receipt, TransferId};
+use harbormint_transport::{
+    descriptors_max,
+    fair::{Allowance, Budget, Payment, Size},
+    http,
+};
 use serde::Deserialize;
 use tokio::{
     net::TcpListener,
     sync::{mpsc, oneshot},
+    time::{Instant, sleep},
 };
 use tower_http::cors::CorsLayer;
 
 use crate::{
     Error, Page, Rejection, SignedTransfer,
-    book::Book,
+    book::{Book, Genuine},
+    endorsements::Delivery,
     folder,
     limits::{
-        BODY_BYTES_MAX, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX, CONNECTIONS_MAX, HELD_BYTES_MAX,
-        RECEIPTS_MAX,
+        BODY_BYTES_MAX, BOOK_TIME_PER_SECOND, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX,
+        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, LATEST_PAYOUTS_MAX,
+        PAGE_MOVEMENTS_MAX,
     },
-    wire::{Balance, Deposited, Endorsement, Problem, Signed, Statement, Transfers, Verdict},
+    price,
+    wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
 };
 
 /// The server's settings.
@@ -64,6 +74,7 @@ pub async fn serve_on(
     mints.into_iter().try_for_each(|mint| book.register(mint))?;
     tracing::info!(address = %listener.local_addr()?, identity = %identity.public(), "reserve ready");
 
+    let mints = book.federations().cloned().collect();
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
@@ -72,7 +83,8 @@ pub async fn serve_on(
     let routes = Router::new()
         .route("/ready", get(async || "ready\n"))
         .route("/mints/{mint}/deposits/{transfer}", get(deposit))
-        .route("/mints/{mint}/payouts", post(endorse))
+        .route("/mints/{mint}/endorsements", post(endorse))
+        .route("/mints/{mint}/payouts", post(present).get(latest_payouts))
         .route("/transfers", post(transfer))
         .route("/accounts/{account}", get(balance))
         .route("/accounts/{account}/transfers", get(transfers))
@@ -80,11 +92,19 @@ pub async fn serve_on(
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         // Nothing here depends on who asks, so any web page may.
         .layer(CorsLayer::permissive().vary([]))
-        .with_state(Arc::new(Desk { identity, calls }));
+        .with_state(Arc::new(Desk { identity, mints, calls }));
     let connections = CONNECTIONS_MAX.min(descriptors_max() / 4 * 3);
-    let capacity = http::Capacity { connections, bytes: HELD_BYTES_MAX };
+    let capacity = http::Capacity {
+        connections,
+        bytes: HELD_BYTES_MAX,
+        time_per_second: HTTP_TIME_PER_SECOND,
+    };
+    let (start, time) = (Instant::now(), BOOK_TIME_PER_SECOND);
+    let budget = Budget::new(Size { per_second: time, burst: time }, move || start.elapsed());
+    let greet = |caller: SocketAddr, _: &_| budget.allowance(caller.ip());
     tokio::select! {
-        never = http::serve(listener, routes, capacity, drop) => match never {},
+        never = http::serve(listener, routes, capacity, greet) => match never {},
+        never = budget.run(sleep) => match never {},
         kept = keeper => kept?.map_err(io::Error::other),
     }
 }
@@ -92,6 +112,8 @@ pub async fn serve_on(
 /// What the handlers share.
 struct Desk {
     identity: SigningKey,
+    /// Guardians' signatures are checked here, to spare the book's one thread.
+    mints: Vec<Federation>,
     calls: mpsc::Sender<Call>,
 }
 
@@ -113,17 +135,32 @@ fn keep(mut book: Book, mut waiting: mpsc::Receiver<Call>) -> rusqlite::Result<(
 
 impl Desk {
     /// Reads wait for the commit too, or a guardian could attest a deposit that a crash undoes.
+    ///
+    /// The payment goes with the work, which stays in line even if its caller hangs up.
     async fn call<T: Send + 'static>(
         &self,
+        payment: Payment,
         work: impl FnOnce(&mut Book) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
         let (caller, answered) = oneshot::channel();
         let call: Call = Box::new(|book| {
             let answer = work(book)?;
-            Ok(Box::new(|| _ = caller.send(answer)))
+            Ok(Box::new(|| {
+                _ = caller.send(answer);
+                drop(payment);
+            }))
         });
         self.calls.try_send(call).map_err(|_| Rejection::Busy)?;
         answered.await.map_err(|_| Error::Unknown("its disk has failed".into()))
+    }
+
+    fn federation(&self, mint: FederationId) -> Result<&Federation, Rejection> {
+        self.mints.iter().find(|federation| federation.id() == mint).ok_or(Rejection::UnknownMint)
+    }
+
+    /// How many signatures the largest movement has.
+    fn signatures_max(&self) -> usize {
+        self.mints.iter().map(Federation::t).max().unwrap_or(1)
     }
 
     fn sign<S: Statement>(&self, statement: S) -> Signed<S> {
@@ -133,40 +170,69 @@ impl Desk {
 
 async fn deposit(
     State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Allowance>,
     path: Result<Path<(FederationId, TransferId)>, PathRejection>,
 ) -> Reply<Option<Signed<Deposited>>> {
     let Path((mint, transfer)) = path.map_err(malformed)?;
-    let deposit = desk.call(move |book| book.deposit(mint, transfer)).await?;
+    let payment = caller.pay(price::LOOK_UP).await;
+    let deposit = desk.call(payment, move |book| book.deposit(mint, transfer)).await?;
     Ok(Json(deposit.map(|deposit| desk.sign(Deposited { mint, deposit }))))
 }
 
 async fn endorse(
     State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Allowance>,
     path: Result<Path<FederationId>, PathRejection>,
-    body: Result<Json<Vec<Endorsement>>, JsonRejection>,
-) -> Reply<Vec<Paid>> {
-    let (Path(mint), Json(endorsements)) = (path.map_err(malformed)?, body.map_err(malformed)?);
-    if endorsements.len() > RECEIPTS_MAX {
-        return Err(Rejection::Malformed.into());
-    }
-    let receipts = endorsements.into_iter().map(|Endorsement(receipt)| receipt).collect();
-    Ok(Json(desk.call(move |book| book.endorse(mint, receipts)).await??))
+    body: Result<Json<Vec<Hex<Bulletin>>>, JsonRejection>,
+) -> Reply<Paid> {
+    let (Path(mint), Json(bulletins)) = (path.map_err(malformed)?, body.map_err(malformed)?);
+    let bulletins: Vec<_> = bulletins.into_iter().map(|Hex(bulletin)| bulletin).collect();
+    let payment = caller.pay(price::delivery(&bulletins)).await;
+    let delivery = Delivery::open(desk.federation(mint)?, bulletins)?;
+    Ok(Json(desk.call(payment, move |book| book.endorse(mint, &delivery)).await?))
+}
+
+async fn present(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Allowance>,
+    path: Result<Path<FederationId>, PathRejection>,
+    body: Result<Json<Hex<Receipt>>, JsonRejection>,
+) -> Reply<Paid> {
+    let (Path(mint), Json(Hex(receipt))) = (path.map_err(malformed)?, body.map_err(malformed)?);
+    let payment = caller.pay(price::receipt(receipt.attestations.len())).await;
+    let receipt = Genuine::verify(desk.federation(mint)?, receipt)?;
+    Ok(Json(desk.call(payment, move |book| book.present(mint, receipt)).await?))
+}
+
+async fn latest_payouts(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Allowance>,
+    path: Result<Path<FederationId>, PathRejection>,
+) -> Reply<Vec<Hex<Receipt>>> {
+    let Path(mint) = path.map_err(malformed)?;
+    let payment = caller.pay(price::page(LATEST_PAYOUTS_MAX, desk.signatures_max())).await;
+    let receipts = desk.call(payment, move |book| book.latest_payouts(mint)).await?;
+    Ok(Json(receipts.into_iter().map(Hex).collect()))
 }
 
 async fn transfer(
     State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Allowance>,
     body: Result<Json<SignedTransfer>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
     let Json(transfer) = body.map_err(malformed)?;
-    Ok(Json(desk.sign(desk.call(move |book| book.transfer(transfer)).await??)))
+    let payment = caller.pay(price::TRANSFER).await;
+    Ok(Json(desk.sign(desk.call(payment, move |book| book.transfer(transfer)).await??)))
 }
 
 async fn balance(
     State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Allowance>,
     path: Result<Path<Account>, PathRejection>,
 ) -> Reply<Signed<Balance>> {
     let Path(account) = path.map_err(malformed)?;
-    Ok(Json(desk.sign(desk.call(move |book| book.balance(account)).await?)))
+    let payment = caller.pay(price::LOOK_UP).await;
+    Ok(Json(desk.sign(desk.call(payment, move |book| book.balance(account)).await?)))
 }
 
 #[derive(Deserialize)]
@@ -177,20 +243,24 @@ struct Bookmark {
 
 async fn transfers(
     State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Allowance>,
     path: Result<Path<Account>, PathRejection>,
     query: Result<Query<Bookmark>, QueryRejection>,
 ) -> Reply<Signed<Transfers>> {
     let (Path(account), Query(Bookmark { after })) =
         (path.map_err(malformed)?, query.map_err(malformed)?);
-    Ok(Json(desk.sign(desk.call(move |book| book.transfers(account, after)).await?)))
+    let payment = caller.pay(price::page(PAGE_MOVEMENTS_MAX, 1)).await;
+    Ok(Json(desk.sign(desk.call(payment, move |book| book.transfers(account, after)).await?)))
 }
 
 async fn journal(
     State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Allowance>,
     query: Result<Query<Bookmark>, QueryRejection>,
 ) -> Reply<Signed<Page>> {
     let Query(Bookmark { after }) = query.map_err(malformed)?;
-    Ok(Json(desk.sign(desk.call(move |book| book.journal(after)).await?)))
+    let payment = caller.pay(price::page(PAGE_MOVEMENTS_MAX, desk.signatures_max())).await;
+    Ok(Json(desk.sign(desk.call(payment, move |book| book.journal(after)).await?)))
 }
 
 fn malformed<E>(_: E) -> Rejection {

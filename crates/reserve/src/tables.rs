@@ -2,12 +2,15 @@
 
 use borsh::BorshDeserialize;
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::{Account, Amount, Federation, decode, encode};
+use harbormint_protocol::{Account, Amount, Federation, FederationId, Receipt, decode, encode};
 use rusqlite::{
     Connection, OptionalExtension, Params, Result, Row, types::FromSqlError as Damaged,
 };
 
-use crate::{Movement, Refusal, SignedTransfer, Transfer, limits::PAGE_MOVEMENTS_MAX};
+use crate::{
+    Movement, Refusal, SignedTransfer, Transfer,
+    limits::{LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX},
+};
 
 /// The database.
 pub(crate) struct Tables(Connection);
@@ -15,10 +18,17 @@ pub(crate) struct Tables(Connection);
 /// Names a movement, so that it is made once: a transfer's id, or a hash of mint and request id.
 pub(crate) type MovementId = [u8; 32];
 
+/// The version of [`SCHEMA`], and of the encodings in it. SQLite keeps it as `user_version`.
+pub(crate) const VERSION: u32 = 2;
+
+/// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
+/// 128 MiB each, so that no page is written twice for one commit.
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
+    PRAGMA cache_size = -131072;
+    PRAGMA wal_autocheckpoint = 32768;
     CREATE TABLE IF NOT EXISTS reserve (
         one INTEGER PRIMARY KEY CHECK (one = 1),
         identity BLOB NOT NULL,
@@ -34,16 +44,39 @@ const SCHEMA: &str = "
         id BLOB NOT NULL UNIQUE,
         movement BLOB NOT NULL
     ) STRICT;
-    CREATE INDEX IF NOT EXISTS journal_by_payer ON journal (substr(movement, 1, 34));
+    CREATE TABLE IF NOT EXISTS transfers_by_payer (
+        payer BLOB,
+        ordinal INTEGER,
+        number INTEGER NOT NULL,
+        PRIMARY KEY (payer, ordinal)
+    ) STRICT, WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS payouts_by_mint ON journal (substr(movement, 2, 32))
+        WHERE substr(movement, 1, 1) = x'01';
     CREATE TABLE IF NOT EXISTS refusals (
         id BLOB PRIMARY KEY,
         refusal BLOB NOT NULL
     ) STRICT, WITHOUT ROWID;
 ";
 
+/// Each payer's transfers are numbered, so that a page costs the same however many come before it.
+/// A transfer's bytes follow its case of `Movement`.
+const TRANSFERS: &str = "
+    SELECT substr(movement, 2) FROM transfers_by_payer JOIN journal USING (number)
+    WHERE payer = ? AND ordinal > ? ORDER BY ordinal LIMIT ?
+";
+
+/// The version of a database that is neither new nor ours. It writes nothing.
+pub(crate) fn foreign_version(connection: &Connection) -> Result<Option<u32>> {
+    let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    let is_new = version == 0 && !connection.table_exists(None, "reserve")?;
+    Ok((version != VERSION && !is_new).then_some(version))
+}
+
 impl Tables {
     /// Makes the tables if they are new.
     pub fn new(connection: Connection, identity: &PublicKey) -> Result<Self> {
+        // First, so that a crash leaves no tables without a version.
+        connection.pragma_update(None, "user_version", VERSION)?;
         connection.execute_batch(SCHEMA)?;
         connection.execute("INSERT OR IGNORE INTO reserve VALUES (1, ?, 0)", [identity.0])?;
         Ok(Self(connection))
@@ -96,8 +129,21 @@ impl Tables {
         self.read("SELECT movement FROM journal WHERE id = ?", [id], decoded)
     }
 
+    pub fn has_movement(&self, id: MovementId) -> Result<bool> {
+        self.0.prepare_cached("SELECT 1 FROM journal WHERE id = ?")?.exists([id])
+    }
+
     pub fn add_movement(&self, id: MovementId, movement: &Movement) -> Result<()> {
-        self.write("INSERT INTO journal (id, movement) VALUES (?, ?)", (id, encode(movement)))
+        self.write("INSERT INTO journal (id, movement) VALUES (?, ?)", (id, encode(movement)))?;
+        if let Movement::Transfer(signed) = movement
+            && let Some(payer) = signed.transfer.from
+        {
+            let query = "INSERT INTO transfers_by_payer
+                         SELECT ?1, coalesce(max(ordinal), 0) + 1, last_insert_rowid()
+                         FROM transfers_by_payer WHERE payer = ?1";
+            self.write(query, [payer.0])?;
+        }
+        Ok(())
     }
 
     pub fn movements(&self, after: u64) -> Result<Vec<Movement>> {
@@ -108,13 +154,19 @@ impl Tables {
 
     /// The transfers from `payer` that follow its first `after`.
     pub fn transfers(&self, payer: Account, after: u64) -> Result<Vec<Transfer>> {
-        // A transfer's bytes begin with its case of `Movement`, and then its payer.
-        let query = "SELECT substr(movement, 2) FROM journal WHERE substr(movement, 1, 34) = ?
-                     ORDER BY number LIMIT ? OFFSET ?";
         let after = i64::try_from(after).unwrap_or(i64::MAX);
-        let values = (encode(&(0u8, Some(payer))), PAGE_MOVEMENTS_MAX, after);
+        let values = (payer.0, after, PAGE_MOVEMENTS_MAX);
         let parse = |row: &Row| Ok(decoded::<SignedTransfer>(row)?.transfer);
-        self.0.prepare_cached(query)?.query_map(values, parse)?.collect()
+        self.0.prepare_cached(TRANSFERS)?.query_map(values, parse)?.collect()
+    }
+
+    /// The receipts of `mint`'s last payouts, newest first.
+    pub fn latest_payouts(&self, mint: FederationId) -> Result<Vec<Receipt>> {
+        // A payout's bytes are its case of `Movement`, its mint and its receipt.
+        let query = "SELECT substr(movement, 34) FROM journal INDEXED BY payouts_by_mint
+                     WHERE substr(movement, 1, 1) = x'01' AND substr(movement, 2, 32) = ?
+                     ORDER BY number DESC LIMIT ?";
+        self.0.prepare_cached(query)?.query_map((mint.0, LATEST_PAYOUTS_MAX), decoded)?.collect()
     }
 
     /// How many movements there are. They are numbered from 1 and never removed.
@@ -151,4 +203,27 @@ fn amount(row: &Row) -> Result<Amount> {
 
 fn decoded<T: BorshDeserialize>(row: &Row) -> Result<T> {
     Ok(decode(row.get_ref(0)?.as_blob()?).map_err(Damaged::other)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_crypto::ed25519::SigningKey;
+    use harbormint_protocol::hash;
+    use rusqlite::StatementStatus::VmStep;
+
+    use super::*;
+
+    #[test]
+    fn the_last_of_many_transfers_is_found_without_passing_the_others() {
+        let key = SigningKey::from_seed([1; 32]);
+        let (owner, payer) = (key.public(), Account(key.public().0));
+        let tables = Tables::new(Connection::open_in_memory().unwrap(), &owner).unwrap();
+        let transfer = Transfer::deposit(owner, Account([2; 32]), Amount(1), owner);
+        let movement = Movement::Transfer(transfer.sign(&owner, &key));
+        (0..1_000).for_each(|it| tables.add_movement(hash("id", &it).0, &movement).unwrap());
+
+        assert_eq!(tables.transfers(payer, 999).unwrap(), [transfer]);
+        let steps = tables.0.prepare_cached(TRANSFERS).unwrap().get_status(VmStep);
+        assert!((1..100).contains(&steps), "{steps}");
+    }
 }

@@ -1,8 +1,8 @@
 //! The JSON bodies of the HTTP API, and the reserve's signature on its answers.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{PublicKey, Signature, SigningKey};
-use harbormint_protocol::{Account, Amount, Deposit, FederationId, Receipt, TransferId, hash};
+use harbormint_protocol::{Account, Amount, Deposit, FederationId, TransferId, hash};
 use serde::{Deserialize, Serialize};
 
 use crate::{Page, Refusal, Rejection, Transfer};
@@ -49,9 +49,9 @@ pub(crate) struct Transfers {
     pub transfers: Vec<Transfer>,
 }
 
-/// A receipt with any number of attestations.
+/// A value of the mint's protocol, as a string.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Endorsement(#[serde(with = "hex_borsh")] pub Receipt);
+pub(crate) struct Hex<T: BorshSerialize + BorshDeserialize>(#[serde(with = "hex_borsh")] pub T);
 
 /// The body of every answer whose status is not 200.
 #[derive(Serialize, Deserialize)]
@@ -116,7 +116,7 @@ mod fuzz {
     use harbormint_fuzz::Target;
     use harbormint_protocol::{
         Acceptance, Bulletin, Digest, Fact, GuardianId, Header, Mark, Nonce, Paid, Payout,
-        Position, RequestId, encode,
+        Position, Receipt, RequestId, encode,
     };
     use serde::de::DeserializeOwned;
 
@@ -131,7 +131,10 @@ mod fuzz {
         fuzz("reserve, transfer", &transfer, |it: SignedTransfer| {
             assert!(it.verify(&reserve).is_none() || it.transfer == transfer.transfer);
         });
-        fuzz("reserve, payouts", &vec![Endorsement(receipt())], drop);
+        fuzz("reserve, payouts", &Hex(receipt()), drop);
+        let Receipt { fact, attestations } = receipt();
+        let bulletin = Bulletin::sign(&key(), MINT, attestations[0].header, vec![fact.statement()]);
+        fuzz("reserve, endorsements", &vec![Hex(bulletin.into_bulletin())], drop);
     }
 
     #[test]
@@ -146,7 +149,7 @@ mod fuzz {
         signed("reserve, deposited", Deposited { mint: MINT, deposit });
         signed("reserve, balance", Balance { account: Account([3; 32]), amount, length: 1 });
         signed("reserve, page", Page { after: 0, movements, length: 2 });
-        fuzz("reserve, paid", &vec![Paid::sign(&key(), MINT, RequestId([4; 32]))], drop);
+        fuzz("reserve, paid", &Paid::sign(&key(), MINT, vec![RequestId([4; 32])]), drop);
         let busy = Problem { code: 624, rejection: Some(Rejection::Busy), message: "busy".into() };
         fuzz("reserve, error", &busy, drop);
     }

@@ -2,17 +2,17 @@
 
 mod common;
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use axum::{Router, extract::Request};
 use common::{Cast, PAYEE, redemption};
 use futures::future::join_all;
-use harbormint_protocol::{Amount, Federation, TransferId};
+use harbormint_protocol::{Amount, Federation, Paid, TransferId};
 use harbormint_reserve::{
-    Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, identity, limits::RECEIPTS_MAX,
-    save_identity, serve_on,
+    Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, identity,
+    limits::DELIVERY_PAYOUTS_MAX, save_identity, serve_on,
 };
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::sleep};
 
 async fn listen() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.expect("loopback has a free port");
@@ -75,13 +75,16 @@ async fn what_was_answered_is_in_the_files() {
     let (cast, first, second) = (Cast::new(1), tempfile::tempdir(), tempfile::tempdir());
     let (first, second) = (first.unwrap(), second.unwrap());
     let (reserve, _) = start(&cast, first.path()).await;
-    let facts: Vec<_> = (0..=RECEIPTS_MAX as u64).map(|position| redemption(position, 1)).collect();
-    let receipts: Vec<_> = facts.iter().map(|fact| cast.receipt(0..5, *fact)).collect();
+    let facts: Vec<_> =
+        (1..=DELIVERY_PAYOUTS_MAX as u64).map(|position| redemption(position, 1)).collect();
     reserve.transfer(cast.deposit(1, 1)).await.unwrap_err();
-    reserve.transfer(cast.faucet(1000, 0)).await.unwrap();
-    let id = reserve.transfer(cast.deposit(500, 0)).await.unwrap();
-    let paid = reserve.endorse(receipts.clone()).await.unwrap();
-    assert_eq!(paid.len(), facts.len());
+    reserve.transfer(cast.faucet(20_000, 0)).await.unwrap();
+    let id = reserve.transfer(cast.deposit(10_000, 0)).await.unwrap();
+    for guardian in 0..4 {
+        reserve.endorse(cast.endorsements(guardian, &facts)).await.unwrap();
+    }
+    let paid = reserve.endorse(cast.endorsements(4, &facts)).await.unwrap();
+    assert_eq!(paid.requests.len(), facts.len());
     let journal = reserve.journal(0).await.unwrap();
 
     // The files of a running server are what `kill -9` would leave.
@@ -89,8 +92,9 @@ async fn what_was_answered_is_in_the_files() {
         std::fs::copy(file.path(), second.path().join(file.file_name())).unwrap();
     }
     let (reserve, _) = start(&cast, second.path()).await;
-    assert_eq!(reserve.deposit(id).await.unwrap().unwrap().amount, Amount(500));
-    assert_eq!(reserve.endorse(receipts).await, Ok(paid));
+    assert_eq!(reserve.deposit(id).await.unwrap().unwrap().amount, Amount(10_000));
+    assert_eq!(reserve.endorse(cast.endorsements(5, &facts)).await, Ok(paid));
+    assert_eq!(reserve.present(cast.receipt(0..5, facts[0])).await, Ok(true));
     assert_eq!(reserve.transfer(cast.deposit(1, 1)).await, Err(Refusal::InsufficientFunds.into()));
     assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(facts.len() as u64)));
     assert_eq!(reserve.journal(0).await, Ok(journal));
@@ -130,9 +134,36 @@ async fn a_man_in_the_middle_cannot_invent_a_deposit_or_a_verdict() {
     assert!(matches!(replayer.transfer(cast.deposit(30, 0)).await, Err(Error::Unknown(_))));
 
     let fact = redemption(1, 1);
-    let unsigned = format!(r#"[{{"request":"{}","signature":"{}"}}]"#, fact.id, "11".repeat(64));
-    let answer = impostor(federation, unsigned).await.endorse(cast.endorsements(0, &[fact])).await;
-    assert!(matches!(answer, Err(Error::Unknown(_))));
+    let unsigned = format!(r#"{{"requests":["{}"],"signature":"{}"}}"#, fact.id, "11".repeat(64));
+    let another = Paid::sign(&cast.dealt.reserve, federation.id(), vec![redemption(2, 1).id]);
+    for answer in [unsigned, serde_json::to_string(&another).unwrap()] {
+        let impostor = impostor(federation, answer).await;
+        let answer = impostor.endorse(cast.endorsements(0, &[fact])).await;
+        assert!(matches!(answer, Err(Error::Unknown(_))));
+        assert!(matches!(impostor.present(cast.receipt(0..5, fact)).await, Err(Error::Unknown(_))));
+    }
+}
+
+#[tokio::test]
+async fn a_flood_of_dear_calls_waits_outside_the_line_for_the_book() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let (reserve, _) = start(&cast, folder.path()).await;
+    reserve.balance(PAYEE).await.unwrap();
+    // This holds the book up as a slow disk would, until the flood and then the transfer have come.
+    let database = rusqlite::Connection::open(folder.path().join("reserve.sqlite")).unwrap();
+    database.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let flood = join_all((0..150).map(|_| reserve.journal(0)));
+    let transfer = async {
+        sleep(Duration::from_millis(500)).await;
+        reserve.transfer(cast.faucet(1, 0)).await.unwrap()
+    };
+    let release = async {
+        sleep(Duration::from_secs(1)).await;
+        drop(database);
+    };
+    let (pages, ..) = tokio::join!(flood, transfer, release);
+    let ahead = pages.into_iter().filter(|page| page.as_ref().unwrap().length == 0).count();
+    assert!(ahead < 100, "{ahead} pages were read ahead of the transfer");
 }
 
 #[tokio::test]

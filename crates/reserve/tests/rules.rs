@@ -6,10 +6,13 @@ use std::collections::BTreeMap;
 
 use common::{Cast, PAYEE, redemption};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Account, Amount, Nonce, Payout, Receipt, TransferId};
+use harbormint_protocol::{Acceptance, Account, Amount, GuardianId, Nonce, Payout, TransferId};
 use harbormint_reserve::{
     Accounts, Error, LocalReserve, Movement, Refusal, Rejection, Reserve, Transfer,
-    limits::{ENDORSEMENTS_PER_GUARDIAN_MAX, FAUCET_AMOUNT_MAX, PAGE_MOVEMENTS_MAX, SUPPLY_MAX},
+    limits::{
+        DELIVERY_PAYOUTS_MAX, ENDORSEMENTS_PER_GUARDIAN_MAX, FAUCET_AMOUNT_MAX, LATEST_PAYOUTS_MAX,
+        PAGE_MOVEMENTS_MAX, SUPPLY_MAX,
+    },
 };
 
 fn empty() -> (Cast, LocalReserve) {
@@ -23,6 +26,14 @@ async fn backed(amount: u64) -> (Cast, LocalReserve) {
     reserve.transfer(cast.faucet(amount, 0)).await.expect("the faucet is full");
     reserve.transfer(cast.deposit(amount, 0)).await.expect("the member has it");
     (cast, reserve)
+}
+
+/// Delivers `facts` as `guardian`. Returns how many are acknowledged.
+async fn endorse(cast: &Cast, reserve: &LocalReserve, guardian: u8, facts: &[Acceptance]) -> usize {
+    let paid = reserve.endorse(cast.endorsements(guardian, facts)).await.expect("it is in order");
+    assert!(paid.verify(&cast.dealt.federation));
+    assert!(paid.requests.iter().zip(facts).all(|(id, fact)| *id == fact.id));
+    paid.requests.len()
 }
 
 #[tokio::test]
@@ -107,14 +118,12 @@ async fn the_fifth_guardian_makes_the_payout_and_nobody_makes_it_again() {
     let (cast, reserve) = backed(100).await;
     let fact = redemption(1, 10);
     for guardian in [0, 0, 0, 0, 0, 1, 2, 3] {
-        assert_eq!(reserve.endorse(cast.endorsements(guardian, &[fact])).await, Ok(vec![]));
+        assert_eq!(endorse(&cast, &reserve, guardian, &[fact]).await, 0);
     }
     for guardian in [4, 5, 6, 0, 1, 2] {
-        let paid = reserve.endorse(cast.endorsements(guardian, &[fact])).await.unwrap();
-        assert!(paid.len() == 1 && paid[0].request == fact.id);
-        assert!(paid[0].verify(&cast.dealt.federation));
+        assert_eq!(endorse(&cast, &reserve, guardian, &[fact]).await, 1);
     }
-    reserve.endorse(vec![cast.receipt(0..7, fact)]).await.unwrap();
+    assert_eq!(reserve.present(cast.receipt(0..7, fact)).await, Ok(true));
     assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(10)));
 }
 
@@ -128,9 +137,19 @@ async fn cheats_can_neither_redirect_a_payout_nor_speak_for_others() {
     forged.fact = stolen;
     let foreign = Cast::new(2).receipt(0..7, stolen);
 
-    let (cheats, honest) = (cast.receipt(5..7, stolen), cast.receipt(0..4, fact));
-    assert_eq!(reserve.endorse(vec![honest, cheats, forged, foreign]).await, Ok(vec![]));
-    assert_eq!(reserve.endorse(cast.endorsements(4, &[fact])).await.unwrap().len(), 1);
+    for receipt in [cast.receipt(5..7, stolen), cast.receipt(0..4, fact), forged, foreign] {
+        assert_eq!(reserve.present(receipt).await, Err(Rejection::BadSignature.into()));
+    }
+    for guardian in 0..4 {
+        let mut impostor = cast.endorsements(6, &[stolen]);
+        impostor[0].header.guardian = GuardianId(guardian);
+        assert_eq!(endorse(&cast, &reserve, guardian, &[fact]).await, 0);
+        assert_eq!(endorse(&cast, &reserve, 5 + guardian % 2, &[stolen]).await, 0);
+        for bulletins in [impostor, Cast::new(2).endorsements(guardian, &[stolen])] {
+            assert_eq!(reserve.endorse(bulletins).await, Err(Rejection::BadSignature.into()));
+        }
+    }
+    assert_eq!(endorse(&cast, &reserve, 4, &[fact]).await, 1);
     assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(10)));
     assert_eq!(reserve.balance(cast.account()).await, Ok(Amount(0)));
 }
@@ -138,7 +157,7 @@ async fn cheats_can_neither_redirect_a_payout_nor_speak_for_others() {
 #[tokio::test]
 async fn a_mint_cannot_pay_out_more_than_it_holds() {
     let (cast, reserve) = backed(100).await;
-    assert_eq!(reserve.endorse(vec![cast.receipt(0..5, redemption(1, 101))]).await, Ok(vec![]));
+    assert_eq!(reserve.present(cast.receipt(0..5, redemption(1, 101))).await, Ok(false));
     assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(0)));
 }
 
@@ -150,13 +169,36 @@ async fn a_backlog_longer_than_the_piles_is_paid_while_cheats_flood() {
     let mut unpaid: Vec<_> = (1..=2 * pile).map(|position| redemption(position, 1)).collect();
     for expected in [pile, 2 * pile] {
         for guardian in 0..5 {
-            reserve.endorse(cast.endorsements(5 + guardian % 2, &junk)).await.unwrap();
             unpaid.reverse();
-            reserve.endorse(cast.endorsements(guardian, &unpaid)).await.unwrap();
+            for (guardian, facts) in [(5 + guardian % 2, &junk), (guardian, &unpaid)] {
+                for delivery in facts.chunks(DELIVERY_PAYOUTS_MAX) {
+                    endorse(&cast, &reserve, guardian, delivery).await;
+                }
+            }
         }
         assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(expected)));
-        let oldest = Receipt::new(redemption(1, 1), Vec::new());
-        assert_eq!(reserve.endorse(vec![oldest]).await.unwrap().len(), 1);
+        assert_eq!(endorse(&cast, &reserve, 0, &[redemption(1, 1)]).await, 1);
+    }
+}
+
+#[tokio::test]
+async fn an_acknowledgement_ends_at_the_first_payout_that_is_not_made() {
+    let (cast, reserve) = backed(100).await;
+    let facts = [1, 2, 3].map(|position| redemption(position, 1));
+    for (fact, acknowledged) in [(facts[2], 0), (facts[0], 1), (facts[1], 3)] {
+        assert_eq!(reserve.present(cast.receipt(0..5, fact)).await, Ok(true));
+        assert_eq!(endorse(&cast, &reserve, 6, &facts).await, acknowledged);
+    }
+    assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(3)));
+}
+
+#[tokio::test]
+async fn a_delivery_is_bounded_and_holds_only_redemptions() {
+    let (cast, reserve) = backed(100).await;
+    let reissue = Acceptance { payout: None, ..redemption(1, 1) };
+    for facts in [vec![reissue], vec![redemption(1, 1); DELIVERY_PAYOUTS_MAX + 1]] {
+        let answer = reserve.endorse(cast.endorsements(0, &facts)).await;
+        assert_eq!(answer, Err(Rejection::Malformed.into()));
     }
 }
 
@@ -166,7 +208,7 @@ async fn the_journal_alone_proves_every_balance() {
     for number in 1..=PAGE_MOVEMENTS_MAX as u64 {
         reserve.transfer(cast.faucet(1, number)).await.unwrap();
     }
-    reserve.endorse(vec![cast.receipt(0..7, redemption(1, 10))]).await.unwrap();
+    reserve.present(cast.receipt(0..7, redemption(1, 10))).await.unwrap();
 
     let mut movements = reserve.journal(0).await.unwrap().movements;
     assert_eq!(movements.len(), PAGE_MOVEMENTS_MAX);
@@ -189,6 +231,21 @@ async fn the_journal_alone_proves_every_balance() {
     for (account, amount) in balances {
         assert_eq!(reserve.balance(account).await, Ok(Amount(amount)));
     }
+}
+
+#[tokio::test]
+async fn the_latest_payouts_come_newest_first_however_many_transfers_follow() {
+    let (cast, reserve) = backed(100).await;
+    assert_eq!(reserve.latest_payouts().await, Ok(Vec::new()));
+    let mut receipts: Vec<_> = (1..=40).map(|at| cast.receipt(0..5, redemption(at, 1))).collect();
+    for receipt in &receipts {
+        reserve.present(receipt.clone()).await.unwrap();
+    }
+    for number in 1..=40 {
+        reserve.transfer(cast.faucet(1, number)).await.unwrap();
+    }
+    receipts.reverse();
+    assert_eq!(reserve.latest_payouts().await.unwrap(), receipts[..LATEST_PAYOUTS_MAX]);
 }
 
 /// `docs/reserve.md` has the same vector.

@@ -19,13 +19,13 @@ use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_cryptography::{ChaCha20Poly1305, Signer};
 use commonware_p2p::authenticated::lookup;
 use commonware_p2p::{Address, AddressableManager, Message, Receiver};
-use commonware_runtime::tokio::{Config, Context, Runner};
 use commonware_runtime::{Clock, Runner as _, Spawner, Storage, Supervisor};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
 use commonware_utils::NZUsize;
 use commonware_utils::ordered::Map;
 use futures::{StreamExt, TryStreamExt, stream};
+use harbormint_runtime::{Config, Context, Runner};
 use harbormint_store::{Files, Key, Manifest, Store, transfer};
 use tokio::sync::mpsc;
 

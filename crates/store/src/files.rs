@@ -2,33 +2,43 @@
 //!
 //! Only whoever created a file ever writes to it. Repair removes the file and creates another,
 //! so finished files may be hard-linked between folders.
+//!
+//! A file that was once whole is copied to the quarantine before it is replaced. One that never was
+//! is only an unfinished write or fetch, so no peer can fill the quarantine by cutting fetches short.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use commonware_runtime::{Blob, Error as RuntimeError, ReadOptions};
+use commonware_runtime::{Blob, ReadOptions};
 use commonware_utils::sync::Mutex;
+use harbormint_disk::{Error as FileError, Partition, Quarantine};
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
 use crate::limits::{CHUNK_BYTES, FILE_BYTES_MAX, PAGE_BYTES, SCAN_BYTES};
-use crate::segment::{self, Outline, Segment};
+use crate::segment::{self, Outline, ReadError, Segment};
 use crate::{Error, Hash, Key, Manifest, Runtime, SegmentRef, page};
 
 /// The storage partition that holds the files. On a real disk it is a folder of this name, in
 /// which each file is named by its hash in hex.
-pub const PARTITION: &str = "segments";
+pub const PARTITION: &str = Partition::SEGMENTS.name;
 
 /// The folder of segment files. Open it once, and clone it.
 pub struct Files<E: Runtime>(Arc<Folder<E>>);
 
 struct Folder<E: Runtime> {
     context: E,
-    partition: String,
+    partition: Partition<'static>,
+    quarantine: Quarantine,
     files: Mutex<BTreeMap<Hash, Arc<File<E::Blob>>>>,
     /// Files written here that the caller of [`Files::retain`] may not know yet, oldest first.
     unclaimed: Mutex<Vec<Hash>>,
+    /// Files that were here at the start, and that nobody has named or written since.
+    strays: Mutex<BTreeSet<Hash>>,
     damaged: watch::Sender<Vec<SegmentRef>>,
+    /// The first read of a file in use that the system refused.
+    failure: watch::Sender<Option<Error>>,
 }
 
 /// One name in the folder. Holding it keeps [`Files::retain`] from removing the file.
@@ -38,6 +48,8 @@ pub(crate) struct File<B> {
     disk: Arc<AsyncMutex<Disk<B>>>,
     /// Set once the file has matched its hash. Later damage leaves its other pages usable.
     segment: Mutex<Option<Arc<Segment<B>>>>,
+    /// Whether what lies under this name is known to have been complete once.
+    was_whole: AtomicBool,
     /// Held by the one fetch that is getting the file.
     pub fetching: Arc<AsyncMutex<()>>,
 }
@@ -52,23 +64,36 @@ impl<E: Runtime> Files<E> {
     /// Lists the folder, and reads no file yet. All background work of the store runs under
     /// `context`, and stops with it.
     pub async fn open(context: E) -> Result<Self, Error> {
-        Self::open_in(context, PARTITION).await
+        Self::open_with(context, Quarantine::default()).await
+    }
+
+    /// Like [`Files::open`], with the quarantine of a real data folder.
+    pub async fn open_with(context: E, quarantine: Quarantine) -> Result<Self, Error> {
+        Self::list(context, Partition::SEGMENTS, quarantine).await
     }
 
     /// Like [`Files::open`], for several guardians that share one simulated disk.
-    pub async fn open_in(context: E, partition: &str) -> Result<Self, Error> {
-        let names = match context.scan(partition).await {
-            Err(RuntimeError::PartitionMissing(_)) => Vec::new(),
-            names => names?,
-        };
-        let hashes = names.into_iter().filter_map(|name| Hash::try_from(name).ok());
-        let files = hashes.map(|hash| (hash, File::new(hash, Disk::Unopened))).collect();
+    pub async fn open_in(context: E, name: &'static str) -> Result<Self, Error> {
+        Self::list(context, Partition { name, ..Partition::SEGMENTS }, Quarantine::default()).await
+    }
+
+    async fn list(
+        context: E,
+        partition: Partition<'static>,
+        quarantine: Quarantine,
+    ) -> Result<Self, Error> {
+        let names = partition.names(&context).await?;
+        let hashes: BTreeSet<_> = names.into_iter().flat_map(Hash::try_from).collect();
+        let files = hashes.iter().map(|&hash| (hash, File::new(hash, Disk::Unopened))).collect();
         Ok(Self(Arc::new(Folder {
             context,
-            partition: partition.to_owned(),
+            partition,
+            quarantine,
             files: Mutex::new(files),
             unclaimed: Mutex::default(),
+            strays: Mutex::new(hashes),
             damaged: watch::Sender::default(),
+            failure: watch::Sender::default(),
         })))
     }
 
@@ -89,6 +114,47 @@ impl<E: Runtime> Files<E> {
     /// it has been fetched again, or when [`Files::retain`] is not asked to keep it.
     pub fn damaged(&self) -> watch::Receiver<Vec<SegmentRef>> {
         self.0.damaged.subscribe()
+    }
+
+    /// Returns once the system has failed to read a file in use. That may pass, so the file is not
+    /// taken for damaged: the caller should stop.
+    pub async fn failure(&self) -> Error {
+        let mut failures = self.0.failure.subscribe();
+        let failure = failures.wait_for(Option::is_some).await.expect("`self` holds the sender");
+        failure.clone().expect("it was waited for")
+    }
+
+    /// Says that the files of `manifest` have been complete on this disk. From now on, one that
+    /// does not match its hash is damaged, and not unfinished.
+    pub fn expect_whole(&self, manifest: &Manifest) {
+        for SegmentRef { hash, .. } in manifest.files() {
+            self.0.strays.lock().remove(&hash);
+            self.file(hash).was_whole.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Moves aside the files that were here at the start, and that have been neither
+    /// [expected](Self::expect_whole) nor written since. A caller that has lost a manifest must do
+    /// this before it calls [`Files::retain`], which would take that manifest's files for old ones.
+    pub async fn set_aside_strays(&self) -> Result<(), Error> {
+        self.offload(|files| async move {
+            let strays = files.0.strays.lock().clone();
+            for file in strays.into_iter().map(|hash| files.file(hash)) {
+                let mut disk = file.disk.lock().await;
+                if files.0.strays.lock().remove(&file.hash) {
+                    *file.segment.lock() = None;
+                    files.set_aside(&file, &mut disk).await?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Whether the file of this name has matched its hash, and no damage was found since.
+    pub fn holds(&self, hash: &Hash) -> bool {
+        let file = self.0.files.lock().get(hash).cloned();
+        file.is_some_and(|file| self.is_sound(&file))
     }
 
     /// Removes the files that none of `manifests` names.
@@ -202,9 +268,10 @@ impl<E: Runtime> Files<E> {
         let mut lacking = Vec::new();
         for (number, hash) in chunk_hashes.iter().enumerate() {
             let offset = (number * CHUNK_BYTES) as u64;
-            if let Some((old, _)) = &old
-                && let Ok(chunk) =
-                    segment::read(old, offset, CHUNK_BYTES, len, ReadOptions::default()).await
+            let end = len.min(offset + CHUNK_BYTES as u64);
+            if let Some((old, _)) = old.as_ref().filter(|(_, old_len)| *old_len >= end)
+                && let chunk =
+                    segment::read(old, offset, CHUNK_BYTES, len, ReadOptions::default()).await?
                 && segment::chunk_hash(&chunk) == *hash
             {
                 segment::write_chunk(&new, number, chunk).await?;
@@ -252,8 +319,15 @@ impl<E: Runtime> Files<E> {
         self.is_sound(&self.spare(hash))
     }
 
-    /// Records damage, and returns the error that tells of it.
-    pub(crate) fn report_damage(&self, reference: SegmentRef) -> Error {
+    /// Records why a file in use could not be read, and returns the error that tells of it.
+    pub(crate) fn report(&self, reference: SegmentRef, error: ReadError) -> Error {
+        let ReadError::Failed(cause) = error else { return self.report_damage(reference) };
+        let error = Error::File(self.0.partition.error(&reference.hash, cause));
+        self.0.failure.send_modify(|first| _ = first.get_or_insert(error.clone()));
+        error
+    }
+
+    fn report_damage(&self, reference: SegmentRef) -> Error {
         let files = self.0.files.lock();
         self.0.damaged.send_if_modified(|damaged| {
             let is_news = files.contains_key(&reference.hash) && !damaged.contains(&reference);
@@ -269,6 +343,7 @@ impl<E: Runtime> Files<E> {
     /// Keeps [`Files::retain`] from a file until it is told of this one or a later one.
     fn spare(&self, hash: Hash) -> Arc<File<E::Blob>> {
         let file = self.file(hash);
+        self.0.strays.lock().remove(&hash);
         let mut unclaimed = self.0.unclaimed.lock();
         unclaimed.retain(|other| *other != hash);
         unclaimed.push(hash);
@@ -285,7 +360,8 @@ impl<E: Runtime> Files<E> {
             let mut outline = Outline::default();
             for offset in (0..len).step_by(SCAN_BYTES) {
                 let pages = segment::read(&blob, offset, SCAN_BYTES, len, ReadOptions::default());
-                let Ok(pages) = pages.await else { break };
+                let pages =
+                    pages.await.map_err(|cause| self.0.partition.error(&file.hash, cause))?;
                 for page in pages.chunks(PAGE_BYTES) {
                     outline.extend(page);
                     visit(page);
@@ -312,14 +388,9 @@ impl<E: Runtime> Files<E> {
         disk: &mut Disk<E::Blob>,
     ) -> Result<Option<(Arc<E::Blob>, u64)>, Error> {
         if let Disk::Unopened = disk {
-            match self.0.context.open(&self.0.partition, &file.hash).await {
+            match self.0.partition.open(&self.0.context, &file.hash).await {
                 Ok((blob, len)) => *disk = Disk::Open { blob: Arc::new(blob), len },
-                Err(
-                    RuntimeError::BlobCorrupt(..)
-                    | RuntimeError::BlobLayoutMismatch { .. }
-                    | RuntimeError::BlobVersionMismatch { .. }
-                    | RuntimeError::ReadFailed,
-                ) => {}
+                Err(FileError::Damaged { .. }) => {}
                 Err(error) => return Err(error.into()),
             }
         }
@@ -329,33 +400,51 @@ impl<E: Runtime> Files<E> {
         })
     }
 
-    /// Puts an empty blob in the file's place, to be filled with `len` bytes.
+    /// Puts a blank blob in the file's place, to be filled with `len` bytes.
     async fn create(
         &self,
         file: &File<E::Blob>,
         disk: &mut Disk<E::Blob>,
         len: u64,
     ) -> Result<Arc<E::Blob>, Error> {
+        if file.was_whole.load(Ordering::Relaxed) {
+            self.set_aside(file, disk).await?;
+        }
         self.remove(file, disk).await?;
         // A failed open may still leave a file behind.
         *disk = Disk::Unopened;
-        let blob = Arc::new(self.0.context.open(&self.0.partition, &file.hash).await?.0);
+        let blob = Arc::new(self.0.partition.open(&self.0.context, &file.hash).await?.0);
+        // If a fetch is cut short, the next must find blank chunks, and not reads that fail.
+        blob.resize(len).await?;
         *disk = Disk::Open { blob: blob.clone(), len };
         Ok(blob)
     }
 
-    async fn remove(&self, file: &File<E::Blob>, disk: &mut Disk<E::Blob>) -> Result<(), Error> {
-        if !matches!(disk, Disk::Absent) {
-            match self.0.context.remove(&self.0.partition, Some(&file.hash)).await {
-                Ok(()) | Err(RuntimeError::BlobMissing(..)) => *disk = Disk::Absent,
-                Err(error) => return Err(error.into()),
+    async fn set_aside(&self, file: &File<E::Blob>, disk: &mut Disk<E::Blob>) -> Result<(), Error> {
+        let Folder { context, partition, quarantine, .. } = &*self.0;
+        match disk {
+            Disk::Absent => {}
+            Disk::Unopened => quarantine.take(context, *partition, &file.hash).await?,
+            Disk::Open { blob, len } => {
+                quarantine.keep_copy(context, *partition, &file.hash, (&**blob, *len)).await?;
             }
         }
+        self.remove(file, disk).await
+    }
+
+    async fn remove(&self, file: &File<E::Blob>, disk: &mut Disk<E::Blob>) -> Result<(), Error> {
+        if !matches!(disk, Disk::Absent) {
+            self.0.partition.remove(&self.0.context, &file.hash).await?;
+            *disk = Disk::Absent;
+        }
+        self.0.strays.lock().remove(&file.hash);
+        file.was_whole.store(false, Ordering::Relaxed);
         Ok(())
     }
 
     fn adopt(&self, file: &File<E::Blob>, segment: Segment<E::Blob>) {
         *file.segment.lock() = Some(Arc::new(segment));
+        file.was_whole.store(true, Ordering::Relaxed);
         self.clear_damage(file);
     }
 
@@ -382,6 +471,7 @@ impl<B> File<B> {
             hash,
             disk: Arc::new(AsyncMutex::new(disk)),
             segment: Mutex::new(None),
+            was_whole: AtomicBool::new(false),
             fetching: Arc::default(),
         })
     }

@@ -194,3 +194,77 @@ fn hash(salt: &RandomState, key: &Key) -> u64 {
 fn fingerprint(hash: u64) -> u32 {
     ((hash as u32) << SEGMENT_BITS).max(1 << SEGMENT_BITS)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn index() -> Index {
+        Index::new(&RandomState::with_seeds(1, 2, 3, 4))
+    }
+
+    fn reserve(index: &mut Index, first: usize, sizes: &[u64]) -> Vec<Room> {
+        index.reserve(first, sizes, || future::ready(())).now_or_never().expect("it never rests")
+    }
+
+    fn keys(numbers: Range<u128>) -> Vec<Key> {
+        numbers.map(u128::to_le_bytes).collect()
+    }
+
+    /// Memory and the time of a look-up both rest on these sizes.
+    #[test]
+    fn a_new_table_holds_sixteen_segments_or_a_quarter_more() {
+        let mut index = index();
+        for segment in 0..101 {
+            reserve(&mut index, segment, &[100]);
+        }
+        let sizes = index.tables.iter().map(|table| (table.capacity, table.slots.len()));
+        let mut expected = vec![(1600, 2001); 5];
+        expected.extend([(2000, 2501), (2500, 3126)]);
+        assert_eq!(sizes.collect::<Vec<_>>(), expected);
+    }
+
+    #[test]
+    fn a_store_opens_with_one_table_for_as_many_segments_as_it_can_number() {
+        let mut index = index();
+        reserve(&mut index, 0, &[1; 4096 + 50]);
+        let tables = index.tables.iter().map(|table| (table.segments.start, table.capacity));
+        assert_eq!(tables.collect::<Vec<_>>(), [(0, 4096), (4096, 1024)]);
+    }
+
+    #[test]
+    fn keys_beyond_the_reservation_are_dropped() {
+        let mut index = index();
+        let room = &mut reserve(&mut index, 7, &[5])[0];
+        for numbers in [0..3, 3..6, 6..200] {
+            room.fill(keys(numbers).into_iter());
+        }
+        assert_eq!(index.candidates(&keys(0..200)), [0, 1, 2, 3, 4].map(|place| (place, 7)));
+    }
+
+    #[test]
+    fn probes_in_a_full_table_are_short() {
+        let mut index = index();
+        for (segment, room) in (0..).zip(&mut reserve(&mut index, 0, &[100; 16])) {
+            room.fill(keys(segment * 100..(segment + 1) * 100).into_iter());
+        }
+        let taken = |key: &Key| {
+            let probe = index.tables[0].probe(hash(&index.salt, key));
+            probe.take_while(|slot| slot.load(Relaxed) != EMPTY).count()
+        };
+        // Linear probing passes 12 slots on average when a fifth are empty.
+        assert!(keys(2000..3000).iter().map(taken).sum::<usize>() < 1000 * 24);
+    }
+
+    /// One key in a million has such a hash.
+    #[test]
+    fn a_hash_whose_low_bits_are_zero_is_found_in_the_first_segment() {
+        let room = &reserve(&mut index(), 0, &[1])[0];
+        room.table.insert(1 << 63, room.segment);
+        assert!(room.table.find(1 << 63).eq([0]));
+    }
+}

@@ -47,6 +47,9 @@ pub enum Error {
     /// [`Store::advance`] was given a manifest that lacks one of the store's segments.
     #[error("the manifest does not extend the store's segments")]
     Diverged,
+    /// A file is of another version, cannot be read, or cannot be moved aside.
+    #[error(transparent)]
+    File(#[from] harbormint_disk::Error),
     /// The disk is full or failing, or the runtime is shutting down.
     #[error("cannot use the segment folder (is the disk full?): {0}")]
     Runtime(#[from] commonware_runtime::Error),

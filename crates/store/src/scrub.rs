@@ -11,7 +11,7 @@ use crate::{Files, Runtime};
 
 impl<E: Runtime> Files<E> {
     /// Reads the files in use again and again, and never returns. What it finds shows in
-    /// [`Files::damaged`].
+    /// [`Files::damaged`] or [`Files::failure`].
     pub async fn scrub(self, bytes_per_s: NonZeroU64) {
         let pause = Duration::from_secs_f64(CHUNK_BYTES as f64 / bytes_per_s.get() as f64);
         loop {
@@ -21,8 +21,8 @@ impl<E: Runtime> Files<E> {
             for segment in segments.iter().filter_map(Weak::upgrade) {
                 for number in 0..segment.chunk_hashes.len() {
                     // The page cache would hide what the disk really holds.
-                    if segment.chunk(number, ReadOptions::DONT_CACHE).await.is_err() {
-                        self.report_damage(segment.reference);
+                    if let Err(error) = segment.chunk(number, ReadOptions::DONT_CACHE).await {
+                        self.report(segment.reference, error);
                         break;
                     }
                     self.context().sleep(pause).await;

@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use commonware_runtime::{Blob, ReadOptions, WriteOptions};
+use commonware_runtime::{Blob, Error as RuntimeError, ReadOptions, WriteOptions};
 
 use crate::limits::{CHUNK_BYTES, PAGE_BYTES, UNSYNCED_CHUNKS_MAX};
 use crate::{Error, Hash, Key, SegmentRef, page};
@@ -37,8 +37,13 @@ pub(crate) struct Outline {
     entries: u64,
 }
 
-/// Bytes that could not be read, or did not match their hash.
-pub(crate) struct Damage;
+/// Why a read gave no bytes.
+pub(crate) enum ReadError {
+    /// They do not match their hash.
+    Damage,
+    /// The system would not read them, which says nothing about the file.
+    Failed(RuntimeError),
+}
 
 impl<B: Blob> Segment<B> {
     pub fn new(blob: Arc<B>, outline: Outline) -> Self {
@@ -46,7 +51,7 @@ impl<B: Blob> Segment<B> {
     }
 
     /// Finds `key` with at most one read, however the keys are spread.
-    pub async fn get(&self, key: &Key) -> Result<Option<Bytes>, Damage> {
+    pub async fn get(&self, key: &Key) -> Result<Option<Bytes>, ReadError> {
         let later_page = self.outline.first_keys.partition_point(|first| first <= key);
         let Some(number) = later_page.checked_sub(1) else { return Ok(None) };
         let page = self.pages(number, 1, ReadOptions::default()).await?;
@@ -55,7 +60,7 @@ impl<B: Blob> Segment<B> {
     }
 
     /// Reads chunk `number`, which must exist.
-    pub async fn chunk(&self, number: usize, options: ReadOptions) -> Result<Bytes, Damage> {
+    pub async fn chunk(&self, number: usize, options: ReadOptions) -> Result<Bytes, ReadError> {
         self.pages(number * CHUNK_PAGES, CHUNK_PAGES, options).await
     }
 
@@ -64,12 +69,16 @@ impl<B: Blob> Segment<B> {
         first: usize,
         most: usize,
         options: ReadOptions,
-    ) -> Result<Bytes, Damage> {
+    ) -> Result<Bytes, ReadError> {
         let offset = (first * PAGE_BYTES) as u64;
-        let bytes =
-            read(&self.blob, offset, most * PAGE_BYTES, self.reference.len, options).await?;
+        let bytes = read(&self.blob, offset, most * PAGE_BYTES, self.reference.len, options).await;
+        let bytes = bytes.map_err(ReadError::Failed)?;
         let mut pages = bytes.chunks(PAGE_BYTES).zip(&self.outline.page_hashes[first..]);
-        if pages.all(|(page, hash)| blake3::hash(page) == *hash) { Ok(bytes) } else { Err(Damage) }
+        if pages.all(|(page, hash)| blake3::hash(page) == *hash) {
+            Ok(bytes)
+        } else {
+            Err(ReadError::Damage)
+        }
     }
 }
 
@@ -113,9 +122,9 @@ pub(crate) async fn read(
     most: usize,
     end: u64,
     options: ReadOptions,
-) -> Result<Bytes, Damage> {
+) -> Result<Bytes, RuntimeError> {
     let len = (end - offset).min(most as u64) as usize;
-    let buffers = blob.read_at(offset, len, options).await.map_err(|_| Damage)?;
+    let buffers = blob.read_at(offset, len, options).await?;
     Ok(buffers.coalesce().freeze().into())
 }
 

@@ -102,3 +102,17 @@ impl Frozen {
         self.0.iter().flat_map(|block| page::valued_entries(block))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Growing one large map or log would pause the ledger.
+    #[test]
+    fn entries_spread_over_every_shard_and_fill_one_block_after_another() {
+        let mut tail = Tail::new(&RandomState::with_seeds(1, 2, 3, 4));
+        (0..10_000u128).for_each(|number| tail.insert(number.to_le_bytes(), &[0; 256]));
+        assert!(tail.shards.iter().all(|shard| !shard.is_empty()));
+        assert_eq!(tail.closed_blocks.len(), 2);
+    }
+}

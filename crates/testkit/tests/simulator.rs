@@ -57,6 +57,16 @@ fn a_wiped_guardian_never_contradicts_itself() {
 }
 
 #[test]
+fn a_far_guardian_notices_its_rollback_after_a_joint_restart() {
+    endure(Ordeal::Rollback, 0..6, "a disk was rolled back in a joint restart");
+}
+
+#[test]
+fn nobody_answers_when_all_lack_a_folder() {
+    endure(Ordeal::MissingFolder, 0..4, "fault: FolderLostByAll");
+}
+
+#[test]
 fn nobody_is_answered_during_a_slow_replay() {
     endure(Ordeal::SlowReplay, 0..4, "fault: CrashOne");
 }
@@ -64,6 +74,11 @@ fn nobody_is_answered_during_a_slow_replay() {
 #[test]
 fn no_vote_outlives_its_block() {
     endure(Ordeal::Unsynced, 0..12, "fault: CrashAllUnsynced");
+}
+
+#[test]
+fn wall_clocks_may_leap_by_a_day_also_across_restarts() {
+    endure(Ordeal::Leaps, 0..6, "a wall clock leapt");
 }
 
 #[test]

@@ -43,14 +43,15 @@ pub async fn before<T, E: Into<Error>>(
 mod tests {
     use std::time::SystemTime;
 
-    use commonware_runtime::{Runner, Supervisor, deterministic, mocks, tokio};
+    use commonware_runtime::{Runner, Supervisor, deterministic, mocks};
     use commonware_stream::Upgrader;
+    use harbormint_runtime as runtime;
 
     use super::*;
 
     #[test]
     fn a_clock_that_stands_at_1970_or_2200_shakes_hands_with_the_real_one() {
-        tokio::Runner::default().start(|real| async move {
+        runtime::Runner::new(runtime::Config::new()).start(|real| async move {
             for years in [0, 230] {
                 let start = SystemTime::UNIX_EPOCH + Duration::from_hours(years * 365 * 24);
                 let config = deterministic::Config::default().with_start_time(start);

@@ -8,12 +8,14 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use axum::{
     BoxError, Router,
     body::{Body, to_bytes},
     extract::Request,
+    http::header::CONTENT_LENGTH,
     response::Response,
 };
 use bytes::Bytes;
@@ -32,16 +34,20 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
-    time::sleep,
+    time::{Instant, sleep},
 };
 use tracing::{debug, warn};
 
 use crate::{
     Guest, Place, Room,
+    fair::{Allowance, Budget, Size},
     limits::{
         ACCEPT_RETRY_DELAY, CALL_BYTES, CLOSING_MAX, HEAD_BYTES_MAX, HEADER_BYTES, IDLE_TIMEOUT,
         LISTEN_BACKLOG, STREAMS_MAX, TLS_HANDSHAKE_BYTES, WINDOW_BYTES,
     },
+    metered::Metered,
+    pages::Pages,
+    price,
     tls::Tls,
 };
 
@@ -50,8 +56,10 @@ use crate::{
 pub struct Capacity {
     /// Open connections.
     pub connections: usize,
-    /// Calls that are still arriving, and answers that have not been read.
+    /// Calls that are not yet answered, and answers that have not been read.
     pub bytes: usize,
+    /// The time that they may take each second, beyond what they have earned. See [`fair`](crate::fair).
+    pub time_per_second: Duration,
 }
 
 /// Where clients come in. A plain socket converts into one.
@@ -76,25 +84,42 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Serves `router`. Each call has as an extension what `greet` made for its connection.
+/// Serves `router`. Each call has as an extension what `greet` made of its connection's address
+/// and allowance.
 pub async fn serve<T: Clone + Send + Sync + 'static>(
     entrance: impl Into<Entrance>,
     router: Router,
     capacity: Capacity,
-    greet: impl Fn(SocketAddr) -> T,
+    greet: impl Fn(SocketAddr, &Allowance) -> T,
 ) -> Infallible {
-    let Entrance { listener, tls } = entrance.into();
+    let (start, time) = (Instant::now(), capacity.time_per_second);
+    let budget = Budget::new(Size { per_second: time, burst: time }, move || start.elapsed());
+    tokio::select! {
+        never = budget.run(sleep) => never,
+        never = accept(entrance.into(), router, capacity, &budget, greet) => never,
+    }
+}
+
+async fn accept<T: Clone + Send + Sync + 'static>(
+    Entrance { listener, tls }: Entrance,
+    router: Router,
+    capacity: Capacity,
+    budget: &Budget,
+    greet: impl Fn(SocketAddr, &Allowance) -> T,
+) -> Infallible {
     let (seats, memory) = (Room::new(capacity.connections), Room::new(capacity.bytes));
     let sockets = Arc::new(Semaphore::new(capacity.connections + CLOSING_MAX));
+    let pages = Arc::new(Pages::default());
     loop {
         let socket = sockets.clone().acquire_owned().await.expect("it is never closed");
         match listener.accept().await {
             Ok((stream, address)) => {
-                let guest = Guest::default();
+                let (guest, allowance) = (Guest::new(address.ip()), budget.allowance(address.ip()));
+                let greeting = greet(address, &allowance);
                 let (seat, memory) = (Mutex::new(seats.take(&guest, 1)), memory.clone());
-                let connection = Connection { guest, seat, memory, calls: Arc::default() };
-                let conversation =
-                    connection.attend(stream, tls.clone(), router.clone(), greet(address));
+                let (pages, calls) = (pages.clone(), Arc::default());
+                let connection = Connection { guest, allowance, seat, memory, pages, calls };
+                let conversation = connection.attend(stream, tls.clone(), router.clone(), greeting);
                 tokio::spawn(async move {
                     conversation.await;
                     drop(socket);
@@ -110,9 +135,11 @@ pub async fn serve<T: Clone + Send + Sync + 'static>(
 
 struct Connection {
     guest: Guest,
+    allowance: Allowance,
     /// Renewed by each call.
     seat: Mutex<Place>,
     memory: Room,
+    pages: Arc<Pages>,
     calls: Arc<Calls>,
 }
 
@@ -126,10 +153,12 @@ impl Connection {
     ) {
         // Failing to set this option only makes a connection slower.
         let _ = stream.set_nodelay(true);
+        let stream = Metered::new(stream, self.allowance.clone());
         let served = async {
             let Some(tls) = tls else { return self.converse(stream, router, greeting).await };
             // It is large, and would take up room in every plain connection too.
             Box::pin(async {
+                drop(self.allowance.pay(price::HANDSHAKE).await);
                 let handshake = self.memory.take(&self.guest, TLS_HANDSHAKE_BYTES);
                 let stream = tls.accept(stream).await?;
                 drop(handshake);
@@ -154,11 +183,25 @@ impl Connection {
         let service = service_fn(|mut request: Request<Incoming>| {
             self.seat.lock().renew();
             request.extensions_mut().insert(greeting.clone());
-            let (under_way, response) = (self.calls.begin(), router.call(self.arriving(request)));
+            let page =
+                request.method().is_safe().then(|| (self.pages.clone(), request.uri().clone()));
+            let (request, place) = self.arriving(request);
+            let (under_way, response) = (self.calls.begin(), router.call(request));
             let (memory, guest) = (self.memory.clone(), self.guest.clone());
+            let allowance = self.allowance.clone();
             async move {
+                // No handler runs until its future is polled.
+                drop(allowance.pay(price::MESSAGE).await);
+                let prepaid = page.as_ref().map_or(0, |(pages, uri)| pages.length(uri.path()));
+                if prepaid > 0 {
+                    drop(allowance.pay(price::bytes(prepaid)).await);
+                }
                 let (_under_way, Ok(response)) = (under_way, response.await);
-                leaving(response, &memory, &guest).await
+                drop(place);
+                let (response, length) = leaving(response, &memory, &guest).await?;
+                allowance.charge(price::bytes(length.saturating_sub(prepaid)));
+                page.inspect(|(pages, uri)| pages.note(uri.path(), length));
+                Ok::<_, axum::Error>(response)
             }
         });
         let mut http = Builder::new(TokioExecutor::new());
@@ -170,27 +213,40 @@ impl Connection {
         http.serve_connection(TokioIo::new(stream), service).await
     }
 
-    /// Counts a call until its body is read. It pays as the bytes come, so announcing takes nothing.
-    fn arriving(&self, request: Request<Incoming>) -> Request {
+    /// Counts a call's memory as the bytes come, so announcing takes nothing. The place is to be kept
+    /// until the call is answered, since its handler may wait with all that it has read.
+    fn arriving(&self, request: Request<Incoming>) -> (Request, Arc<Place>) {
         let headers = request.headers().values().map(|value| HEADER_BYTES + value.len());
-        let place = self.memory.take(&self.guest, CALL_BYTES + headers.sum::<usize>());
-        request.map(|body| {
+        let place = Arc::new(self.memory.take(&self.guest, CALL_BYTES + headers.sum::<usize>()));
+        let (allowance, growing) = (self.allowance.clone(), place.clone());
+        let request = request.map(|body| {
             let chunks = Body::new(body).into_data_stream();
-            Body::from_stream(chunks.inspect_ok(move |chunk| place.grow(chunk.len())))
-        })
+            Body::from_stream(chunks.and_then(move |chunk| {
+                growing.grow(chunk.len());
+                let allowance = allowance.clone();
+                async move {
+                    drop(allowance.pay(price::CHUNK).await);
+                    Ok(chunk)
+                }
+            }))
+        });
+        (request, place)
     }
 }
 
-/// Counts an answer until it has been written.
+/// Counts an answer until it has been written. Also returns the length of what was made for it,
+/// which `HEAD` does not send.
 async fn leaving(
     response: Response,
     memory: &Room,
     guest: &Guest,
-) -> Result<Response, axum::Error> {
+) -> Result<(Response, usize), axum::Error> {
     let (head, body) = response.into_parts();
     let bytes = to_bytes(body, usize::MAX).await?;
+    let announced = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+    let length = announced.unwrap_or(bytes.len());
     let _place = memory.take(guest, CALL_BYTES + bytes.len());
-    Ok(Response::from_parts(head, Bytes::from_owner(Unread { bytes, _place }).into()))
+    Ok((Response::from_parts(head, Bytes::from_owner(Unread { bytes, _place }).into()), length))
 }
 
 struct Unread {

@@ -31,34 +31,58 @@ pub const BAN_DURATION: Duration = Duration::from_secs(10);
 /// Messages waiting for one peer, at each of the two priorities. More are dropped.
 pub const PEER_QUEUE_MESSAGES_MAX: NonZeroUsize = NZUsize!(512);
 
+/// How far the reading of a peer's connection may run ahead of its rate.
+pub const PEER_READ_BURST: Duration = Duration::from_millis(20);
+
+/// How fast one peer's connection is read, since even junk has to be decrypted. An honest peer's
+/// lane, answers and segments come to less.
+pub const PEER_READ_BYTES_PER_S: u64 = 160 << 20;
+
 /// Waiting messages that are encrypted together and written in one system call.
 pub const WRITE_BATCH_MESSAGES_MAX: NonZeroUsize = NZUsize!(16);
 
-/// Handshakes from one address or subnet. Every peer may be behind the same proxy.
-pub const HANDSHAKES_PER_S_MAX: NonZeroU32 = NZU32!(32);
+/// Calls to the peers' port that have yet to knock. A newer one pushes out the oldest.
+pub const UNKNOWN_CALLERS_MAX: usize = 1_024;
 
-/// More than one subnet can hold open, at its rate, until they time out.
-pub const HANDSHAKES_OPEN_MAX: NonZeroU32 = NZU32!(768);
+/// Each peer's latest knocks, which are refused if they come again.
+pub const KNOCKS_REMEMBERED: usize = 1_024;
+
+/// A peer may begin one handshake in each [`REDIAL_INTERVAL`], and save up this many.
+pub const HANDSHAKE_BURST: NonZeroU32 = NZU32!(4);
+
+/// What one peer can hold open at that rate, until they time out.
+pub const HANDSHAKES_OPEN_PER_PEER: u32 =
+    HANDSHAKE_BURST.get() + (HANDSHAKE_TIMEOUT.as_millis() / REDIAL_INTERVAL.as_millis()) as u32;
 
 /// How often the log says that one peer, or any caller, speaks another version.
 pub const MISMATCH_REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
-// Suspects.
+// The policer.
 
-/// A bad piece of work takes this many sound ones to make up for.
-pub const DEBT_PER_OFFENCE: usize = 8;
+/// A muting is short, because a repaired guardian may be needed for the quorum. A cheat that
+/// offends again each time costs one failed check in this long.
+pub const MUTE_DURATION: Duration = Duration::from_secs(5);
 
-/// An address that owes more than this is a suspect.
-pub const DEBT_TOLERATED: usize = 64;
+/// How much of its time on a channel a peer may save up, for what piles up during a pause.
+pub const ALLOWANCE_SAVED_MAX: Duration = Duration::from_secs(1);
 
-/// No address owes more than this.
-pub const DEBT_MAX: usize = 1_024;
+/// A waiting message counts as at least this much, so that one bound covers bytes and messages.
+pub const QUEUED_MESSAGE_BYTES_MIN: usize = 256;
 
-/// A debt is remembered for at least this long after it last grew.
-pub const SUSPICION: Duration = Duration::from_secs(60);
+// Fair shares.
 
-/// Addresses in each of two generations. More of them age the older one out early.
-pub const DEBTORS_MAX: usize = 65_536;
+/// Earnings fade at the rate that would use them up in this time.
+pub const EARNINGS_LIFE: Duration = Duration::from_secs(5);
+
+/// A budget halves all sources' counts of useful work when they add up to this. At 15,000 requests a
+/// second that is every 9 s.
+pub const MERITS_MAX: u64 = 1 << 18;
+
+/// How far out of order useful work may be shown, and still be rewarded.
+pub const REWARDS_REMEMBERED: usize = 1 << 18;
+
+/// The unfinished work that a budget has paid for is one part in this many of what it gives in a second.
+pub const RUNNING_PARTS: u32 = 10;
 
 // HTTP.
 
@@ -77,6 +101,12 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A request line with its headers, and what HTTP/1.1 reads at a time.
 pub const HEAD_BYTES_MAX: usize = 16 << 10;
 
+/// What a connection pays for at a time, before it is read.
+pub const READ_BYTES_PREPAID: usize = 8 << 10;
+
+/// A shorter read counts as this long, for its system call.
+pub const READ_BYTES_MIN: usize = 512;
+
 /// Calls under way on one HTTP/2 connection.
 pub const STREAMS_MAX: u32 = 1_024;
 
@@ -85,6 +115,12 @@ pub const WINDOW_BYTES: u32 = 256 << 10;
 
 /// What a call or an answer is taken to cost in memory, apart from its headers and body.
 pub const CALL_BYTES: usize = 4 << 10;
+
+/// A page this long is paid for before it is made,
+pub const PAGE_BYTES_MIN: usize = 4 << 10;
+
+/// for so many paths. Only the reserve has more, and it prices them itself.
+pub const PAGES_MAX: usize = 64;
 
 /// What a header is taken to cost, apart from its value.
 pub const HEADER_BYTES: usize = 128;

@@ -7,17 +7,21 @@
 //! others, and whatever must arrive has to be sent again or fetched.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::sync::Arc;
 
 use commonware_p2p::authenticated::lookup;
 use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers};
 use commonware_runtime::{Clock, Metrics, Quota, Resolver, Spawner};
 use commonware_utils::ordered::Map;
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
+use harbormint_runtime::Overlay;
 use rand_core::CryptoRng;
 
+use crate::gate::Gate;
 use crate::handshake::handshake;
 use crate::keys::{self, PeerKey};
+use crate::knock::Knocks;
 use crate::watchdog::Watchdog;
 use crate::{Error, address, limits, version};
 
@@ -37,10 +41,10 @@ pub struct Config {
 }
 
 /// A network that has yet to `register` its channels and `start`.
-pub type Network<E> = lookup::Network<E, Watchdog<E>>;
+pub type Network<E> = lookup::Network<Gated<E>, Watchdog<E>>;
 
 /// Sends on one channel.
-pub type Sender<E> = lookup::Sender<PeerKey, E>;
+pub type Sender<E> = lookup::Sender<PeerKey, Gated<E>>;
 
 /// Receives on one channel.
 pub type Receiver = lookup::Receiver<PeerKey>;
@@ -50,6 +54,9 @@ pub type Receiver = lookup::Receiver<PeerKey>;
 /// Its peer set calls only the peers that this guardian dials "primary". It is not the roster.
 pub type Oracle = lookup::Oracle<PeerKey>;
 
+/// The runtime `E`, with strangers kept from its listener.
+type Gated<E> = Overlay<E, E, E, Gate<E>>;
+
 /// Builds the network. Every guardian must register the same channels with the same quotas.
 ///
 /// A channel's inbox holds one burst of its quota for each guardian, which bounds its memory.
@@ -58,10 +65,24 @@ where
     E: Spawner + Clock + CryptoRng + commonware_runtime::Network + Resolver + Metrics,
 {
     let peers = tracked_peers(&config)?;
-    let handshakes = Quota::per_second(limits::HANDSHAKES_PER_S_MAX);
+    let namespace = version::bind(&[b"harbormint peers ", config.namespace.as_slice()].concat());
+    let roster = peers.primary.iter().chain(peers.secondary.iter()).cloned();
+    let watchdog = Watchdog {
+        clock: Arc::new(context.child("watchdog")),
+        handshake: handshake(&config.identity),
+        knocks: Arc::new(Knocks::new(&namespace, keys::signer(&config.identity), roster)),
+        complaints: Arc::default(),
+    };
+    let gate =
+        Gate::new(context.child("gate"), watchdog.knocks.clone(), watchdog.complaints.clone());
+
+    // The gate gives each peer an address of its own, and all peers together cannot reach the total.
+    let handshakes = Quota::with_period(limits::REDIAL_INTERVAL).expect("it is not zero");
+    let handshakes = handshakes.allow_burst(limits::HANDSHAKE_BURST);
+    let handshakes_open = config.roster.len() as u32 * limits::HANDSHAKES_OPEN_PER_PEER;
     let settings = lookup::Config {
-        handshake: Watchdog::new(context.child("watchdog"), handshake(&config.identity)),
-        namespace: version::bind(&[b"harbormint peers ", config.namespace.as_slice()].concat()),
+        handshake: watchdog,
+        namespace,
         listen: config.listen,
         allow_private_ips: true,
         allow_dns: true,
@@ -77,10 +98,11 @@ where
         dial_frequency: limits::DIAL_SPACING,
         ping_frequency: limits::PING_INTERVAL,
         block_duration: limits::BAN_DURATION,
-        max_concurrent_handshakes: limits::HANDSHAKES_OPEN_MAX,
+        max_concurrent_handshakes: NonZeroU32::new(handshakes_open).ok_or(Error::Roster)?,
         allowed_handshake_rate_per_ip: handshakes,
         allowed_handshake_rate_per_subnet: handshakes,
     };
+    let context = Overlay::new(context).with_network(gate);
     let (network, mut oracle) = lookup::Network::new(context, settings);
     oracle.track(0, peers);
     Ok((network, oracle))

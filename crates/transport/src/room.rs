@@ -1,52 +1,87 @@
 //! Something scarce that strangers share, such as connections or memory.
 //!
-//! To refuse newcomers when it is full would hand it to whoever came first and stays. So the one
-//! who has held a place the longest is thrown out. An honest client's places are short-lived.
+//! To refuse newcomers when it is full would hand it to whoever came first and stays. So a place
+//! is taken from the source that holds the most, and it is the one that has been held the longest.
+//! An honest client's places are short-lived.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    sync::Arc,
+};
 
 use commonware_utils::sync::Mutex;
 use tokio::sync::Notify;
+
+use crate::source::Source;
 
 /// A budget. Clones share it.
 #[derive(Clone)]
 pub struct Room(Arc<Mutex<Places>>);
 
 /// One connection, which must end when it is [`evicted`](Self::evicted). Clones are the same guest.
-#[derive(Clone, Default)]
-pub struct Guest(Arc<Notify>);
+#[derive(Clone)]
+pub struct Guest(Source, Arc<Notify>);
 
 /// A part of a [`Room`], given back when dropped.
 pub struct Place {
     room: Room,
+    source: Source,
     number: u64,
 }
 
+#[derive(Default)]
 struct Places {
     capacity: usize,
     used: usize,
     next_number: u64,
+    holdings: BTreeMap<Source, Holding>,
+    /// The last is the next to lose a place.
+    ranking: BTreeSet<(Rank, Source)>,
+}
+
+/// One source's places.
+#[derive(Default)]
+struct Holding {
+    used: usize,
     /// Oldest first.
     taken: BTreeMap<u64, (Guest, usize)>,
 }
 
+/// How much a source holds, and the number of its oldest place.
+type Rank = (usize, Reverse<u64>);
+
 impl Room {
     /// An empty room.
     pub fn new(capacity: usize) -> Self {
-        let places = Places { capacity, used: 0, next_number: 0, taken: BTreeMap::new() };
-        Self(Arc::new(Mutex::new(places)))
+        Self(Arc::new(Mutex::new(Places { capacity, ..Places::default() })))
     }
 
-    /// Gives `guest` a place of this size, at the cost of the oldest places if need be.
+    /// Gives `guest` a place of this size, at the cost of other places if need be.
     pub fn take(&self, guest: &Guest, size: usize) -> Place {
-        Place { room: self.clone(), number: self.0.lock().add(guest.clone(), size) }
+        Place {
+            room: self.clone(),
+            source: guest.0,
+            number: self.0.lock().add(guest.clone(), size),
+        }
     }
 }
 
 impl Guest {
+    /// A connection from `address`.
+    pub fn new(address: IpAddr) -> Self {
+        Self(address.into(), Arc::default())
+    }
+
+    /// Whom it is counted against.
+    pub fn source(&self) -> Source {
+        self.0
+    }
+
     /// Returns once any of this guest's places has been taken from it. Only one task may wait.
     pub async fn evicted(&self) {
-        self.0.notified().await;
+        self.1.notified().await;
     }
 }
 
@@ -54,16 +89,19 @@ impl Place {
     /// Makes the place larger, and no younger.
     pub fn grow(&self, more: usize) {
         let mut places = self.room.0.lock();
-        if let Some((_, size)) = places.taken.get_mut(&self.number) {
-            *size += more;
-            places.count(more);
-        }
+        places.change(self.source, |holding| {
+            if let Some((_, size)) = holding.taken.get_mut(&self.number) {
+                *size += more;
+                holding.used += more;
+            }
+        });
+        places.make_room();
     }
 
     /// Makes this the youngest place.
     pub fn renew(&mut self) {
         let mut places = self.room.0.lock();
-        if let Some((guest, size)) = places.remove(self.number) {
+        if let Some((guest, size)) = places.remove(self.source, self.number) {
             self.number = places.add(guest, size);
         }
     }
@@ -71,30 +109,57 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.room.0.lock().remove(self.number);
+        self.room.0.lock().remove(self.source, self.number);
     }
 }
 
 impl Places {
     fn add(&mut self, guest: Guest, size: usize) -> u64 {
         self.next_number += 1;
-        self.taken.insert(self.next_number, (guest, size));
-        self.count(size);
-        self.next_number
+        let number = self.next_number;
+        self.change(guest.0, |holding| {
+            holding.used += size;
+            holding.taken.insert(number, (guest, size));
+        });
+        self.make_room();
+        number
     }
 
-    fn remove(&mut self, number: u64) -> Option<(Guest, usize)> {
-        self.taken.remove(&number).inspect(|(_, size)| self.used -= size)
+    fn remove(&mut self, source: Source, number: u64) -> Option<(Guest, usize)> {
+        self.change(source, |holding| {
+            holding.taken.remove(&number).inspect(|(_, size)| holding.used -= size)
+        })
     }
 
-    fn count(&mut self, more: usize) {
-        self.used += more;
+    fn make_room(&mut self) {
         while self.used > self.capacity
-            && let Some((_, (guest, size))) = self.taken.pop_first()
+            && let Some(&((_, Reverse(oldest)), source)) = self.ranking.last()
+            && let Some((guest, _)) = self.remove(source, oldest)
         {
-            self.used -= size;
-            guest.0.notify_one();
+            guest.1.notify_one();
         }
+    }
+
+    /// Changes a source's holding, and keeps the sum and the ranking true of it.
+    fn change<T>(&mut self, source: Source, change: impl FnOnce(&mut Holding) -> T) -> T {
+        let holding = self.holdings.entry(source).or_default();
+        if let Some(rank) = holding.rank() {
+            self.ranking.remove(&(rank, source));
+        }
+        self.used -= holding.used;
+        let result = change(holding);
+        self.used += holding.used;
+        match holding.rank() {
+            Some(rank) => _ = self.ranking.insert((rank, source)),
+            None => _ = self.holdings.remove(&source),
+        }
+        result
+    }
+}
+
+impl Holding {
+    fn rank(&self) -> Option<Rank> {
+        Some((self.used, Reverse(*self.taken.keys().next()?)))
     }
 }
 
@@ -104,9 +169,24 @@ mod tests {
 
     use super::*;
 
+    fn guest(host: u8) -> Guest {
+        Guest::new([10, 0, 0, host].into())
+    }
+
+    #[test]
+    fn the_source_that_holds_most_makes_way_and_among_equals_the_oldest() {
+        let (room, guests) = (Room::new(10), [1, 2, 3, 3].map(guest));
+        let evicted = || guests.each_ref().map(|guest| guest.evicted().now_or_never().is_some());
+        let _held =
+            [(0, 3), (1, 3), (2, 3), (3, 3)].map(|(who, size)| room.take(&guests[who], size));
+        assert_eq!(evicted(), [false, false, true, false]);
+        let _newcomer = room.take(&guest(4), 3);
+        assert_eq!(evicted(), [true, false, false, false]);
+    }
+
     #[test]
     fn the_oldest_place_goes_first_and_only_when_the_room_is_full() {
-        let (room, guests) = (Room::new(10), [(); 3].map(|()| Guest::default()));
+        let (room, guests) = (Room::new(10), [(); 3].map(|()| guest(1)));
         let evicted = || guests.each_ref().map(|guest| guest.evicted().now_or_never().is_some());
         let (mut renewed, oldest) = (room.take(&guests[0], 4), room.take(&guests[1], 4));
         renewed.renew();

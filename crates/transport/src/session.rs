@@ -30,17 +30,29 @@ pub async fn dial<E: Clock + CryptoRng + Network + Resolver>(
 ) -> Result<(Sender<SinkOf<E>>, Receiver<StreamOf<E>>), Error> {
     let address = address::parse(address)?;
     let guardian = keys::to_peer(&guardian)?;
-    let anonymous = handshake(&SigningKey::random(&mut context));
+    let anonymous = SigningKey::random(&mut context);
     before(context.sleep(DIAL_TIMEOUT), async {
-        let (mut sink, stream) = connect(&context, &address).await?;
-        let (stream, verdict) = version::greet(&mut sink, stream).await;
-        let (sender, receiver) = anonymous
-            .dial(context, &scoped(namespace), message_bytes_max, guardian, stream, sink)
-            .await
-            .map_err(|error| explain(error, &verdict))?;
-        Ok::<_, Error>((Sender(sender), Receiver(receiver)))
+        let connection = connect(&context, &address).await?;
+        open(context, namespace, &anonymous, guardian, connection, message_bytes_max).await
     })
     .await
+}
+
+/// The handshake of [`dial`], on a connection that the caller has made. It has no deadline.
+pub async fn open<O: Sink, I: Stream>(
+    context: impl Clock + CryptoRng,
+    namespace: &[u8],
+    anonymous: &SigningKey,
+    guardian: keys::PeerKey,
+    (mut sink, stream): (O, I),
+    message_bytes_max: u32,
+) -> Result<(Sender<O>, Receiver<I>), Error> {
+    let (stream, verdict) = version::greet(&mut sink, stream).await;
+    let (sender, receiver) = handshake(anonymous)
+        .dial(context, &scoped(namespace), message_bytes_max, guardian, stream, sink)
+        .await
+        .map_err(|error| explain(error, &verdict))?;
+    Ok((Sender(sender), Receiver(receiver)))
 }
 
 /// Answers a client's [`dial`] on a connection that a listener has just accepted.

@@ -8,10 +8,9 @@ use rustls::{
     crypto::aws_lc_rs,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
-use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use crate::limits::TLS_UNSENT_BYTES_MAX;
+use crate::{limits::TLS_UNSENT_BYTES_MAX, metered::Metered};
 
 /// A server's certificate and key.
 #[derive(Clone)]
@@ -47,7 +46,7 @@ impl Tls {
         Ok(Self(Arc::new(config).into()))
     }
 
-    pub(crate) async fn accept(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    pub(crate) async fn accept(&self, stream: Metered) -> io::Result<TlsStream<Metered>> {
         self.0.accept_with(stream, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES_MAX))).await
     }
 }

@@ -4,9 +4,16 @@
 //! Nobody waits for them before sending, so they cost no round trip. Anyone on the way can alter
 //! them, so they only explain a refusal: the version is in the handshake's namespace too.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 
 use commonware_runtime::{Error as IoError, IoBufs, Sink, Stream};
+use commonware_utils::sync::Mutex;
+use tracing::warn;
+
+use crate::keys::PeerKey;
+use crate::limits::MISMATCH_REPORT_INTERVAL;
 
 /// It goes up with any change that a program of the version before would misread.
 pub const VERSION: u32 = 1;
@@ -28,6 +35,14 @@ pub(crate) struct Greeted<I> {
 /// Says afterwards whether a [`Greeted`] failed for its version.
 pub(crate) type Verdict = Arc<OnceLock<Mismatch>>;
 
+/// Logs peers and callers of another version, now and then. commonware tries again in silence, so
+/// this is all that an operator hears of them.
+#[derive(Default)]
+pub(crate) struct Complaints {
+    /// When each peer may next be reported. A caller has no name yet.
+    quiet_until: Mutex<BTreeMap<Option<PeerKey>, SystemTime>>,
+}
+
 const MAGIC: [u8; 4] = *b"hmnt";
 
 /// Sends our greeting. The other side's is checked at the first read.
@@ -45,6 +60,33 @@ pub(crate) fn bind(namespace: &[u8]) -> Vec<u8> {
 
 fn greeting() -> Vec<u8> {
     [MAGIC, VERSION.to_le_bytes()].concat()
+}
+
+impl Complaints {
+    pub(crate) fn report(&self, peer: Option<PeerKey>, verdict: &Verdict, now: SystemTime) {
+        let Some(mismatch) = verdict.get() else { return };
+        let mut quiet_until = self.quiet_until.lock();
+        if quiet_until.get(&peer).is_some_and(|until| now < *until) {
+            return;
+        }
+        match &peer {
+            Some(key) => warn!("refusing the guardian with the key {key}: {mismatch}"),
+            None => warn!("refusing a caller: {mismatch}"),
+        }
+        quiet_until.insert(peer, now + MISMATCH_REPORT_INTERVAL);
+    }
+}
+
+impl<I> Greeted<I> {
+    /// A stream whose greeting has been checked already.
+    pub(crate) fn already(stream: I) -> Self {
+        Self { stream, verdict: None }
+    }
+
+    /// The stream, which is past the greeting if anything has been read.
+    pub(crate) fn into_inner(self) -> I {
+        self.stream
+    }
 }
 
 impl<I: Stream> Stream for Greeted<I> {

@@ -7,51 +7,31 @@
 //! commonware also reads nothing more for half a ping interval after each ping. What piled up during
 //! a pause would then come out at only twice the speed at which it was sent. So most pings end here.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use commonware_runtime::{Clock, IoBufs, Sink, Stream};
 use commonware_stream::{Upgrader, cups, sake};
-use commonware_utils::sync::Mutex;
 use rand_core::CryptoRng;
-use tracing::warn;
 
 use crate::Error;
 use crate::handshake::{Cipher, Handshake, before};
 use crate::keys::PeerKey;
-use crate::limits::{HANDSHAKE_TIMEOUT, MISMATCH_REPORT_INTERVAL, SILENCE_TIMEOUT};
-use crate::version::{self, Greeted, Verdict};
+use crate::knock::Knocks;
+use crate::limits::{HANDSHAKE_TIMEOUT, PEER_READ_BURST, PEER_READ_BYTES_PER_S, SILENCE_TIMEOUT};
+use crate::version::{self, Complaints, Greeted};
 
 /// Any message with data is longer.
 const PING_BYTES: usize = 1;
 
-/// The usual handshake, with a deadline on every message that follows it.
+/// The usual handshake, with a knock before it and a deadline on every message that follows it.
+///
+/// It listens only behind a [`Gate`](crate::gate::Gate), which has read the greeting and the knock.
 pub struct Watchdog<E> {
-    clock: Arc<E>,
-    handshake: Handshake,
-    /// When each peer may next be reported for its version. A caller has no name yet.
-    quiet_until: Arc<Mutex<BTreeMap<Option<PeerKey>, SystemTime>>>,
-}
-
-impl<E: Clock> Watchdog<E> {
-    pub fn new(clock: E, handshake: Handshake) -> Self {
-        Self { clock: Arc::new(clock), handshake, quiet_until: Arc::default() }
-    }
-
-    /// commonware tries again in silence, so this is all that an operator hears of it.
-    fn report(&self, peer: Option<PeerKey>, verdict: &Verdict) {
-        let Some(mismatch) = verdict.get() else { return };
-        let (now, mut quiet_until) = (self.clock.current(), self.quiet_until.lock());
-        if quiet_until.get(&peer).is_some_and(|until| now < *until) {
-            return;
-        }
-        match &peer {
-            Some(key) => warn!("refusing the guardian with the key {key}: {mismatch}"),
-            None => warn!("refusing a caller: {mismatch}"),
-        }
-        quiet_until.insert(peer, now + MISMATCH_REPORT_INTERVAL);
-    }
+    pub(crate) clock: Arc<E>,
+    pub(crate) handshake: Handshake,
+    pub(crate) knocks: Arc<Knocks>,
+    pub(crate) complaints: Arc<Complaints>,
 }
 
 impl<E> Clone for Watchdog<E> {
@@ -59,7 +39,8 @@ impl<E> Clone for Watchdog<E> {
         Self {
             clock: self.clock.clone(),
             handshake: self.handshake.clone(),
-            quiet_until: self.quiet_until.clone(),
+            knocks: self.knocks.clone(),
+            complaints: self.complaints.clone(),
         }
     }
 }
@@ -77,7 +58,7 @@ impl<E: Clock> Upgrader for Watchdog<E> {
 
     async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
         self,
-        context: C,
+        mut context: C,
         namespace: &[u8],
         max_bytes: u32,
         peer: PeerKey,
@@ -85,10 +66,12 @@ impl<E: Clock> Upgrader for Watchdog<E> {
         mut sink: O,
     ) -> Result<(cups::Sender<Cipher, O>, Watched<E, I>), sake::Error> {
         let (stream, verdict) = version::greet(&mut sink, stream).await;
-        let handshake = self.handshake.clone();
+        // A sink that has failed fails again, and the handshake reports that.
+        let _ = sink.send(self.knocks.make(&peer, &mut context)).await;
         let dialled =
-            handshake.dial(context, namespace, max_bytes, peer.clone(), stream, sink).await;
-        let (sender, receiver) = dialled.inspect_err(|_| self.report(Some(peer), &verdict))?;
+            self.handshake.dial(context, namespace, max_bytes, peer.clone(), stream, sink).await;
+        self.complaints.report(Some(peer), &verdict, self.clock.current());
+        let (sender, receiver) = dialled?;
         Ok((sender, Watched::new(self.clock, receiver)))
     }
 
@@ -99,7 +82,7 @@ impl<E: Clock> Upgrader for Watchdog<E> {
         max_bytes: u32,
         bouncer: B,
         stream: I,
-        mut sink: O,
+        sink: O,
     ) -> Result<(PeerKey, cups::Sender<Cipher, O>, Watched<E, I>), sake::Error>
     where
         C: Clock + CryptoRng,
@@ -108,31 +91,38 @@ impl<E: Clock> Upgrader for Watchdog<E> {
         B: FnOnce(PeerKey) -> F + Send,
         F: Future<Output = bool> + Send,
     {
-        let (stream, verdict) = version::greet(&mut sink, stream).await;
-        let handshake = self.handshake.clone();
-        let answered = handshake.listen(context, namespace, max_bytes, bouncer, stream, sink).await;
-        let (peer, sender, receiver) = answered.inspect_err(|_| self.report(None, &verdict))?;
+        let stream = Greeted::already(stream);
+        let (peer, sender, receiver) =
+            self.handshake.listen(context, namespace, max_bytes, bouncer, stream, sink).await?;
         Ok((peer, sender, Watched::new(self.clock, receiver)))
     }
 }
 
-/// A receiver that fails when nothing comes in time.
+/// A receiver that fails when nothing comes in time, and slows a peer that sends too much.
 pub struct Watched<E, I> {
     clock: Arc<E>,
     receiver: cups::Receiver<Cipher, Greeted<I>>,
     patience: Duration,
+    /// When all that has been read would have been, at [`PEER_READ_BYTES_PER_S`].
+    read_until: SystemTime,
 }
 
 impl<E: Clock, I: Stream> Watched<E, I> {
     fn new(clock: Arc<E>, receiver: cups::Receiver<Cipher, Greeted<I>>) -> Self {
         // The first ping is a round trip late, since the listener finishes its handshake last.
-        Self { clock, receiver, patience: HANDSHAKE_TIMEOUT }
+        Self { clock, receiver, patience: HANDSHAKE_TIMEOUT, read_until: SystemTime::UNIX_EPOCH }
     }
 
     async fn next(&mut self) -> Result<IoBufs, Error> {
+        if self.read_until > self.clock.current() + PEER_READ_BURST {
+            self.clock.sleep(PEER_READ_BURST / 2).await;
+        }
         let deadline = self.clock.sleep(self.patience);
         self.patience = SILENCE_TIMEOUT;
-        before(deadline, self.receiver.recv()).await
+        let message = before(deadline, self.receiver.recv()).await?;
+        let span = Duration::from_secs_f64(message.len() as f64 / PEER_READ_BYTES_PER_S as f64);
+        self.read_until = self.read_until.max(self.clock.current()) + span;
+        Ok(message)
     }
 }
 

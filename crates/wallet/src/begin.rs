@@ -2,14 +2,16 @@
 
 use harbormint_client::Mint;
 use harbormint_protocol::{
-    Address, Amount, Denomination, Inputs, Nonce, Note, Overflow, Payout, Rejection, Serial, Token,
+    Address, Amount, Denomination, Inputs, Nonce, Note, NoteFee, Overflow, Payout, Rejection,
+    Token,
     limits::{INPUTS_MAX, TOKEN_NOTES_MAX},
 };
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
     Error, Kind, Network, Operation, Wallet,
-    change::{Selection, fewest, price, restock, select, surplus, sweep},
+    change::{Selection, fewest, price, select, surplus},
+    plan::{Plan, restock, split, tidy, to_redeem},
     store::State,
     wallet::{check_amount, worth},
 };
@@ -75,6 +77,10 @@ impl Wallet {
     }
 
     /// Has the mint pay `amount` to an account at the reserve: all of it, or nothing.
+    ///
+    /// Where merging would cost a fee or is refused, notes that fill several requests are paid out in
+    /// parts. Only another device that spends some between the parts, or a closed keyset, can then
+    /// cause [`Error::PartlyPaid`].
     pub async fn redeem(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
@@ -84,15 +90,20 @@ impl Wallet {
         if account == self.federation.account() {
             return Err(Rejection::BadPayout.into());
         }
+        let mut may_merge = self.fee() == NoteFee::default();
         loop {
-            let Selection { mut taken, mut left, missing } =
-                select(self.spendable(amount)?, amount);
-            if missing > Amount::ZERO {
-                taken.push(left.remove(0));
-                sweep(&mut left, &mut taken);
-            }
+            let (taken, left) = to_redeem(self.spendable(amount)?, amount);
             if taken.len() > INPUTS_MAX {
-                self.merge(network, taken).await?;
+                if may_merge {
+                    let needs_no_change = worth(&taken)? == amount;
+                    match self.merge(network, taken).await {
+                        Err(Error::Closed(_)) if needs_no_change => may_merge = false,
+                        merged => merged?,
+                    }
+                } else if self.drop_spent(network, &taken).await?.is_none() {
+                    let operation = self.begin_parts(account, amount, &taken)?;
+                    return self.succeed(network, operation).await;
+                }
                 continue;
             }
             let change = |surplus| Ok(restock(surplus, &left, self.fee()));
@@ -111,21 +122,23 @@ impl Wallet {
         self.gather(network, amount, TOKEN_NOTES_MAX).await.map(drop)
     }
 
-    /// Splits the largest note if a smaller denomination has run out, for payments to come.
+    /// Splits notes until every price can be paid offline, and merges spare ones.
+    ///
+    /// At a mint with a fee it does nothing: the wallet does not spend the member's money unasked.
     pub async fn restock(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
-    ) -> Result<Option<Operation>, Error> {
-        if !self.is_short_of_change()? {
-            return Ok(None);
+    ) -> Result<Vec<Operation>, Error> {
+        let mut done = Vec::new();
+        while self.fee() == NoteFee::default()
+            && !self.has_met_closed_keyset()?
+            && let Some(plan) = tidy(self.store.notes(State::Held)?)?
+        {
+            network.ping().await?;
+            let change = self.begin_change(plan)?;
+            done.push(self.succeed(network, change).await?);
         }
-        // Without a mint the note would be set aside just when the member needs it offline.
-        network.check(&[Serial(rand::random())]).await?;
-        let notes = select(self.store.notes(State::Held)?, Amount::ZERO).left;
-        let (largest, kept) = notes.split_at(1);
-        let split = |surplus| Ok(restock(surplus, kept, self.fee()));
-        let operation = self.spend(Kind::Change, worth(largest)?, largest, split, None)?;
-        self.succeed(network, operation).await.map(Some)
+        Ok(done)
     }
 
     /// Splits or merges notes until at most `notes_max` are worth exactly `amount`.
@@ -135,28 +148,25 @@ impl Wallet {
         amount: Amount,
         notes_max: usize,
     ) -> Result<Vec<Note>, Error> {
+        self.check_merges_covered(amount, notes_max)?;
         loop {
-            let Selection { taken, mut left, missing } = select(self.spendable(amount)?, amount);
-            if taken.len() > notes_max {
-                self.merge(network, taken).await?;
-            } else if missing > Amount::ZERO {
-                // The largest notes go furthest in making up the small ones.
-                let price = price(missing, self.fee())?;
-                let covers = |count: &usize| worth(&left[..*count]).is_ok_and(|sum| sum >= price);
-                let count = (1..=left.len().min(INPUTS_MAX)).find(covers);
-                let count = count.ok_or(Error::NoneLeftForFee(price.try_sub(missing)?))?;
-                let mut whole: Vec<_> = left.drain(..count).collect();
-                sweep(&mut left, &mut whole);
-                let split = |surplus: Amount| {
-                    let others = restock(surplus.try_sub(price)?, &left, self.fee());
-                    Ok(others.into_iter().chain(missing.denominations()).collect())
-                };
-                let operation = self.spend(Kind::Change, worth(&whole)?, &whole, split, None)?;
-                self.succeed(network, operation).await?;
+            let selection = select(self.spendable(amount)?, amount);
+            if selection.taken.len() > notes_max {
+                self.merge(network, selection.taken).await?;
+            } else if selection.missing > Amount::ZERO {
+                let fees = price(selection.missing, self.fee())?.try_sub(selection.missing)?;
+                let plan = split(selection, amount, self.fee())?;
+                let plan = plan.filter(|plan| plan.inputs.len() <= INPUTS_MAX);
+                let change = self.begin_change(plan.ok_or(Error::NoneLeftForFee(fees))?)?;
+                self.prepare(network, change).await?;
             } else {
-                return Ok(taken);
+                return Ok(selection.taken);
             }
         }
+    }
+
+    fn begin_change(&self, Plan { inputs, outputs }: Plan) -> Result<Operation, Error> {
+        self.spend(Kind::Change, worth(&inputs)?, &inputs, |_| Ok(outputs), None)
     }
 
     /// Turns as many of `notes` as one request can take into fewer.
@@ -164,11 +174,38 @@ impl Wallet {
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         mut notes: Vec<Note>,
-    ) -> Result<Operation, Error> {
+    ) -> Result<(), Error> {
         notes.truncate(INPUTS_MAX);
         let merged = |surplus| Ok(fewest(surplus, self.fee()));
         let operation = self.spend(Kind::Change, worth(&notes)?, &notes, merged, None)?;
-        self.succeed(network, operation).await
+        self.prepare(network, operation).await
+    }
+
+    /// Refuses an amount that takes merging, unless the wallet can afford that at its dearest.
+    ///
+    /// Otherwise it could pay for a merge, and then lack that very fee.
+    fn check_merges_covered(&self, amount: Amount, notes_max: usize) -> Result<(), Error> {
+        let held = self.spendable(amount)?;
+        let (total, Selection { taken, missing, .. }) = (worth(&held)?, select(held, amount));
+        if taken.len() + missing.denominations().count() <= notes_max {
+            return Ok(());
+        }
+        // A merge buys each denomination at most once, and so at least halves a full request.
+        let requests = taken.len().div_ceil(INPUTS_MAX / 2) + 1;
+        let fees = self.fee().times(requests * (total.0.ilog2() as usize + 2))?;
+        (total >= amount.try_add(fees)?).then_some(()).ok_or(Error::NoneLeftForMerging(fees))
+    }
+
+    /// Makes the change that a payment needs. The payment is not written down yet, so nothing resumes it.
+    async fn prepare(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        change: Operation,
+    ) -> Result<(), Error> {
+        self.succeed(network, change).await.map(drop).map_err(|error| match error {
+            Error::Unfinished { number, cause, .. } => Error::ChangeUnfinished { number, cause },
+            other => other,
+        })
     }
 
     /// Writes down an operation that hands in notes of our own, and sets them aside.

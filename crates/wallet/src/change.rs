@@ -1,16 +1,12 @@
-//! Which notes to hand over, and which to ask for. Nothing here touches a disk or a network.
+//! The arithmetic of notes: which make an amount, and what a budget buys. `plan.rs` decides with it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    iter,
-};
+use std::iter;
 
 use harbormint_protocol::{
-    Amount, Denomination, Inputs, Note, NoteFee, Overflow, Payout,
-    limits::{INPUTS_MAX, OUTPUTS_MAX},
+    Amount, Denomination, Inputs, Note, NoteFee, Overflow, Payout, limits::INPUTS_MAX,
 };
 
-use crate::limits::{AMOUNT_MAX, STOCK_FEE_PARTS, STOCK_NOTES, SWEPT_NOTES_MAX};
+use crate::limits::AMOUNT_MAX;
 
 /// A wallet's notes, divided for a payment.
 pub(crate) struct Selection {
@@ -33,17 +29,19 @@ pub(crate) fn select(mut notes: Vec<Note>, amount: Amount) -> Selection {
     Selection { taken, left, missing }
 }
 
-/// Takes from `kept` some notes beyond its stock, to be merged by a request that has `inputs` already.
+/// Takes from `notes` a few that are worth at least `amount`, or else all of them.
 ///
-/// Or else change would grind savings into hundreds of notes, each of which a restore must collect.
-pub(crate) fn sweep(kept: &mut Vec<Note>, inputs: &mut Vec<Note>) {
-    let mut counts = BTreeMap::new();
-    let is_spare = |note: &mut Note| {
-        let count = counts.entry(note.denomination).and_modify(|count| *count += 1).or_insert(1);
-        *count > STOCK_NOTES && note.denomination < Denomination::LARGEST
-    };
-    let room = INPUTS_MAX.saturating_sub(inputs.len()).min(SWEPT_NOTES_MAX);
-    inputs.extend(kept.extract_if(.., is_spare).take(room));
+/// Each is the smallest that covers the rest, or failing that the largest.
+pub(crate) fn cover(notes: &mut Vec<Note>, mut amount: Amount) -> Vec<Note> {
+    notes.sort_by_key(|note| note.denomination);
+    let mut taken = Vec::new();
+    while let Some(largest) = notes.last().filter(|_| amount > Amount::ZERO) {
+        let least = amount.min(largest.denomination.amount());
+        let note = notes.remove(notes.partition_point(|note| note.denomination.amount() < least));
+        amount = amount.try_sub(note.denomination.amount()).unwrap_or_default();
+        taken.push(note);
+    }
+    taken
 }
 
 /// Divides `notes` into the inputs of requests whose outputs fit too, whatever the fee.
@@ -67,12 +65,6 @@ pub(crate) fn reach(mut notes: Vec<Note>) -> Result<Amount, Overflow> {
         reach = reach.try_add(amount)?;
     }
     Ok(reach)
-}
-
-/// Whether some denomination is missing below the largest of `notes`.
-pub(crate) fn has_gap(notes: &[Note]) -> bool {
-    let held: BTreeSet<_> = notes.iter().map(|note| note.denomination).collect();
-    held.last().is_some_and(|largest| held.len() <= usize::from(largest.exponent()))
 }
 
 /// What a request has to buy its new notes with. This is the one place where it is balanced.
@@ -101,51 +93,33 @@ pub(crate) fn fewest(mut budget: Amount, fee: NoteFee) -> Vec<Denomination> {
     wanted
 }
 
-/// Spends `budget` on new notes, first making up the small ones that `kept` lacks.
-pub(crate) fn restock(budget: Amount, kept: &[Note], fee: NoteFee) -> Vec<Denomination> {
-    let stock_max = (budget.0 / STOCK_FEE_PARTS).checked_div(fee.0.0).unwrap_or(u64::MAX);
-    let (mut wanted, mut rest) = (Vec::new(), budget);
-    // If fees allow only a few, one of each pays more prices than several of the smallest.
-    let rounds =
-        if fee == NoteFee::default() { STOCK_NOTES..=STOCK_NOTES } else { 1..=STOCK_NOTES };
-    for aim in rounds {
-        for denomination in Denomination::all() {
-            let all = kept.iter().map(|note| &note.denomination).chain(&wanted);
-            for _ in all.filter(|other| **other == denomination).count()..aim {
-                if (wanted.len() as u64) < stock_max && buy(&mut rest, denomination, fee) {
-                    wanted.push(denomination);
-                }
-            }
-        }
-    }
-    wanted.extend(fewest(rest, fee));
-    if wanted.len() > OUTPUTS_MAX { fewest(budget, fee) } else { wanted }
-}
-
 /// Takes a note's worth and its fee from `budget`, if they fit.
-fn buy(budget: &mut Amount, denomination: Denomination, NoteFee(fee): NoteFee) -> bool {
+pub(crate) fn buy(budget: &mut Amount, denomination: Denomination, NoteFee(fee): NoteFee) -> bool {
     let rest = budget.try_sub(denomination.amount()).and_then(|rest| rest.try_sub(fee));
     rest.map(|rest| *budget = rest).is_ok()
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use harbormint_crypto::bls::EncodedPoint;
-    use harbormint_protocol::{KeysetId, Serial, TrySum};
+    use harbormint_protocol::{KeysetId, Serial};
     use proptest::prelude::*;
 
     use super::*;
 
-    const FREE: NoteFee = NoteFee(Amount::ZERO);
+    pub const FREE: NoteFee = NoteFee(Amount::ZERO);
 
-    fn notes(denominations: impl IntoIterator<Item = Denomination>) -> Vec<Note> {
+    pub fn notes(denominations: impl IntoIterator<Item = Denomination>) -> Vec<Note> {
         let (keyset, serial, signature) =
             (KeysetId([0; 8]), Serial([0; 32]), EncodedPoint([0; 96]));
         let note = |denomination| Note { keyset, denomination, serial, signature };
         denominations.into_iter().map(note).collect()
     }
 
-    fn denominations(most: usize, exponent_max: u8) -> impl Strategy<Value = Vec<Denomination>> {
+    pub fn denominations(
+        most: usize,
+        exponent_max: u8,
+    ) -> impl Strategy<Value = Vec<Denomination>> {
         let one = (0..=exponent_max).prop_map(|exponent| Denomination::new(exponent).unwrap());
         prop::collection::vec(one, 0..most)
     }
@@ -168,38 +142,5 @@ mod tests {
             let fails = |price: &u64| select(notes(held.clone()), Amount(*price)).missing.0 > 0;
             prop_assert_eq!(Some(reach(notes(held.clone())).unwrap().0 + 1), (1..999).find(fails));
         }
-
-        #[test]
-        fn new_notes_add_up_and_fit_a_request(kept in denominations(60, 39), amount in 0..=AMOUNT_MAX.0) {
-            let wanted = restock(Amount(amount), &notes(kept), FREE);
-            prop_assert!(wanted.len() < OUTPUTS_MAX);
-            prop_assert_eq!(wanted.iter().map(|d| d.amount()).try_sum(), Ok(Amount(amount)));
-        }
-
-        #[test]
-        fn new_notes_leave_a_fee_that_the_mint_takes(
-            kept in denominations(60, 39), budget in 0..=AMOUNT_MAX.0, fee in 0..=1u64 << 32, scales in [0..45, 0..33],
-        ) {
-            let (budget, fee) = (Amount(budget >> scales[0]), NoteFee(Amount(fee >> scales[1])));
-            let wanted = restock(budget, &notes(kept), fee);
-            let paid = budget.try_sub(wanted.iter().map(|d| d.amount()).try_sum().unwrap()).unwrap();
-            prop_assert!(wanted.len() < OUTPUTS_MAX && fee.is_met(wanted.len(), paid));
-        }
-
-        #[test]
-        fn a_deposit_pays_any_three_small_prices(prices in [1..=10_000u64, 1..=10_000, 1..=10_000]) {
-            let mut held = notes(restock(Amount(50_000), &[], FREE));
-            for price in prices {
-                let Selection { left, missing, .. } = select(held, Amount(price));
-                prop_assert_eq!(missing, Amount::ZERO);
-                held = left;
-            }
-        }
-    }
-
-    #[test]
-    fn the_largest_request_is_not_made_larger() {
-        let amount = Amount(Denomination::LARGEST.amount().0 * OUTPUTS_MAX as u64);
-        assert_eq!(restock(amount, &[], FREE), [Denomination::LARGEST; OUTPUTS_MAX]);
     }
 }

@@ -3,10 +3,10 @@
 //! The guardians learn that the notes in one question belong together, so each token gets its own.
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, LockedToken, Note, Token};
+use harbormint_protocol::{Amount, LockedToken, Note, Serial, Token};
 use harbormint_reserve::{Accounts, Reserve};
 
-use crate::{Error, Network, Operation, Status, Wallet, store::State, wallet::worth};
+use crate::{Error, Kind, Network, Operation, Status, Wallet, store::State, wallet::worth};
 
 impl Wallet {
     /// How much of a genuine token is spent. It takes nothing, so the rest may be spent next.
@@ -29,14 +29,16 @@ impl Wallet {
         Ok(worth(&spent(network, &token.plain_notes()).await?)?)
     }
 
-    /// Finds the payments that have been claimed since the last time.
+    /// Finds the payments whose tokens have been spent since the last time, by whomever.
     pub async fn check_sent(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
         let mut claimed = Vec::new();
         for (mut payment, token) in self.unclaimed_locks()? {
-            if spent(network, &token.plain_notes()).await?.len() == token.notes.len() {
+            // A payee spends them all at once, and the others would be told from its padding.
+            let largest = token.plain_notes().into_iter().max_by_key(|note| note.denomination);
+            if !spent(network, largest.as_slice()).await?.is_empty() {
                 self.end(&mut payment, Status::Done)?;
                 claimed.push(payment);
             }
@@ -46,24 +48,58 @@ impl Wallet {
             if spent(network, &notes).await?.len() == notes.len() {
                 claimed.extend(self.store.transact(|| {
                     self.forget(&notes)?;
-                    self.close_claimed()
+                    self.close_payments(Status::Done)
                 })?);
             }
         }
         Ok(claimed)
     }
 
-    /// Drops the wallet's own notes that a copy of it has spent, and returns their worth.
+    /// Whether another device has spent this one's notes, as a restore does. If it has,
+    /// [`Self::check_held`] and [`Self::check_sent`] show the mint nothing that a restore has not.
+    ///
+    /// It asks about one note, the sentinel, and so shows no two notes to be one member's.
+    pub async fn is_overtaken(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<bool, Error> {
+        Ok(network.check(self.sentinel()?.as_slice()).await? == [true])
+    }
+
+    /// Drops the wallet's own notes that another device has spent, and says so in the history.
     ///
     /// This lets the guardians link the later spends of all the others.
     pub async fn check_held(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
-    ) -> Result<Amount, Error> {
-        let held = self.store.notes(State::Held)?;
-        let gone = spent(network, &held).await?;
-        self.store.transact(|| self.forget(&gone))?;
-        Ok(worth(&gone)?)
+    ) -> Result<Option<Operation>, Error> {
+        self.drop_spent(network, &self.store.notes(State::Held)?).await
+    }
+
+    /// [`Self::check_held`] for some of the notes.
+    pub(crate) async fn drop_spent(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        held: &[Note],
+    ) -> Result<Option<Operation>, Error> {
+        let gone = spent(network, held).await?;
+        self.store.transact(|| self.write_off(&gone))
+    }
+
+    /// Drops own notes that another device has spent, with a line in the history if there are any.
+    pub(crate) fn write_off(&self, gone: &[Note]) -> Result<Option<Operation>, Error> {
+        if gone.is_empty() {
+            return Ok(None);
+        }
+        self.forget(gone)?;
+        let mut operation = self.store.add_operation(Kind::Overtaken, worth(gone)?)?;
+        self.end(&mut operation, Status::Done)?;
+        Ok(Some(operation))
+    }
+
+    /// The oldest note. A restore that found any of the wallet's notes found this one.
+    pub(crate) fn sentinel(&self) -> Result<Option<Serial>, Error> {
+        Ok(self.store.oldest(State::Held)?)
     }
 
     pub(crate) fn forget(&self, notes: &[Note]) -> Result<(), Error> {

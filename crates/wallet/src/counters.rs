@@ -3,12 +3,18 @@
 //! Two devices that gave one token the same counter would make the very same request. The mint would
 //! take the second for a retry, and both would believe that they were paid. So each device counts in
 //! a *series* of its own, and a restore finds the series by their first tags.
+//!
+//! A refused request shows its tag and leaves no record. A restore can skip only so many of those, so
+//! a payer who causes enough refusals forces a counter to be used again, and recognizes that request.
+//! It must never be one that names the member's account or hands in the member's own notes.
 
 use std::collections::BTreeSet;
 
 use rand::seq::IteratorRandom;
 
-use crate::limits::{COUNTER_GAP_MAX, SERIES_COUNT};
+use crate::limits::{
+    COUNTER_GAP_MAX, FRESH_COUNTERS_MIN, OWN_COUNTER_GAP_MAX, SERIES_COUNT, SHARED_COUNTER_STEP,
+};
 
 /// Where a device stands in its series. New words start at the default, in series 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,16 +35,27 @@ impl Counters {
         Self { next: first, recorded: first }
     }
 
-    /// The counter for a new request. A restore must find it even if all before it were refused.
-    pub fn take(&mut self) -> u64 {
-        let counter = self.next.min(self.last());
-        self.next = self.next.max(counter + 1);
-        counter
+    /// The counter for a request whose inputs are the member's alone. No contested request gets it.
+    pub fn take_own(&mut self) -> u64 {
+        let counter = self.next.min(self.last(OWN_COUNTER_GAP_MAX));
+        let is_shared = counter.is_multiple_of(SHARED_COUNTER_STEP) && !is_first(counter);
+        self.pass(counter + u64::from(is_shared))
+    }
+
+    /// The counter for a request whose inputs someone else can spend first.
+    pub fn take_contested(&mut self) -> u64 {
+        let last = self.last(COUNTER_GAP_MAX);
+        self.pass(if self.next <= last { self.next } else { last - last % SHARED_COUNTER_STEP })
     }
 
     /// How many requests can have a counter each, before one of them is in the ledger.
     pub fn room(&self) -> usize {
-        self.last().saturating_sub(self.next) as usize + 1
+        self.last(COUNTER_GAP_MAX).saturating_sub(self.next) as usize + 1
+    }
+
+    /// Whether a token must be seen to be unspent before it may use a counter.
+    pub fn are_scarce(&self) -> bool {
+        self.room() < FRESH_COUNTERS_MIN
     }
 
     /// Our request with this counter is in the ledger. It may be from a series that we have left.
@@ -58,10 +75,20 @@ impl Counters {
         }
     }
 
-    fn last(&self) -> u64 {
-        let is_hidden = self.recorded > 0 && self.recorded == first_of(series_of(self.recorded));
-        self.recorded + if is_hidden { 0 } else { COUNTER_GAP_MAX }
+    fn pass(&mut self, counter: u64) -> u64 {
+        self.next = self.next.max(counter + 1);
+        counter
     }
+
+    /// A restore must find this counter even if all before it were refused.
+    fn last(&self, gap: u64) -> u64 {
+        let is_hidden = self.recorded > 0 && is_first(self.recorded);
+        self.recorded + if is_hidden { 0 } else { gap }
+    }
+}
+
+fn is_first(counter: u64) -> bool {
+    counter == first_of(series_of(counter))
 }
 
 pub(crate) fn first_of(series: u64) -> u64 {
@@ -74,12 +101,55 @@ pub(crate) fn series_of(counter: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
+    use crate::limits::ABSENT_TAGS_MIN;
+
+    proptest! {
+        /// Of 100 steps one is an own request, and one brings a late receipt. The rest are a payer's.
+        #[test]
+        fn no_own_request_shares_a_counter_with_a_contested_one(
+            steps in prop::collection::vec((0..100, any::<prop::sample::Index>()), 0..600),
+        ) {
+            let (mut counters, mut own, mut contested) = (Counters::default(), vec![], vec![]);
+            for (step, which) in steps {
+                match step {
+                    0 if !contested.is_empty() => counters.mark_recorded(*which.get(&contested)),
+                    1 => own.push(counters.take_own()),
+                    _ => contested.push(counters.take_contested()),
+                }
+                prop_assert!(counters.next <= counters.recorded + ABSENT_TAGS_MIN);
+            }
+            prop_assert!(own.iter().all(|counter| !contested.contains(counter)));
+        }
+    }
+
+    #[test]
+    fn counters_are_taken_as_the_vectors_say() {
+        let mut counters = Counters::default();
+        let lines = include_str!("../../../docs/wallet-vectors.txt").lines();
+        for line in lines.filter_map(|line| line.strip_prefix("counters ")) {
+            let words: Vec<_> = line.split(' ').collect();
+            let number = |index: usize| words[index].parse::<u64>().unwrap();
+            let take =
+                if words[0] == "own" { Counters::take_own } else { Counters::take_contested };
+            match words[0] {
+                "begin" => counters = Counters { next: number(1), recorded: number(1) },
+                "record" => counters.mark_recorded(number(1)),
+                "scarce" => assert_eq!(counters.are_scarce().to_string(), words[1], "{line}"),
+                _ => {
+                    (1..number(1)).for_each(|_| _ = take(&mut counters));
+                    assert_eq!(take(&mut counters), number(2), "{line}");
+                }
+            }
+        }
+    }
 
     #[test]
     fn a_series_that_is_known_to_be_taken_is_never_drawn() {
         let mut taken: BTreeSet<_> = (0..SERIES_COUNT).filter(|series| *series != 77).collect();
-        assert_eq!(Counters::draw(&taken).take(), 77 << 32);
+        assert_eq!(Counters::draw(&taken).take_own(), 77 << 32);
         taken.insert(77);
         assert_eq!(Counters::draw(&taken), Counters::default());
     }
@@ -89,10 +159,10 @@ mod tests {
         let mut counters = Counters { next: 5 << 32, recorded: 5 << 32 };
         counters.mark_recorded(9 << 32);
         counters.give_way(9 << 32);
-        assert_eq!([counters.take(), counters.take()], [5 << 32; 2]);
+        assert_eq!([counters.take_own(), counters.take_own()], [5 << 32; 2]);
         counters.mark_recorded(5 << 32);
-        assert_eq!(counters.take(), (5 << 32) + 1);
+        assert_eq!(counters.take_own(), (5 << 32) + 1);
         counters.give_way((5 << 32) + 1);
-        assert_ne!(series_of(counters.take()), 5);
+        assert_ne!(series_of(counters.take_own()), 5);
     }
 }

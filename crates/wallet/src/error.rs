@@ -4,7 +4,7 @@ use std::{fmt, io, path::PathBuf};
 
 use harbormint_protocol::{Amount, Conflict, Overflow, Rejection, TextError};
 
-use crate::limits::AMOUNT_MAX;
+use crate::{Kind, Operation, Status, limits::AMOUNT_MAX};
 
 /// Why the wallet did not do what was asked.
 #[derive(Debug, thiserror::Error)]
@@ -18,7 +18,14 @@ pub enum Error {
     Reserve(#[from] harbormint_reserve::Refusal),
     #[error("{}", spent(*lost, *kept))]
     Spent { lost: Amount, kept: Amount },
-    #[error("there is no wallet in {}: join a mint first", .0.display())]
+    #[error("another device with your 12 words has claimed this deposit")]
+    ClaimedElsewhere,
+    #[error(
+        "{0}. The wallet has kept the notes. Those in its balance can be redeemed in amounts that \
+         need no change, for as long as the mint has money left"
+    )]
+    Closed(Conflict),
+    #[error("there is no wallet in {}: give a mint's invite code to `join`, or to `restore`", .0.display())]
     NoWallet(PathBuf),
     #[error("the wallet in {} belongs to another mint: use another folder", .0.display())]
     OtherWallet(PathBuf),
@@ -32,8 +39,10 @@ pub enum Error {
     BadAmount,
     #[error("the wallet can spend only {0}")]
     InsufficientFunds(Amount),
-    #[error("the wallet has that much, but not the mint's fee of {0} for the change as well")]
+    #[error("the wallet has that much, but not the mint's fee of {0} for new notes as well")]
     NoneLeftForFee(Amount),
+    #[error("the wallet has that much, but not the fee of up to {0} for merging its many notes")]
+    NoneLeftForMerging(Amount),
     #[error("the mint's fee would take all of it: the amount must be more than {0}")]
     BelowFee(Amount),
     #[error("the wallet lacks the exact notes, and needs the mint to make change")]
@@ -42,6 +51,9 @@ pub enum Error {
     OtherMint,
     #[error("this wallet has had notes of this token before, and cannot receive them again")]
     SeenBefore,
+    /// A payer may show a token twice on purpose, so a repeat is never a success.
+    #[error("this token is no new payment: operation {} {}", .0.number, first_outcome(.0))]
+    Repeated(Box<Operation>),
     #[error("operation {0} is not a payment that waits to be claimed")]
     NoToken(u64),
     #[error("the token is locked to someone else")]
@@ -57,9 +69,24 @@ pub enum Error {
     NoAnswer { party: Party, cause: String },
     #[error(
         "operation {number} is not finished, because {party} gave no answer that can be believed \
-         ({cause}). No money is lost. Do not repeat it: the wallet carries on when it is next used"
+         ({cause}). Do not repeat it: the wallet carries on when it is next used"
     )]
     Unfinished { number: u64, party: Party, cause: String },
+    #[error("{}", harbormint_client::Error::PayoutsBacklogged)]
+    PayoutsBacklogged,
+    #[error(
+        "operation {number} is not finished, because too many payouts are waiting for the reserve, \
+         which is slow or down. Payments still work. Do not repeat it: the wallet carries on when \
+         it is next used"
+    )]
+    RedemptionWaits { number: u64 },
+    #[error("only {paid} is paid, and the rest will not be: {cause}")]
+    PartlyPaid { paid: Amount, cause: Box<Error> },
+    #[error(
+        "nothing was paid, because the mint has not made change yet ({cause}). Operation {number} \
+         will finish the change, but not the payment: try that again later"
+    )]
+    ChangeUnfinished { number: u64, cause: String },
 }
 
 /// Whom the wallet talks to.
@@ -78,7 +105,8 @@ impl Error {
             Self::Text(error) => error.code(),
             Self::Rejected(rejection) => rejection.code(),
             Self::Reserve(refusal) => harbormint_reserve::Error::from(*refusal).code(),
-            Self::Spent { .. } => Conflict::InputSpent.code(),
+            Self::Spent { .. } | Self::ClaimedElsewhere => Conflict::InputSpent.code(),
+            Self::Closed(why) => why.code(),
             Self::NoWallet(_) => 701,
             Self::OtherWallet(_) => 702,
             Self::InUse(_) => 703,
@@ -87,15 +115,19 @@ impl Error {
             Self::BelowFee(_) => 710,
             Self::BadAmount => 711,
             Self::InsufficientFunds(_) | Self::NoneLeftForFee(_) => 712,
+            Self::NoneLeftForMerging(_) => 712,
             Self::NoChange => 713,
             Self::OtherMint => 714,
-            Self::SeenBefore => 715,
+            Self::SeenBefore | Self::Repeated(_) => 715,
             Self::NoToken(_) => 716,
             Self::OtherPayee => 717,
             Self::OtherAddress => 718,
             Self::BadWords => 719,
             Self::NoAnswer { .. } => 721,
-            Self::Unfinished { .. } => 722,
+            Self::Unfinished { .. } | Self::RedemptionWaits { .. } => 722,
+            Self::PayoutsBacklogged => harbormint_client::Error::PAYOUTS_BACKLOGGED,
+            Self::PartlyPaid { .. } => 723,
+            Self::ChangeUnfinished { .. } => 724,
         }
     }
 }
@@ -106,6 +138,17 @@ fn spent(lost: Amount, kept: Amount) -> String {
         _ => {
             format!("notes worth {lost} were already spent, and only the other {kept} is received")
         }
+    }
+}
+
+fn first_outcome(first: &Operation) -> String {
+    match (first.failure(), first.status, first.kind) {
+        (Some(failure), ..) => format!("has had it, and failed: {failure}"),
+        (None, Status::Pending, Kind::Accept) => "has accepted it already".into(),
+        (None, Status::Pending, _) => {
+            "has it, and is not final: the payer can still spend it".into()
+        }
+        (None, ..) => "has received it already".into(),
     }
 }
 

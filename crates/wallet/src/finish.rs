@@ -9,19 +9,20 @@ use std::mem;
 use harbormint_client::{Answer, Issued, Mint};
 use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::{
-    Conflict, Denomination, Inputs, LockedSecret, OutputSecret, Payout, Request, RequestId, Serial,
-    Tag, Terms,
+    Conflict, Denomination, Inputs, LockedSecret, Note, OutputSecret, Payout, Request, RequestId,
+    Serial, Tag, Terms,
 };
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
 
 use crate::{
     Error, Kind, Network, Operation, Party, Status, Wallet,
-    change::{portions, restock, surplus},
+    change::{portions, surplus},
     counters::Counters,
     limits::QUESTIONS_AT_ONCE_MAX,
     locked,
     network::at_once,
     operation::InFlight,
+    plan::{padding, restock},
     store::State,
 };
 
@@ -44,6 +45,7 @@ impl Wallet {
                 match self.finish(network, operation).await {
                     Ok(operation) => ended.push(operation),
                     Err(Error::Unfinished { party, .. }) => silent.push(party),
+                    Err(Error::RedemptionWaits { .. }) => {}
                     Err(error) => return Err(error),
                 }
             }
@@ -62,6 +64,7 @@ impl Wallet {
         while operation.status == Status::Pending {
             self.step(network, &mut operation).await.map_err(|error| match error {
                 Error::NoAnswer { party, cause } => Error::Unfinished { number, party, cause },
+                Error::PayoutsBacklogged => Error::RedemptionWaits { number },
                 other => other,
             })?;
         }
@@ -72,14 +75,20 @@ impl Wallet {
     pub(crate) fn draft(
         &self,
         operation: &mut Operation,
-        inputs: Inputs,
+        mut inputs: Inputs,
         mut wanted: Vec<Denomination>,
         payout: Option<Payout>,
     ) -> Result<(), Error> {
-        let counter = self.store.count(Counters::take)?;
+        let is_contested = operation.kind.is_contested();
+        let take = if is_contested { Counters::take_contested } else { Counters::take_own };
+        let counter = self.store.count(take)?;
 
-        // Any other order could show which outputs are the payment and which the change.
+        // Any other order could show which outputs are the payment and which the change, or which
+        // inputs are padding.
         wanted.sort_unstable();
+        if let Inputs::Notes(notes) = &mut inputs {
+            notes.sort_unstable_by_key(|note| note.serial);
+        }
         let (digest, keyset) = (inputs.digest(), self.federation.active_keyset().id());
         let outputs = if let Kind::Lock(payee) = operation.kind {
             let secrets = self.keys.locked(counter, digest, &payee, keyset, wanted);
@@ -124,6 +133,7 @@ impl Wallet {
                 sent.into_iter().zip(outcomes).try_for_each(|(sent, outcome)| match outcome {
                     Outcome::Issued(issued) => self.keep(op, sent, issued),
                     Outcome::TagUsed => self.redraft(op, sent),
+                    Outcome::Closed(why) => self.meet_closed_keyset(op, sent.request, why),
                     Outcome::Spent(spent) => self.release(op, &sent.request.inputs, &spent),
                 })
             });
@@ -149,6 +159,21 @@ impl Wallet {
                     let whole = operation.lost.0 == 0;
                     return self.end(operation, if whole { Status::Done } else { Status::Spent });
                 }
+                if kind == Kind::Receive && self.store.count(|counters| counters.are_scarce())? {
+                    let serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
+                    let spent = network.check(&serials).await?;
+                    if spent.contains(&true) {
+                        let inputs = Inputs::Notes(notes);
+                        return self.commit(operation, |op| self.release(op, &inputs, &spent));
+                    }
+                }
+                if kind == Kind::Accept && operation.receipts.is_empty() {
+                    network.ping().await?;
+                    let padding = padding(&notes, &self.store.notes(State::Held)?, self.fee())?;
+                    if !padding.is_empty() {
+                        return self.commit(operation, |op| self.pad(op, notes, padding));
+                    }
+                }
                 // The first goes alone, or each would make up the same stock of small notes.
                 let room = self.store.count(|counters| counters.room())?.min(QUESTIONS_AT_ONCE_MAX);
                 let mut wave =
@@ -157,6 +182,9 @@ impl Wallet {
                     wave.try_for_each(|notes| self.exchange(op, Inputs::Notes(notes.to_vec())))
                 })
             }
+            Kind::Redeem(account) if operation.paid_out() < operation.amount => {
+                self.commit(operation, |op| self.draft_part(op, account))
+            }
             Kind::Redeem(_) => {
                 // The guardians deliver the receipt too. Doing it here tells us when it is paid.
                 for receipt in &operation.receipts {
@@ -164,7 +192,7 @@ impl Wallet {
                 }
                 self.end(operation, Status::Done)
             }
-            Kind::Deposit(_) | Kind::Change => self.end(operation, Status::Done),
+            Kind::Deposit(_) | Kind::Change | Kind::Overtaken => self.end(operation, Status::Done),
             Kind::Send | Kind::Lock(_) => self.end(operation, Status::Unclaimed),
         }
     }
@@ -202,7 +230,7 @@ impl Wallet {
     fn redraft(&self, operation: &mut Operation, sent: InFlight) -> Result<(), Error> {
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
         self.store.count(|counters| counters.give_way(counter))?;
-        if operation.kind.is_incoming() {
+        if operation.kind.is_incoming() && self.padding_of(operation)?.is_empty() {
             // Its notes still wait, and the next step knows how many counters there is room for.
             return Ok(());
         }
@@ -220,7 +248,12 @@ impl Wallet {
         if let Inputs::Deposit(attested) = inputs {
             operation.lost = attested.fact.amount;
         }
-        for (note, _) in inputs.notes().iter().zip(spent).filter(|(_, spent)| **spent) {
+        let padding = self.padding_of(operation)?;
+        let gone = inputs.notes().iter().zip(spent).filter(|(_, spent)| **spent);
+        let (overtaken, lost): (Vec<_>, Vec<_>) =
+            gone.map(|(note, _)| *note).partition(|note| padding.contains(note));
+        self.write_off(&overtaken)?;
+        for note in lost {
             self.store.move_note(note.serial, State::Spent, operation.number)?;
             operation.lost = operation.lost.try_add(note.denomination.amount())?;
         }
@@ -231,7 +264,33 @@ impl Wallet {
         if !operation.kind.is_incoming() {
             operation.status = Status::Spent;
         }
+        // If another device has spent this padding, it has probably spent the next as well.
+        let locked = self.store.notes_of(operation.number, State::Locked)?;
+        if !padding.is_empty() && !locked.is_empty() {
+            self.exchange(operation, Inputs::Notes(locked))?;
+        }
         Ok(())
+    }
+
+    /// Drafts the request for a token's `locked` notes, and sets its `padding` aside.
+    fn pad(
+        &self,
+        operation: &mut Operation,
+        locked: Vec<Note>,
+        padding: Vec<Note>,
+    ) -> Result<(), Error> {
+        for note in &padding {
+            self.store.move_note(note.serial, State::Pending, operation.number)?;
+        }
+        self.exchange(operation, Inputs::Notes([locked, padding].concat()))
+    }
+
+    /// The wallet's own notes that `operation` hands in beside a locked token's.
+    fn padding_of(&self, operation: &Operation) -> Result<Vec<Note>, Error> {
+        Ok(match operation.kind {
+            Kind::Accept => self.store.notes_of(operation.number, State::Pending)?,
+            _ => Vec::new(),
+        })
     }
 
     /// Drafts a request that turns all of `inputs` into notes.
@@ -262,6 +321,7 @@ impl Wallet {
 enum Outcome {
     Issued(Issued),
     TagUsed,
+    Closed(Conflict),
     /// Whether each of its notes is.
     Spent(Vec<bool>),
 }
@@ -272,10 +332,13 @@ async fn outcome(
 ) -> Result<Outcome, Error> {
     Ok(match network.submit(request).await? {
         Answer::Issued(issued) => Outcome::Issued(issued),
-        Answer::Refused(refusal) if refusal.fact.conflict == Conflict::TagUsed => Outcome::TagUsed,
-        Answer::Refused(_) => {
-            Outcome::Spent(network.which_are_spent(request.inputs.notes()).await?)
-        }
+        Answer::Refused(refusal) => match refusal.fact.conflict {
+            Conflict::TagUsed => Outcome::TagUsed,
+            why @ (Conflict::KeysetClosed | Conflict::Overdraft) => Outcome::Closed(why),
+            Conflict::InputSpent => {
+                Outcome::Spent(network.which_are_spent(request.inputs.notes()).await?)
+            }
+        },
     })
 }
 
@@ -291,7 +354,7 @@ fn needs(operation: &Operation) -> &'static [Party] {
         Kind::Faucet(_) | Kind::Redeem(_) => &[Party::Reserve],
         Kind::Deposit(_) => &[Party::Reserve, Party::Mint],
         Kind::Restore(_) if operation.is_searching() => &[Party::Reserve, Party::Mint],
-        Kind::Send | Kind::Receive | Kind::Change => &[Party::Mint],
+        Kind::Send | Kind::Receive | Kind::Change | Kind::Overtaken => &[Party::Mint],
         Kind::Lock(_) | Kind::Accept | Kind::Restore(_) => &[Party::Mint],
     }
 }

@@ -10,14 +10,19 @@
 mod begin;
 mod change;
 mod check;
+mod closed;
 mod counters;
 mod error;
 mod finish;
 mod join;
 pub mod limits;
+#[cfg(test)]
+mod linking;
 mod locked;
 mod network;
 mod operation;
+mod plan;
+mod redeem;
 mod restore;
 mod retries;
 mod route;

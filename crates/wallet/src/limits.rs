@@ -5,12 +5,24 @@ use harbormint_protocol::Amount;
 /// One deposit, payment or redemption. Its notes always fit one request, with room for change.
 pub const AMOUNT_MAX: Amount = Amount(1 << 45);
 
-/// Notes of each small denomination that the wallet tries to keep, and so about the number of
-/// payments that it can make without a network.
+/// Notes of each small denomination in a stock, and so about the number of payments that it makes
+/// without a network.
 pub const STOCK_NOTES: usize = 3;
 
-/// Notes beyond that stock which a request that makes change merges on the way.
+/// A request asks for a stock if the wallet's small notes would not last for so many payments.
+pub const REORDER_PAYMENTS: u64 = 2;
+
+/// A sum is split into small notes for prices of up to one part in so many of it.
+pub const SPLIT_FACTOR: u64 = 8;
+
+/// Notes beyond the stock are merged in lots of this many, which hide how many there are.
+pub const LOT_NOTES: usize = 4;
+
+/// Spare notes that a request which makes change merges on the way.
 pub const SWEPT_NOTES_MAX: usize = 32;
+
+/// So many spare notes are worth a request of their own, which merges up to twice as many.
+pub const SPARE_NOTES_MAX: usize = 64;
 
 /// Tags in a row that must have no record before a restore stops looking.
 pub const ABSENT_TAGS_MIN: u64 = 100;
@@ -21,14 +33,23 @@ pub const SERIES_COUNT: u64 = 1024;
 /// Questions that are under way together, when there are many to ask.
 pub const QUESTIONS_AT_ONCE_MAX: usize = 32;
 
-/// At a mint with a fee, that stock may cost one part in so many of a request's new notes.
+/// At a mint with a fee, a stock may cost one part in so many of a request, and so may padding.
 pub const STOCK_FEE_PARTS: u64 = 100;
 
-/// How far the counter may run ahead of the last one whose tag is in the ledger.
+/// How far the counter of a request that others can make fail may run past the last in the ledger.
 ///
 /// A restore stops after [`ABSENT_TAGS_MIN`]. Spent tokens, which anyone can hand to a wallet, must not
 /// be able to make a longer gap.
 pub const COUNTER_GAP_MAX: u64 = 64;
+
+/// The same for every other request. No payer can use up the counters in between.
+pub const OWN_COUNTER_GAP_MAX: u64 = 96;
+
+/// At the end of their gap, requests that others can make fail share a counter that is a multiple of this.
+pub const SHARED_COUNTER_STEP: u64 = 32;
+
+/// With fewer fresh counters left, the wallet asks whether a token is spent before it uses one on it.
+pub const FRESH_COUNTERS_MIN: usize = 48;
 
 /// Gateways that are tried before the guardians.
 pub const GATEWAYS_MAX: usize = 4;

@@ -9,8 +9,11 @@ use harbormint_protocol::{Amount, LockedSecret, LockedToken, Payee, Terms, limit
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Error, Kind, Network, Operation, Status, Wallet, change::price, finish::foreign, store::State,
-    wallet::check_amount,
+    Error, Kind, Network, Operation, Status, Wallet,
+    change::price,
+    finish::foreign,
+    store::State,
+    wallet::{check_amount, worth},
 };
 
 impl Wallet {
@@ -32,7 +35,11 @@ impl Wallet {
         self.check_outlasts_fees(amount, 1)?;
         check_amount(amount)?;
         // Change in the same request could not be restored without the payee's address.
-        let exact = self.gather(network, price(amount, self.fee())?, INPUTS_MAX).await?;
+        let cost = price(amount, self.fee())?;
+        if worth(&self.spendable(amount)?)? < cost {
+            return Err(Error::NoneLeftForFee(cost.try_sub(amount)?));
+        }
+        let exact = self.gather(network, cost, INPUTS_MAX).await?;
         let wanted = |_| Ok(amount.denominations().collect());
         let operation = self.spend(Kind::Lock(payee), amount, &exact, wanted, None)?;
         let operation = self.succeed(network, operation).await?;
@@ -55,6 +62,7 @@ impl Wallet {
     /// [`Self::resume`] reissues the notes, which makes them spendable.
     pub fn accept_offline(&mut self, token: &LockedToken) -> Result<Operation, Error> {
         self.check_payee(&token.payee)?;
+        self.refuse_repeat(&token.plain_notes())?;
         // The device that had the address may have given goods for this token already.
         if token.payee != self.payee()? {
             return Err(Error::OtherAddress);
@@ -81,8 +89,17 @@ impl Wallet {
         token: &LockedToken,
     ) -> Result<Operation, Error> {
         self.check_payee(&token.payee)?;
+        self.refuse_repeat(&token.plain_notes())?;
         let operation = self.take_locked(token, Kind::Receive)?;
         self.succeed(network, operation).await
+    }
+
+    /// The payees of the locked payments that are not seen claimed. Restoring a token takes its payee.
+    pub fn open_payees(&self) -> Result<Vec<Payee>, Error> {
+        let open = self.pending()?.into_iter().chain(self.store.operations(Status::Unclaimed)?);
+        let payee =
+            |op: Operation| if let Kind::Lock(payee) = op.kind { Some(payee) } else { None };
+        Ok(open.filter_map(payee).collect())
     }
 
     /// The locked payments that the wallet has not seen claimed.

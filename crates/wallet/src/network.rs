@@ -72,8 +72,8 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// Returns once the reserve has made the payout.
     pub(crate) async fn deliver(&self, receipt: &Receipt) -> Result<(), Error> {
         let paid = self.reserve.ask(self.timeout, |at| async move {
-            let paid = at.endorse(vec![receipt.clone()]).await?;
-            paid.first().map(drop).ok_or_else(|| Miss::new("it has not paid yet"))
+            let is_paid = at.present(receipt.clone()).await?;
+            is_paid.then_some(()).ok_or_else(|| Miss::new("it has not paid yet"))
         });
         paid.await
     }
@@ -91,7 +91,8 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     pub(crate) async fn submit(&self, request: &Request) -> Result<Answer, Error> {
         let (summary, request) = (&request.summary(), &Arc::new(request.clone()));
         let answer = self.mint.ask_counting(self.timeout, |mint, attempt| async move {
-            let answer = mint.submit_as(request.clone(), attempt).await?;
+            let answer = mint.submit_as(request.clone(), attempt).await;
+            let answer = answer.map_err(|error| Miss::of_request(request, error))?;
             let genuine = answer.verify(&self.federation, summary, &mut rand::rng());
             genuine.then_some(answer).ok_or_else(forged)
         });
@@ -123,6 +124,11 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
             .map(|part| self.mint.ask(self.timeout, move |mint| self.read(mint, part)))
             .collect();
         Ok(at_once(parts).await?.concat())
+    }
+
+    /// Sees that the mint answers. Notes that are set aside for one that does not cannot pay offline.
+    pub(crate) async fn ping(&self) -> Result<(), Error> {
+        self.check(&[Serial(rand::random())]).await.map(drop)
     }
 
     /// [`Self::check`] for the inputs of a refused request, of which one at least is spent.

@@ -3,7 +3,7 @@
 use std::{io, time::SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_protocol::{Account, Amount, Payee, Receipt, Request};
+use harbormint_protocol::{Account, Amount, Conflict, Payee, Receipt, Request, TrySum};
 use harbormint_reserve::{Refusal, SignedTransfer};
 
 use crate::Error;
@@ -53,6 +53,8 @@ pub enum Kind {
     Accept,
     /// Finds and reissues the notes of these words, and finds the tokens locked to this payee.
     Restore(Option<Payee>),
+    /// Drops notes that another device has spent, as a restore does.
+    Overtaken,
 }
 
 /// How far an operation has come.
@@ -62,12 +64,17 @@ pub enum Status {
     Pending,
     /// The token is made, and the wallet has not seen its notes spent.
     Unclaimed,
-    /// It has succeeded.
+    /// It has succeeded. Of a [`Kind::Send`] this says only that the token is spent: by the payee,
+    /// by anyone else who saw it, or by a restore on another device.
     Done,
     /// The mint refused it, or a part of it: see [`Operation::lost`].
     Spent,
     /// The reserve refused it.
     Refused(Refusal),
+    /// The token came back, and the wallet's operation with this number received it.
+    Returned(u64),
+    /// The mint refused it, because a keyset is closed. Its notes are not spent.
+    Closed(Conflict),
 }
 
 /// A request, and the counter from which its secrets follow.
@@ -80,8 +87,24 @@ pub(crate) struct InFlight {
 impl Operation {
     /// Why it failed, if it did.
     pub fn failure(&self) -> Option<Error> {
+        let cause = self.cause_of_failure()?;
+        Some(match self.paid_out() {
+            Amount::ZERO => cause,
+            paid => Error::PartlyPaid { paid, cause: cause.into() },
+        })
+    }
+
+    /// What its accepted requests have told the reserve to pay.
+    pub(crate) fn paid_out(&self) -> Amount {
+        let payouts = self.receipts.iter().filter_map(|receipt| receipt.fact.payout);
+        payouts.map(|payout| payout.amount).try_sum().unwrap_or(self.amount)
+    }
+
+    fn cause_of_failure(&self) -> Option<Error> {
         match (self.status, self.kind) {
             (Status::Refused(refusal), _) => Some(refusal.into()),
+            (Status::Spent, Kind::Deposit(_)) => Some(Error::ClaimedElsewhere),
+            (Status::Closed(why), _) => Some(Error::Closed(why)),
             (Status::Spent, kind) if kind.is_incoming() => {
                 let kept = self.amount.try_sub(self.lost).unwrap_or_default();
                 Some(Error::Spent { lost: self.lost, kept })
@@ -89,6 +112,11 @@ impl Operation {
             (Status::Spent, _) => Some(Error::Spent { lost: self.lost, kept: Amount::ZERO }),
             _ => None,
         }
+    }
+
+    /// What went to the member's account at the reserve, because the mint issues no notes for it.
+    pub fn cashed_out(&self) -> Amount {
+        if matches!(self.kind, Kind::Redeem(_)) { Amount::ZERO } else { self.paid_out() }
     }
 
     /// Whether it is a restore that has yet to find its notes.
@@ -99,6 +127,7 @@ impl Operation {
     pub(crate) fn new(number: u64, kind: Kind, amount: Amount) -> Self {
         Self {
             number,
+            #[expect(clippy::disallowed_methods, reason = "the history is in wall time")]
             began_at_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
             kind,
             amount,
@@ -115,6 +144,11 @@ impl Kind {
     /// Whether it reissues notes that are new to the wallet, keeping those that are not spent.
     pub(crate) fn is_incoming(self) -> bool {
         matches!(self, Self::Receive | Self::Accept | Self::Restore(_))
+    }
+
+    /// Whether someone else may hold the keys of its inputs, and so can have it refused at will.
+    pub(crate) fn is_contested(self) -> bool {
+        matches!(self, Self::Receive | Self::Restore(_))
     }
 }
 

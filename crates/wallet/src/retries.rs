@@ -8,6 +8,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use harbormint_client::Attempt;
+use harbormint_protocol::Request;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
@@ -29,6 +30,8 @@ pub struct Miss {
     why: String,
     /// If the route said that the mint is busy.
     retry_after: Option<Duration>,
+    /// The route said that the mint has no room for another payout.
+    is_backlogged: bool,
 }
 
 const ROUTE_PATIENCE: Duration = Duration::from_millis(ROUTE_PATIENCE_MS);
@@ -64,6 +67,8 @@ impl<T> Routes<T> {
         idle.rotate_left(self.best.load(Relaxed));
         let (mut asking, mut cause, mut was_busy) = (FuturesUnordered::new(), None, false);
         let mut untried = self.routes.len();
+        // One route's word for a backlog of payouts may be a lie, so it takes all to end the wait.
+        let mut backlogged = vec![false; self.routes.len()];
         loop {
             let now = Instant::now();
             if let Some((index, _)) = idle.pop_front_if(|(_, at)| now >= next_at.max(*at)) {
@@ -82,12 +87,16 @@ impl<T> Routes<T> {
                         self.best.store(index, Relaxed);
                         return Ok(answer);
                     }
-                    Err(Miss { why, retry_after }) => {
+                    Err(Miss { why, retry_after, is_backlogged }) => {
+                        backlogged[index] = is_backlogged;
+                        if !backlogged.contains(&false) {
+                            return Err(Error::PayoutsBacklogged);
+                        }
                         tracing::debug!(party = %self.party, route = index, why, "no answer");
                         let now = Instant::now();
                         idle.push_back((index, now + Duration::from_millis(RETRY_DELAY_MS)));
                         next_at = now;
-                        if let Some(hint) = retry_after {
+                        if let Some(hint) = retry_after.filter(|_| !is_backlogged) {
                             next_at += pause(hint, was_busy, untried, deadline - now);
                             was_busy = true;
                         }
@@ -95,7 +104,9 @@ impl<T> Routes<T> {
                     }
                 },
                 () = sleep_until(wake_at) => {
-                    if wake_at == deadline {
+                    if wake_at == deadline && backlogged.contains(&true) {
+                        return Err(Error::PayoutsBacklogged);
+                    } else if wake_at == deadline {
                         let cause = cause.unwrap_or_else(|| "time ran out".into());
                         return Err(Error::NoAnswer { party: self.party, cause });
                     }
@@ -111,7 +122,14 @@ impl<T> Routes<T> {
 
 impl Miss {
     pub(crate) fn new(why: &str) -> Self {
-        Self { why: why.into(), retry_after: None }
+        Self { why: why.into(), retry_after: None, is_backlogged: false }
+    }
+
+    /// Only about a redemption is a backlog of payouts believed.
+    pub(crate) fn of_request(request: &Request, error: harbormint_client::Error) -> Self {
+        let is_backlogged =
+            request.terms.payout.is_some() && error == harbormint_client::Error::PayoutsBacklogged;
+        Self { is_backlogged, ..error.into() }
     }
 }
 
@@ -119,15 +137,12 @@ impl<E: std::error::Error + 'static> From<E> for Miss {
     /// The words may be a gateway's, and they end up on the member's terminal.
     fn from(error: E) -> Self {
         let mut cause: &dyn std::error::Error = &error;
-        let retry_after = match cause.downcast_ref() {
-            Some(harbormint_client::Error::Busy { retry_after }) => Some(*retry_after),
-            _ => None,
-        };
+        let retry_after = cause.downcast_ref().and_then(harbormint_client::Error::retry_after);
         while let Some(deeper) = cause.source() {
             cause = deeper;
         }
         let why = cause.to_string().chars().filter(|c| !c.is_control()).take(160).collect();
-        Self { why, retry_after }
+        Self { why, retry_after, is_backlogged: false }
     }
 }
 

@@ -13,7 +13,7 @@ use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
 };
 use harbormint_reserve::HttpReserve;
-use harbormint_transport::runtime;
+use harbormint_runtime as runtime;
 use tokio::sync::oneshot;
 
 use crate::{

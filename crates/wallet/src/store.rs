@@ -208,6 +208,19 @@ impl Store {
         self.read(query, (state as u8, operation), |row| decoded(row, 0))
     }
 
+    /// The note in this state that the wallet has had the longest.
+    pub fn oldest(&self, state: State) -> Result<Option<Serial>> {
+        let query = "SELECT serial FROM notes WHERE state = ? ORDER BY rowid LIMIT 1";
+        Ok(self.read(query, [state as u8], |row| decoded(row, 0))?.pop())
+    }
+
+    /// The operation that last took this note in or handed it over, unless it is free to spend.
+    pub fn holder(&self, serial: Serial) -> Result<Option<Operation>> {
+        let query = "SELECT operations.operation FROM notes
+            JOIN operations ON number = notes.operation WHERE serial = ? AND state != ?";
+        Ok(self.read(query, (serial.0, State::Held as u8), |row| decoded(row, 0))?.pop())
+    }
+
     pub fn key(&self, serial: Serial) -> Result<SigningKey> {
         let parse = |row: &Row| Ok(SigningKey::from_seed(*Zeroizing::new(row.get(0)?)));
         self.connection.query_row("SELECT key FROM notes WHERE serial = ?", [serial.0], parse)

@@ -10,7 +10,7 @@ use harbormint_protocol::{
 
 use crate::{
     Error, Keys, Kind, Operation, Seed, Status,
-    change::{Selection, has_gap, reach, select},
+    change::{Selection, reach, select},
     counters::Counters,
     limits::AMOUNT_MAX,
     store::{Membership, State, Store},
@@ -132,13 +132,6 @@ impl Wallet {
         Ok(reach(self.store.notes(State::Held)?)?)
     }
 
-    /// Whether a small denomination has run out, which [`Self::restock`] would mend.
-    ///
-    /// At a mint with a fee it never has: the wallet does not spend the member's money unasked.
-    pub fn is_short_of_change(&self) -> Result<bool, Error> {
-        Ok(self.fee() == NoteFee::default() && has_gap(&self.store.notes(State::Held)?))
-    }
-
     /// The last `count` operations, newest first.
     pub fn history(&self, count: u32) -> Result<Vec<Operation>, Error> {
         Ok(self.store.history(count)?)
@@ -191,10 +184,12 @@ impl Wallet {
 
     /// Verifies a token and keeps it, to be reissued by [`Self::resume`].
     ///
-    /// Until then the payer can still spend its notes, and may have done so already.
+    /// Until then the payer can still spend its notes, and may have done so already. A token that the
+    /// wallet has taken before gives [`Error::Repeated`], which has the first operation.
     pub fn receive_offline(&mut self, token: &Token) -> Result<Operation, Error> {
         let amount = self.verify(token)?;
         self.check_outlasts_fees(amount, 1)?;
+        self.refuse_repeat(&token.plain_notes())?;
         self.store.transact(|| {
             let operation = self.store.add_operation(Kind::Receive, amount)?;
             for owned in &token.notes {
@@ -205,9 +200,26 @@ impl Wallet {
                 self.store.add_note(owned, State::Received, operation.number)?;
                 self.store.move_note(owned.note.serial, State::Received, operation.number)?;
             }
-            self.close_claimed()?;
+            self.close_payments(Status::Returned(operation.number))?;
             Ok(operation)
         })
+    }
+
+    /// Refuses `notes` if they are all of a token that one earlier operation took in.
+    pub(crate) fn refuse_repeat(&self, notes: &[Note]) -> Result<(), Error> {
+        let mut first: Option<Operation> = None;
+        for note in notes {
+            match self.store.holder(note.serial)? {
+                Some(holder) if first.as_ref().is_none_or(|op| op.number == holder.number) => {
+                    first = Some(holder);
+                }
+                _ => return Ok(()),
+            }
+        }
+        let amount = worth(notes)?;
+        let first = first
+            .filter(|op| matches!(op.kind, Kind::Receive | Kind::Accept) && op.amount == amount);
+        first.map_or(Ok(()), |first| Err(Error::Repeated(first.into())))
     }
 
     /// What `notes` are worth, if they are all different and this mint has signed them.
@@ -241,7 +253,10 @@ impl Wallet {
     /// All the notes that are free to spend, if they are worth at least `amount`.
     pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<Note>, Error> {
         check_amount(amount)?;
-        let notes = self.store.notes(State::Held)?;
+        let mut notes = self.store.notes(State::Held)?;
+        // The mint may have been shown the sentinel, so of its denomination it is the last to be paid.
+        let sentinel = self.sentinel()?;
+        notes.sort_by_key(|note| Some(note.serial) == sentinel);
         match worth(&notes)? {
             total if total < amount => Err(Error::InsufficientFunds(total)),
             _ => Ok(notes),
@@ -249,17 +264,17 @@ impl Wallet {
     }
 
     /// Ends the payments that have no note left to claim, and returns them.
-    pub(crate) fn close_claimed(&self) -> Result<Vec<Operation>, Error> {
-        let mut claimed = Vec::new();
+    pub(crate) fn close_payments(&self, status: Status) -> Result<Vec<Operation>, Error> {
+        let mut closed = Vec::new();
         for mut operation in self.store.operations(Status::Unclaimed)? {
             let left = self.store.notes_of(operation.number, State::Sent)?;
             if operation.kind == Kind::Send && left.is_empty() {
-                operation.status = Status::Done;
+                operation.status = status;
                 self.store.save(&operation)?;
-                claimed.push(operation);
+                closed.push(operation);
             }
         }
-        Ok(claimed)
+        Ok(closed)
     }
 
     fn load(store: Store, folder: &Path) -> Result<Self, Error> {

@@ -87,6 +87,7 @@ const ICONS = {
   menu: "M5 7h14M5 12h14M5 17h14",
   scan: "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5M8 12h8",
   good: "M5 13l5 5 9-11",
+  plain: "M5 12h14M13 6l6 6-6 6",
   wait: "M12 7v5l3 2M12 3a9 9 0 1 0 .01 0",
   bad: "M6 6l12 12M18 6L6 18",
 };

@@ -16,7 +16,7 @@ import { Qr } from "../parts/qr.tsx";
 import { figure, signed, when, wordingOf } from "../wording.ts";
 
 export function Details({ wallet, operation }: Props & { operation: Operation }) {
-  const { title, badge, tone, explanation, change } = wordingOf(operation);
+  const { title, badge, tone, explanation, warning, change } = wordingOf(operation);
   const { status, amount, fee, timeMs, receipts } = operation;
   const token = status === "unclaimed" ? operation.token : undefined;
   const [takingBack, checking] = [useTask(), useTask()];
@@ -24,7 +24,8 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
   // Asking shows the gateway who paid with these notes, so it is left to the member.
   const check = async () => {
     setIsStillThere(false);
-    setIsStillThere((await wallet.checkClaimed(operation)).status === "unclaimed");
+    const { status, isPartlySpent } = await wallet.checkClaimed(operation);
+    setIsStillThere(status === "unclaimed" && !isPartlySpent);
   };
   return (
     <Screen title={title}>
@@ -43,10 +44,11 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
         {token && <Qr text={token} />}
         <p>{explanation}</p>
       </section>
+      {warning && <p class="notice wait">{warning}</p>}
       {token && <Copy label="Token" text={token} />}
       {token && (
         <Form task={checking} action="See if it is claimed" isMinor onSubmit={check}>
-          {isStillThere && <small class="centred">Nobody has claimed it yet.</small>}
+          {isStillThere && <small class="centred">Nobody had claimed it when you asked.</small>}
         </Form>
       )}
       {canTakeBack(operation) && (

@@ -30,7 +30,10 @@ export function Home({ wallet, balance, operations, isRestoring }: Props) {
         <small>You can spend</small>
         <output aria-label="Balance">{figure(balance.spendable)}</output>
         {isRestoring && <p>Looking for your money…</p>}
-        {balance.pending > 0n && <p>{figure(balance.pending)} more once the mint is reached</p>}
+        {balance.pending > 0n && <p>{figure(balance.pending)} more is waiting for an answer</p>}
+        {balance.locked > 0n && (
+          <p>{figure(balance.locked)} more is locked to you, and not in your backup yet</p>
+        )}
         {balance.unconfirmed > 0n && <p>{figure(balance.unconfirmed)} more is not final yet</p>}
         <nav>
           {Object.entries(ACTIONS).map(([name, label]) => (
@@ -43,6 +46,7 @@ export function Home({ wallet, balance, operations, isRestoring }: Props) {
           ))}
         </nav>
       </section>
+      <Overtaken operations={operations} />
       <header>
         <h2>History</h2>
         {unclaimed.length > 0 && isOnline && (
@@ -55,8 +59,8 @@ export function Home({ wallet, balance, operations, isRestoring }: Props) {
       {checking.error && <p class="notice bad">{checking.error.message}</p>}
       {history.length === 0 ? (
         <p class="quiet">
-          Nothing yet. <a href="#settings">Write down your 12 words</a>, then deposit or have
-          someone pay you.
+          Nothing yet. <a href="#settings">Make your backup</a>, then deposit or have someone pay
+          you.
         </p>
       ) : (
         <ul class="card history">
@@ -72,9 +76,17 @@ export function Home({ wallet, balance, operations, isRestoring }: Props) {
   );
 }
 
+/** Says why the balance has fallen, until the member does something else. */
+export function Overtaken({ operations }: Pick<Props, "operations">) {
+  const last = operations.findLast(isWorthShowing);
+  if (last?.kind !== "overtaken") return null;
+  return <p class="notice bad">{wordingOf(last).explanation}</p>;
+}
+
 function Row({ operation }: { operation: Operation }) {
   const { title, badge, tone, change: principal } = wordingOf(operation);
   const change = principal - operation.fee;
+  const gain = tone === "wait" ? "quiet" : "gain";
   return (
     <li>
       <a href={`#history/${operation.number}`}>
@@ -84,7 +96,7 @@ function Row({ operation }: { operation: Operation }) {
             {when(operation.timeMs)} {badge && <span class={`badge ${tone}`}>{badge}</span>}
           </small>
         </span>
-        <b class={change > 0n ? "gain" : change < 0n ? "" : "void"}>
+        <b class={change > 0n ? gain : change < 0n ? "" : "void"}>
           {change === 0n ? figure(operation.amount) : signed(change)}
         </b>
       </a>

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { Code, Problem, type Operation } from "../../core/index.ts";
+import { Code, Problem, Repeated, type Operation } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { go, useTask } from "../hooks.ts";
 import { CodeField } from "../parts/fields.tsx";
@@ -32,6 +32,11 @@ export function Receive({ wallet }: Props) {
           onScan={(text) => task.run(() => receive(text))}
         />
       </Form>
+      {task.error instanceof Repeated && (
+        <a class="button" href={`#history/${task.error.first.number}`}>
+          See what happened then
+        </a>
+      )}
       {canRecover && (
         <Form
           task={recovery}

@@ -74,18 +74,15 @@ export function Redeem({ wallet, balance, operations }: Props) {
 }
 
 function Account({ wallet, operations }: Pick<Props, "wallet" | "operations">) {
-  const [held, setHeld] = useState<bigint>();
+  const [held, setHeld] = useState("…");
   const isOnline = useIsOnline();
-  useRepeatedly(() => wallet.reserveBalance().then(setHeld), BALANCE_PAUSE_MS, [
-    operations.at(-1)?.status,
-  ]);
+  const ask = async () => setHeld(await wallet.reserveBalance().then(figure, () => "Not known"));
+  useRepeatedly(ask, BALANCE_PAUSE_MS, [operations.at(-1)?.status]);
   return (
     <section class="card">
       <p class="pair">
         <span>Your account at the reserve</span>
-        <output aria-label="At the reserve">
-          {!isOnline ? "Offline" : held === undefined ? "…" : figure(held)}
-        </output>
+        <output aria-label="At the reserve">{!isOnline ? "Offline" : held}</output>
       </p>
       <Copy label="Your account" text={wallet.account} />
     </section>

@@ -4,8 +4,9 @@ import { go, useTask } from "../hooks.ts";
 import { AmountField, CodeField } from "../parts/fields.tsx";
 import { Form, Screen } from "../parts/layout.tsx";
 import { figure, parseAmount } from "../wording.ts";
+import { Overtaken } from "./home.tsx";
 
-export function Send({ wallet, balance }: Props) {
+export function Send({ wallet, balance, operations }: Props) {
   const [amount, setAmount] = useState("");
   const [isLocked, setIsLocked] = useState(false);
   const [address, setAddress] = useState("");
@@ -19,6 +20,7 @@ export function Send({ wallet, balance }: Props) {
   const { noteFee } = wallet.mint;
   return (
     <Screen title="Send">
+      <Overtaken operations={operations} />
       <Form
         task={task}
         action={isLocked ? "Lock and show the payment" : "Show the payment"}

@@ -1,12 +1,16 @@
 import { useState } from "preact/hooks";
+import type { Backup } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { go, useTask } from "../hooks.ts";
 import { CodeField } from "../parts/fields.tsx";
-import { Form, Screen } from "../parts/layout.tsx";
+import { Copy, Form, Screen } from "../parts/layout.tsx";
 import { figure } from "../wording.ts";
 
-export function Settings({ wallet, join }: Props & { join(invite: string): Promise<void> }) {
-  const [words, setWords] = useState<string>();
+export function Settings({
+  wallet,
+  balance,
+  join,
+}: Props & { join(invite: string): Promise<void> }) {
   const [invite, setInvite] = useState("");
   const [payees, setPayees] = useState("");
   const [restoring, joining] = [useTask(), useTask()];
@@ -14,22 +18,7 @@ export function Settings({ wallet, join }: Props & { join(invite: string): Promi
   const restore = () => wallet.restore(payees.split(/\s+/).filter(Boolean)).then(() => go(""));
   return (
     <Screen title="Backup and settings">
-      <section class="card">
-        <b>Your 12 words</b>
-        <small>
-          They bring your money back if you lose this device or clear the browser. Write them on
-          paper. Whoever reads them can take your money.
-        </small>
-        {words ? (
-          <ol class="words" aria-label="Words">
-            {words.split(" ").map((word) => (
-              <li>{word}</li>
-            ))}
-          </ol>
-        ) : (
-          <button onClick={() => wallet.words().then(setWords)}>Show the words</button>
-        )}
-      </section>
+      <BackupCard wallet={wallet} balance={balance} />
       <details class="card">
         <summary>Restore this wallet</summary>
         <Form task={restoring} action="Restore" isMinor onSubmit={restore}>
@@ -77,5 +66,48 @@ export function Settings({ wallet, join }: Props & { join(invite: string): Promi
         </Form>
       </details>
     </Screen>
+  );
+}
+
+function BackupCard({ wallet, balance }: Pick<Props, "wallet" | "balance">) {
+  const [backup, setBackup] = useState<Backup>();
+  const uncovered = balance.locked + balance.unconfirmed;
+  return (
+    <section class="card">
+      <b>Your backup</b>
+      <small>
+        If you lose this device or clear the browser, you need both your 12 words and the mint's
+        invite code. Write the words on paper. Whoever reads them can take your money.
+      </small>
+      {uncovered > 0n && (
+        <p class="notice wait">
+          Until the mint has reissued it, the backup may not cover the {figure(uncovered)} that you
+          cannot spend yet.
+        </p>
+      )}
+      {backup ? (
+        <>
+          <ol class="words" aria-label="Words">
+            {backup.words.split(" ").map((word) => (
+              <li>{word}</li>
+            ))}
+          </ol>
+          <b>The invite code</b>
+          <small>It is no secret, so keep a copy anywhere but on this device.</small>
+          <Copy label="Invite" text={backup.invite} />
+          {backup.payees.length > 0 && (
+            <small>
+              To get back a locked token that has not been claimed, you also need its payee's
+              address:
+            </small>
+          )}
+          {backup.payees.map((payee) => (
+            <Copy label="Payee" text={payee} />
+          ))}
+        </>
+      ) : (
+        <button onClick={() => wallet.backup().then(setBackup)}>Show the backup</button>
+      )}
+    </section>
   );
 }

@@ -54,11 +54,19 @@ export class Gateways {
     open: Open<Notes>,
   ): Promise<Accepted<Notes> | { conflict: number }> {
     const summary = { inputsDigest: inputsDigest(request.inputs), terms: request.terms };
-    return this.#post("/submit", Request.write(request), async (bytes) => {
-      const answer = decode(Answer, bytes);
-      if (answer.kind === "issued") return this.#accepted(summary, answer.value, open);
-      verifyRefusal(this.mint, answer.value, requestId(this.mint.id, summary));
-      return { conflict: answer.value.fact.conflict };
+    const call = {
+      path: "/submit",
+      body: Request.write(request),
+      hasPayout: !!request.terms.payout,
+    };
+    return ask(this.connection, this.urls, {
+      ...call,
+      verify: async (bytes) => {
+        const answer = decode(Answer, bytes);
+        if (answer.kind === "issued") return this.#accepted(summary, answer.value, open);
+        verifyRefusal(this.mint, answer.value, requestId(this.mint.id, summary));
+        return { conflict: answer.value.fact.conflict };
+      },
     });
   }
 

@@ -13,6 +13,10 @@ export interface Connection {
 }
 
 export interface Call<T> {
+  /** Who is asked, if not the mint. */
+  party?: "reserve";
+  /** It is a redemption, so the mint may have no room for it. */
+  hasPayout?: boolean;
   path: string;
   body?: Uint8Array | string;
   /** Throws unless the answer is true, and answers this very call. */
@@ -22,7 +26,7 @@ export interface Call<T> {
 /**
  * Makes a call that is safe to repeat. Each URL is tried again and again, and the next joins in when
  * the one before fails or has been silent for a while. The one that answers moves to the front of
- * `urls`. Error 721 says that the outcome is unknown.
+ * `urls`. Error 721 says that the outcome is unknown, and 303 that a redemption must wait.
  */
 export async function ask<T>(connection: Connection, urls: string[], call: Call<T>): Promise<T> {
   const end = new AbortController();
@@ -31,6 +35,7 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   let tries = 0;
   let quietUntil = 0;
   const answered = new Set<string>();
+  const backlogged = new Set<string>();
   // However many gateways stall or claim to be busy, the last gets its turn in good time.
   const turnMs = Math.min(NEXT_GATEWAY_AFTER_MS, connection.patienceMs / (3 * urls.length));
 
@@ -44,10 +49,15 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
         return answer;
       } catch (error) {
         // All gateways lead to the same mint, so one's overload holds for the others.
-        if (error instanceof Overloaded) quietUntil = Date.now() + jitter(error.retryAfterMs);
+        if (error instanceof Overloaded)
+          quietUntil = performance.now() + jitter(error.retryAfterMs);
+        if (call.hasPayout && error instanceof Overloaded && error.code === Code.payoutsBacklogged)
+          backlogged.add(url);
+        // One gateway's word for that may be a lie, so it takes all to end the wait.
+        if (urls.every((url) => backlogged.has(url))) end.abort();
         onFailure();
       }
-      await sleep(Math.max(jitter(pauseMs), quietUntil - Date.now()), signal);
+      await sleep(Math.max(jitter(pauseMs), quietUntil - performance.now()), signal);
       pauseMs = Math.min(2 * pauseMs, RETRY_MS_MAX);
     }
     onFailure();
@@ -60,7 +70,7 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
     let pass = () => {};
     turn = new Promise((resolve) => (pass = resolve));
     return mine.then(async () => {
-      await sleep(Math.min(quietUntil - Date.now(), turnMs), signal);
+      await sleep(Math.min(quietUntil - performance.now(), turnMs), signal);
       // A gateway is not silent just because we are slow to verify its answer.
       void sleep(turnMs, signal).then(() => answered.has(url) || pass());
       return pursue(url, pass);
@@ -69,9 +79,11 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   try {
     return await Promise.any(pursuits);
   } catch {
+    if (backlogged.size > 0)
+      throw new Problem(Code.payoutsBacklogged, "Too many payouts are waiting for the reserve.");
     throw new Problem(
       Code.noAnswer,
-      "The mint cannot be reached, or gives no answer that can be believed.",
+      `The ${call.party ?? "mint"} cannot be reached, or gives no answer that can be believed.`,
     );
   } finally {
     clearTimeout(timer);
@@ -82,7 +94,10 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
 export const utf8 = (bytes: Uint8Array) => new TextDecoder().decode(bytes);
 
 class Overloaded {
-  constructor(readonly retryAfterMs: number) {}
+  constructor(
+    readonly code: number,
+    readonly retryAfterMs: number,
+  ) {}
 }
 
 async function fetchOnce(
@@ -107,7 +122,8 @@ async function fetchOnce(
   const answer = await readBounded(response);
   // The hint may be a lie, so it is capped.
   const hint = response.ok ? null : /"retry_after_ms":\s*(\d+)/.exec(utf8(answer));
-  if (hint) throw new Overloaded(Math.min(Number(hint[1]), RETRY_MS_MAX));
+  const code = hint && /"code":\s*(\d+)/.exec(utf8(answer));
+  if (hint) throw new Overloaded(Number(code?.[1]), Math.min(Number(hint[1]), RETRY_MS_MAX));
   believe(response.ok, "it is an error");
   return answer;
 }

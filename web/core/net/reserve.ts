@@ -103,6 +103,6 @@ export class Reserve {
       believe(isAnswer(statement), "it is about something else");
       return statement;
     };
-    return ask(this.connection, [this.reserve.url], { path, body, verify });
+    return ask(this.connection, [this.reserve.url], { party: "reserve", path, body, verify });
   }
 }

@@ -14,7 +14,7 @@ export const Deposit = struct({ transfer: bytes32, amount: u64, claim: bytes32 }
 export const Acceptance = struct({ id: bytes32, position: u64, payout: option(Payout) });
 export const Refusal = struct({
   id: bytes32,
-  conflict: where(u8, (code) => code === 201 || code === 202),
+  conflict: where(u8, (code) => code >= 201 && code <= 204),
 });
 export const Record = struct({
   acceptance: Acceptance,

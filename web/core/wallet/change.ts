@@ -1,15 +1,9 @@
-// Which notes to hand over, and which to ask for.
+// The arithmetic of notes: which make an amount, and what a budget buys. `plan.ts` decides with it.
 
-import {
-  DENOMINATIONS,
-  INPUT_NOTES_MAX,
-  REQUEST_NOTES_MAX,
-  SPARE_NOTES_MAX,
-  STOCK_PER_DENOMINATION,
-} from "../limits.ts";
+import { DENOMINATIONS } from "../limits.ts";
 import { worth } from "../protocol/notes.ts";
 
-type Coin = { denomination: number };
+export type Coin = { denomination: number };
 
 /** The fewest denominations that `budget` buys at `fee` a note. At most `fee` is left over. */
 export function fewest(budget: bigint, fee = 0n): number[] {
@@ -24,35 +18,6 @@ export function fewest(budget: bigint, fee = 0n): number[] {
 /** What new notes of exactly `amount` cost. */
 export function price(amount: bigint, fee: bigint): bigint {
   return amount + fee * BigInt(fewest(amount).length);
-}
-
-/**
- * What to ask for with `budget`, in ascending order: the wanted notes, then small ones to fill the
- * stock for paying offline, then the rest in as few as possible. Where notes cost a fee, the stock
- * gets no more than a hundredth of the budget in fees.
- */
-export function outputsFor(
-  budget: bigint,
-  fee: bigint,
-  held: Coin[],
-  wanted: number[] = [],
-): number[] {
-  budget -= wanted.reduce((sum, denomination) => sum + value(denomination) + fee, 0n);
-  const plain = [...wanted, ...fewest(budget, fee)];
-
-  const stock = [];
-  let allowance = budget / 100n;
-  for (let denomination = 0; denomination < DENOMINATIONS; denomination++) {
-    const cost = value(denomination) + fee;
-    let count = held.filter((note) => note.denomination === denomination).length;
-    for (; count < STOCK_PER_DENOMINATION && budget >= cost && allowance >= fee; count++) {
-      stock.push(denomination);
-      budget -= cost;
-      allowance -= fee;
-    }
-  }
-  const stocked = [...wanted, ...stock, ...fewest(budget, fee)];
-  return (stocked.length <= REQUEST_NOTES_MAX ? stocked : plain).sort((a, b) => a - b);
 }
 
 /** The notes that come nearest to `amount` from below. They are exact if any choice is. */
@@ -86,21 +51,6 @@ export function firstTooLarge<T extends Coin>(notes: T[]): T | undefined {
   return undefined;
 }
 
-/**
- * The notes to reissue unasked, if any: one that stands in the way of paying offline, or else a pile
- * of spare ones. A till would otherwise gather thousands, and a restore would take minutes.
- */
-export function toTidy<T extends Coin>(notes: T[]): T[] | undefined {
-  const tooLarge = firstTooLarge(notes);
-  if (tooLarge) return [tooLarge];
-  const spare = ascending(notes).filter(
-    ({ denomination }, i, all) =>
-      denomination < DENOMINATIONS - 1 &&
-      all[i - STOCK_PER_DENOMINATION]?.denomination === denomination,
-  );
-  return spare.length >= SPARE_NOTES_MAX ? spare.slice(0, INPUT_NOTES_MAX) : undefined;
-}
-
-const value = (denomination: number) => 1n << BigInt(denomination);
-const ascending = <T extends Coin>(notes: T[]) =>
+export const value = (denomination: number) => 1n << BigInt(denomination);
+export const ascending = <T extends Coin>(notes: T[]) =>
   notes.toSorted((a, b) => a.denomination - b.denomination);

@@ -2,8 +2,18 @@
 //
 // Two devices that gave one token the same counter would make the very same request, and both would
 // be told that they were paid. So each device counts in a series of its own.
+//
+// A payer who causes enough refusals forces a counter to be used again, and recognizes that request.
+// It must never be one that names the member's account or hands in the member's own notes.
 
-import { COUNTER_LEAD_MAX, SERIES_COUNT, SERIES_LENGTH } from "../limits.ts";
+import {
+  COUNTER_GAP_MAX,
+  FRESH_COUNTERS_MIN,
+  OWN_COUNTER_GAP_MAX,
+  SERIES_COUNT,
+  SERIES_LENGTH,
+  SHARED_COUNTER_STEP,
+} from "../limits.ts";
 
 export interface Counters {
   nextCounter: number;
@@ -24,13 +34,22 @@ export function drawSeries(taken: Set<number>): Counters {
   return startOf(free[crypto.getRandomValues(new Uint32Array(1))[0]! % free.length] ?? 0);
 }
 
-/** A restore must find it even if all before it were refused, so it stays near the last one filed. */
-export function takeCounter(counters: Counters): number {
-  const { nextCounter, filedCounter } = counters;
-  const isHidden = filedCounter >= 0 && seriesOf(filedCounter) < seriesOf(nextCounter);
-  const counter = Math.min(nextCounter, filedCounter + (isHidden ? 1 : COUNTER_LEAD_MAX));
-  counters.nextCounter = counter + 1;
-  return counter;
+/** The counter for a request whose inputs are the member's alone. No contested request gets it. */
+export function takeOwn(counters: Counters): number {
+  const counter = Math.min(counters.nextCounter, last(counters, OWN_COUNTER_GAP_MAX));
+  const isShared = counter % SHARED_COUNTER_STEP === 0 && counter % SERIES_LENGTH !== 0;
+  return pass(counters, isShared ? counter + 1 : counter);
+}
+
+/** The counter for a request whose inputs someone else can spend first. */
+export function takeContested(counters: Counters): number {
+  const [{ nextCounter }, end] = [counters, last(counters, COUNTER_GAP_MAX)];
+  return pass(counters, nextCounter <= end ? nextCounter : end - (end % SHARED_COUNTER_STEP));
+}
+
+/** Whether a token must be seen to be unspent before it may use a counter. */
+export function areScarce(counters: Counters): boolean {
+  return last(counters, COUNTER_GAP_MAX) - counters.nextCounter + 1 < FRESH_COUNTERS_MIN;
 }
 
 /** Our request with this counter is in the ledger. It may be from a series that we have left. */
@@ -46,4 +65,15 @@ export function giveWay(counters: Counters, counter: number): void {
   // Staying in series 0 always leads to a free counter, even once no series is free.
   if (ours === 0) markFiled(counters, counter);
   else if (ours === seriesOf(counter)) Object.assign(counters, drawSeries(new Set([ours])));
+}
+
+function pass(counters: Counters, counter: number): number {
+  counters.nextCounter = Math.max(counters.nextCounter, counter + 1);
+  return counter;
+}
+
+/** A restore must find this counter even if all before it were refused. */
+function last({ nextCounter, filedCounter }: Counters, gap: number): number {
+  const isHidden = filedCounter >= 0 && seriesOf(filedCounter) < seriesOf(nextCounter);
+  return filedCounter + 1 + (isHidden ? 0 : gap);
 }

@@ -3,7 +3,8 @@
 import { Code, Problem } from "../errors.ts";
 import { INPUT_NOTES_MAX } from "../limits.ts";
 import { worth } from "../protocol/notes.ts";
-import { atLeast, fewest, price, upTo } from "./change.ts";
+import { atLeast, fewest, upTo } from "./change.ts";
+import { split, type Plan } from "./plan.ts";
 import { begin, withdraw, type Held, type Operation, type Purse } from "./purse.ts";
 
 export interface Need {
@@ -21,11 +22,18 @@ export function choose(held: Held[], { amount, isExact, countMax }: Need): Held[
   return choices.find((notes) => notes && notes.length <= countMax);
 }
 
-/** Begins a reissue that breaks a large note, or merges small ones. */
-export function changeFor(purse: Purse, { amount, countMax }: Need, fee: bigint): Operation {
+/** Begins a reissue that breaks a large note, or merges small ones. It may be the first of several. */
+export function changeFor(purse: Purse, need: Need, fee: bigint, isFirst: boolean): Operation {
+  const { amount, countMax } = need;
+  const merge = (notes: Held[]) => {
+    // Or else the wallet could pay for a merge, and then lack that very fee.
+    if (isFirst && worth(purse.notes) < amount + mergingFeesMax(purse.notes, fee))
+      throw noneLeftForFee();
+    return beginMerging(purse, notes, fee);
+  };
   const below = upTo(purse.notes, amount);
   if (worth(purse.notes) < amount) throw notEnough(purse);
-  if (below.length >= countMax) return beginMerging(purse, below, fee);
+  if (below.length >= countMax) return merge(below);
 
   // It is cheapest to buy only what is missing. But the other notes may not cover its fees.
   const others = purse.notes.filter((note) => !below.includes(note));
@@ -33,24 +41,19 @@ export function changeFor(purse: Purse, { amount, countMax }: Need, fee: bigint)
     [amount - worth(below), others],
     [amount, purse.notes],
   ] as const) {
-    const notes = missing > 0n ? atLeast(from, price(missing, fee)) : undefined;
-    if (!notes) continue;
-    return notes.length > INPUT_NOTES_MAX
-      ? beginMerging(purse, notes, fee)
-      : beginChange(purse, notes, fewest(missing));
+    const plan = missing > 0n ? split(from, missing, amount, fee) : undefined;
+    if (!plan) continue;
+    return plan.inputs.length > INPUT_NOTES_MAX ? merge(plan.inputs) : beginChange(purse, plan);
   }
-  throw new Problem(
-    Code.notEnough,
-    "You cannot pay that much and the mint's fee for making change.",
-  );
+  throw noneLeftForFee();
 }
 
-export function beginChange(purse: Purse, notes: Held[], wanted: number[] = []): Operation {
+export function beginChange(purse: Purse, { inputs, outputs }: Plan<Held>): Operation {
   return begin(purse, {
     kind: "change",
-    amount: worth(notes),
-    notes: withdraw(purse, notes),
-    wanted,
+    amount: worth(inputs),
+    notes: withdraw(purse, inputs),
+    wanted: outputs,
   });
 }
 
@@ -61,7 +64,17 @@ export function notEnough(purse: Purse): Problem {
   );
 }
 
+export function noneLeftForFee(): Problem {
+  return new Problem(Code.notEnough, "You cannot pay that much and the mint's fee as well.");
+}
+
+/** A merge buys each denomination at most once, and so at least halves a full request. */
+function mergingFeesMax(held: Held[], fee: bigint): bigint {
+  const requests = Math.ceil(held.length / (INPUT_NOTES_MAX / 2)) + 1;
+  return fee * BigInt(requests * (worth(held).toString(2).length + 1));
+}
+
 function beginMerging(purse: Purse, largestFirst: Held[], fee: bigint): Operation {
   const notes = largestFirst.slice(-INPUT_NOTES_MAX);
-  return beginChange(purse, notes, fewest(worth(notes), fee));
+  return beginChange(purse, { inputs: notes, outputs: fewest(worth(notes), fee) });
 }

@@ -17,7 +17,7 @@ export interface Purse extends Counters {
   salt: Hex;
   /** A restore has begun, and has not yet written down what it found. */
   isRestoring: boolean;
-  /** What can be spent. Every other note belongs to an operation. */
+  /** What can be spent, oldest first. Every other note belongs to an operation. */
   notes: Held[];
   /** The serial of every note that this wallet has had. */
   seen: Set<Hex>;
@@ -44,9 +44,16 @@ export interface Operation {
     | "receiveLocked"
     | "redeem"
     | "change"
-    | "restore";
-  /** `unclaimed` is a payment whose token has not been seen spent. */
-  status: "pending" | "unclaimed" | "done" | "takenBack" | "failed";
+    | "restore"
+    /** Notes were dropped, because another device has spent them. */
+    | "overtaken";
+  /**
+   * `unclaimed` is a payment whose token has not been seen spent. A `send` is `done` once it has been,
+   * by the payee or by anyone else, and `returned` if this wallet has received the token itself.
+   */
+  status: "pending" | "unclaimed" | "done" | "takenBack" | "returned" | "failed";
+  /** When it was last tried, the mint had no room for its payout. */
+  isBacklogged?: boolean;
   timeMs: number;
   amount: bigint;
   fee: bigint;
@@ -57,13 +64,19 @@ export interface Operation {
   /** The notes that it has yet to hand in, or those of its unclaimed token. */
   notes: Held[];
   token?: string;
-  /** The serials of the token. */
+  /** The serials of the token that show whether it is spent. */
   serials?: Hex[];
+  /** Some notes of its unclaimed token have been seen spent. */
+  isPartlySpent?: boolean;
+  /** Of the token that it received. */
+  tokenId?: Hex;
   transfer?: Transfer;
   payout?: Payout;
   payee?: Payee;
-  /** Denominations that it must get, whatever else it asks for. */
+  /** The denominations that it asks for, if it makes change. */
   wanted?: number[];
+  /** The wallet's own notes that its draft hands in beside a locked token's. */
+  padding?: Held[];
   draft?: Draft;
 }
 
@@ -71,15 +84,19 @@ export interface Operation {
 export interface Draft {
   counter: number;
   keyset: Hex;
-  /** Either the deposit, or this many of the operation's first notes. */
+  /** Either the deposit, or this many of the operation's first notes, with its padding. */
   inputs: AttestedDeposit | number;
   denominations: number[];
+  /** In place of new notes, at a mint that issues none. */
+  payout?: Payout;
 }
 
 export interface Balance {
   spendable: bigint;
-  /** On its way through the mint, and certainly this wallet's. */
+  /** Change on its way through the mint, and deposits that the reserve may yet refuse. */
   pending: bigint;
+  /** Locked to this device. It is final, but the 12 words do not cover it until it is reissued. */
+  locked: bigint;
   /** Received but not reissued: whoever else knows these notes can still spend them. */
   unconfirmed: bigint;
 }
@@ -127,19 +144,34 @@ export function withdraw(purse: Purse, notes: Held[]): Held[] {
   return notes;
 }
 
+/** Drops own notes that another device has spent, with a line in the history if there are any. */
+export function writeOff(purse: Purse, gone: Held[]): void {
+  if (gone.length > 0)
+    begin(purse, { kind: "overtaken", status: "done", amount: worth(withdraw(purse, gone)) });
+}
+
 /** Returns the notes that are new to the wallet, and remembers them. */
 export function admit(purse: Purse, notes: Held[]): Held[] {
   return notes.filter(({ serial }) => !purse.seen.has(serial) && purse.seen.add(serial));
 }
 
+/** What the accepted requests of a redemption have told the reserve to pay. */
+export function paidOut({ receipts }: Operation): bigint {
+  return receipts.reduce((sum, { fact }) => sum + (fact.payout?.amount ?? 0n), 0n);
+}
+
 export function balanceOf(purse: Purse): Balance {
-  const balance = { spendable: worth(purse.notes), pending: 0n, unconfirmed: 0n };
-  for (const { kind, status, notes, amount } of purse.operations) {
+  const balance = { spendable: worth(purse.notes), pending: 0n, locked: 0n, unconfirmed: 0n };
+  for (const operation of purse.operations) {
+    const { kind, status, notes, amount } = operation;
     if (status !== "pending") continue;
     if (kind === "receive" || kind === "send" || kind === "restore")
       balance.unconfirmed += worth(notes);
+    else if (kind === "receiveLocked") balance.locked += worth(notes);
     else if (kind === "deposit") balance.pending += amount;
-    else balance.pending += worth(notes) - (kind === "redeem" || kind === "lock" ? amount : 0n);
+    else if (kind === "redeem") balance.pending += worth(notes) - (amount - paidOut(operation));
+    else balance.pending += worth(notes) - (kind === "lock" ? amount : 0n);
   }
+  for (const { padding = [] } of purse.operations) balance.pending += worth(padding);
   return balance;
 }

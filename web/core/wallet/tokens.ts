@@ -22,7 +22,8 @@ export function handOver(mint: Federation, notes: Held[], payee?: Payee) {
     token: payee
       ? LockedTokenText.format({ payee, notes: short })
       : TokenText.format({ federation: mint.id, notes: short }),
-    serials: notes.map(({ serial }) => serial),
+    // A payee spends locked notes all at once, and any but the largest would be told from its padding.
+    serials: (payee ? notes.slice(-1) : notes).map(({ serial }) => serial),
     notes: payee ? [] : notes,
   } satisfies Partial<Operation>;
 }

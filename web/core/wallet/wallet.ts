@@ -14,11 +14,23 @@ import { random32 } from "../protocol/borsh.ts";
 import { Federation } from "../protocol/federation.ts";
 import { worth } from "../protocol/notes.ts";
 import { publicKey } from "../protocol/signing.ts";
+import type { Payout } from "../protocol/statements.ts";
 import { AccountText, PayeeText } from "../protocol/text.ts";
-import { price, toTidy, upTo } from "./change.ts";
-import { beginChange, changeFor, choose, notEnough, type Need } from "./needs.ts";
+import { backupOf, type Backup } from "./backup.ts";
+import { ascending, price, upTo } from "./change.ts";
+import {
+  checkOvertaken,
+  checkOvertakenBriefly,
+  checkPayment,
+  closePayment,
+  dropSpent,
+} from "./checks.ts";
+import { hasMetClosedKeyset } from "./closed.ts";
+import { beginChange, changeFor, choose, noneLeftForFee, notEnough, type Need } from "./needs.ts";
+import { toTidy } from "./plan.ts";
 import { admit, balanceOf, begin, newPurse, withdraw } from "./purse.ts";
 import type { Balance, Held, Operation, Purse } from "./purse.ts";
+import { refuseRepeat, tokenId } from "./repeats.ts";
 import { beginRestore, search } from "./restore.ts";
 import { newWords, parseWords, Secrets } from "./secrets.ts";
 import { step, type Context } from "./steps.ts";
@@ -105,6 +117,11 @@ export class Wallet {
     return (await this.#read()).words;
   }
 
+  /** All that a restore needs. */
+  async backup(): Promise<Backup> {
+    return backupOf(this.mint, await this.#read());
+  }
+
   /** The member's account at the reserve. */
   get account(): string {
     return AccountText.format(this.#account);
@@ -134,6 +151,7 @@ export class Wallet {
   /** Makes a token that anyone can claim. It needs a network only if it must make change. */
   async send(amount: bigint): Promise<Operation> {
     checkAmount(amount, this.mint.noteFee + 1n);
+    await checkOvertakenBriefly(this.#context);
     const pay = (purse: Purse, notes: Held[]) =>
       begin(purse, { kind: "send", amount, ...handOver(this.mint, notes) });
     return this.#withNotes({ amount, isExact: true, countMax: TOKEN_NOTES_MAX }, pay);
@@ -149,6 +167,8 @@ export class Wallet {
       isExact: true,
       countMax: INPUT_NOTES_MAX,
     };
+    const { spendable } = balanceOf(await this.#read());
+    if (amount <= spendable && spendable < need.amount) throw noneLeftForFee();
     return this.finish(
       await this.#withNotes(need, (purse, notes) =>
         begin(purse, { kind: "lock", amount, payee, notes }),
@@ -156,17 +176,32 @@ export class Wallet {
     );
   }
 
-  /** Has the reserve pay all of the amount, or nothing. */
+  /**
+   * Has the reserve pay all of the amount, or nothing. Where merging would cost a fee or is refused, notes
+   * that fill several requests are paid out in parts, and another device could spend some in between (723).
+   */
   async redeem(amount: bigint, to = this.account): Promise<Operation> {
     checkAmount(amount);
     const payout = { account: AccountText.parse(to), amount };
     if (payout.account === this.mint.id)
       throw new Problem(Code.badPayout, "That is the mint's own account.");
     await this.#context.gateways.ping();
-    const need = { amount, isExact: false, countMax: INPUT_NOTES_MAX };
+    const countMax = this.mint.noteFee > 0n ? Infinity : INPUT_NOTES_MAX;
+    return this.#payOut(payout, { amount, isExact: false, countMax }).catch((error) => {
+      if (!(error instanceof Problem && error.code === Code.keysetClosed)) throw error;
+      return this.#payOut(payout, { amount, isExact: true, countMax: Infinity });
+    });
+  }
+
+  async #payOut(payout: Payout, need: Need): Promise<Operation> {
+    const { amount } = payout;
+    // No part is paid if a later one is bound to fail. The payouts link these notes anyway.
+    const chosen = choose((await this.#read()).notes, need) ?? [];
+    if (chosen.length > INPUT_NOTES_MAX) await dropSpent(this.#context, chosen);
     return this.finish(
       await this.#withNotes(need, (purse, notes) =>
-        begin(purse, { kind: "redeem", amount, payout, notes }),
+        // With the largest note last, only the last part has change.
+        begin(purse, { kind: "redeem", amount, payout, notes: ascending(notes) }),
       ),
     );
   }
@@ -175,10 +210,12 @@ export class Wallet {
    * Verifies a token and keeps it, with no network. The payment is final at once if its kind is
    * `receiveLocked`. Otherwise **the payer can still spend it** until `finish` has reissued it.
    * An unclaimed token of this wallet's own is no different: its holder may have spent it.
+   * A token that it has taken before throws `Repeated`, which has the first operation.
    */
   async accept(token: string): Promise<Operation> {
     const { notes, salt } = openToken(this.mint, this.#context.secrets, token);
     return this.#update((purse) => {
+      refuseRepeat(purse, notes);
       if (salt && salt !== purse.salt) {
         const message = "This token is for another address of your 12 words. It is no new payment.";
         throw new Problem(Code.lockedToEarlierAddress, message);
@@ -186,8 +223,8 @@ export class Wallet {
       const serials = notes.map(({ serial }) => serial).join();
       const own = purse.operations.find((it) => canTakeBack(it) && it.serials?.join() === serials);
       if (!own) return this.#keep(purse, salt ? "receiveLocked" : "receive", notes);
-      const returned = begin(purse, { kind: "receive", amount: own.amount, notes: own.notes });
-      markClaimed(own);
+      const returned = beginTaking(purse, "receive", own.notes);
+      closePayment(own, "returned");
       return returned;
     });
   }
@@ -201,23 +238,23 @@ export class Wallet {
   async recover(token: string): Promise<Operation> {
     const { notes } = openToken(this.mint, this.#context.secrets, token);
     await this.#context.gateways.ping();
-    return this.#run((purse) => this.#keep(purse, "restore", notes));
+    return this.#run((purse) => (refuseRepeat(purse, notes), this.#keep(purse, "restore", notes)));
   }
 
-  /** Ends as `takenBack`, or as `done` if the payee was first. */
+  /** Ends as `takenBack`, or as `done` if the token was spent first. */
   async takeBack({ number }: Operation): Promise<Operation> {
     await this.#context.gateways.ping();
     return this.#run((purse) => startTakingBack(purse.operations[number]));
   }
 
-  /** Asks whether a payment is claimed. That shows the mint that its notes belong together. */
-  async checkClaimed({ number, serials = [] }: Operation): Promise<Operation> {
-    const isClaimed = (await this.#context.gateways.spent(serials)).size === serials.length;
-    if (!isClaimed) return (await this.#read()).operations[number]!;
-    return this.#update(({ operations }) => {
-      const operation = operations[number]!;
-      return operation.status === "unclaimed" ? markClaimed(operation) : operation;
-    });
+  /** Asks whether a payment's token is spent. That shows the mint that its notes belong together. */
+  checkClaimed(payment: Operation): Promise<Operation> {
+    return checkPayment(this.#context, payment);
+  }
+
+  /** Drops the notes that a restore has moved to another device. Call it on coming online. */
+  checkOvertaken(): Promise<void> {
+    return checkOvertaken(this.#context);
   }
 
   /** Finds all that the 12 words own, and the unclaimed tokens that were locked to these addresses. */
@@ -235,12 +272,13 @@ export class Wallet {
       if ((await this.#read()).isRestoring) await search(this.#context, []);
     });
     if (!(await this.#finishAll())) return;
+    if (hasMetClosedKeyset(await this.#read())) return;
     // Where notes cost a fee, the wallet does not spend it unasked.
     while (this.mint.noteFee === 0n && toTidy((await this.#read()).notes)) {
       await this.#context.gateways.ping();
       const change = await this.#update((purse) => {
-        const notes = toTidy(purse.notes);
-        return notes && beginChange(purse, notes);
+        const plan = toTidy(purse.notes);
+        return plan && beginChange(purse, plan);
       });
       if (!change || (await this.finish(change)).status !== "done") return;
     }
@@ -255,6 +293,10 @@ export class Wallet {
       try {
         while (current.status === "pending") current = await step(this.#context, current);
       } catch (error) {
+        if (error instanceof Problem && error.code === Code.payoutsBacklogged)
+          return this.#update((purse) =>
+            Object.assign(purse.operations[number]!, { isBacklogged: true }),
+          );
         if (!(error instanceof Problem && error.code === Code.noAnswer)) throw error;
       }
       return current;
@@ -272,11 +314,11 @@ export class Wallet {
     need: Need,
     use: (purse: Purse, notes: Held[]) => Operation,
   ): Promise<Operation> {
-    let mayWait = true;
+    let [mayWait, isFirst] = [true, true];
     for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
       const operation = await this.#update((purse) => {
-        const { spendable, pending, unconfirmed } = balanceOf(purse);
-        if (spendable + pending + unconfirmed < need.amount) throw notEnough(purse);
+        const { spendable, pending, locked, unconfirmed } = balanceOf(purse);
+        if (spendable + pending + locked + unconfirmed < need.amount) throw notEnough(purse);
         const notes = choose(purse.notes, need);
         return notes && use(purse, withdraw(purse, notes));
       });
@@ -294,18 +336,19 @@ export class Wallet {
         const shouldWait = mayWait && purse.operations.some(({ status }) => status === "pending");
         return shouldWait || choose(purse.notes, need)
           ? undefined
-          : changeFor(purse, need, this.mint.noteFee);
+          : changeFor(purse, need, this.mint.noteFee, isFirst);
       });
       if (!change) {
         mayWait &&= await this.#finishAll();
         continue;
       }
+      isFirst = false;
       const { status, problem } = await this.finish(change);
       if (problem) throw new Problem(problem.code, problem.message);
       if (status === "pending") break;
     }
     throw new Problem(
-      Code.unfinished,
+      Code.changeUnfinished,
       "The mint has not made change yet, so nothing was paid. Try again later.",
     );
   }
@@ -319,7 +362,7 @@ export class Wallet {
         "This wallet has had this token before. It is no new payment.",
       );
     }
-    return begin(purse, { kind, amount: worth(notes), notes });
+    return beginTaking(purse, kind, notes);
   }
 
   /** Returns whether all of them ended. */
@@ -375,8 +418,8 @@ function startTakingBack(operation: Operation | undefined): Operation {
   return operation;
 }
 
-function markClaimed(payment: Operation): Operation {
-  return Object.assign(payment, { status: "done", notes: [], token: undefined });
+function beginTaking(purse: Purse, kind: Operation["kind"], notes: Held[]): Operation {
+  return begin(purse, { kind, amount: worth(notes), notes, tokenId: tokenId(notes) });
 }
 
 function checkAmount(amount: bigint, least = 1n): void {

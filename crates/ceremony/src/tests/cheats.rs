@@ -1,37 +1,31 @@
 //! The DKG's steps, run by hand so that a test can change any message.
 
-use commonware_codec::{Decode, Encode};
+use commonware_codec::Encode;
 use commonware_cryptography::Signer;
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::{Dealer, Info, Player, Reveal};
-use commonware_cryptography::bls12381::primitives::group::{G2, Scalar};
-use commonware_cryptography::bls12381::primitives::sharing::{Mode, ModeVersion, Sharing};
+use commonware_cryptography::bls12381::primitives::sharing::Mode;
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
-use commonware_math::{algebra::Additive, poly::Poly};
-use commonware_utils::{Faults, N3f1, N5f1, NZU32, ordered::Set};
+use commonware_utils::{Faults, N3f1, N5f1, ordered::Set};
 use harbormint_crypto::bls::{PublicKey, SecretKey};
+use harbormint_protocol::KeysetSpec;
 use harbormint_protocol::limits::DENOMINATIONS;
-use harbormint_protocol::{Digest, KeysetSpec};
 use harbormint_transport::keys;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 
-use super::{can_issue, configs};
+use super::{ATTEMPT, Mail, can_issue, configs, inbox};
 use crate::dkg::Party;
 use crate::error::{Cheat, Offence};
 use crate::exchange::Message;
 use crate::limits::FRAME_BYTES_MAX;
 
-const ATTEMPT: Digest = Digest([0; 32]);
-
 #[derive(Clone, Copy, PartialEq)]
 enum Round {
+    Hashes,
     Dealings,
     Acks,
     Logs,
 }
-
-/// By sender, then by recipient.
-type Mail = Vec<Vec<Message>>;
 
 /// Makes one key among `n` guardians, or returns the first complaint.
 fn make_key(
@@ -41,12 +35,13 @@ fn make_key(
     let mut deliver = |round, sent: Vec<(Party, Vec<Message>)>| {
         let (parties, mut mail): (Vec<_>, Mail) = sent.into_iter().unzip();
         tamper(round, &mut mail);
-        let inbox = |to: usize| mail.iter().map(|from| from[to].clone()).collect::<Vec<_>>();
-        parties.into_iter().zip((0..n.into()).map(inbox)).collect::<Vec<_>>().into_iter()
+        parties.into_iter().enumerate().map(move |(me, party)| (party, inbox(&mail, me)))
     };
     let party = |(config, seed)| Party::new(config, ATTEMPT, 1, ChaCha20Rng::seed_from_u64(seed));
-    let dealt = configs(0..n).iter().zip(0..).map(party).map(Party::deal).collect();
-    let acked = deliver(Round::Dealings, dealt).map(|(party, inbox)| party.acknowledge(&inbox));
+    let committed = configs(0..n).iter().zip(0..).map(party).map(Party::commit).collect();
+    let dealt = deliver(Round::Hashes, committed).map(|(party, inbox)| party.deal(&inbox));
+    let acked = deliver(Round::Dealings, dealt.collect::<Result<_, _>>()?)
+        .map(|(party, inbox)| party.acknowledge(&inbox));
     let logged = deliver(Round::Acks, acked.collect::<Result<_, _>>()?)
         .map(|(party, inbox)| party.publish(&inbox));
     deliver(Round::Logs, logged.collect::<Result<_, _>>()?)
@@ -107,8 +102,11 @@ fn thirty_one_guardians_make_a_key_that_takes_twenty_one_to_sign() {
 
 #[test]
 fn a_truncated_or_padded_message_names_its_sender() {
-    for round in [Round::Dealings, Round::Acks, Round::Logs] {
-        assert_eq!(complaint(round, |mail| mail[2][0].truncate(40)), (2, Offence::Malformed));
+    for round in [Round::Hashes, Round::Dealings, Round::Acks, Round::Logs] {
+        // A hash is shorter than 40 bytes.
+        let len = if round == Round::Hashes { 30 } else { 40 };
+        assert_eq!(complaint(round, |mail| mail[2][0].truncate(len)), (2, Offence::Malformed));
+        assert_eq!(complaint(round, |mail| _ = mail[2][0].pop()), (2, Offence::Malformed));
         assert_eq!(complaint(round, |mail| mail[3][1].push(0)), (3, Offence::Malformed));
     }
 }
@@ -143,17 +141,4 @@ fn a_log_that_reveals_a_share_names_the_dealer() {
 fn a_false_log_shown_to_one_guardian_is_not_passed_over() {
     let found = complaint(Round::Logs, |mail| mail[1][3] = second_log::<N5f1>(4));
     assert_eq!(found, (1, Offence::BadLog));
-}
-
-#[test]
-fn a_key_share_of_zero_names_its_holder() {
-    let rng = || ChaCha20Rng::seed_from_u64(0);
-    let through = |constant| Poly::new_with_constant(rng(), 2, constant);
-    let at_guardian_2 = through(Scalar::zero()).eval(&Scalar::from_u64(3));
-    let commitment = Poly::<G2>::commit(through(-at_guardian_2));
-    let encoded = (Mode::NonZeroCounter, 4u32, commitment).encode();
-    let sharing = Sharing::decode_cfg(encoded, &(NZU32!(4), ModeVersion::v0())).unwrap();
-
-    let party = Party::new(&configs(0..4)[0], ATTEMPT, 1, rng());
-    assert_eq!(party.public_keys(&sharing), Err(Cheat { culprit: 2, offence: Offence::ZeroShare }));
 }

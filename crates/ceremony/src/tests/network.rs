@@ -7,9 +7,10 @@ use std::time::Duration;
 use commonware_macros::select;
 use commonware_p2p::{Message, Receiver};
 use commonware_runtime::deterministic::{Context, Runner};
-use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor, tokio};
+use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor};
 use futures::future::join_all;
 use harbormint_protocol::{Denomination, Federation, GuardianKeys, decode, encode};
+use harbormint_runtime as runtime;
 use harbormint_transport::keys::{self, PeerKey};
 use harbormint_transport::peers;
 use rand_core::Rng;
@@ -23,9 +24,10 @@ type Ending = Result<(Federation, GuardianKeys), Error>;
 type Rule = Box<dyn FnMut(usize, &mut Frame) -> bool + Send>;
 
 /// The rounds, counted as frames count them.
-const DEALINGS: usize = 0;
-const LOGS: usize = 2;
-const SIGNATURES: usize = 3;
+const HASHES: usize = 0;
+const DEALINGS: usize = 1;
+const LOGS: usize = 3;
+const SIGNATURES: usize = 4;
 
 /// A guardian's inbox, behind a rule that sees each frame's sender and may change or drop it.
 struct Filtered {
@@ -116,7 +118,7 @@ fn seven_guardians_make_their_keys_over_real_sockets() {
             TcpListener::bind(listen).expect("the port is free for the guardian");
             ending
         };
-        std::thread::spawn(|| tokio::Runner::default().start(take_part))
+        std::thread::spawn(|| runtime::Runner::new(runtime::Config::new()).start(take_part))
     };
     let threads: Vec<_> = configs.into_iter().map(guardian).collect();
     assert_succeeded(threads.into_iter().map(|thread| thread.join().unwrap()).collect());
@@ -216,6 +218,22 @@ fn one_who_keeps_restarting_is_named() {
         }
     }));
     assert!(errors.iter().all(|error| error.ends_with("1 (org-1) restarts again and again")));
+}
+
+#[test]
+fn a_guardian_deals_to_nobody_until_it_holds_every_hash() {
+    assert_succeeded(simulate(configs(1..=4), |context, me| {
+        // Guardian 3 keeps its hashes from guardian 0 for a minute.
+        let released = context.current() + Duration::from_secs(60);
+        move |from, frame| {
+            let Some((round, _)) = frame.message.as_ref().filter(|_| context.current() < released)
+            else {
+                return true;
+            };
+            assert!(from != 0 || *round == HASHES, "guardian 0 has dealt too soon");
+            (from, me) != (3, 0)
+        }
+    }));
 }
 
 #[test]

@@ -36,6 +36,8 @@ pub enum Conduct {
     Censors,
     /// or is too busy for,
     Busy,
+    /// or has no room for, if it is a redemption,
+    NoPayoutRoom,
     /// or calls forged,
     Rejects,
     /// or refuses.
@@ -52,6 +54,10 @@ pub enum Conduct {
     StaleReads,
     FalseHead,
     DeniesDeposits,
+    /// Says that it is ready though the mint has stalled.
+    AlwaysReady,
+    /// Sends 100 KB of notices that nobody asked for with each block.
+    Babbles,
 }
 
 pub struct State {
@@ -175,7 +181,8 @@ impl State {
     }
 
     fn ask(&mut self, me: usize, query: Query) {
-        if !matches!(&query, Query::Check { serials, .. } if serials.is_empty()) {
+        let is_ping = matches!(&query, Query::Check { serials, .. } if serials.is_empty());
+        if !is_ping && query != Query::Ready {
             self.queries.push((me, query.clone()));
         }
         let conduct = self.conduct[me];
@@ -206,7 +213,10 @@ impl State {
                 self.notify(me, Notice::NoSuchDeposit(id));
             }
             Query::AttestDeposit(_) => self.say(me, Statement::Deposited(DEPOSIT)),
-            Query::Accuse(_) => {}
+            Query::Accuse(_) | Query::Show(_) => {}
+            Query::Ready => {
+                self.notify(me, Notice::Ready(conduct == Conduct::AlwaysReady || !self.stalled));
+            }
         }
     }
 
@@ -219,6 +229,9 @@ impl State {
         match self.conduct[me] {
             Conduct::Dead | Conduct::Mute | Conduct::Censors => {}
             Conduct::Busy => self.notify(me, Notice::Busy { id, retry_after_ms: 250 }),
+            Conduct::NoPayoutRoom if request.terms.payout.is_some() => {
+                self.notify(me, Notice::NoPayoutRoom(id));
+            }
             Conduct::Rejects => self.notify(me, rejected(Rejection::ForgedNote)),
             Conduct::Refuses => self.say(me, refusal(id)),
             _ if request.witnesses[0] == request.witnesses[1] => {
@@ -265,7 +278,7 @@ impl State {
             let id = request.id(FEDERATION.id());
             if !self.conflicts(&request) {
                 let position = Position(self.position().0 + 1);
-                let acceptance = Acceptance { id, position, payout: None };
+                let acceptance = Acceptance { id, position, payout: request.terms.payout };
                 self.accepted.insert(id, (acceptance, request.summary()));
                 self.spent.extend(request.inputs.notes().iter().map(|note| note.serial));
             }
@@ -275,7 +288,12 @@ impl State {
                 }
             }
         }
-        (0..7).for_each(|me| self.flush(me));
+        for me in 0..7 {
+            if self.conduct[me] == Conduct::Babbles {
+                (0..3_000).for_each(|_| self.notify(me, Notice::Known(RequestId([0; 32]))));
+            }
+            self.flush(me);
+        }
     }
 
     fn conflicts(&self, request: &Request) -> bool {

@@ -1,8 +1,10 @@
 //! Guardians that fail, and a mint that stalls. An undisturbed request takes about 250 ms.
 
+use std::sync::Arc;
+
 use futures::{future::join_all, join};
 use harbormint_client::{Error, Route};
-use harbormint_protocol::GuardianId;
+use harbormint_protocol::{Account, Amount, GuardianId, Payout, Request};
 
 use crate::{exactly, fakes::Conduct, keys::request, ms, simulate, simulate_with};
 
@@ -120,6 +122,44 @@ fn two_guardians_that_claim_to_be_busy_cannot_set_a_limit_and_three_can() {
             assert_eq!(load.await.iter().any(|limit| *limit > 0), busy == 3);
         });
     }
+}
+
+#[test]
+fn redemptions_that_find_no_room_are_told_so_and_hold_up_no_reissue() {
+    simulate_with(
+        |config| config.hold = ms(1_000),
+        async |scene| {
+            (0..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::NoPayoutRoom));
+            join_all((0..300).map(async |number| {
+                scene.sleep(u64::from(number) * 10).await;
+                let (answer, took) = join!(
+                    scene.submit(redemption(1_000 + number), Route::Any),
+                    scene.reissue(number, Route::Any)
+                );
+                assert_eq!(answer, Err(Error::PayoutsBacklogged));
+                assert!(took < ms(400), "{took:?}");
+                assert_eq!(scene.metric("quorum_limit"), 0);
+            }))
+            .await;
+        },
+    );
+}
+
+#[test]
+fn a_redemption_goes_on_to_a_guardian_that_has_room() {
+    simulate(async |scene| {
+        (0..4).for_each(|guardian| scene.fakes.set(guardian, Conduct::NoPayoutRoom));
+        for number in 0..7 {
+            scene.submit(redemption(number), exactly(0)).await.unwrap();
+        }
+    });
+}
+
+fn redemption(number: u32) -> Arc<Request> {
+    let mut request = Request::clone(&request(number));
+    request.terms.outputs.pop();
+    request.terms.payout = Some(Payout { account: Account([7; 32]), amount: Amount(1) });
+    request.into()
 }
 
 #[test]

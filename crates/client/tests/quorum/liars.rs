@@ -1,9 +1,14 @@
 //! Guardians that sign what is false. Every answer is verified, and every proof and its delay.
 
-use harbormint_client::{Mint, Route};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use harbormint_client::{Config, Direction, Mint, Route};
 use harbormint_protocol::{Proof, Query, Rejection};
 
-use crate::{Scene, exactly, fakes::Conduct, ms, simulate};
+use crate::{Scene, exactly, fakes::Conduct, ms, simulate, simulate_with};
 
 const SPOILED: &str = "quorum_spoiled_batches_total";
 
@@ -139,5 +144,22 @@ fn only_a_sound_proof_from_elsewhere_is_passed_on_and_it_bans_nobody() {
         assert_eq!(accused_at(scene).len(), 7);
         assert_eq!(scene.convicted(), [(0, "bad_share")]);
         assert_eq!(scene.metric("quorum_banned"), 0);
+    });
+}
+
+/// Each frame takes the time of the one task that hears the honest guardians too.
+#[test]
+fn two_that_say_what_nobody_asked_are_read_only_slowly() {
+    let read = Arc::new(AtomicUsize::new(0));
+    let count = read.clone();
+    let tap = move |_, direction, frame: &[u8]| {
+        count.fetch_add(if direction == Direction::Received { frame.len() } else { 0 }, Relaxed);
+    };
+    let adjust = |config: &mut Config| config.tap = Some(Arc::new(tap));
+    simulate_with(adjust, async |scene| {
+        [0, 1].into_iter().for_each(|guardian| scene.fakes.set(guardian, Conduct::Babbles));
+        scene.load(0..50, 100).await;
+        // They have sent 50 MB.
+        assert!(read.load(Relaxed) < 20_000_000, "{read:?}");
     });
 }

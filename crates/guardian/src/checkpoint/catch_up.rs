@@ -115,7 +115,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
             Err(error) => return Err(error.into()),
         }
         state.books = checkpoint.books.clone();
-        self.guardian.monitor.show_books(&state.books);
+        self.guardian.show_books(&state.books);
         Ok(true)
     }
 

@@ -1,22 +1,28 @@
 //! Checkpoints: the whole state at the end of an epoch, named by hash and signed by t guardians.
 //!
-//! `notary.rs` gathers the signatures, `shelf.rs` keeps the result and prunes behind it,
-//! `offers.rs` holds back what peers still need, and `catch_up.rs` turns another guardian's
-//! checkpoint into this one's state.
+//! `notary.rs` gathers the signatures and `votes.rs` counts them. `shelf.rs` keeps the result and
+//! prunes behind it, `offers.rs` holds back what peers still need, and `catch_up.rs` turns another
+//! guardian's checkpoint into this one's state.
 
 pub(crate) mod catch_up;
 mod download;
 pub(crate) mod notary;
 pub(crate) mod offers;
 pub(crate) mod shelf;
+mod votes;
 pub mod wire;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 use harbormint_ledger::Books;
-use harbormint_ordering::Anchor;
-use harbormint_protocol::{Digest, Federation, GuardianId, Position, decode, encode, hash};
+use harbormint_ordering::{Anchor, Window};
+use harbormint_protocol::{
+    Digest, EpochRules, Federation, GuardianId, Position, decode, encode, hash,
+};
 use harbormint_store::Manifest;
+
+use crate::limits::{WINDOW_BLOCKS_MIN, WINDOW_BYTES_MIN, WINDOW_EPOCHS};
+pub use votes::{FalseCheckpoint, Vote};
 
 /// All that a guardian needs to carry on from the end of an epoch. It is the same at every guardian.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,7 +52,7 @@ pub struct Heading {
     pub digest: Digest,
 }
 
-/// A heading with the signatures of t guardians, each of which had the state on its disk.
+/// A heading with the signatures of guardians, each of which had the state on its disk.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Endorsement {
     /// What they signed.
@@ -129,8 +135,12 @@ impl Heading {
 impl Endorsement {
     /// Whether t guardians signed the heading.
     pub fn verify(&self, federation: &Federation) -> bool {
+        self.has_signers(federation, federation.t())
+    }
+
+    fn has_signers(&self, federation: &Federation, signers_min: usize) -> bool {
         let Self { heading, signatures } = self;
-        signatures.len() >= federation.t()
+        signatures.len() >= signers_min
             && signatures.is_sorted_by(|a, b| a.0 < b.0)
             && signatures
                 .iter()
@@ -142,6 +152,14 @@ impl Certified {
     /// Whether t guardians signed this very checkpoint.
     pub fn verify(&self, federation: &Federation) -> bool {
         self.checkpoint.heading() == self.endorsement.heading && self.endorsement.verify(federation)
+    }
+}
+
+/// How far ordering may run beyond the newest certified checkpoint. An epoch ends within that.
+pub(crate) fn window(epochs: EpochRules) -> Window {
+    Window {
+        blocks: epochs.blocks_max.saturating_mul(WINDOW_EPOCHS).max(WINDOW_BLOCKS_MIN),
+        payload_bytes: (epochs.batch_bytes_max * WINDOW_EPOCHS).max(WINDOW_BYTES_MIN),
     }
 }
 

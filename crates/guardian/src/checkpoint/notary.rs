@@ -1,36 +1,41 @@
 //! Gathers signatures on checkpoints, and learns where the other guardians stand.
 //!
-//! Nothing waits for this. Blocks are ordered and applied whether or not a checkpoint is certified.
+//! Blocks are ordered and applied meanwhile, as far as the [window](super::window) reaches. So no
+//! signature may wait for a new block: a guardian signs even while it is recovering. That is safe,
+//! since a checkpoint follows from final blocks alone, whatever the guardian has forgotten.
 
-use std::{collections::VecDeque, convert::Infallible, pin::pin, sync::Arc};
+use std::{collections::VecDeque, convert::Infallible, ops::RangeInclusive, pin::pin, sync::Arc};
 
 use commonware_macros::select;
-use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_p2p::{Receiver as _, Recipients, Sender};
 use commonware_utils::sync::Mutex;
 use futures::{
     StreamExt,
     future::{self, BoxFuture},
     stream,
 };
-use harbormint_crypto::ed25519::Signature;
-use harbormint_ordering::Role;
+use harbormint_ordering::Handle;
 use harbormint_protocol::{GuardianId, decode};
-use harbormint_transport::keys::PeerKey;
+use harbormint_transport::{
+    keys::PeerKey,
+    policer::{Inbox, Muter},
+};
 use tokio::sync::{Mutex as AsyncMutex, mpsc, watch};
 
 use super::{
-    Certified, Checkpoint, Endorsement, Heading,
+    Certified, Checkpoint, Endorsement, FalseCheckpoint, Heading, Vote,
     download::Download,
     offers::Offers,
     shelf::Shelf,
+    votes::{Votes, may_sign},
     wire::{Message, News},
 };
 use crate::{
-    Error, Runtime,
+    Error, Misconduct, Runtime,
+    checked::Checked,
     guardian::Guardian,
     limits::{
-        ENDORSEMENTS_REMEMBERED_MAX, NEWS_INTERVAL, SIGNED_CHECKPOINTS_MAX, SIGNING_DOUBLINGS_MAX,
-        SIGNING_EPOCHS, SNAPSHOTS_QUEUED_MAX,
+        ENDORSEMENTS_REMEMBERED_MAX, NEWS_INTERVAL, SIGNED_CHECKPOINTS_MAX, SNAPSHOTS_QUEUED_MAX,
     },
 };
 
@@ -48,14 +53,17 @@ pub(crate) struct Notary<E: Runtime, S> {
     guardian: Arc<Guardian<E>>,
     roster: Vec<PeerKey>,
     sender: S,
+    muter: Muter,
     /// The newest of our own checkpoints that is endorsed, on its way to the shelf.
     endorsed: watch::Sender<Option<Certified>>,
-    ordering: watch::Receiver<harbormint_ordering::Status>,
+    ordering: Handle<Checked>,
     hearsay: Arc<Mutex<Hearsay>>,
     /// Our own checkpoints that are not endorsed yet, oldest first.
     own: VecDeque<(Heading, Checkpoint)>,
-    /// Each guardian's latest good signatures, ours too.
-    votes: Vec<Vec<(Heading, Signature)>>,
+    /// The headings that each peer last said it has computed.
+    computed: Vec<Vec<Heading>>,
+    /// Signatures for the open epochs, ours too.
+    votes: Votes,
     offers: Arc<Mutex<Offers>>,
     download: Option<Download>,
 }
@@ -94,11 +102,11 @@ pub(crate) async fn open<E: Runtime, S: Sender<PublicKey = PeerKey>>(
     guardian: Arc<Guardian<E>>,
     roster: Vec<PeerKey>,
     shelf: Arc<AsyncMutex<Shelf<E>>>,
-    (sender, receiver): (S, impl Receiver<PublicKey = PeerKey>),
+    (sender, receiver): (S, Inbox),
 ) -> (Desk, impl Future<Output = Result<Infallible, Error>>) {
     let (kept, ordering, offers) = {
         let shelf = shelf.lock().await;
-        (shelf.kept.clone(), shelf.ordering.status(), shelf.offers.clone())
+        (shelf.kept.clone(), shelf.ordering.clone(), shelf.offers.clone())
     };
     let endorsements = kept.iter().map(|kept| kept.endorsement.clone()).collect();
     let hearsay = Arc::new(Mutex::new(Hearsay { heights: vec![None; roster.len()], endorsements }));
@@ -107,9 +115,11 @@ pub(crate) async fn open<E: Runtime, S: Sender<PublicKey = PeerKey>>(
     let (endorsed, to_shelve) = watch::channel(None);
     let notary = Notary {
         guardian: guardian.clone(),
-        votes: vec![Vec::new(); roster.len()],
+        computed: vec![Vec::new(); roster.len()],
+        votes: Votes::default(),
         roster,
         sender,
+        muter: receiver.muter().clone(),
         endorsed,
         ordering,
         hearsay: hearsay.clone(),
@@ -140,7 +150,7 @@ async fn shelve<E: Runtime>(
 impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
     async fn run(
         mut self,
-        mut receiver: impl Receiver<PublicKey = PeerKey>,
+        mut receiver: Inbox,
         mut snapshots: mpsc::Receiver<Snapshot>,
         mut downloads: mpsc::Receiver<Download>,
     ) -> Result<Infallible, Error> {
@@ -171,25 +181,51 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
     }
 
     fn add_own(&mut self, checkpoint: Checkpoint) {
-        let heading = checkpoint.heading();
         self.offers.lock().add(&checkpoint);
-        self.own.retain(|(earlier, _)| is_still_signed(earlier.epoch, heading.epoch));
-        self.own.push_back((heading, checkpoint));
+        self.own.push_back((checkpoint.heading(), checkpoint));
+        self.sign();
         self.tell();
     }
 
-    /// Signs our own checkpoints, and says so again until they are certified.
-    fn tell(&mut self) {
-        let Guardian { federation, keys, me, monitor, .. } = &*self.guardian;
-        let (me, newest_epoch) = (me.index(), self.newest_epoch());
-        let may_sign = self.ordering.borrow().role == Role::Voting;
-        let open = self.own.iter().map(|own| own.0).filter(|h| may_sign && h.epoch > newest_epoch);
-        self.votes[me] = open.map(|h| (h, keys.identity.sign(&h.message(federation)))).collect();
-        let height = monitor.read(|status| status.height);
-        self.tally(me);
+    /// The epochs for which signatures are exchanged. They are the oldest that are not certified,
+    /// so that the slowest honest guardian comes to one, however far ahead the others are.
+    fn open_epochs(&self) -> RangeInclusive<u64> {
+        let newest = self.newest_epoch();
+        newest + 1..=newest + SIGNED_CHECKPOINTS_MAX as u64
+    }
 
+    fn open_headings(&self) -> Vec<Heading> {
+        let open = self.open_epochs();
+        self.own.iter().map(|own| own.0).filter(|heading| open.contains(&heading.epoch)).collect()
+    }
+
+    fn own_vote(&self, epoch: u64) -> Option<&Vote> {
+        self.votes.cast(epoch).find(|vote| vote.guardian == self.guardian.me)
+    }
+
+    /// Signs those of our checkpoints that may now be signed. Returns whether there were any.
+    fn sign(&mut self) -> bool {
+        let Guardian { federation, keys, me, .. } = &*self.guardian.clone();
+        let mut due = self.open_headings();
+        due.retain(|heading| {
+            self.own_vote(heading.epoch).is_none()
+                && may_sign(heading, &self.computed, federation.f())
+        });
+        for &heading in &due {
+            let signature = keys.identity.sign(&heading.message(federation));
+            self.count(Vote { guardian: *me, heading, signature });
+        }
+        !due.is_empty()
+    }
+
+    /// Says where we stand. It is said again and again, since any message may be lost.
+    fn tell(&mut self) {
+        let height = self.guardian.monitor.read(|status| status.height);
         let newest = self.hearsay.lock().endorsements.back().cloned();
-        let news = News { height, newest, votes: self.votes[me].clone() };
+        let computed = self.open_headings();
+        let votes = computed.iter().filter_map(|heading| self.own_vote(heading.epoch));
+        let votes = votes.map(|vote| (vote.heading, vote.signature)).collect();
+        let news = News { height, newest, computed, votes };
         Message::News(news).send(&mut self.sender, Recipients::All);
     }
 
@@ -219,45 +255,67 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
         }
     }
 
-    fn hear(&mut self, peer: usize, News { height, newest, mut votes }: News) {
-        let federation = &self.guardian.federation;
+    fn hear(&mut self, peer: usize, News { height, newest, mut computed, votes }: News) {
         if let Some(newest) = newest
             && newest.heading.epoch > self.newest_epoch()
-            && newest.verify(federation)
         {
+            if !newest.verify(&self.guardian.federation) {
+                return self.muter.mute(&self.roster[peer], "an endorsement that no quorum signed");
+            }
             self.note(newest);
         }
         self.hearsay.lock().heights[peer] = Some(height);
         self.offers.lock().hear(peer, height, self.guardian.context.current());
 
-        votes.truncate(SIGNED_CHECKPOINTS_MAX);
-        votes.retain(|vote @ (heading, signature)| {
-            self.votes[peer].contains(vote)
-                || heading.is_signed(federation, GuardianId(peer as u8), signature)
-        });
-        self.votes[peer] = votes;
-        self.tally(peer);
-    }
-
-    /// Makes an endorsement of each of `voter`'s headings that t guardians have now signed.
-    fn tally(&self, voter: usize) {
-        let federation = &self.guardian.federation;
-        for (heading, _) in &self.votes[voter] {
-            let vote = |(id, votes): (_, &Vec<_>)| {
-                votes
-                    .iter()
-                    .find(|(other, _)| other == heading)
-                    .map(|(_, signature)| (id, *signature))
-            };
-            let signatures: Vec<_> =
-                federation.guardian_ids().zip(&self.votes).filter_map(vote).collect();
-            if signatures.len() >= federation.t() && heading.epoch > self.newest_epoch() {
-                self.note(Endorsement { heading: *heading, signatures });
-            }
+        for (heading, signature) in votes.into_iter().take(SIGNED_CHECKPOINTS_MAX) {
+            self.hear_vote(Vote { guardian: GuardianId(peer as u8), heading, signature });
+        }
+        computed.truncate(SIGNED_CHECKPOINTS_MAX);
+        self.computed[peer] = computed;
+        if self.sign() {
+            self.tell();
         }
     }
 
-    fn note(&self, newest: Endorsement) {
+    fn hear_vote(&mut self, vote: Vote) {
+        if self.open_epochs().contains(&vote.heading.epoch) {
+            if self.votes.wants(&vote) && self.is_signed(&vote) {
+                self.count(vote);
+            }
+        } else if let Some(truth) = self.endorsement(vote.heading.epoch)
+            && self.is_new_lie(&vote, &truth)
+            && self.is_signed(&vote)
+        {
+            self.accuse(vote, &truth);
+        }
+    }
+
+    /// Mutes the guardian that sent `vote` as its own, if it is not.
+    fn is_signed(&self, vote: &Vote) -> bool {
+        let is_signed = vote.verify(&self.guardian.federation);
+        if !is_signed {
+            let peer = &self.roster[vote.guardian.index()];
+            self.muter.mute(peer, "a false signature on a checkpoint");
+        }
+        is_signed
+    }
+
+    /// Takes a verified vote, which may certify a checkpoint or complete a proof.
+    fn count(&mut self, vote: Vote) {
+        self.votes.add(vote);
+        let leading = self.votes.leading(vote.heading.epoch).expect("there is a vote");
+        if leading.signatures.len() >= self.guardian.federation.t() {
+            self.note(leading);
+        } else if leading.signatures.len() > self.guardian.federation.f() {
+            self.accuse_all_against(&leading);
+        }
+    }
+
+    /// Takes a verified endorsement that is newer than all before it.
+    fn note(&mut self, newest: Endorsement) {
+        self.accuse_all_against(&newest);
+        self.votes.forget_up_to(newest.heading.epoch);
+        self.ordering.slide_window(newest.heading.height);
         let endorsements = &mut self.hearsay.lock().endorsements;
         if endorsements.len() >= ENDORSEMENTS_REMEMBERED_MAX {
             endorsements.pop_front();
@@ -265,16 +323,39 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
         endorsements.push_back(newest);
     }
 
+    fn accuse_all_against(&self, truth: &Endorsement) {
+        let lies = self.votes.cast(truth.heading.epoch).filter(|it| self.is_new_lie(it, truth));
+        lies.for_each(|lie| self.accuse(*lie, truth));
+    }
+
+    fn is_new_lie(&self, vote: &Vote, truth: &Endorsement) -> bool {
+        vote.contradicts(&truth.heading)
+            && !self.guardian.monitor.has_convicted((vote.guardian, FalseCheckpoint::OFFENCE))
+    }
+
+    fn accuse(&self, lie: Vote, truth: &Endorsement) {
+        let proof = Box::new(FalseCheckpoint { lie, truth: truth.clone() });
+        let guardian = self.guardian.clone();
+        let case = async move { guardian.try_case(Misconduct::Checkpoint(proof)).await };
+        self.guardian.context.child("evidence").spawn(|_| case);
+    }
+
+    fn endorsement(&self, epoch: u64) -> Option<Endorsement> {
+        self.hearsay.lock().endorsements.iter().find(|it| it.heading.epoch == epoch).cloned()
+    }
+
     /// Sends the newest of our own checkpoints that is endorsed to the shelf.
     fn pass_on(&mut self) -> Result<(), Error> {
-        let endorsed = self.own.iter().enumerate().rev().find_map(|(index, (heading, _))| {
-            let hearsay = self.hearsay.lock();
-            Some((
-                index,
-                hearsay.endorsements.iter().find(|e| e.heading.epoch == heading.epoch)?.clone(),
-            ))
-        });
-        let Some((index, endorsement)) = endorsed else { return Ok(()) };
+        let newest = self.newest_epoch();
+        let own = self.own.iter().enumerate().rev();
+        let mut newest_first = own.skip_while(|(_, (heading, _))| heading.epoch > newest);
+        let endorsed = newest_first
+            .find_map(|(index, (heading, _))| Some((index, self.endorsement(heading.epoch)?)));
+        let Some((index, endorsement)) = endorsed else {
+            // No endorsement is taken for an epoch below the newest, so these will never have one.
+            self.own.retain(|(heading, _)| heading.epoch > newest);
+            return Ok(());
+        };
         // Promise 3: a guardian that computed another state must not go on answering from it.
         if endorsement.heading != self.own[index].0 {
             return Err(Error::Diverged(endorsement.heading.epoch));
@@ -286,29 +367,5 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
 
     fn newest_epoch(&self) -> u64 {
         self.hearsay.lock().endorsements.back().map_or(0, |newest| newest.heading.epoch)
-    }
-}
-
-/// Whether a guardian that has ended the epoch `latest` still signs the checkpoint of `epoch`.
-///
-/// If cheats sign nothing, every honest guardian is needed, the slowest too. So the rounder an
-/// epoch's number, the longer it is signed, and two guardians that are far apart still meet in one.
-fn is_still_signed(epoch: u64, latest: u64) -> bool {
-    latest - epoch < SIGNING_EPOCHS << epoch.trailing_zeros().min(SIGNING_DOUBLINGS_MAX)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn few_checkpoints_are_signed_and_a_laggard_soon_reaches_one() {
-        for latest in (1..400_000).step_by(9_973) {
-            let signed = (1..=latest).filter(|epoch| is_still_signed(*epoch, latest));
-            assert!(signed.count() <= SIGNED_CHECKPOINTS_MAX);
-            for lag in [1, 4, 5, 100, 3_000, 60_000] {
-                assert!((latest..=latest + lag).any(|epoch| is_still_signed(epoch, epoch + lag)));
-            }
-        }
     }
 }

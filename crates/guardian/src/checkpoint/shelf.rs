@@ -4,17 +4,17 @@ use std::{collections::VecDeque, sync::Arc};
 
 use commonware_runtime::Storage;
 use commonware_utils::sync::Mutex;
+use harbormint_disk::{Partition, Quarantine, whole};
 use harbormint_ordering::Handle;
 use harbormint_protocol::{Federation, decode, encode};
 use harbormint_store::{Files, Manifest};
 
 use super::{Certified, offers::Offers};
 use crate::{
-    Error, Runtime, checked::Checked, folder, guardian::Guardian, limits::CHECKPOINTS_KEPT,
-    metrics::show,
+    Error, Runtime, checked::Checked, guardian::Guardian, limits::CHECKPOINTS_KEPT, metrics::show,
 };
 
-const PARTITION: &str = "checkpoints";
+const PARTITION: Partition = Partition::CHECKPOINTS;
 
 /// A guardian restarts from the newest of these, and replays the blocks after it.
 pub(crate) struct Shelf<E: Runtime> {
@@ -25,23 +25,24 @@ pub(crate) struct Shelf<E: Runtime> {
     pub offers: Arc<Mutex<Offers>>,
 }
 
-/// Reads the checkpoints that are whole, oldest first, and removes what a crash left half written.
+/// Reads the checkpoints that are sound, oldest first.
 pub(crate) async fn load(
     disk: &impl Storage,
+    quarantine: &Quarantine,
     federation: &Federation,
 ) -> Result<VecDeque<Certified>, Error> {
     let mut kept = VecDeque::new();
-    for (name, bytes) in folder::read_all(disk, PARTITION).await? {
+    for (name, bytes) in whole::read_all(disk, quarantine, PARTITION).await? {
         match decode::<Certified>(&bytes) {
             Ok(certified) if certified.verify(federation) => kept.push_back(certified),
-            _ => folder::remove(disk, PARTITION, &name).await?,
+            _ => return Err(Error::ForeignFile(PARTITION.path(&name))),
         }
     }
     Ok(kept)
 }
 
 pub(crate) async fn write(disk: &impl Storage, certified: &Certified) -> Result<(), Error> {
-    folder::write(disk, PARTITION, &name(certified), encode(certified)).await
+    Ok(whole::write(disk, PARTITION, &name(certified), &encode(certified)).await?)
 }
 
 impl<E: Runtime> Shelf<E> {
@@ -58,6 +59,11 @@ impl<E: Runtime> Shelf<E> {
         guardian: &Guardian<E>,
         certified: Certified,
     ) -> Result<(), Error> {
+        // A checkpoint may have been lost, and then nothing says that its files are old ones.
+        if self.kept.len() < CHECKPOINTS_KEPT {
+            self.files.expect_whole(&certified.checkpoint.manifest);
+            self.files.set_aside_strays().await?;
+        }
         if certified.checkpoint.epoch > self.epoch() {
             write(&guardian.context, &certified).await?;
             tracing::debug!(epoch = certified.checkpoint.epoch, "kept a certified checkpoint");
@@ -65,7 +71,7 @@ impl<E: Runtime> Shelf<E> {
         }
         self.show(guardian);
         while self.kept.len() > CHECKPOINTS_KEPT {
-            folder::remove(&guardian.context, PARTITION, &name(&self.kept[0])).await?;
+            PARTITION.remove(&guardian.context, &name(&self.kept[0])).await?;
             self.kept.pop_front();
         }
         let log = self.ordering.status().borrow().kept;

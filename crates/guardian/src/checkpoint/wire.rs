@@ -6,11 +6,21 @@ use commonware_runtime::Quota;
 use commonware_utils::NZU32;
 use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::{Digest, encode};
+use harbormint_transport::policer::Tariff;
 
 use super::{Endorsement, Heading};
+use crate::limits::{CHECKPOINT_PART_BYTES, CHECKPOINT_QUEUE_BYTES_MAX};
 
-/// Messages that the channel carries to and from one peer.
-pub const QUOTA: Quota = Quota::per_second(NZU32!(64)).allow_burst(NZU32!(16));
+/// What a peer may send on the channel.
+///
+/// Signatures have no price. While epochs are short and uncertified, an honest peer repeats as many
+/// as the quota allows, and only the new ones are checked.
+pub const TARIFF: Tariff = Tariff {
+    quota: Quota::per_second(NZU32!(64)).allow_burst(NZU32!(16)),
+    message_bytes_max: CHECKPOINT_PART_BYTES + 64,
+    queue_bytes_max: CHECKPOINT_QUEUE_BYTES_MAX,
+    price: Tariff::FREE,
+};
 
 /// A message on the checkpoint channel.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,7 +52,9 @@ pub struct News {
     pub height: u64,
     /// The newest checkpoint that it knows to be certified.
     pub newest: Option<Endorsement>,
-    /// Its signatures on later checkpoints.
+    /// The next checkpoints as it has computed them. It signs each once f+1 peers say the same.
+    pub computed: Vec<Heading>,
+    /// Its signatures on those.
     pub votes: Vec<(Heading, Signature)>,
 }
 

@@ -22,7 +22,10 @@ use super::{
     dashboard::Door,
     secrets::{self, Passphrase},
 };
-use crate::{Error, Monitor, Setup, limits::SESSIONS_MAX};
+use crate::{
+    Error, Folder, Monitor, Setup,
+    limits::{FREE_TIME_PER_CORE, SESSIONS_MAX},
+};
 
 /// A guardian's folders and addresses.
 #[derive(Clone, Debug, Default, Deserialize, clap::Args)]
@@ -96,14 +99,17 @@ impl Config {
             return Err(Error::Config(format!("`peers` must have {} addresses", guardians.len())));
         }
         let all_cores = || thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        let cores = self.threads.unwrap_or_else(all_cores);
         let listen_http = listen(self.listen_http, &public.url, "listen-http")?;
         tracing::info!(guardian = %me, name = public.name, curve = bls::backend_name(), federation = %federation.id(), "starting");
         let setup = Setup {
             listen_peers: listen(self.listen_peers, &public.peer_address, "listen-peers")?,
             listen_clients: listen(self.listen_clients, &public.client_address, "listen-clients")?,
             peers,
+            folder: Folder::at(&self.data),
             reserve: HttpReserve::new(&federation, self.reserve_url.as_deref()),
-            cores: self.threads.unwrap_or_else(all_cores),
+            cores,
+            free_time_per_second: FREE_TIME_PER_CORE * cores.get() as u32,
             // The rest is for the status pages, the peers and the disk.
             sessions_max: SESSIONS_MAX.min(descriptors_max() / 4 * 3),
             timing: Timing::default(),

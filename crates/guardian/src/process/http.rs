@@ -1,16 +1,17 @@
 //! The pages that tell operators and auditors how a guardian is doing. They change nothing.
 
-use std::{convert::Infallible, net::SocketAddr, sync::Arc};
+use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::SystemTime};
 
 use axum::{Json, Router, extract::State, http::StatusCode, routing::get};
-use commonware_runtime::Metrics;
+use commonware_runtime::{Metrics, telemetry::metrics::MetricsExt};
+use commonware_utils::SystemTimeExt;
 use harbormint_protocol::{Federation, encode};
 use harbormint_transport::{descriptors_max, http};
 use serde_json::json;
 
 use crate::{
     Conviction, Error, Monitor, Phase,
-    limits::{HTTP_BYTES_MAX, HTTP_CONNECTIONS_MAX},
+    limits::{HTTP_BYTES_MAX, HTTP_CONNECTIONS_MAX, HTTP_TIME_PER_SECOND},
 };
 
 pub(super) async fn serve(
@@ -20,13 +21,19 @@ pub(super) async fn serve(
     monitor: Monitor,
     others: Router,
 ) -> Result<Infallible, Error> {
+    let wall_clock = context.gauge("wall_clock_ms", "Unix time here, which only the log goes by");
     let context = Arc::new(context);
+    let metrics = async move || {
+        #[expect(clippy::disallowed_methods, reason = "it is only shown")]
+        wall_clock.set(SystemTime::now().epoch_millis().cast_signed());
+        context.encode()
+    };
     let file = bytes::Bytes::from(serde_json::to_vec(&*federation).expect("the file is JSON"));
     let pages = Router::new()
         .route("/ready", get(async |State(monitor)| ready(&monitor)))
         .route("/status", get(async |State::<Monitor>(monitor)| Json(monitor.status())))
         .route("/proofs", get(async |State(monitor)| proofs(&monitor)))
-        .route("/metrics", get(async move || context.encode()))
+        .route("/metrics", get(metrics))
         .route("/federation", get(async move || ([("content-type", "application/json")], file)))
         .with_state(monitor)
         .merge(others);
@@ -34,14 +41,22 @@ pub(super) async fn serve(
     let listener =
         http::listen(address).map_err(|error| Error::Listen(address, error.to_string()))?;
     let connections = HTTP_CONNECTIONS_MAX.min(descriptors_max() / 16);
-    let capacity = http::Capacity { connections, bytes: HTTP_BYTES_MAX };
-    Ok(http::serve(listener, pages, capacity, |caller| caller).await)
+    let capacity = http::Capacity {
+        connections,
+        bytes: HTTP_BYTES_MAX,
+        time_per_second: HTTP_TIME_PER_SECOND,
+    };
+    Ok(http::serve(listener, pages, capacity, |caller, _| caller).await)
 }
 
 fn ready(monitor: &Monitor) -> (StatusCode, String) {
-    let phase = monitor.read(|status| status.phase);
-    let code = if phase == Phase::Live { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    (code, format!("{phase}\n"))
+    monitor.read(|status| match &status.phase {
+        Phase::Live if status.is_ready() => (StatusCode::OK, "live\n".into()),
+        Phase::Live => {
+            (StatusCode::SERVICE_UNAVAILABLE, status.readiness.explain(&status.phase) + "\n")
+        }
+        phase => (StatusCode::SERVICE_UNAVAILABLE, format!("{phase}\n")),
+    })
 }
 
 /// Each `proof` is a proof file, in hex.

@@ -6,22 +6,26 @@ pub mod dashboard;
 mod http;
 pub mod secrets;
 
-use std::{convert::Infallible, path::Path};
+use std::{convert::Infallible, path::Path, sync::mpsc, thread};
 
 use commonware_macros::select;
-use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use commonware_runtime::{Runner, Spawner, Supervisor};
 use harbormint_protocol::Federation;
 use harbormint_reserve::HttpReserve;
+use harbormint_runtime as runtime;
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use config::Config;
 
-use crate::{Certified, Error, Setup, initialize_folder, run};
+use crate::{Certified, Error, Setup, connect, initialize_folder, run_on};
 
 /// Runs a guardian on this thread until something stops it.
 pub fn serve(config: Config) -> Result<Infallible, Error> {
-    config.serve_with(run)
+    config.serve_with(async |front, context, setup| {
+        let channels = connect(&context, &setup)?;
+        run_on(front, context, setup, channels).await
+    })
 }
 
 /// Makes the first data folder, as the ceremony's last step.
@@ -39,30 +43,48 @@ pub fn initialize_from(
 }
 
 impl Config {
-    /// Sets up the process as [`serve`] does, and leaves the guardian itself to `run`.
+    /// Sets up the process as [`serve`] does, and leaves the guardian itself to `run`, which is
+    /// given the contexts that [`run_on`] takes.
     pub fn serve_with<F: Future<Output = Result<Infallible, Error>>>(
         self,
-        run: impl FnOnce(runtime::Context, Setup<HttpReserve>) -> F,
+        run: impl FnOnce(runtime::Context, runtime::Context, Setup<HttpReserve>) -> F,
     ) -> Result<Infallible, Error> {
         let (setup, listen_http) = self.load()?;
         let door = self.door()?;
-        runner(&self.data, setup.cores.get().div_ceil(2).clamp(2, 8)).start(|context| async move {
+        let threads = setup.cores.get().div_ceil(2).clamp(2, 8);
+        let front = start_front((threads / 2).max(2))?;
+        runner(&self.data, threads).start(|context| async move {
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
             let dashboard = dashboard::start(context.child("harbormint"), &setup, door);
             let pages = http::serve(
-                context.child("http"),
+                context.child("harbormint"),
                 listen_http,
                 setup.federation.clone(),
                 setup.monitor.clone(),
                 dashboard.merge(auditors::pages(&setup)),
             );
             select! {
-                failure = pages => failure,
-                failure = run(context.child("harbormint"), setup) => failure,
+                failure = front.child("pages").spawn(|_| pages) => failure.unwrap_or(Err(Error::Stopped)),
+                failure = run(front.child("harbormint"), context.child("harbormint"), setup) => failure,
             }
         })
     }
+}
+
+/// A runtime for strangers, which lasts as long as the process.
+fn start_front(threads: usize) -> Result<runtime::Context, Error> {
+    let (started, context) = mpsc::channel();
+    let host = thread::spawn(move || {
+        runtime::without_disk(threads, async |context| {
+            let _ = started.send(context);
+            std::future::pending::<Infallible>().await
+        })
+    });
+    context.recv().map_err(|_| match host.join() {
+        Ok(Err(error)) => Error::Config(format!("cannot start the threads for clients: {error}")),
+        _ => Error::Stopped,
+    })
 }
 
 fn runner(data: &Path, threads: usize) -> runtime::Runner {

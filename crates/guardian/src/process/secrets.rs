@@ -11,6 +11,7 @@ use std::{
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Federation, GuardianKeys, decode, encode};
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
@@ -21,6 +22,7 @@ use crate::{Error, limits::PASSPHRASE_CHARS_MIN};
 pub struct Passphrase(Zeroizing<Vec<u8>>);
 
 const KEYS: &[u8] = b"harbormint keys 1\n";
+const IDENTITY: &[u8] = b"harbormint identity 1\n";
 const SEALED: &[u8] = b"harbormint sealed 1\n";
 const SALT_BYTES: usize = 16;
 
@@ -44,14 +46,27 @@ pub fn read_keys(
     parse(&read(path, passphrase)?).ok_or_else(|| unusable(path, "it is damaged, or no key file"))
 }
 
+/// The contents of an identity file, which an operator holds until the ceremony is over.
+pub fn identity_file(key: &SigningKey) -> Zeroizing<Vec<u8>> {
+    Zeroizing::new([IDENTITY, key.seed()].concat())
+}
+
+/// Reads an [`identity_file`].
+pub fn read_identity(path: &Path, passphrase: Option<&Passphrase>) -> Result<SigningKey, Error> {
+    let file = read(path, passphrase)?;
+    let seed = file.strip_prefix(IDENTITY).and_then(|seed| seed.try_into().ok());
+    seed.map(SigningKey::from_seed).ok_or_else(|| unusable(path, "it is damaged, or no identity"))
+}
+
 /// Reads a secret file, and opens it if it is sealed.
-pub fn read(path: &Path, passphrase: Option<&Passphrase>) -> Result<Zeroizing<Vec<u8>>, Error> {
+fn read(path: &Path, passphrase: Option<&Passphrase>) -> Result<Zeroizing<Vec<u8>>, Error> {
     let failed = |error| Error::File(path.to_owned(), error);
     // The group's rights are let be, since systemd hands out credentials through them.
     if fs::metadata(path).map_err(failed)?.permissions().mode() & 0o007 != 0 {
         return Err(unusable(path, "it is open to every user of this machine: chmod 600 it"));
     }
     let bytes = Zeroizing::new(fs::read(path).map_err(failed)?);
+    check_version(path, &bytes)?;
     let contents = match (bytes.strip_prefix(SEALED), passphrase) {
         (None, None) => Ok(bytes),
         (None, Some(_)) => Err("it is not under a passphrase, but one was given"),
@@ -59,7 +74,23 @@ pub fn read(path: &Path, passphrase: Option<&Passphrase>) -> Result<Zeroizing<Ve
         (Some(sealed), Some(passphrase)) => open(sealed, |salt| passphrase.cipher(salt))
             .ok_or("the passphrase is wrong, or the file is damaged"),
     };
-    contents.map_err(|why| unusable(path, why))
+    let contents = contents.map_err(|why| unusable(path, why))?;
+    check_version(path, &contents).map(|()| contents)
+}
+
+/// Refuses a file whose first line is one of ours but for its number.
+fn check_version(path: &Path, file: &[u8]) -> Result<(), Error> {
+    let differs = |line: &[u8]| {
+        let words = line.strip_suffix(b"1\n").expect("each line ends with its version");
+        file.starts_with(words) && !file.starts_with(line)
+    };
+    if [KEYS, IDENTITY, SEALED].into_iter().any(differs) {
+        return Err(unusable(
+            path,
+            "its first line names a version that this program does not know",
+        ));
+    }
+    Ok(())
 }
 
 impl Passphrase {
@@ -113,8 +144,24 @@ fn unusable(path: impl Into<PathBuf>, why: &'static str) -> Error {
 }
 
 #[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_secret_of_another_version_is_not_called_damaged() {
+        for kind in ["keys", "identity", "sealed"] {
+            let mut file = tempfile::NamedTempFile::new().unwrap();
+            writeln!(file, "harbormint {kind} 12").unwrap();
+            let refusal = read(file.path(), None).unwrap_err().to_string();
+            assert!(refusal.contains("a version that this program does not know"), "{refusal}");
+        }
+    }
+}
+
+#[cfg(test)]
 mod fuzz {
-    use harbormint_crypto::ed25519::SigningKey;
     use harbormint_fuzz::Target;
     use harbormint_protocol::hash;
 

@@ -13,7 +13,8 @@ use harbormint_protocol::{
     Amount, Charter, Digest, EpochRules, Federation, GuardianCode, GuardianKeys, NoteFee,
     ReserveInfo,
 };
-use harbormint_transport::{address::every_interface, runtime};
+use harbormint_runtime as runtime;
+use harbormint_transport::address::every_interface;
 
 use super::{FederationFile, Identity, protect, roster};
 use crate::files;

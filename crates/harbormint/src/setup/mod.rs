@@ -103,14 +103,15 @@ impl Identity {
             return self.read(passphrase.as_ref());
         }
         let key = SigningKey::random(&mut rand::rng());
-        files::create_secret(&self.path, &protect(key.seed(), passphrase.as_ref()))?;
+        files::create_secret(
+            &self.path,
+            &protect(&secrets::identity_file(&key), passphrase.as_ref()),
+        )?;
         Ok(key)
     }
 
     fn read(&self, passphrase: Option<&Passphrase>) -> Result<SigningKey> {
-        let seed = secrets::read(&self.path, passphrase)?.as_slice().try_into();
-        let seed = seed.with_context(|| format!("{} is no identity", self.path.display()))?;
-        Ok(SigningKey::from_seed(seed))
+        Ok(secrets::read_identity(&self.path, passphrase)?)
     }
 
     fn passphrase(&self) -> Result<Option<Passphrase>> {

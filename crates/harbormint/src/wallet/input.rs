@@ -31,9 +31,10 @@ pub fn read_text(argument: &str) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&text).into())
 }
 
-/// One line from a terminal, or all of a file.
+/// One line from a terminal, or all of a file. That may be a whole backup, as `words` prints it.
 pub fn read_words() -> Result<Seed, Error> {
-    let (mut input, mut words) = (io::stdin().lock().take(WORDS_BYTES_MAX), Zeroizing::default());
+    let (mut input, mut words) =
+        (io::stdin().lock().take(WORDS_BYTES_MAX), Zeroizing::<String>::default());
     let read = if io::stdin().is_terminal() {
         eprint!("Your 12 words: ");
         input.read_line(&mut words)
@@ -41,7 +42,8 @@ pub fn read_words() -> Result<Seed, Error> {
         input.read_to_string(&mut words)
     };
     words.make_ascii_lowercase();
-    read.ok().and_then(|_| Seed::from_words(&words)).ok_or(Error::BadWords)
+    let codes = words.find("hminvite1").unwrap_or(words.len());
+    read.ok().and_then(|_| Seed::from_words(&words[..codes])).ok_or(Error::BadWords)
 }
 
 const WORDS_BYTES_MAX: u64 = 1024;

@@ -8,7 +8,7 @@ use std::{path::PathBuf, process::ExitCode, time::Duration};
 use clap::{Args, Subcommand};
 use harbormint_protocol::{Amount, Invite};
 use harbormint_reserve::HttpReserve;
-use harbormint_wallet::{Error, Network, Operation, Route, Seed, Wallet, fetch_federation};
+use harbormint_wallet::{Error, Kind, Network, Operation, Route, Seed, Wallet, fetch_federation};
 use input::{AnyToken, read_text, read_token, read_words};
 use report::Report;
 use tokio::time::{Instant, sleep};
@@ -31,7 +31,7 @@ pub struct Command {
     #[arg(long, global = true, conflicts_with = "gateway")]
     direct: bool,
 
-    /// Use this gateway in place of those in the invite. May be repeated.
+    /// Use this gateway in place of those in the invite. May be repeated. `join` keeps it.
     #[arg(long, global = true, value_name = "URL", value_parser = gateway_url)]
     gateway: Vec<String>,
 
@@ -57,7 +57,7 @@ enum Action {
     },
     /// Show what the wallet holds.
     Balance {
-        /// Do not first try to finish what is pending.
+        /// Do not first ask the mint, or try to finish what is pending.
         #[arg(long)]
         offline: bool,
     },
@@ -68,7 +68,7 @@ enum Action {
     /// Print a token to hand to the payee. Needs no network when the change is at hand.
     Send {
         amount: u64,
-        /// Leave what is pending, and fail rather than ask the mint for change.
+        /// Ask the mint nothing, and fail if that leaves the wallet without change.
         #[arg(long)]
         offline: bool,
     },
@@ -108,7 +108,7 @@ enum Action {
         #[arg(long, value_name = "ADDRESS")]
         to: Option<String>,
     },
-    /// Finish what is pending, see which payments are claimed, and stock up on small notes.
+    /// Finish what is pending, see which tokens are spent, and stock up on small notes.
     ///
     /// Given a token, only ask whether it is spent.
     Check {
@@ -124,7 +124,7 @@ enum Action {
         /// How many operations to show.
         #[arg(long, default_value_t = 20)]
         last: u32,
-        /// Do not first try to finish what is pending.
+        /// Do not first ask the mint, or try to finish what is pending.
         #[arg(long)]
         offline: bool,
     },
@@ -132,13 +132,13 @@ enum Action {
     Token {
         /// Its number in the history.
         number: u64,
-        /// Do not first try to finish what is pending.
+        /// Do not first ask the mint, or try to finish what is pending.
         #[arg(long)]
         offline: bool,
     },
     /// Show your address at the reserve, and what the account holds.
     Account,
-    /// Show the 12 words from which all the wallet's secrets follow.
+    /// Show your backup: the 12 words, and what else a restore needs.
     Words,
 }
 
@@ -167,8 +167,12 @@ impl Command {
         };
         let network = Network::over(wallet.federation(), gateways, self.timeout());
         let mut visit = Visit { wallet: &mut wallet, network, finished };
+        let before = last_number(visit.wallet)?;
         let outcome = visit.act(&self.action).await;
         visit.network.close().await;
+        // Any step may come upon notes that another device has spent.
+        let added = wallet.history((last_number(&wallet)? - before) as u32)?.into_iter().rev();
+        finished.splice(..0, added.filter(|operation| operation.kind == Kind::Overtaken));
         outcome
     }
 
@@ -180,11 +184,18 @@ impl Command {
         let mut words = None;
         if let Action::Join { invite } | Action::Restore { invite: Some(invite), .. } = &self.action
         {
-            let invite: Invite = invite.parse()?;
+            let mut invite: Invite = invite.parse()?;
+            if !self.gateway.is_empty() {
+                invite.gateways.clone_from(&self.gateway);
+            }
+            let gateways = invite.gateways.clone();
+            if self.direct {
+                invite.gateways.clear();
+            }
             if matches!(self.action, Action::Restore { .. }) {
                 words = Some(read_words()?);
             }
-            joining = Some((fetch_federation(&invite, self.timeout()).await?, invite.gateways));
+            joining = Some((fetch_federation(&invite, self.timeout()).await?, gateways));
         }
         let deadline = Instant::now() + self.timeout();
         loop {
@@ -210,7 +221,7 @@ impl Command {
 }
 
 impl Action {
-    /// Whether what is pending gets [`RESUME_TIMEOUT`] before the command itself begins.
+    /// Whether the wallet brings itself up to date, in [`RESUME_TIMEOUT`], before the command begins.
     fn resumes_first(&self) -> bool {
         match *self {
             Self::Balance { offline }
@@ -242,7 +253,7 @@ impl Visit<'_> {
         }
         let operation = match *action {
             Action::Join { .. } => return Ok(report::joined(self.wallet)),
-            Action::Words => return Ok(report::words(self.wallet)),
+            Action::Words => return report::backup(self.wallet),
             Action::History { last, .. } => {
                 return Ok(report::history(&self.wallet.history(last)?));
             }
@@ -253,10 +264,10 @@ impl Visit<'_> {
                     self.wallet.lock(&self.network, Amount(amount), to.parse()?).await?;
                 return report::locked(self.wallet, &payment, &token);
             }
-            Action::Restore { ref paid, .. } => {
+            Action::Restore { ref paid, ref invite } => {
                 let paid = paid.as_deref().map(str::parse).transpose()?;
                 let restore = self.wallet.restore(&self.network, paid).await?;
-                return report::restored(self.wallet, &restore);
+                return report::restored(self.wallet, &restore, invite.is_none());
             }
             Action::Send { amount, offline } => return self.send(Amount(amount), offline).await,
             Action::Check { token: None, all } => return self.check(all).await,
@@ -317,7 +328,10 @@ impl Visit<'_> {
     }
 
     async fn check_token(&mut self, token: &str) -> Result<Report, Error> {
-        let (spent, amount) = match read_token(token)? {
+        let token = read_token(token)?;
+        let own = self.wallet.payee()?;
+        let is_for_another = matches!(&token, AnyToken::Locked(token) if token.payee != own);
+        let (spent, amount) = match token {
             AnyToken::Open(token) => {
                 (self.wallet.check_token(&self.network, &token).await?, token.amount()?)
             }
@@ -325,27 +339,41 @@ impl Visit<'_> {
                 (self.wallet.check_locked(&self.network, &token).await?, token.amount()?)
             }
         };
-        Ok(report::checked_token(amount, spent))
+        Ok(report::checked_token(amount, spent, is_for_another))
     }
 
     async fn check(&mut self, all: bool) -> Result<Report, Error> {
         self.finished.extend(self.wallet.resume(&self.network).await?);
         if !self.wallet.pending()?.is_empty() {
-            return report::checked(self.wallet, Amount::ZERO);
+            return report::checked(self.wallet);
+        }
+        if all || self.wallet.is_overtaken(&self.network).await? {
+            self.wallet.check_held(&self.network).await?;
         }
         self.finished.extend(self.wallet.check_sent(&self.network).await?);
-        let gone = if all { self.wallet.check_held(&self.network).await? } else { Amount::ZERO };
         self.finished.extend(self.wallet.restock(&self.network).await?);
-        report::checked(self.wallet, gone)
+        report::checked(self.wallet)
     }
 
     async fn resume(&mut self) -> Result<(), Error> {
         let timeout = self.network.timeout;
         self.network.timeout = timeout.min(RESUME_TIMEOUT);
         self.finished.extend(self.wallet.resume(&self.network).await?);
+        let is_overtaken = match self.wallet.is_overtaken(&self.network).await {
+            Err(Error::NoAnswer { .. }) => false,
+            answer => answer?,
+        };
         self.network.timeout = timeout;
+        if is_overtaken {
+            self.wallet.check_held(&self.network).await?;
+            self.finished.extend(self.wallet.check_sent(&self.network).await?);
+        }
         Ok(())
     }
+}
+
+fn last_number(wallet: &Wallet) -> Result<u64, Error> {
+    Ok(wallet.history(1)?.first().map_or(0, |operation| operation.number))
 }
 
 /// A mistyped URL must not send the member to the guardians, who would see its address.

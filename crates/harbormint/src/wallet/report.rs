@@ -1,13 +1,14 @@
 //! What the wallet's commands print, for people and as JSON.
 
 use std::{
+    collections::BTreeSet,
     fmt::Display,
     io::{self, Write},
     process::ExitCode,
     time::SystemTime,
 };
 
-use harbormint_protocol::{Address, Amount, LockedToken, Payee, Token, encode};
+use harbormint_protocol::{Address, Amount, Invite, LockedToken, Payee, Token, encode};
 use harbormint_wallet::{Balance, Error, Kind, Operation, Status, Wallet};
 use serde_json::{Value, json};
 
@@ -32,13 +33,19 @@ pub fn print(
     as_json: bool,
 ) -> io::Result<ExitCode> {
     let status = match outcome {
-        Ok(Report { unfinished: true, .. }) | Err(Error::Unfinished { .. }) => UNFINISHED.into(),
+        Ok(Report { unfinished: true, .. })
+        | Err(Error::Unfinished { .. } | Error::RedemptionWaits { .. }) => UNFINISHED.into(),
         Ok(_) => ExitCode::SUCCESS,
         Err(_) => ExitCode::FAILURE,
     };
     let Report { text, aside, mut json, .. } = outcome.unwrap_or_else(|error| Report {
         aside: format!("error {}: {error}", error.code()),
-        json: json!({ "error": error_json(&error) }),
+        json: match &error {
+            Error::Repeated(first) => {
+                json!({ "error": error_json(&error), "operation": operation_json(first) })
+            }
+            _ => json!({ "error": error_json(&error) }),
+        },
         ..Report::default()
     });
     if as_json {
@@ -74,16 +81,28 @@ pub fn joined(wallet: &Wallet) -> Report {
         }), ..Report::default() }
 }
 
-pub fn words(wallet: &Wallet) -> Report {
+pub fn backup(wallet: &Wallet) -> Result<Report, Error> {
     let words = wallet.seed().words().to_string();
-    Report {
-        json: json!({ "words": words }),
-        text: words,
-        aside: "Whoever has these words can take your money. Keep them with the invite code: \
-                `harbormint wallet restore` needs both."
-            .into(),
+    let invite = Invite::new(wallet.federation(), wallet.gateways().into()).to_string();
+    let paid: BTreeSet<_> = wallet.open_payees()?.iter().map(Payee::to_string).collect();
+    let balance = wallet.balance()?;
+    let not_covered = balance.locked.try_add(balance.unconfirmed)?;
+    let asides = [
+        Some("Keep both the words and the invite code: `harbormint wallet restore` needs them. \
+              Whoever has the words can take your money.".into()),
+        (!paid.is_empty()).then(|| {
+            "To get back a locked token that is not claimed, give its payee's address to `--paid`.".into()
+        }),
+        (not_covered > Amount::ZERO).then(|| {
+            format!("Until `harbormint wallet check` reissues it, this may not cover {not_covered}.")
+        }),
+    ];
+    Ok(Report {
+        json: json!({ "words": words, "invite": invite, "paid": paid, "not_covered": not_covered }),
+        text: lines([words, invite].into_iter().chain(paid)),
+        aside: lines(asides.into_iter().flatten()),
         ..Report::default()
-    }
+    })
 }
 
 pub fn payee(payee: Payee) -> Report {
@@ -114,8 +133,8 @@ pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
     let others = [
         (balance.pending, "pending: waiting for an answer"),
         (balance.unconfirmed, "unconfirmed: received, but the payer can still spend it"),
-        (balance.locked, "locked to you: final, and spendable once you have been online"),
-        (balance.unclaimed, "sent, and not yet seen claimed"),
+        (balance.locked, "locked to you: final, but not spendable or in your backup until `check`"),
+        (balance.unclaimed, "sent, and not yet seen spent"),
     ];
     let shown = others.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
     let rows: Vec<_> = [(balance.spendable, "spendable")].into_iter().chain(shown).collect();
@@ -141,26 +160,22 @@ pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
     })
 }
 
-/// The balance, after `gone` was found to be spent by a copy of the wallet.
-pub fn checked(wallet: &Wallet, gone: Amount) -> Result<Report, Error> {
-    let mut report = balance(wallet)?;
-    if gone > Amount::ZERO {
-        report.text.insert_str(0, &format!("A copy of this wallet had spent {gone}.\n"));
-    }
-    report.json["spent_elsewhere"] = json!(gone);
-    report.unfinished = !wallet.pending()?.is_empty();
-    Ok(report)
+pub fn checked(wallet: &Wallet) -> Result<Report, Error> {
+    Ok(Report { unfinished: !wallet.pending()?.is_empty(), ..balance(wallet)? })
 }
 
-pub fn checked_token(amount: Amount, spent: Amount) -> Report {
+pub fn checked_token(amount: Amount, spent: Amount, is_for_another: bool) -> Report {
     let state = match spent {
+        Amount::ZERO if is_for_another => {
+            "none of it is spent. It is locked to another address, so it is no payment here".into()
+        }
         Amount::ZERO => "none of it is spent. It is not yours until you receive it".into(),
         _ if spent == amount => "all of it is spent".into(),
         _ => format!("{spent} of it is spent"),
     };
     Report {
         text: format!("The token is genuine and for {amount}, and {state}."),
-        json: json!({ "amount": amount, "spent": spent }),
+        json: json!({ "amount": amount, "spent": spent, "locked_to_another": is_for_another }),
         ..Report::default()
     }
 }
@@ -183,10 +198,11 @@ pub fn operation(wallet: &Wallet, operation: &Operation) -> Result<Report, Error
         }
         (Kind::Accept, Status::Pending) => {
             json["final"] = true.into();
+            json["warning"] = "The backup does not cover it until it is reissued.".into();
             format!(
                 "Accepted {}. The payment is final: nobody else can spend it.\n\
                  Run `harbormint wallet check` when you are online. Until then you cannot spend it, \
-                 and your 12 words alone would not bring it back.",
+                 and your backup does not cover it: keep the token.",
                 operation.amount
             )
         }
@@ -213,12 +229,19 @@ pub fn locked(wallet: &Wallet, payment: &Operation, token: &LockedToken) -> Resu
     Ok(Report { text: token.to_string(), aside, json, ..Report::default() })
 }
 
-pub fn restored(wallet: &Wallet, restore: &Operation) -> Result<Report, Error> {
-    let mut report = operation(wallet, restore)?;
-    report.aside = "Your address for locked notes is new: give payers what `harbormint wallet \
-                    address` prints now."
-        .into();
-    Ok(report)
+pub fn restored(wallet: &Wallet, restore: &Operation, own_words: bool) -> Result<Report, Error> {
+    let asides = [
+        own_words.then_some(
+            "That was with this wallet's own words: none were read. For those of a backup, run \
+             `harbormint wallet --folder NEW restore INVITE`.",
+        ),
+        Some(
+            "Your address for locked notes is new: give payers what `harbormint wallet address` \
+             prints now.",
+        ),
+    ];
+    let aside = lines(asides.into_iter().flatten().map(String::from));
+    Ok(Report { aside, ..operation(wallet, restore)? })
 }
 
 pub fn token(token: &impl Display, amount: Amount) -> Report {
@@ -228,10 +251,16 @@ pub fn token(token: &impl Display, amount: Amount) -> Report {
 
 pub fn history(newest_first: &[Operation]) -> Report {
     let row = |number: &str, when: &str, kind: &str, amount: &str, status: &str| {
-        format!("{number:>4}  {when:<12}{kind:<8}{amount:>15}  {status}")
+        format!("{number:>4}  {when:<12}{kind:<10}{amount:>15}  {status}")
     };
     let rows = newest_first.iter().rev().map(|op| {
-        let status = op.failure().map_or(status(op).into(), |error| format!("failed: {error}"));
+        let status = match (op.failure(), op.status) {
+            (Some(error), _) => format!("failed: {error}"),
+            (None, Status::Returned(number)) => format!("returned: see {number}"),
+            (None, Status::Unclaimed) => "not seen spent".into(),
+            (None, Status::Done) if op.cashed_out() > Amount::ZERO => "paid to your account".into(),
+            (None, _) => status(op).into(),
+        };
         let status =
             if op.fee == Amount::ZERO { status } else { format!("{status}, fee {}", op.fee) };
         row(&op.number.to_string(), &ago(op.began_at_s), kind(op), &op.amount.to_string(), &status)
@@ -261,13 +290,26 @@ fn sentence(operation: &Operation) -> String {
     if let Some(error) = operation.failure() {
         return format!("FAILED to {} {amount}: {error}.", kind(operation));
     }
+    let cashed_out = operation.cashed_out();
     let what = match operation.kind {
+        _ if cashed_out > Amount::ZERO => format!(
+            "The mint has stopped issuing notes, so {cashed_out} goes to your account at the reserve \
+             instead. That is not private: whoever knows the amount can find your account."
+        ),
         Kind::Faucet(_) => format!("The faucet put {amount} in your account at the reserve."),
         Kind::Deposit(_) => format!("Deposited {amount}."),
         Kind::Lock(_) if operation.status == Status::Unclaimed => {
             format!("Locked {amount}. `harbormint wallet token {}` prints it.", operation.number)
         }
-        Kind::Send | Kind::Lock(_) => format!("The token for {amount} has been claimed."),
+        Kind::Lock(_) => format!("The payee has claimed the token for {amount}."),
+        Kind::Send => format!(
+            "The token for {amount} is spent. The mint does not say by whom: the payee, anyone \
+             else who saw it, or a restore with your 12 words."
+        ),
+        Kind::Overtaken => format!(
+            "Another device with your 12 words has taken {amount}, by a restore or a payment. If \
+             that was not you, someone else has your words."
+        ),
         Kind::Restore(_) => format!("Restored notes worth {amount}."),
         Kind::Receive | Kind::Accept => format!("Received {amount}."),
         Kind::Redeem(account) => format!("The reserve paid {amount} to {}.", Address(account)),
@@ -289,6 +331,7 @@ fn kind(operation: &Operation) -> &'static str {
         Kind::Restore(_) => "restore",
         Kind::Redeem(_) => "redeem",
         Kind::Change => "change",
+        Kind::Overtaken => "overtaken",
     }
 }
 
@@ -296,12 +339,15 @@ fn status(operation: &Operation) -> &'static str {
     match operation.status {
         Status::Pending => "pending",
         Status::Unclaimed => "unclaimed",
+        Status::Done if operation.kind == Kind::Send => "spent",
         Status::Done => "done",
-        Status::Spent | Status::Refused(_) => "failed",
+        Status::Returned(_) => "returned",
+        Status::Spent | Status::Refused(_) | Status::Closed(_) => "failed",
     }
 }
 
 fn ago(time_s: u64) -> String {
+    #[expect(clippy::disallowed_methods, reason = "the history is in wall time")]
     let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     match now_s.saturating_sub(time_s) / 60 {
         0 => "just now".into(),
@@ -326,6 +372,7 @@ fn operation_json(operation: &Operation) -> Value {
         "kind": kind(operation),
         "amount": operation.amount,
         "fee": operation.fee,
+        "cashed_out": operation.cashed_out(),
         "status": status(operation),
         "error": operation.failure().as_ref().map(error_json),
         "receipts": receipts.collect::<Value>(),
@@ -343,7 +390,10 @@ fn error_json(error: &Error) -> Value {
     let mut json = json!({ "code": error.code(), "message": error.to_string() });
     match error {
         Error::Spent { lost, kept } => (json["lost"], json["kept"]) = (json!(lost), json!(kept)),
-        Error::Unfinished { number, .. } => json["operation"] = json!(number),
+        Error::Unfinished { number, .. } | Error::RedemptionWaits { number } => {
+            json["operation"] = json!(number)
+        }
+        Error::PartlyPaid { paid, .. } => json["paid"] = json!(paid),
         _ => {}
     }
     json

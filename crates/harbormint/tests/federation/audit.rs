@@ -60,7 +60,7 @@ pub async fn rob(local: &Local, member: &Member, position: Position, amount: u64
         Bulletin::sign(&keys.identity, id, header, vec![fact.statement()]).attestation(0)
     };
     let receipt = Receipt::new(fact, (0..3).map(attest).collect());
-    assert_eq!(member.reserve.endorse(vec![receipt]).await.unwrap().len(), 1);
+    assert_eq!(member.reserve.present(receipt).await, Ok(true));
 }
 
 fn copy_folder(from: &Path, to: &Path) {

@@ -112,6 +112,8 @@ fn oversized_and_truncated_messages() {
             }
             let heard = line.ask(Query::Check { nonce, serials: serials.clone() }).await;
             assert_eq!(heard, Heard::Notice(Notice::Unreadable(TooManyItems)));
+            line.send(encode(&vec![Query::Ready; limits::FRAME_QUERIES_MAX + 1])).await;
+            assert_eq!(line.hear().await, Heard::Notice(Notice::Unreadable(TooManyItems)));
 
             // The guardian does not read such a frame, and so cannot find the next one.
             line.send(vec![0; FRAME_BYTES_MAX + 1]).await;

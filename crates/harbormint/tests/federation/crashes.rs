@@ -146,7 +146,7 @@ async fn audit(local: &mut Local, member: &Member, diaries: Vec<Diary>) {
     assert_eq!(books.mark.position.0, changes as u64);
     let held = diaries.iter().flat_map(|diary| &diary.held);
     let held = held.map(|owned| owned.note.denomination.amount()).try_sum().unwrap();
-    assert_eq!(books.outstanding.values().collect::<Vec<_>>(), [&held]);
+    assert_eq!(books.outstanding.values().collect::<Vec<_>>(), [&u128::from(held.0)]);
     assert_eq!(member.balance(member.federation.account()).await, held.0);
     for payout in payouts {
         assert_eq!(member.balance(payout.account).await, 1);

@@ -18,6 +18,7 @@ use harbormint_transport::descriptors_max;
 use tokio::{
     io::AsyncWriteExt,
     net::TcpStream,
+    task::JoinSet,
     time::{sleep, timeout},
 };
 
@@ -149,6 +150,34 @@ fn calls_that_wait_for_requests_that_do_not_exist() {
     });
 }
 
+#[test]
+fn a_member_collects_past_a_stranger_who_waits_for_requests_that_do_not_exist() {
+    let _alone = alone();
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[0]).await;
+        let request = member.replacing(&notes).spend(&notes);
+        member.accepted(&request).await;
+
+        let url = format!("http://{}", relay(ELSEWHERE, local.ports().gateway(0), u64::MAX).await);
+        let (gateways, mut flood) =
+            ([(); 8].map(|()| Gateway::multiplexed(&url).unwrap()), JoinSet::new());
+        for number in 0..6_000 {
+            let gateway = gateways[number % gateways.len()].clone();
+            let summary = Summary { inputs_digest: Digest(rand::random()), ..request.summary() };
+            flood.spawn(async move {
+                loop {
+                    _ = gateway.collect(summary.clone()).await;
+                    sleep(Duration::from_secs(1)).await;
+                }
+            });
+        }
+        // Long enough for the flood to pay for every slot that the gateway has.
+        sleep(Duration::from_secs(7)).await;
+        let tries = stream::iter(0..10).then(|_| member.gateway.collect(request.summary()));
+        assert!(tries.any(async |collected| collected.is_ok()).await);
+    });
+}
+
 /// These tests take turns, since each needs most of the files that a process may open.
 pub fn alone() -> MutexGuard<'static, ()> {
     static TURN: Mutex<()> = Mutex::new(());
@@ -188,7 +217,7 @@ async fn assert_served(local: &mut Local, member: &Member, despite: &str) {
     eprintln!("{despite}: a deposit and 10 reissues took {:.1?}", began.elapsed());
 }
 
-fn peak_memory_mb(local: &Local, node: Node) -> u64 {
+pub fn peak_memory_mb(local: &Local, node: Node) -> u64 {
     let status = fs::read_to_string(format!("/proc/{}/status", local.pid(node).unwrap())).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() / 1_000

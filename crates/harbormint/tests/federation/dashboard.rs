@@ -113,7 +113,7 @@ fn status(local: &Local, options: &[&str]) -> (bool, String) {
     (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }
 
-fn until_shown(local: &Local, options: &[&str], words: &str) -> String {
+pub fn until_shown(local: &Local, options: &[&str], words: &str) -> String {
     let began = Instant::now();
     loop {
         let (_, shown) = status(local, options);

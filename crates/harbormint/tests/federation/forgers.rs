@@ -19,8 +19,8 @@ use tokio::{
 
 use crate::{
     crowds::alone,
-    harness::{Member, PATIENCE, guardian, random_key, with_federation},
-    line::{Heard, Line},
+    harness::{Member, PATIENCE, random_key, with_federation},
+    line::Heard,
     relay::{ELSEWHERE, relay},
 };
 
@@ -45,41 +45,6 @@ fn a_flood_at_a_gateway_from_elsewhere() {
 #[test]
 fn a_flood_at_a_gateway_from_the_members_own_address() {
     flood_a_gateway(NEXT_DOOR);
-}
-
-#[test]
-fn a_trusted_session_that_forges_is_found_out_alone_and_shares_no_more_batches() {
-    with_federation(4, async |local, member| {
-        let shared = || {
-            let metrics = local.get(guardian(TARGET.0), "/metrics").unwrap();
-            let count = metrics.lines().find_map(|line| line.split_once(r#"fate="shared"} "#));
-            count.map_or(0, |(_, count)| count.parse().unwrap())
-        };
-        let mut notes = member.deposit(&[8; 11]).await;
-        let forged = forge(&member, &member.deposit(&[0]).await[0], 2);
-        let mut break_up_a_note = async |line: &mut Line| {
-            let request = member.draft(&[0; 256]).spend(&[notes.pop().unwrap()]);
-            let heard = line.ask(Query::Submit(request)).await;
-            assert!(matches!(heard, Heard::Statement(Statement::Accepted(_))), "{heard:?}");
-            line.drain().await;
-        };
-        let (mut honest, mut turncoat) = (member.line(TARGET).await, member.line(TARGET).await);
-        for _ in 0..4 {
-            break_up_a_note(&mut honest).await;
-            break_up_a_note(&mut turncoat).await;
-        }
-        assert_eq!(shared(), 0);
-
-        let id = member.id(&forged);
-        let (heard, ()) =
-            tokio::join!(turncoat.ask(Query::Submit(forged)), break_up_a_note(&mut honest));
-        assert_eq!(heard, Heard::Notice(Notice::Rejected { id, rejection: Rejection::ForgedNote }));
-        assert_eq!(shared(), 2);
-        break_up_a_note(&mut turncoat).await;
-        assert_eq!(shared(), 2);
-        break_up_a_note(&mut honest).await;
-        assert_eq!(shared(), 3);
-    });
 }
 
 /// Half of the forgers keep their session. The others take a new one each time.

@@ -8,17 +8,18 @@ use std::{
     time::{Duration, Instant},
 };
 
-use commonware_runtime::{Supervisor, tokio::Context};
+use commonware_runtime::Supervisor;
 use harbormint_client::{Answer, Config, Error, Issued, Mint, Quorum, Route};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_gateway::Gateway;
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Transfer};
+use harbormint_runtime as runtime;
+use harbormint_runtime::Context;
 use harbormint_testkit::{
     draft::Draft,
     local::{Layout, Local, Node, Ports},
 };
-use harbormint_transport::runtime;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -201,7 +202,7 @@ where
     let began = Instant::now();
     loop {
         match timeout(PATIENCE, call()).await.expect("no answer") {
-            Err(error @ (Error::Busy { .. } | Error::Unknown(_))) => {
+            Err(error @ (Error::Busy { .. } | Error::PayoutsBacklogged | Error::Unknown(_))) => {
                 assert!(began.elapsed() < PATIENCE, "no answer: {error}");
                 sleep(Duration::from_millis(50)).await;
             }

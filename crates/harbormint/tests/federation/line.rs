@@ -2,9 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use commonware_runtime::{SinkOf, StreamOf, Supervisor, tokio::Context};
+use commonware_runtime::{SinkOf, StreamOf, Supervisor};
 use harbormint_crypto::bls::{Combiner, EncodedPoint};
 use harbormint_protocol::{limits::FRAME_BYTES_MAX, *};
+use harbormint_runtime::Context;
 use harbormint_transport::session::{self, Receiver, Sender};
 use tokio::time::{sleep, timeout};
 

@@ -6,6 +6,7 @@
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod audit;
+mod backups;
 mod bad_input;
 mod crashes;
 mod crowds;
@@ -13,14 +14,18 @@ mod dashboard;
 mod forgers;
 mod harness;
 mod line;
+mod muting;
 mod notes;
 mod operators;
 mod outages;
 mod proxies;
 mod races;
 mod rates;
+mod readiness;
 mod relay;
 mod setup;
 mod shell;
+mod siege;
+mod strangers;
 mod theft;
 mod versions;

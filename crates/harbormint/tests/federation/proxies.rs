@@ -1,6 +1,6 @@
 //! Guardians and a reserve behind proxies with TLS, as `docs/operating.md` advises.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, path::Path, process::Command, time::Duration};
 
 use axum::{Router, http::Uri};
 use harbormint_protocol::Invite;
@@ -57,6 +57,8 @@ fn proxy(url: &str, tls: &Tls) -> String {
     let pass = async move |uri: Uri| fetch(format!("{url}{}", uri.path_and_query().unwrap())).await;
     let (entrance, router) =
         (Entrance { listener, tls: Some(tls.clone()) }, Router::new().fallback(pass));
-    tokio::spawn(http::serve(entrance, router, Capacity { connections: 16, bytes: 1 << 24 }, drop));
+    let capacity =
+        Capacity { connections: 16, bytes: 1 << 24, time_per_second: Duration::from_secs(1) };
+    tokio::spawn(http::serve(entrance, router, capacity, |_, _| ()));
     format!("https://{address}")
 }

@@ -10,7 +10,7 @@ use harbormint_testkit::local::Local;
 
 use crate::{
     harness::{Member, with_federation},
-    line::Heard,
+    line::{Heard, Line},
 };
 
 const ROUNDS: u8 = 14;
@@ -78,15 +78,35 @@ async fn race(
     assert_eq!(local.settled_status().unwrap().mark.position.0, before.0 + 1);
 
     // The refusal is final: asked again, no guardian gives a loser a share.
+    let winner = requests[winners[0].0].summary();
     for guardian in member.federation.guardian_ids() {
-        let mut line = member.line(guardian).await;
         for (request, refusal) in &losers {
+            let mut line = member.line(guardian).await;
             assert_eq!(refusal.conflict, Conflict::InputSpent);
             line.tell(Query::Collect(request.summary())).await;
             let heard = line.ask(Query::Submit(Arc::clone(request))).await;
-            assert_eq!(heard, Heard::Statement(refusal.statement()));
+            let refused = Heard::Statement(refusal.statement());
+            assert_eq!(heard, refused);
+            // A copy that the client handed on may be ordered only now, and is refused once more.
+            let later = hear_out(&mut line, &winner, winner.id(member.federation.id())).await;
+            assert!(later.iter().all(|heard| *heard == refused), "{later:?}");
         }
-        assert_eq!(line.drain().await, []);
     }
     winners.remove(0)
+}
+
+/// All that is still to come on `line`. A ping would overtake shares that are being made, so the
+/// winner's are asked for, which queue behind them.
+async fn hear_out(line: &mut Line, winner: &Summary, id: RequestId) -> Vec<Heard> {
+    line.tell(Query::Collect(winner.clone())).await;
+    let (mut later, mut awaited) = (Vec::new(), 2);
+    while awaited > 0 {
+        match line.hear().await {
+            Heard::Statement(Statement::Accepted(it)) if it.id == id => awaited -= 1,
+            Heard::Statement(Statement::Shares(it)) if it.id == id => awaited -= 1,
+            Heard::HangUp => panic!("the guardian hung up"),
+            other => later.push(other),
+        }
+    }
+    [later, line.drain().await].concat()
 }

@@ -41,6 +41,14 @@ impl Shell {
         String::from_utf8(output.stderr).unwrap()
     }
 
+    /// What a command prints on its way to exit status 1.
+    pub fn refuse(&self, line: &str) -> String {
+        let output = self.command(line).output().unwrap();
+        let stdout = String::from_utf8(output.stdout).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{line}\n{stdout}");
+        stdout
+    }
+
     /// What the wallet prints, or its error number.
     pub fn wallet(&self, owner: &str, line: &str) -> Result<Value, u64> {
         let line =

@@ -2,7 +2,9 @@
 
 use std::{fs, path::Path};
 
+use harbormint_protocol::GuardianId;
 use harbormint_store::PARTITION;
+use harbormint_testkit::attackers::{Attack, Orders};
 
 use crate::{
     folder::{self, HEADER_BYTES},
@@ -47,6 +49,50 @@ fn a_segment_that_rots_in_use_is_never_answered_from() {
         stage.members.collect_all();
         assert!(stage.log(3).contains(FOUND));
         stage.start(&[0]);
+    });
+}
+
+#[test]
+fn guardians_whose_blocks_wait_for_a_repair_say_so() {
+    play(4, SHORT_EPOCHS, |stage| {
+        // A copy of an old request makes its block read a segment. Only a cheat has one ordered.
+        let (cheat, replay) = (GuardianId(0), Orders::from([(Attack::Replay, 0.001)]));
+        stage.kill(&[0]);
+        stage.local.corrupt(cheat);
+        stage.start(&[0]);
+        stage.local.cheat(cheat, &replay).unwrap();
+        stage.wait_for("the cheat to have a request to copy", |stage| {
+            stage.members.spend();
+            stage.local.deeds(cheat).unwrap().contains_key(&Attack::Replay).then_some(())
+        });
+        stage.local.cheat(cheat, &Orders::new()).unwrap();
+        (0..SHORT_EPOCHS.segment_entries_min / 2).for_each(|_| stage.members.spend());
+        stage.pass_epochs(3, 1);
+        stage.everyone().into_iter().for_each(|guardian| stage.settle(guardian));
+
+        // With every copy rotten, the repair cannot end.
+        let mut sound = Vec::new();
+        for guardian in stage.everyone() {
+            let past = stage.segment(guardian, stage.past);
+            let files = folder::files(&stage.data(guardian).join(PARTITION));
+            for file in files.into_iter().filter(|file| *file != past) {
+                sound.push((fs::read(&file).unwrap(), file.clone()));
+                folder::rot(&file, HEADER_BYTES + 4, 1024);
+            }
+        }
+        stage.local.cheat(cheat, &replay).unwrap();
+        for guardian in 1..4 {
+            stage.wait_for("a guardian to say why it is not ready", |stage| {
+                let (code, why) = stage.ready(guardian)?;
+                let says = |words| why.contains(words);
+                (code == 503 && says("segment under repair") && says("stalled")).then_some(())
+            });
+        }
+
+        stage.local.cheat(cheat, &Orders::new()).unwrap();
+        stage.kill(&stage.everyone());
+        sound.into_iter().for_each(|(contents, file)| fs::write(file, contents).unwrap());
+        stage.start(&stage.everyone());
     });
 }
 

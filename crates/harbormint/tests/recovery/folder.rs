@@ -9,6 +9,18 @@ use std::{
 /// The runtime puts a header of this length before each file's contents.
 pub const HEADER_BYTES: u64 = 4096;
 
+/// The kinds of file that every guardian has once an epoch has passed.
+pub const KINDS: [&str; 8] = [
+    "checkpoints",
+    "segments",
+    "ordering-log",
+    "ordering-synced",
+    "ordering-votes",
+    "ordering-standing",
+    "ordering-peers",
+    "federation",
+];
+
 /// Every file below `folder`, by name.
 pub fn files(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());

@@ -8,11 +8,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use commonware_runtime::{Runner as _, tokio as runtime};
+use commonware_runtime::Runner as _;
 use harbormint_client::{Config, Quorum};
 use harbormint_guardian::{Checkpoint, Phase, Status, initialize_from};
 use harbormint_ledger::Books;
 use harbormint_protocol::{Amount, Dealt, EpochRules, GuardianId, Position};
+use harbormint_runtime as runtime;
 use harbormint_store::{Files, Manifest, PARTITION, SegmentRef};
 use harbormint_testkit::local::{Layout, Local, Node, Ports};
 use rand::RngExt;
@@ -35,6 +36,8 @@ pub struct Stage {
     pub witness: Arc<Witness>,
     /// The segment that holds the past. No request touches it.
     pub past: SegmentRef,
+    /// The only guardians that may be convicted.
+    pub liars: Vec<GuardianId>,
 }
 
 /// Makes a federation of `n`, tells the story, and checks the outcome.
@@ -57,7 +60,7 @@ pub fn play(n: usize, epochs: EpochRules, story: impl FnOnce(&mut Stage) + Send)
         let mut config = Config::new(Arc::new(dealt.federation.clone()));
         config.tap = Some(witness.clone().tap());
         let members = Members::new(dealt, Quorum::start(context, config));
-        let mut stage = Stage { local, members, witness, past };
+        let mut stage = Stage { local, members, witness, past, liars: Vec::new() };
         // The story blocks, which it may not do on a thread of the runtime.
         thread::scope(|scope| {
             scope.spawn(|| {
@@ -179,7 +182,8 @@ impl Stage {
             let all: Vec<_> = all.collect::<Option<_>>()?;
             all.iter().all(|it| it.phase == Phase::Live && it.mark == all[0].mark).then_some(all)
         });
-        assert!(statuses.iter().all(|status| status.convicted.is_empty()), "{statuses:?}");
+        let mut convicted = statuses.iter().flat_map(|status| &status.convicted);
+        assert!(convicted.all(|guardian| self.liars.contains(guardian)), "{statuses:?}");
         assert_eq!(statuses[0].mark.position, Position(self.members.receipts() as u64));
         self.members.assert_no_convictions();
         self.witness.assert_truthful(&self.members.spent_at());

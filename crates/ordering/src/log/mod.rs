@@ -9,6 +9,7 @@ mod watermark;
 
 use bytes::Bytes;
 use commonware_runtime::{Handle, IoBuf, Spawner, Storage};
+use harbormint_disk::{Partition, Quarantine};
 use tokio::sync::{mpsc, watch};
 
 use crate::{Error, limits::UNSYNCED_BYTES_MAX};
@@ -35,13 +36,19 @@ pub(crate) struct Opened<B> {
 }
 
 impl Log {
+    /// Makes an empty log. From then on it always has a section, so none means loss.
+    pub async fn create(storage: &impl Storage) -> Result<(), Error> {
+        sections::create_first(storage).await
+    }
+
     /// Shows `visit` every record in order, and cuts off a torn tail. Anything else that is wrong
     /// is [`Error::Damaged`].
     pub async fn open<E: Storage + Spawner>(
         context: E,
+        quarantine: &Quarantine,
         visit: impl FnMut(Record, Location),
     ) -> Result<Opened<E::Blob>, Error> {
-        let writer = Writer::open(&context, visit).await?;
+        let writer = Writer::open(&context, quarantine, visit).await?;
         let (end, reader) = (writer.end(), writer.reader());
         let (writes, queued) = mpsc::unbounded_channel();
         let (publish, synced) = watch::channel(end);
@@ -49,15 +56,10 @@ impl Log {
         Ok(Opened { log: Self { end, next: Write::default(), writes, synced }, reader, task })
     }
 
-    /// Deletes a damaged log, so that the next [`open`](Self::open) begins a new one.
-    pub async fn discard(storage: &impl Storage) -> Result<(), Error> {
-        for partition in [sections::PARTITION, watermark::PARTITION] {
-            match storage.remove(partition, None).await {
-                Ok(()) | Err(commonware_runtime::Error::PartitionMissing(_)) => {}
-                Err(cause) => return Err(Error::disk(cause)),
-            }
-        }
-        Ok(())
+    /// Moves a damaged log aside, so that a new one can be [created](Self::create).
+    pub async fn set_aside(storage: &impl Storage, quarantine: &Quarantine) -> Result<(), Error> {
+        quarantine.take_all(storage, Partition::LOG).await?;
+        watermark::forget(storage).await
     }
 
     pub fn append(&mut self, record: &Record, payload: Bytes) -> Location {

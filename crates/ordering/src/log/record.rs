@@ -10,6 +10,8 @@ use crate::{Cut, SignedBatch, SignedHeader, anchor::Place, wire::encode};
 
 const CHECKSUM_BYTES: usize = 16;
 const PREFIX_BYTES: usize = CHECKSUM_BYTES + 8;
+/// All of a batch's frame but the payload.
+const BATCH_HEAD_BYTES: u32 = 178;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
@@ -40,6 +42,14 @@ pub(crate) struct Ordered {
 pub(crate) struct Location {
     pub offset: u64,
     pub length: u32,
+}
+
+impl Commit {
+    /// Of all its batches together.
+    pub fn payload_bytes(&self) -> u64 {
+        let lengths = self.batches.iter().map(|batch| batch.location.length);
+        lengths.map(|length| u64::from(length - BATCH_HEAD_BYTES)).sum()
+    }
 }
 
 impl Location {
@@ -124,6 +134,7 @@ mod fuzz {
             (Record::Proposal(cut.clone()), b""),
             (Record::Commit(Commit { cut, batches }), b""),
         ];
+        assert_eq!(Frame::head(0, &seeds[0].0, 0).len(), BATCH_HEAD_BYTES as usize);
         let seeds = seeds
             .map(|(record, payload)| [&Frame::head(0, &record, payload.len()), payload].concat());
         let parse = |bytes: &[u8]| {

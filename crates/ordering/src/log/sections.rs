@@ -6,6 +6,7 @@ use bytes::Bytes;
 use commonware_runtime::{Blob, IoBuf, ReadOptions, Storage, WriteOptions};
 use commonware_utils::sync::Mutex;
 use futures::future::try_join;
+use harbormint_disk::{Partition, Quarantine};
 use tokio::sync::{mpsc, watch};
 use tracing::{debug, warn};
 
@@ -15,7 +16,7 @@ use super::{
 };
 use crate::{Error, SignedBatch, limits::SECTION_BYTES};
 
-pub(super) const PARTITION: &str = "ordering-log";
+const PARTITION: Partition = Partition::LOG;
 const NAME: &str = "the ordering log";
 
 /// Reads batches that have been fsynced, beside the writer.
@@ -52,7 +53,7 @@ impl<B: Blob> Reader<B> {
             while self.start() < keep {
                 let start = self.start();
                 self.0.lock().remove(&start);
-                storage.remove(PARTITION, Some(&start.to_be_bytes())).await.map_err(Error::disk)?;
+                PARTITION.remove(storage, &start.to_be_bytes()).await?;
                 debug!(start, "pruned a section of the ordering log");
             }
         }
@@ -80,10 +81,11 @@ pub(super) struct Writer<B> {
 impl<B: Blob> Writer<B> {
     pub async fn open(
         storage: &impl Storage<Blob = B>,
+        quarantine: &Quarantine,
         mut visit: impl FnMut(Record, Location),
     ) -> Result<Self, Error> {
         let starts = section_starts(storage).await?;
-        let (watermark, synced) = Watermark::open(storage).await?;
+        let (watermark, synced) = Watermark::open(storage, quarantine).await?;
         let sections = Reader(Arc::default());
         let mut writer = Self { sections, watermark, end: starts[0], pruned_below: 0 };
         for &start in &starts {
@@ -100,10 +102,15 @@ impl<B: Blob> Writer<B> {
                 visit(frame.record, frame.location);
             }
             if Some(&start) == starts.last() {
-                if writer.end < synced {
+                if synced.is_some_and(|synced| writer.end < synced) {
                     return Err(damaged(writer.end));
                 }
                 if !bytes.is_empty() {
+                    // Without the watermark, what looks torn may as well have rotted.
+                    if synced.is_none() {
+                        let name = start.to_be_bytes();
+                        quarantine.keep_copy(storage, PARTITION, &name, (&*blob, size)).await?;
+                    }
                     warn!(bytes = bytes.len(), "cutting a torn tail off the ordering log");
                     blob.resize(writer.end - start).await.map_err(Error::disk)?;
                 }
@@ -178,25 +185,27 @@ impl<B: Blob> Writer<B> {
     }
 
     async fn open_section(&self, storage: &impl Storage<Blob = B>) -> Result<(Arc<B>, u64), Error> {
-        let name = self.end.to_be_bytes();
-        let (blob, size) =
-            storage.open(PARTITION, &name).await.map_err(|cause| Error::reading(NAME, cause))?;
+        let (blob, size) = PARTITION.open(storage, &self.end.to_be_bytes()).await?;
         let blob = Arc::new(blob);
         self.sections.0.lock().insert(self.end, blob.clone());
         Ok((blob, size))
     }
 }
 
+pub(super) async fn create_first(storage: &impl Storage) -> Result<(), Error> {
+    let (section, _) = PARTITION.open(storage, &0_u64.to_be_bytes()).await?;
+    section.sync().await.map_err(Error::disk)
+}
+
 /// In order, and at least one.
 async fn section_starts(storage: &impl Storage) -> Result<Vec<u64>, Error> {
-    let names = match storage.scan(PARTITION).await {
-        Err(commonware_runtime::Error::PartitionMissing(_)) => Vec::new(),
-        names => names.map_err(Error::disk)?,
-    };
-    let mut starts: Vec<u64> =
+    let names = PARTITION.names(storage).await?;
+    let starts: Vec<u64> =
         names.into_iter().filter_map(|name| name.try_into().ok().map(u64::from_be_bytes)).collect();
-    starts.sort_unstable();
-    Ok(if starts.is_empty() { vec![0] } else { starts })
+    if starts.is_empty() {
+        return Err(Error::damaged(NAME, "it is missing"));
+    }
+    Ok(starts)
 }
 
 async fn read(blob: &impl Blob, offset: u64, length: u64) -> Result<Bytes, Error> {

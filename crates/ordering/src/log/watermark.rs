@@ -2,37 +2,38 @@
 //!
 //! Both look like a bad frame, but only what was never fsynced can be torn. So after each fsync we
 //! note how far it reached. The note is not fsynced itself: an old one is still true, and a torn
-//! one is ignored.
+//! one says nothing.
 
-use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
+use commonware_runtime::{Blob, Storage, WriteOptions};
+use harbormint_disk::{Partition, Quarantine};
 
 use crate::{Error, anchor::hash};
 
-pub(super) const PARTITION: &str = "ordering-synced";
+const PARTITION: Partition = Partition::WATERMARK;
+const NAME: &[u8] = b"end";
 const NOTE_BYTES: usize = 8 + 32;
 
 pub(super) struct Watermark<B>(B);
 
 impl<B: Blob> Watermark<B> {
-    /// Also returns an offset that the log has reached for certain.
-    pub async fn open(storage: &impl Storage<Blob = B>) -> Result<(Self, u64), Error> {
-        let open = || storage.open(PARTITION, b"end");
-        let blob = match open().await.map_err(|cause| Error::reading(PARTITION, cause)) {
-            Ok((blob, _)) => blob,
-            Err(Error::Damaged(_)) => {
-                storage.remove(PARTITION, None).await.map_err(Error::disk)?;
-                open().await.map_err(Error::disk)?.0
-            }
-            Err(error) => return Err(error),
-        };
-        let read = blob.read_at(0, NOTE_BYTES, ReadOptions::default()).await;
-        let offset = read.ok().and_then(|bytes| parse(bytes.coalesce().as_ref()));
-        Ok((Self(blob), offset.unwrap_or(0)))
+    /// Also returns an offset that the log has reached for certain, if the note is legible.
+    pub async fn open(
+        storage: &impl Storage<Blob = B>,
+        quarantine: &Quarantine,
+    ) -> Result<(Self, Option<u64>), Error> {
+        let (blob, len) = quarantine.open_or_replace(storage, PARTITION, NAME).await?;
+        let note = PARTITION.read(NAME, &blob, 0, NOTE_BYTES.min(len as usize)).await?;
+        Ok((Self(blob), parse(&note)))
     }
 
     pub async fn set(&self, offset: u64) -> Result<(), Error> {
         self.0.write_at(0, note(offset), WriteOptions::default()).await.map_err(Error::disk)
     }
+}
+
+/// Deletes the note of a log that is gone.
+pub(super) async fn forget(storage: &impl Storage) -> Result<(), Error> {
+    Ok(PARTITION.remove(storage, NAME).await?)
 }
 
 fn note(offset: u64) -> Vec<u8> {

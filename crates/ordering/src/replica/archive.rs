@@ -15,12 +15,16 @@ pub(super) struct Archive {
     blocks: VecDeque<Archived>,
     heights: BTreeMap<Digest, u64>,
     batches: BTreeMap<(u8, Place), Location>,
+    /// Of all blocks ever pushed.
+    payload_bytes: u64,
 }
 
 pub(super) struct Archived {
     pub commit: Commit,
     pub digest: Digest,
     pub location: Location,
+    /// The archive's total when this block came.
+    payload_bytes_before: u64,
 }
 
 impl Archived {
@@ -52,7 +56,15 @@ impl Archive {
         for batch in &commit.batches {
             self.batches.insert((batch.author, batch.place), batch.location);
         }
-        self.blocks.push_back(Archived { commit, digest, location });
+        let payload_bytes_before = self.payload_bytes;
+        self.payload_bytes += commit.payload_bytes();
+        self.blocks.push_back(Archived { commit, digest, location, payload_bytes_before });
+    }
+
+    /// How much the blocks here order above `height`.
+    pub fn payload_bytes_above(&self, height: u64) -> u64 {
+        let first = self.at(height.max(self.pruned_height).saturating_add(1));
+        first.map_or(0, |first| self.payload_bytes - first.payload_bytes_before)
     }
 
     /// Forgets the blocks up to `height`.

@@ -133,7 +133,7 @@ impl Fetcher {
             // block, while the timeouts double, would take minutes.
             let is_worth_asking = |peer| {
                 let is_prompt =
-                    !is_quiet(peers, peer, timeout, now) && self.shun_left(peer, now).is_zero();
+                    !peers.is_quiet(peer, timeout, now) && self.shun_left(peer, now).is_zero();
                 peers.report(peer).is_some()
                     && !peers.is_missing(peer)
                     && (!need.vouched || is_prompt)
@@ -188,14 +188,9 @@ impl Fetcher {
         let best = up.min_by_key(|(peer, report)| {
             let lacks_it = matches!(need.source, Source::Height(height)
                 if height <= report.pruned_height || height > report.committed_height);
-            let is_quiet = is_quiet(peers, *peer, timeout, now);
+            let is_quiet = peers.is_quiet(*peer, timeout, now);
             (lacks_it, is_quiet, self.shun_left(*peer, now), load[usize::from(*peer)])
         });
         best.map(|(peer, _)| peer).filter(|peer| is_free(*peer))
     }
-}
-
-/// Whether a report of the peer's is overdue. It may have died, and not be missed yet.
-fn is_quiet(peers: &Peers, peer: u8, timeout: Duration, now: SystemTime) -> bool {
-    peers.recent(peer, timeout / 3, now).is_none()
 }

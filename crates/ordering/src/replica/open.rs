@@ -1,11 +1,12 @@
 //! Rebuilds a replica from its log, and starts the tasks around it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::Sender;
 use commonware_runtime::Handle;
 use commonware_utils::futures::AbortablePool;
+use harbormint_disk::Quarantine;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng as _;
 use tokio::sync::mpsc;
@@ -28,10 +29,21 @@ pub(crate) type Task = Handle<Result<(), Error>>;
 /// A log that has been read through, and what was in it.
 pub(crate) struct Recalled<B>(Opened<B>, Found);
 
-pub(crate) async fn recall<E: Runtime>(context: E) -> Result<Recalled<E::Blob>, Error> {
+pub(crate) async fn recall<E: Runtime>(
+    context: E,
+    quarantine: &Quarantine,
+) -> Result<Recalled<E::Blob>, Error> {
     let mut found = Found::default();
-    let opened = Log::open(context, |record, location| found.add(record, location)).await?;
+    let opened =
+        Log::open(context, quarantine, |record, location| found.add(record, location)).await?;
     Ok(Recalled(opened, found))
+}
+
+impl<B> Recalled<B> {
+    /// The height of the last final block in the log.
+    pub fn height(&self) -> u64 {
+        self.1.greatest_height
+    }
 }
 
 impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
@@ -68,11 +80,16 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             chain: Chain::new(head),
             archive: found.archive,
             pruned_height: 0,
+            window: config.window,
+            certified_height: config.anchor.height,
+            fresh_height: None,
             peers: Peers::new(guardians),
             fetcher: Fetcher::new(guardians),
             repairs: vec![None; guardians],
             validations: AbortablePool::default(),
             has_news: false,
+            canary_sent: SystemTime::UNIX_EPOCH,
+            is_ready: false,
             convicted: Vec::new(),
             timing: config.timing,
             federation,

@@ -9,7 +9,7 @@ use rand_core::Rng as _;
 
 use super::lane::start_of;
 use crate::{
-    Header, LaneName, SignedBatch, Tip, batch::weight, limits::LANE_WINDOW_BYTES,
+    Header, LaneName, Milestone, SignedBatch, Tip, batch::weight, limits::LANE_WINDOW_BYTES,
     network::Federation,
 };
 
@@ -19,23 +19,43 @@ pub(super) struct OwnLane {
     tip: Tip,
     unordered: VecDeque<Bytes>,
     weight: usize,
+    /// The last one, so that no height is signed twice.
+    milestone: Option<Milestone>,
 }
 
 impl OwnLane {
     /// Opens a lane after the one that is `ordered`.
     ///
-    /// The clock makes it likely that the name is also after any that is ordered without our
-    /// knowing. If it is not, [`settle`](Self::settle) finds out.
+    /// `now` counts from the wall time at this start, which makes it likely that the name is also
+    /// after any that is ordered without our knowing. If the wall clock was set back and it is not,
+    /// [`settle`](Self::settle) finds out.
     pub fn open(signer: PrivateKey, nonces: ChaCha20Rng, ordered: &Tip, now: SystemTime) -> Self {
         let clock = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
         let tip = Tip::default();
-        let mut lane = Self { signer, nonces, tip, unordered: VecDeque::new(), weight: 0 };
+        let mut lane =
+            Self { signer, nonces, tip, unordered: VecDeque::new(), weight: 0, milestone: None };
         lane.rename(ordered.lane.number.max(clock as u64));
         lane
     }
 
     pub fn name(&self) -> LaneName {
         self.tip.lane
+    }
+
+    /// Whether nothing has been signed under the present name.
+    pub fn is_empty(&self) -> bool {
+        self.tip.sequence == 0
+    }
+
+    pub fn milestone(&mut self, federation: &Federation, height: u64) -> Milestone {
+        self.milestone.take_if(|last| last.height != height);
+        let sign = || Milestone::sign(&federation.namespace, &self.signer, height);
+        *self.milestone.get_or_insert_with(sign)
+    }
+
+    /// The sequence number of the oldest batch that is not ordered, if there is one.
+    pub fn awaited(&self) -> Option<u64> {
+        (self.unordered.len() as u64).checked_sub(1).map(|later| self.tip.sequence - later)
     }
 
     pub fn has_room(&self) -> bool {

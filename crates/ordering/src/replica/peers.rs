@@ -105,6 +105,7 @@ impl Peers {
             at: *at,
             height: report.committed_height,
             voting: report.voting,
+            ready: report.ready,
         };
         self.reports.iter().map(|last| last.as_ref().map(heard)).collect()
     }
@@ -116,6 +117,11 @@ impl Peers {
     /// The peer's report, if it came `within` this long.
     pub fn recent(&self, peer: u8, within: Duration, now: SystemTime) -> Option<&Report> {
         self.report(peer).filter(|_| self.silence(peer, now) <= Some(within))
+    }
+
+    /// Whether a report of the peer's is overdue. It may have died, and not be missed yet.
+    pub fn is_quiet(&self, peer: u8, timeout: Duration, now: SystemTime) -> bool {
+        self.recent(peer, timeout / 3, now).is_none()
     }
 
     /// Whether the peer votes, and was heard `within` this long.

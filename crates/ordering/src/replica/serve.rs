@@ -11,7 +11,10 @@ use tokio::sync::mpsc;
 use super::Replica;
 use crate::{
     Cut, Digest, Error, SignedBatch, Tip, Validator,
-    limits::{ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, PAYLOAD_BYTES_MAX, SERVE_BYTES_PER_S},
+    limits::{
+        ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, BATCH_WEIGHT_BYTES_MIN, PAYLOAD_BYTES_MAX,
+        SERVE_BYTES_PER_S,
+    },
     log::{Location, Reader},
     metrics::Metrics,
     network::Outbox,
@@ -83,20 +86,22 @@ pub(super) async fn run<S: Sender<PublicKey = PublicKey>>(
 ) -> Result<(), Error> {
     let mut busy_until = clock.current();
     while let Some(answer) = answers.recv().await {
-        let message = match answer {
-            Answer::Blocks(cuts) => Bulk::Blocks(cuts),
+        let (message, reads) = match answer {
+            Answer::Blocks(cuts) => (Bulk::Blocks(cuts), 0),
             Answer::Batches(mut batches, logged) => {
                 let read = try_join_all(logged.iter().map(|at| reader.batch(*at))).await?;
                 batches.extend(read.into_iter().map_while(|batch| batch));
-                Bulk::Batches(batches)
+                (Bulk::Batches(batches), logged.len())
             }
         };
         let bytes = outbox.send_bulk(Some(peer), &message) as u64;
         metrics.peers[usize::from(peer)].served_bytes.inc_by(bytes);
 
+        // A read costs the disk as much for a tiny batch as for a larger one.
+        let weight = bytes.max((reads * BATCH_WEIGHT_BYTES_MIN) as u64);
         let now = clock.current();
         busy_until = busy_until.clamp(now, now + PAUSE_MIN)
-            + Duration::from_micros(bytes * 1_000_000 / SERVE_BYTES_PER_S);
+            + Duration::from_micros(weight * 1_000_000 / SERVE_BYTES_PER_S);
         if busy_until > now + PAUSE_MIN {
             clock.sleep_until(busy_until).await;
         }

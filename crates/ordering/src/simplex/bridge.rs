@@ -16,6 +16,7 @@ use commonware_consensus::{
 use commonware_cryptography::{blake3, ed25519::PublicKey};
 use commonware_p2p::{BlockedSubscription, Blocker};
 use commonware_utils::{NZUsize, channel::ring, ordered::Set, sync::Mutex};
+use harbormint_transport::policer::Muter;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::votes::{Finalization, Vote, term_of};
@@ -180,11 +181,15 @@ impl Reporter for Bridge {
 
 /// Stands in for the network's list of banned peers.
 ///
-/// It bans nobody: a guardian that misbehaved may be repaired, and needed for the quorum. It lists
-/// the peers that are down instead. The engine asks a random unlisted peer for each certificate that
-/// it lacks, and would otherwise wait out a timeout for every dead one that it picks.
-#[derive(Clone, Default)]
-pub(super) struct Absentees(Arc<Mutex<Roll>>);
+/// A peer that the engine would ban is only muted: it may be repaired, and needed for the quorum.
+/// The list is of the peers that are down instead. The engine asks a random unlisted peer for each
+/// certificate that it lacks, and would otherwise wait out a timeout for every dead one that it picks.
+#[derive(Clone)]
+pub(super) struct Absentees {
+    /// For the engine's three channels. It does not say on which a peer has offended.
+    muters: [Muter; 3],
+    roll: Arc<Mutex<Roll>>,
+}
 
 #[derive(Default)]
 struct Roll {
@@ -193,8 +198,18 @@ struct Roll {
 }
 
 impl Absentees {
+    pub fn new(muters: [Muter; 3]) -> Self {
+        Self { muters, roll: Arc::default() }
+    }
+
+    /// Whether the engine hears neither proposals nor votes of `guardian` for now.
+    pub fn is_muted(&self, guardian: u8) -> bool {
+        let [votes, ..] = &self.muters;
+        votes.is_muted(guardian.into())
+    }
+
     pub fn set(&self, absent: Set<PublicKey>) {
-        let mut roll = self.0.lock();
+        let mut roll = self.roll.lock();
         if roll.absent != absent {
             roll.absent = absent.clone();
             if let Some(subscriber) = &roll.subscriber {
@@ -207,14 +222,19 @@ impl Absentees {
 impl Blocker for Absentees {
     type PublicKey = PublicKey;
 
-    fn block(&mut self, _: PublicKey) -> Feedback {
+    /// The engine takes a vote only from its signer, and passes on only certificates that it has
+    /// verified. So the peer that it blames is the one at fault.
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        for muter in &self.muters {
+            muter.mute(&peer, "a false or contradictory vote or certificate");
+        }
         Feedback::Ok
     }
 
     /// Only the engine's resolver subscribes, once.
     fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
         let (subscriber, subscription) = ring::channel(NZUsize!(1));
-        let mut roll = self.0.lock();
+        let mut roll = self.roll.lock();
         subscriber.send_lossy(roll.absent.clone());
         roll.subscriber = Some(subscriber);
         subscription

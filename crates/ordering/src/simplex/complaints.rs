@@ -86,6 +86,13 @@ impl Complaints {
         self.overdue = self.overdue.after(overdue, passed / OVERDUE_ONE_IN, timeout);
     }
 
+    /// Takes time that has `passed` out of every wait, since no leader could have ended one.
+    pub fn excuse(&mut self, passed: Duration) {
+        for (_, since) in self.lanes.iter_mut().filter_map(|lane| lane.waiting.as_mut()) {
+            *since += passed;
+        }
+    }
+
     /// Notes that a block orders up to `tips`.
     pub fn proposed(&mut self, tips: &[Tip], patience: Patience, now: SystemTime) {
         for (lane, tip) in self.lanes.iter_mut().zip(tips) {

@@ -22,21 +22,21 @@ use super::{
     bridge::{Absentees, Progress, Question},
     clock::Dial,
     complaints::{Complaints, Patience},
+    last_signed::LastSigned,
     questions::Questions,
-    standing::{Fresh, Permit, Standing},
+    standing::{Answer, Fresh, Permit, Standing},
     timeouts::Timeouts,
     vigil::Vigil,
     votes::{Finalization, leader_of, term_of},
     witness::Witness,
 };
 use crate::{
-    Digest, Error, Evidence, Heard, LaneName, Role, Runtime, Status, Timing, Validator, Verdict,
-    elapsed,
+    Digest, Error, Evidence, Heard, Role, Runtime, Status, Timing, Validator, Verdict, elapsed,
     handle::Wishes,
-    limits::{NEWS_GAP, VIEW_TIMEOUTS},
+    limits::{NEWS_GAP, VIEW_TIMEOUTS, faults},
     metrics::Metrics,
     network::{Federation, Inbox},
-    replica::{Replica, Task},
+    replica::{Awaited, Replica, Task},
     wire::{Bulk, Control},
 };
 
@@ -51,8 +51,7 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
     pub standing: Standing<E>,
     pub permit: Option<oneshot::Sender<Option<Finalization>>>,
     pub witness: Witness,
-    /// The lane that we last put an empty batch in, to see it finalized.
-    pub announced: Option<LaneName>,
+    pub last_signed: LastSigned,
 
     pub progress: Progress,
     pub questions: Questions,
@@ -110,7 +109,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             question = next(&mut inputs.questions) => self.questions.add(question),
             () = self.replica.progress() => {},
             () = changed(&mut inputs.wishes) => {
-                let jump = inputs.wishes.borrow_and_update().jump.clone();
+                let Wishes { certified, jump, .. } = inputs.wishes.borrow_and_update().clone();
+                self.replica.slide_window(certified);
                 jump.map_or(Ok(()), |anchor| self.replica.jump(&anchor, context.current()))?;
             },
             append = async {
@@ -135,16 +135,19 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.keep_vigil(now);
         let is_tick = now < self.last_tick || elapsed(self.last_tick, now) >= tick;
         if is_tick || fetched {
-            let awaited = self.questions.awaited(self.federation.size());
-            self.replica.fetch(&awaited, self.timeouts.leader(), now);
+            self.replica.fetch(&self.awaited(now), self.timeouts.leader(), now);
         }
         if is_tick {
             // A longer gap is our own stall, and is not held against the leader.
             let passed = elapsed(std::mem::replace(&mut self.last_tick, now), now).min(2 * tick);
             let prune = inputs.wishes.borrow().prune;
             self.replica.prune(prune);
+            self.replica.set_ready(inputs.wishes.borrow().ready);
             self.review_standing(now).await?;
             self.review_leader(passed, now);
+            if self.standing.role() == Role::Voting {
+                self.replica.send_canary(now);
+            }
         }
         if self.news_due().is_some_and(|due| due <= now) {
             self.report(now);
@@ -152,6 +155,32 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.replica.flush();
         self.publish();
         Ok(())
+    }
+
+    /// The blocks that the engine waits for, and whom to ask first.
+    ///
+    /// A leader that dies may leave its last blocks with only some. Its term cannot end until all
+    /// hold those that were notarized, so once it falls quiet they are asked of one that voted.
+    fn awaited(&self, now: SystemTime) -> Vec<Awaited> {
+        let mut awaited = self.questions.awaited(self.federation.size());
+        let is_heard =
+            |peer: &u8| !self.replica.peers().is_quiet(*peer, self.timeouts.leader(), now);
+        if self.leader() == self.federation.me || is_heard(&self.leader()) {
+            return awaited;
+        }
+        let heard = self.federation.guardians().filter(is_heard);
+        let mut votes: Vec<_> =
+            heard.filter_map(|it| Some((self.witness.backed_by(it)?, it))).collect();
+        votes.sort_unstable();
+        if let Some(&((view, digest), holder)) =
+            votes.iter().nth_back(faults(self.federation.size()))
+            && view > self.progress.finalized_view()
+            && digest != GENESIS
+        {
+            awaited.iter_mut().filter(|it| it.vouched).for_each(|it| it.holder = holder);
+            awaited.push(Awaited { digest, holder, vouched: false });
+        }
+        awaited
     }
 
     fn news_due(&self) -> Option<SystemTime> {
@@ -188,8 +217,9 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     fn keep_vigil(&mut self, now: SystemTime) {
         self.replica.call_roll(self.timing.heartbeat * 3 / 2 * self.timeouts.network_slowdown());
         let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
+        let is_muted = |guardian| self.absentees.is_muted(guardian);
         if self.standing.role() == Role::Voting
-            && self.vigil.gives_up(&self.federation, &self.progress, peers, timeout, now)
+            && self.vigil.gives_up(&self.federation, &self.progress, peers, is_muted, timeout, now)
         {
             self.dial.skip(self.timing.leader_timeout * VIEW_TIMEOUTS);
         }
@@ -198,15 +228,17 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     fn receive(&mut self, context: &mut E, peer: u8, message: Control) {
         match message {
             Control::Probe(nonce) => {
-                let votes = self.witness.newest_votes(peer);
+                let (votes, milestone) = self.last_signed.of(peer);
                 let finalization =
                     self.progress.finalization.as_ref().map(|it| it.encode().to_vec());
-                self.replica.send(Some(peer), &Control::Signed { nonce, votes, finalization });
+                self.replica
+                    .send(Some(peer), &Control::Signed { nonce, votes, milestone, finalization });
             }
-            Control::Signed { nonce, votes, finalization } => {
-                let me = self.federation.me;
-                self.standing.answered(context, me, (peer, nonce), votes, finalization);
+            Control::Signed { nonce, votes, milestone, finalization } => {
+                let answer = Answer { peer, nonce, votes, milestone, finalization };
+                self.standing.answered(context, &self.federation, answer);
             }
+            Control::Milestone(milestone) => self.last_signed.note_milestone(peer, milestone),
             Control::Dispute(proposal) => {
                 if let Some(evidence) = self.witness.compare(proposal.into()) {
                     self.weigh(evidence);
@@ -252,9 +284,13 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
                 let grace = self.timing.leader_timeout;
                 self.standing.conclude_probe(&self.federation, grace, now).await?
             }
-            Role::Recovering => self.review_recovery(now).await?,
+            Role::Recovering => self.review_recovery().await?,
             Role::Voting => None,
         };
+        // By now a quorum is connected, and will get the batch.
+        if self.standing.role() != Role::Probing {
+            self.replica.announce_lane(now);
+        }
         if let Some(Permit(floor)) = permit
             && let Some(engine) = self.permit.take()
         {
@@ -264,11 +300,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         Ok(())
     }
 
-    async fn review_recovery(&mut self, now: SystemTime) -> Result<Option<Permit>, Error> {
+    async fn review_recovery(&mut self) -> Result<Option<Permit>, Error> {
         let lane = self.replica.lane_name();
-        if self.announced.replace(lane) != Some(lane) {
-            self.replica.append(Bytes::new(), None, now);
-        }
         let Some(latest) = &self.progress.finalization else { return Ok(None) };
         let fresh = (self.replica.locate(&latest.proposal.payload.0))
             .filter(|(_, tips)| tips[usize::from(self.federation.me)].lane == lane)
@@ -294,6 +327,9 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.absentees.set(Set::from_iter_dedup(absent.map(|(_, key)| key.clone())));
 
         let before = (self.complaints.is_complaining(), self.complaints.is_deposed());
+        if self.replica.is_window_full() {
+            self.complaints.excuse(passed);
+        }
         if is_voting && self.replica.is_caught_up() {
             // A slow disk has raised the slowdown already.
             let allowance = self.timing.heartbeat * 3 / 2 * self.timeouts.slowdown();
@@ -327,6 +363,11 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     fn beat(&mut self, now: SystemTime) {
         self.last_beat = now;
         self.report(now);
+        // While we probe, a new milestone would be shown back to us as one that we have forgotten.
+        if self.standing.role() != Role::Probing {
+            let milestone = self.replica.milestone();
+            self.replica.send(None, &Control::Milestone(milestone));
+        }
         for peer in self.federation.guardians().filter(|peer| *peer != self.federation.me) {
             if let Some(nonce) = self.standing.probe_for(peer) {
                 self.replica.send(Some(peer), &Control::Probe(nonce));
@@ -359,10 +400,14 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let role = self.standing.role();
         let status = Status {
             role,
+            lost_disk: role == Role::Recovering || self.status.borrow().lost_disk,
             leader: (role != Role::Probing).then(|| self.leader()),
             delivered_height: self.replica.delivered_height(),
             finalized_height: self.replica.finalized_height(),
+            fresh_height: self.replica.fresh_height(),
+            awaited: self.replica.awaited(),
             needs_jump: self.replica.needs_jump(),
+            is_window_full: self.replica.is_window_full(),
             kept: self.replica.kept(),
         };
         self.status.send_if_modified(|old| std::mem::replace(old, status.clone()) != status);

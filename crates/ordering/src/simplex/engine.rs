@@ -15,11 +15,13 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{Sha256, blake3, certificate::Verifier as _, ed25519::PublicKey};
 use commonware_macros::select;
-use commonware_p2p::{Message, Receiver, Sender};
+use commonware_p2p::{Message, Receiver as _, Sender};
 use commonware_parallel::Sequential;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{Error as JournalError, segmented::variable as journal};
 use commonware_utils::{NZU16, NZU32, NZUsize, NonZeroDuration};
+use harbormint_disk::{Partition, Quarantine};
+use harbormint_transport::policer::Inbox;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng as _;
 use tokio::sync::oneshot;
@@ -28,7 +30,8 @@ use super::{
     GENESIS,
     bridge::{Absentees, Bridge},
     clock::Retimed,
-    lookout::Lookout,
+    inspected::{OnCut, inspected},
+    lookout::{FALSE_FINALIZATION, Lookout},
     slowed::Slowed,
     votes::{Finalization, Vote},
     witness::Witnessed,
@@ -38,20 +41,19 @@ use crate::{
     limits::{OPTIMISTIC_VIEWS, TERM_VIEWS, VIEW_TIMEOUTS},
 };
 
-pub(super) const PARTITION: &str = "ordering-votes";
 const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
 
-pub(super) struct Engine<S, R> {
+pub(super) struct Engine<S> {
     pub scheme: Scheme,
     pub bridge: Bridge,
     pub absentees: Absentees,
     pub leader_timeout: Duration,
-    pub votes: (S, Witnessed<R>),
-    pub certificates: (S, R),
-    pub resolver: (S, R),
+    pub votes: (S, Witnessed<Inbox>),
+    pub certificates: (S, Inbox),
+    pub resolver: (S, Inbox),
 }
 
-impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Engine<S, R> {
+impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
     /// Signs nothing until `permit` comes, and then only in views above the finalization in it.
     pub async fn run(
         mut self,
@@ -89,7 +91,7 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Engin
             reporter: self.bridge,
             track_historical_votes: true,
             strategy: Sequential,
-            partition: PARTITION.into(),
+            partition: Partition::VOTES.name.into(),
             mailbox_size: NZUsize!(1024),
             epoch: Epoch::zero(),
             floor: floor.map_or(Floor::Genesis(blake3::Digest(GENESIS)), Floor::Finalized),
@@ -106,19 +108,22 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Engin
             fetch_retry_delay: timeout / 8,
             forward: ForwardPolicy::Disabled,
         };
-        let resolver = (Retimed(self.resolver.0, context.dial.clone()), self.resolver.1);
+        let resolver = (Retimed(self.resolver.0, context.clock().dial.clone()), self.resolver.1);
         let engine = simplex::Engine::new(context, config);
         let _ = engine.start(self.votes, (self.certificates.0, lookout), resolver).await;
         Err(Error::Engine)
     }
 
-    fn watch(&self, context: &mut impl Runtime, (_, bytes): Message<PublicKey>) {
+    fn watch(&self, context: &mut impl Runtime, (peer, bytes): Message<PublicKey>) {
         let certificate = Certificate::decode_cfg(bytes, &self.scheme.certificate_codec_config());
         if let Ok(Certificate::Finalization(finalization)) = certificate
             && finalization.view().get() > self.bridge.progress.borrow().finalized_view()
-            && finalization.verify(context, &self.scheme, &Sequential)
         {
-            self.bridge.finalized(finalization);
+            if finalization.verify(context, &self.scheme, &Sequential) {
+                self.bridge.finalized(finalization);
+            } else {
+                self.certificates.1.muter().mute(&peer, FALSE_FINALIZATION);
+            }
         }
     }
 }
@@ -127,9 +132,11 @@ impl<S: Sender<PublicKey = PublicKey>, R: Receiver<PublicKey = PublicKey>> Engin
 pub(super) async fn read_journal(
     context: impl Runtime,
     scheme: &Scheme,
+    quarantine: &Quarantine,
 ) -> Result<(Vec<Vote>, Option<Finalization>), Error> {
+    let context = inspected(context, Partition::VOTES, OnCut::KeepCopy(quarantine.clone()));
     let config = journal::Config {
-        partition: PARTITION.into(),
+        partition: Partition::VOTES.name.into(),
         compression: None,
         codec_config: scheme.certificate_codec_config(),
         page_cache: page_cache(),

@@ -1,6 +1,6 @@
 //! Turns a failure of the engine's disk into an error that an operator can read.
 //!
-//! Simplex panics when it cannot write its journal. So it is never told: the write hangs, no vote
+//! Simplex panics when it cannot use its journal. So it is never told: the call hangs, no vote
 //! that depends on it leaves, and ordering stops with the cause.
 
 use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, WriteOptions};
@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 #[derive(Clone)]
 pub(super) struct Fuse(mpsc::Sender<Error>);
 
-/// A file whose changes succeed or never return.
+/// A file whose reads and changes succeed or never return.
 pub(super) struct Fused<B>(pub B, pub Fuse);
 
 impl Fuse {
@@ -42,7 +42,7 @@ impl<B: Blob> Blob for Fused<B> {
         buffers: impl Into<IoBufsMut> + Send,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.0.read_at_buf(offset, length, buffers, options).await
+        self.1.pass(self.0.read_at_buf(offset, length, buffers, options).await).await
     }
 
     async fn read_at(
@@ -51,7 +51,7 @@ impl<B: Blob> Blob for Fused<B> {
         length: usize,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.0.read_at(offset, length, options).await
+        self.1.pass(self.0.read_at(offset, length, options).await).await
     }
 
     async fn write_at(

@@ -4,7 +4,7 @@
 //! further behind, even on heartbeats. The others can order without it, but if one of them cheats,
 //! members need this guardian's shares. So its blocks must not wait for its engine.
 
-use std::{fmt, num::NonZeroUsize};
+use std::{fmt, io, num::NonZeroUsize};
 
 use commonware_codec::Decode as _;
 use commonware_consensus::{
@@ -14,35 +14,43 @@ use commonware_consensus::{
 use commonware_cryptography::{certificate::Verifier as _, ed25519::PublicKey};
 use commonware_p2p::{Message, Receiver};
 use commonware_parallel::Sequential;
+use harbormint_transport::policer::Inbox;
 use rand_chacha::ChaCha20Rng;
 use tokio::sync::watch;
 
 use super::{bridge::Progress, votes::Finalization};
 use crate::limits::ENGINE_LAG_VIEWS_MAX;
 
+pub(super) const FALSE_FINALIZATION: &str = "a finalization that no quorum signed";
+
 /// The certificate channel, with a lookout on it.
-pub(super) struct Lookout<R> {
-    pub receiver: R,
+pub(super) struct Lookout {
+    pub receiver: Inbox,
     pub scheme: Scheme,
     pub progress: watch::Sender<Progress>,
     pub rng: ChaCha20Rng,
 }
 
-impl<R: Receiver<PublicKey = PublicKey>> Receiver for Lookout<R> {
-    type Error = R::Error;
+impl Receiver for Lookout {
+    type Error = io::Error;
     type PublicKey = PublicKey;
 
-    async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
-        let (key, bytes) = self.receiver.recv().await?;
+    async fn recv(&mut self) -> io::Result<Message<PublicKey>> {
         let config = self.scheme.certificate_codec_config();
-        if let Ok(Certificate::Finalization(finalization)) =
-            Certificate::decode_cfg(bytes.clone(), &config)
-            && self.is_far_ahead(&finalization)
-            && finalization.verify(&mut self.rng, &self.scheme, &Sequential)
-        {
-            self.progress.send_modify(|progress| progress.overheard = Some(finalization));
+        loop {
+            let (peer, bytes) = self.receiver.recv().await?;
+            if let Ok(Certificate::Finalization(finalization)) =
+                Certificate::decode_cfg(bytes.clone(), &config)
+                && self.is_far_ahead(&finalization)
+            {
+                if !finalization.verify(&mut self.rng, &self.scheme, &Sequential) {
+                    self.receiver.muter().mute(&peer, FALSE_FINALIZATION);
+                    continue;
+                }
+                self.progress.send_modify(|progress| progress.overheard = Some(finalization));
+            }
+            return Ok((peer, bytes));
         }
-        Ok((key, bytes))
     }
 
     fn capacity(&self) -> NonZeroUsize {
@@ -50,7 +58,7 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Lookout<R> {
     }
 }
 
-impl<R> Lookout<R> {
+impl Lookout {
     /// While the engine keeps up, nothing is verified twice.
     fn is_far_ahead(&self, finalization: &Finalization) -> bool {
         let known = self.progress.borrow().newest().map_or(0, |newest| newest.view().get());
@@ -58,7 +66,7 @@ impl<R> Lookout<R> {
     }
 }
 
-impl<R: fmt::Debug> fmt::Debug for Lookout<R> {
+impl fmt::Debug for Lookout {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.receiver.fmt(formatter)
     }

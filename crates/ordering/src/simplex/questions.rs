@@ -129,7 +129,7 @@ impl Questions {
         let propose = self.propose.iter().map(|it| (it.view, it.parent, false));
         let awaited = |(view, digest, vouched)| Awaited {
             digest,
-            leader: leader_of(term_of(view), guardians),
+            holder: leader_of(term_of(view), guardians),
             vouched,
         };
         certify.chain(verify).chain(propose).filter(|it| it.1 != GENESIS).map(awaited).collect()
@@ -141,9 +141,6 @@ impl Questions {
         replica: &mut Replica<V, S>,
         now: SystemTime,
     ) -> Option<Digest> {
-        // In case the clock was set back.
-        self.last_block = self.last_block.min(now);
-        self.last_proposal = self.last_proposal.min(now);
         if elapsed(self.last_block, now) < self.gap {
             return None;
         }

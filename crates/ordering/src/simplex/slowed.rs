@@ -1,4 +1,4 @@
-//! The runtime that the engine is given. All but its clock and its disk is passed straight through.
+//! The runtime that the engine is given: its clock follows a dial, and its disk has a fuse.
 
 use std::{
     ops::RangeInclusive,
@@ -6,26 +6,34 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
-    signal::Signal,
-    telemetry::metrics::{Metric, Registered},
-};
-use rand_core::{TryCryptoRng, TryRng};
+use commonware_runtime::{BlobVersion, Clock, Error, Storage};
+use harbormint_disk::Partition;
+use harbormint_runtime::Overlay;
 
 use super::{
     clock::Dial,
     fuse::{Fuse, Fused},
 };
+use crate::Runtime;
 
 /// The runtime `E`, but for its clock, and with a fuse on its disk.
-pub(super) struct Slowed<E> {
-    pub inner: E,
+pub(super) type Slowed<E> = Overlay<E, DialledClock<E>, FusedDisk<E>>;
+
+pub(super) struct DialledClock<E> {
     pub dial: Arc<Dial<E>>,
-    pub fuse: Fuse,
 }
 
-impl<E: Clock> Clock for Slowed<E> {
+pub(super) struct FusedDisk<E> {
+    inner: E,
+    fuse: Fuse,
+}
+
+pub(super) fn slowed<E: Runtime>(context: E, dial: Arc<Dial<E>>, fuse: Fuse) -> Slowed<E> {
+    let disk = FusedDisk { inner: context.child("disk"), fuse };
+    Overlay::new(context).with_clock(DialledClock { dial }).with_disk(disk)
+}
+
+impl<E: Clock> Clock for DialledClock<E> {
     fn current(&self) -> SystemTime {
         self.dial.now()
     }
@@ -39,7 +47,7 @@ impl<E: Clock> Clock for Slowed<E> {
     }
 }
 
-impl<E: Clock> governor::clock::Clock for Slowed<E> {
+impl<E: Clock> governor::clock::Clock for DialledClock<E> {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -47,75 +55,18 @@ impl<E: Clock> governor::clock::Clock for Slowed<E> {
     }
 }
 
-impl<E: Clock> governor::clock::ReasonablyRealtime for Slowed<E> {}
+impl<E: Clock> governor::clock::ReasonablyRealtime for DialledClock<E> {}
 
-impl<E: Supervisor> Supervisor for Slowed<E> {
-    fn name(&self) -> Name {
-        self.inner.name()
-    }
-
-    fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), dial: self.dial.clone(), fuse: self.fuse.clone() }
-    }
-
-    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
-        Self { inner: self.inner.with_attribute(key, value), ..self }
-    }
-}
-
-impl<E: Spawner> Spawner for Slowed<E> {
-    fn shared(self, blocking: bool) -> Self {
-        Self { inner: self.inner.shared(blocking), ..self }
-    }
-
-    fn dedicated(self) -> Self {
-        Self { inner: self.inner.dedicated(), ..self }
-    }
-
-    fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
-    where
-        F: FnOnce(Self) -> Fut + Send + 'static,
-        Fut: Future<Output = T> + Send + 'static,
-        T: Send + 'static,
-    {
-        let Self { inner, dial, fuse } = self;
-        inner.spawn(move |inner| task(Self { inner, dial, fuse }))
-    }
-
-    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
-        self.inner.stop(value, timeout).await
-    }
-
-    fn stopped(&self) -> Signal {
-        self.inner.stopped()
-    }
-}
-
-impl<E: Metrics> Metrics for Slowed<E> {
-    fn register<N: Into<String>, H: Into<String>, M: Metric>(
-        &self,
-        name: N,
-        help: H,
-        metric: M,
-    ) -> Registered<M> {
-        self.inner.register(name, help, metric)
-    }
-
-    fn encode(&self) -> String {
-        self.inner.encode()
-    }
-}
-
-impl<E: Storage> Storage for Slowed<E> {
+impl<E: Storage> Storage for FusedDisk<E> {
     type Blob = Fused<E::Blob>;
 
     async fn open_versioned(
         &self,
         partition: &str,
         name: &[u8],
-        versions: RangeInclusive<BlobVersion>,
+        _: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let opened = self.inner.open_versioned(partition, name, versions).await;
+        let opened = self.inner.open_versioned(partition, name, Partition::VOTES.versions()).await;
         let (blob, length, version) = self.fuse.pass(opened).await?;
         Ok((Fused(blob, self.fuse.clone()), length, version))
     }
@@ -128,24 +79,9 @@ impl<E: Storage> Storage for Slowed<E> {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.inner.scan(partition).await
+        match self.inner.scan(partition).await {
+            missing @ Err(Error::PartitionMissing(_)) => missing,
+            names => self.fuse.pass(names).await,
+        }
     }
 }
-
-impl<E: TryRng> TryRng for Slowed<E> {
-    type Error = E::Error;
-
-    fn try_next_u32(&mut self) -> Result<u32, E::Error> {
-        self.inner.try_next_u32()
-    }
-
-    fn try_next_u64(&mut self) -> Result<u64, E::Error> {
-        self.inner.try_next_u64()
-    }
-
-    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), E::Error> {
-        self.inner.try_fill_bytes(bytes)
-    }
-}
-
-impl<E: TryCryptoRng> TryCryptoRng for Slowed<E> {}

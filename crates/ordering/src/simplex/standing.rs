@@ -1,7 +1,11 @@
 //! Keeps a guardian with an old or empty disk from voting twice in one view (promise 8).
 //!
-//! At boot it asks its peers for the newest votes that they hold from it. If its disk accounts for
-//! them all, it votes at once. If not, it has forgotten votes, and must find a view above them.
+//! At boot it asks its peers for the last things that they saw it sign. If its disk accounts for
+//! them all, it votes at once, in the views above the newest finalization that they show. If not,
+//! it may have forgotten votes, and must find a view above them.
+//!
+//! A disk that has lost only what no answering peer heard of cannot be told from a whole one. So
+//! clients do not depend on any of this: see [`Status::fresh_height`](crate::Status::fresh_height).
 //!
 //! # Why the wait is long enough
 //!
@@ -24,29 +28,31 @@ use commonware_cryptography::certificate::Verifier as _;
 use commonware_parallel::Sequential;
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::sequence::U64;
+use harbormint_disk::{Partition, Quarantine};
 use tracing::{info, warn};
 
 use super::{
-    engine::{self, read_journal},
+    engine::read_journal,
+    inspected::{Inspected, OnCut, inspected},
     votes::{Finalization, Vote, voter},
 };
 use crate::{
-    Error, Role, Runtime,
+    Error, Milestone, Role, Runtime,
     limits::{OPTIMISTIC_VIEWS, quorum},
     network::Federation,
     wire::encode,
 };
 
-const PARTITION: &str = "ordering-standing";
 const KEY: U64 = U64::new(0);
 
-/// Marks a data folder as new, so that an unmarked one always means loss.
-///
-/// Call it once, before this guardian's key has ever voted in the federation. It leaves a folder
-/// that has been marked or used as it is.
-pub async fn initialize(context: impl Runtime) -> Result<(), Error> {
+/// Marks the disk as whole once `prepare` has made it so, unless it has a mark already.
+pub(super) async fn initialize(
+    context: impl Runtime,
+    prepare: impl Future<Output = Result<(), Error>>,
+) -> Result<(), Error> {
     let store = open_store(context).await?;
     if store.get(&KEY).is_none() {
+        prepare.await?;
         store.put_sync(KEY, encode(&Mark::Intact { floor: None })).await.map_err(Error::disk)?;
     }
     Ok(())
@@ -58,7 +64,7 @@ pub(super) struct Standing<E: Runtime> {
     stage: Stage,
 }
 
-type Store<E> = Metadata<E, U64, Vec<u8>>;
+type Store<E> = Metadata<Inspected<E>, U64, Vec<u8>>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Mark {
@@ -77,14 +83,25 @@ enum Stage {
 
 struct Probe {
     nonce: u64,
+    /// The newest finalization that we know of.
     floor: Option<Finalization>,
-    /// What the disk remembers: the last finalized view, and our votes since.
+    /// What the disk remembers: the last final block and view, and our votes since.
+    height: u64,
     finalized_view: u64,
     votes: Vec<Vote>,
     answered: Vec<u8>,
     forgot: bool,
     /// When we stop waiting for the peers beyond a quorum.
     deadline: Option<SystemTime>,
+}
+
+/// A peer's answer to our probe. See [`Control::Signed`](crate::wire::Control::Signed).
+pub(super) struct Answer {
+    pub peer: u8,
+    pub nonce: u64,
+    pub votes: Vec<Vec<u8>>,
+    pub milestone: Option<Milestone>,
+    pub finalization: Option<Vec<u8>>,
 }
 
 /// A finalization of a block that was made after this boot began.
@@ -102,23 +119,24 @@ impl<E: Runtime> Standing<E> {
     pub async fn open(
         mut context: E,
         scheme: Scheme,
+        quarantine: &Quarantine,
     ) -> Result<(Self, Option<Finalization>), Error> {
         let store = match open_store(context.child("mark")).await {
             // A folder without a mark is taken for lost.
             Err(Error::Damaged(what)) => {
                 warn!("{what} is damaged");
-                context.remove(PARTITION, None).await.map_err(Error::disk)?;
+                quarantine.take_all(&context, Partition::STANDING).await?;
                 open_store(context.child("new_mark")).await?
             }
             store => store?,
         };
         let mark = store.get(&KEY).and_then(|bytes| borsh::from_slice(bytes).ok());
-        let journal = read_journal(context.child("journal"), &scheme).await;
+        let journal = read_journal(context.child("journal"), &scheme, quarantine).await;
         let mut standing = Self { scheme, store: Some(store), stage: Stage::Recovering(None) };
         let (votes, last) = match journal {
             Err(Error::Damaged(what)) => {
                 standing.distrust(&what).await?;
-                context.remove(engine::PARTITION, None).await.map_err(Error::disk)?;
+                quarantine.take_all(&context, Partition::VOTES).await?;
                 return Ok((standing, None));
             }
             journal => journal?,
@@ -137,6 +155,7 @@ impl<E: Runtime> Standing<E> {
             nonce: context.next_u64(),
             finalized_view: views.max().unwrap_or(0),
             floor,
+            height: 0,
             votes,
             answered: Vec::new(),
             forgot: false,
@@ -145,10 +164,17 @@ impl<E: Runtime> Standing<E> {
         Ok((standing, last))
     }
 
-    /// Takes the disk for lost because `what` is damaged. Only after this may that be deleted.
+    /// Takes the disk for lost because `what` is damaged. Only after this may that be moved aside.
     pub async fn distrust(&mut self, what: &str) -> Result<(), Error> {
         warn!("{what} is damaged");
         self.begin_recovery().await
+    }
+
+    /// Notes the last block that the log or a checkpoint held at boot.
+    pub fn set_disk_height(&mut self, height: u64) {
+        if let Stage::Probing(probe) = &mut self.stage {
+            probe.height = height;
+        }
     }
 
     pub fn role(&self) -> Role {
@@ -166,33 +192,33 @@ impl<E: Runtime> Standing<E> {
     }
 
     /// Takes a peer's answer to our probe, believing only what bears our own signature.
-    pub fn answered(
-        &mut self,
-        rng: &mut E,
-        me: u8,
-        (peer, nonce): (u8, u64),
-        votes: Vec<Vec<u8>>,
-        finalization: Option<Vec<u8>>,
-    ) {
-        if self.probe_for(peer) != Some(nonce) {
+    pub fn answered(&mut self, rng: &mut E, federation: &Federation, answer: Answer) {
+        if self.probe_for(answer.peer) != Some(answer.nonce) {
             return;
         }
-        let finalization = finalization.and_then(|bytes| self.decode(bytes));
+        let finalization = answer.finalization.and_then(|bytes| self.decode(bytes));
         let Stage::Probing(probe) = &mut self.stage else { return };
-        probe.answered.push(peer);
-        for vote in votes.into_iter().filter_map(|it| Vote::decode(bytes::Bytes::from(it)).ok()) {
+        let Federation { namespace, roster, me } = federation;
+        probe.answered.push(answer.peer);
+        probe.forgot |= answer.milestone.is_some_and(|shown| {
+            shown.height > probe.height && shown.is_signed_by(namespace, &roster[usize::from(*me)])
+        });
+        let decode = |bytes| Vote::decode(bytes::Bytes::from(bytes)).ok();
+        for vote in answer.votes.into_iter().filter_map(decode) {
             probe.forgot |= vote.view().get() > probe.finalized_view
                 && !probe.votes.iter().any(|known| known.encode() == vote.encode())
-                && voter(&self.scheme, &vote) == Some(me);
+                && voter(&self.scheme, &vote) == Some(*me);
         }
-        // Peers forget votes when they restart, but not their last finalization.
-        if let Some(shown) = finalization {
+        if let Some(shown) = finalization
+            && shown.view().get() > probe.finalized_view
+            && shown.verify(rng, &self.scheme, &Sequential)
+        {
+            // It may bear a vote of ours that never reached this peer by itself.
             let is_ours =
                 |vote: &Vote| matches!(vote, Vote::Finalize(it) if it.proposal == shown.proposal);
-            probe.forgot |= shown.view().get() > probe.finalized_view
-                && shown.certificate.signers.iter().any(|signer| signer.get() == u32::from(me))
-                && !probe.votes.iter().any(is_ours)
-                && shown.verify(rng, &self.scheme, &Sequential);
+            probe.forgot |= shown.certificate.signers.iter().any(|it| it.get() == u32::from(*me))
+                && !probe.votes.iter().any(is_ours);
+            probe.floor = probe.floor.take().into_iter().chain([shown]).max_by_key(|it| it.view());
         }
     }
 
@@ -257,7 +283,9 @@ impl<E: Runtime> Standing<E> {
 }
 
 async fn open_store<E: Runtime>(context: E) -> Result<Store<E>, Error> {
-    let partition = PARTITION.into();
+    // The older copy may say "intact" of a disk that the newer one took for lost.
+    let context = inspected(context, Partition::STANDING, OnCut::Refuse);
+    let partition = Partition::STANDING.name.into();
     let config = metadata::Config { partition, codec_config: ((0..=1 << 16).into(), ()) };
     let what = "the record of whether this disk may vote";
     Metadata::init(context, config).await.map_err(|cause| match cause {

@@ -6,6 +6,7 @@
 //! This only makes a timeout fire early, which is always safe. What takes care is not to do it
 //! alone: a guardian that has voted to end a term does not help to finalize, until the others have
 //! finalized without it. So a leader counts as dead only when a quorum says that it is silent.
+//! The exception is one that we have muted. It goes on reporting, but we cannot vote for it anyway.
 
 use std::time::{Duration, SystemTime};
 
@@ -34,6 +35,7 @@ impl Vigil {
         federation: &Federation,
         progress: &Progress,
         peers: &Peers,
+        is_muted: impl Fn(u8) -> bool,
         timeout: Duration,
         now: SystemTime,
     ) -> bool {
@@ -54,11 +56,13 @@ impl Vigil {
 
         let is_up = |guardian: u8| guardian == federation.me || peers.is_up(guardian, timeout, now);
         let leader = leader_of(term, size);
-        let is_dead = peers.is_missed_by_quorum(leader);
+        let is_dead = peers.is_missed_by_quorum(leader) || is_muted(leader);
         // The first leader is given time to boot.
         let is_new = term > 1 && term_of(left) < term;
         let cannot_begin = is_new && !is_up(leader) && peers.quorum_is_up(timeout, now);
-        let is_out = |it: &u8| has_quit(it, finalized) || peers.is_missing(*it) || !is_up(*it);
+        let is_out = |it: &u8| {
+            has_quit(it, finalized) || peers.is_missing(*it) || !is_up(*it) || is_muted(*it)
+        };
         let cannot_finalize =
             quitters > 0 && federation.guardians().filter(is_out).count() > faults(size);
 

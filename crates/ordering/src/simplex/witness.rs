@@ -1,8 +1,5 @@
-//! Watches the votes go by, for two things that the engine does not do.
-//!
-//! It keeps each peer's newest votes, to show a peer with an old disk what it has forgotten. And it
-//! catches a leader that proposes one block to some and another to the rest: whoever sees a vote for
-//! a rival block sends that voter the proposal that it got itself.
+//! Watches the votes go by, to catch a leader that proposes one block to some and another to the
+//! rest. Whoever sees a vote for a rival block sends that voter the proposal that it got itself.
 //!
 //! No signature is checked here. Those who act on a vote check it.
 
@@ -15,8 +12,11 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Message, Receiver};
 use commonware_utils::sync::Mutex;
 
-use super::votes::{Vote, leader_of, term_of};
-use crate::{Evidence, limits::LOOSE_BLOCKS_MAX, network::Federation};
+use super::{
+    last_signed::LastSigned,
+    votes::{Vote, leader_of, term_of},
+};
+use crate::{Digest, Evidence, limits::LOOSE_BLOCKS_MAX, network::Federation};
 
 #[derive(Clone)]
 pub(super) struct Witness {
@@ -26,10 +26,10 @@ pub(super) struct Witness {
 
 #[derive(Clone, Default)]
 struct Seen {
-    /// One of each kind.
-    newest: [Option<Vote>; 3],
     /// Its latest votes to notarize as the leader.
     proposals: VecDeque<Vote>,
+    /// The view and block of its latest vote to notarize another's proposal.
+    backed: Option<(u64, Digest)>,
     /// A proposal to show it, because it voted for another.
     dispute: Option<Vote>,
 }
@@ -40,9 +40,9 @@ impl Witness {
         Self { federation, peers }
     }
 
-    pub fn newest_votes(&self, peer: u8) -> Vec<Vec<u8>> {
-        let peers = self.peers.lock();
-        peers[usize::from(peer)].newest.iter().flatten().map(|it| it.encode().to_vec()).collect()
+    /// The view and block of `peer`'s latest vote for another's proposal.
+    pub fn backed_by(&self, peer: u8) -> Option<(u64, Digest)> {
+        self.peers.lock()[usize::from(peer)].backed
     }
 
     /// A leader's proposal that `peer` should see.
@@ -60,23 +60,18 @@ impl Witness {
         let mut peers = self.peers.lock();
         let rival = self.rival(&peers, &vote);
         let seen = &mut peers[usize::from(peer)];
-        let kind = match vote {
+        match vote {
             Vote::Notarize(_) if self.leader(&vote) == peer => {
-                seen.proposals.push_back(vote.clone());
+                seen.proposals.push_back(vote);
                 if seen.proposals.len() > LOOSE_BLOCKS_MAX {
                     seen.proposals.pop_front();
                 }
-                0
             }
-            Vote::Notarize(_) => {
+            Vote::Notarize(vote) => {
+                seen.backed = seen.backed.max(Some((vote.view().get(), vote.proposal.payload.0)));
                 seen.dispute = rival.or(seen.dispute.take());
-                0
             }
-            Vote::Nullify(_) => 1,
-            Vote::Finalize(_) => 2,
-        };
-        if seen.newest[kind].as_ref().is_none_or(|newest| newest.view() < vote.view()) {
-            seen.newest[kind] = Some(vote);
+            Vote::Nullify(_) | Vote::Finalize(_) => {}
         }
     }
 
@@ -94,8 +89,8 @@ impl Witness {
     }
 }
 
-/// The vote channel, with a witness on it.
-pub(super) struct Witnessed<R>(pub R, pub Witness);
+/// The vote channel, with those that watch it.
+pub(super) struct Witnessed<R>(pub R, pub Witness, pub LastSigned);
 
 impl<R: std::fmt::Debug> std::fmt::Debug for Witnessed<R> {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -112,6 +107,7 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Witnessed<R> {
         if let Some(peer) = self.1.federation.peer(&key)
             && let Ok(vote) = Vote::decode(bytes.clone())
         {
+            self.2.note_vote(peer, &vote, bytes.as_ref());
             self.1.observe(peer, vote);
         }
         Ok((key, bytes))

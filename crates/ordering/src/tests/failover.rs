@@ -8,7 +8,11 @@ use std::time::Duration;
 use commonware_runtime::Clock as _;
 use rand::RngExt as _;
 
-use super::world::{World, ms, simulate};
+use super::{
+    floods::spoil,
+    network::VOTES,
+    world::{World, ms, simulate},
+};
 
 /// How a guardian stops. Ordering is never told of a closed connection, so both are silent.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +40,27 @@ fn any_two_deaths_stall_the_others_for_well_under_half_a_second() {
                 some.iter().for_each(|pair| _ = scope.spawn(|| try_pair(*pair)))
             });
         }
+    }
+}
+
+/// They still report, so they are not missed.
+#[test]
+fn two_leaders_in_a_row_that_are_muted_stall_the_others_no_longer_than_dead_ones() {
+    for seed in 0..4 {
+        simulate(seed, 7, async |world| {
+            world.warm_up().await;
+            world.wait(seed * 31).await;
+            world.network.links().tamper = Box::new(|packet| {
+                if [1, 2].contains(&packet.from) && packet.channel == VOTES {
+                    packet.bytes = spoil(&packet.bytes);
+                }
+                true
+            });
+            let stall = longest_stall(world, &all_but([1, 2]), 1200).await;
+            println!("{stall:?} with seed {seed}");
+            assert!(stall < ms(450));
+            world.settle(1, &[1, 2]).await;
+        });
     }
 }
 

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Clock as _, Spawner as _, Supervisor as _, deterministic::Context};
 use commonware_utils::sync::Mutex;
+use harbormint_transport::policer::Policer;
 
 use super::{
     machine::Machine,
@@ -77,6 +78,8 @@ pub struct History {
     pub payload_bytes: usize,
     /// How many blocks a guardian keeps, if it prunes.
     pub retention: Option<u64>,
+    /// The height of the newest certified checkpoint.
+    pub certified: u64,
     /// The node that appends invalid payloads.
     pub poisoner: Option<usize>,
     /// Whether guardians give way to others in the line to check a batch.
@@ -124,13 +127,23 @@ pub struct Guardian {
 impl Guardian {
     pub async fn run(self, machine: Machine, config: Config, channels: Channels<Port, Inlet>) {
         let short_of_cores = self.history.lock().short_of_cores;
-        let checker = Checker { clock: machine.clock.clone(), short_of_cores };
+        let checker = Checker { clock: Arc::new(machine.inner().child("checker")), short_of_cores };
+        let policer = Policer::new(machine.child("policer"), config.roster.clone());
+        let mut tariffs = crate::tariffs(config.roster.len()).into_iter();
+        let channels = channels.map(|(port, inlet)| {
+            (port, policer.guard(machine.child("policer"), tariffs.next().unwrap(), inlet))
+        });
         let started = crate::start(machine.child("ordering"), config, checker, channels).await;
         let (handle, mut events) = started.unwrap();
         let (appender, appends) = (self.clone(), handle.clone());
         machine.child("load").spawn(|machine| appender.append(machine, appends));
         let status = handle.status();
+        let mut certified = 0;
         loop {
+            if certified < self.history.lock().certified {
+                certified = self.history.lock().certified;
+                handle.slide_window(certified);
+            }
             self.memory.lock().status = Some(status.borrow().clone());
             if status.borrow().needs_jump {
                 self.jump(&handle);

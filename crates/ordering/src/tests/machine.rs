@@ -3,23 +3,15 @@
 //! The simulator in `testkit` has a richer machine, whose clock is off and whose fsyncs take a
 //! random time. These tests measure timeouts, so here all clocks agree and each fsync is alike.
 
-use std::{
-    collections::BTreeMap,
-    convert::Infallible,
-    ops::RangeInclusive,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use commonware_runtime::{
-    Blob, BlobVersion, Clock, Error, Handle, IoBufMut, IoBufs, IoBufsMut, Metrics, Name,
-    ReadOptions, Spawner, Storage, Supervisor, WriteOptions,
-    deterministic::Context,
-    signal::Signal,
-    telemetry::metrics::{Metric, Registered},
+    Blob, BlobVersion, Clock, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Storage,
+    WriteOptions, deterministic::Context,
 };
 use commonware_utils::sync::Mutex;
-use rand::{Rng, RngExt as _, TryCryptoRng, TryRng};
+use harbormint_runtime::Overlay;
+use rand::{Rng, RngExt as _};
 
 const FSYNC: Duration = Duration::from_millis(1);
 
@@ -62,6 +54,15 @@ impl Disk {
             copy.0.lock().by_name.insert(name.clone(), Arc::new(Mutex::new(contents)));
         }
         copy
+    }
+
+    /// Makes each partition whose name starts with `prefix` as it is on `other`.
+    pub fn take_from(&self, other: &Self, prefix: &str) {
+        let (files, other) = (&mut self.0.lock().by_name, other.0.lock());
+        files.retain(|(partition, _), _| !partition.starts_with(prefix));
+        let taken =
+            other.by_name.iter().filter(|((partition, _), _)| partition.starts_with(prefix));
+        files.extend(taken.map(|(name, contents)| (name.clone(), contents.clone())));
     }
 
     pub fn bytes(&self) -> usize {
@@ -146,13 +147,15 @@ impl Blob for File {
     }
 }
 
-pub struct Machine {
-    pub context: Context,
+pub type Machine = Overlay<Context, Context, Drive>;
+
+/// A [`Disk`] in a running machine, where its fsyncs take time.
+pub struct Drive {
     pub disk: Disk,
     pub clock: Arc<Context>,
 }
 
-impl Storage for Machine {
+impl Storage for Drive {
     type Blob = File;
 
     async fn open_versioned(
@@ -179,103 +182,3 @@ impl Storage for Machine {
         Ok(files.keys().filter(|key| key.0 == partition).map(|key| key.1.clone()).collect())
     }
 }
-
-impl Supervisor for Machine {
-    fn name(&self) -> Name {
-        self.context.name()
-    }
-
-    fn child(&self, label: &'static str) -> Self {
-        let (disk, clock) = (self.disk.clone(), self.clock.clone());
-        Self { context: self.context.child(label), disk, clock }
-    }
-
-    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
-        Self { context: self.context.with_attribute(key, value), ..self }
-    }
-}
-
-impl Spawner for Machine {
-    fn shared(self, _: bool) -> Self {
-        self
-    }
-
-    fn dedicated(self) -> Self {
-        self
-    }
-
-    fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
-    where
-        F: FnOnce(Self) -> Fut + Send + 'static,
-        Fut: Future<Output = T> + Send + 'static,
-        T: Send + 'static,
-    {
-        let Self { context, disk, clock } = self;
-        context.spawn(move |context| task(Self { context, disk, clock }))
-    }
-
-    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
-        self.context.stop(value, timeout).await
-    }
-
-    fn stopped(&self) -> Signal {
-        self.context.stopped()
-    }
-}
-
-impl Metrics for Machine {
-    fn register<N: Into<String>, H: Into<String>, M: Metric>(
-        &self,
-        name: N,
-        help: H,
-        metric: M,
-    ) -> Registered<M> {
-        self.context.register(name, help, metric)
-    }
-
-    fn encode(&self) -> String {
-        self.context.encode()
-    }
-}
-
-impl Clock for Machine {
-    fn current(&self) -> SystemTime {
-        self.context.current()
-    }
-
-    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
-        self.context.sleep(duration)
-    }
-
-    fn sleep_until(&self, at: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
-        self.context.sleep_until(at)
-    }
-}
-
-impl governor::clock::Clock for Machine {
-    type Instant = SystemTime;
-
-    fn now(&self) -> SystemTime {
-        self.current()
-    }
-}
-
-impl governor::clock::ReasonablyRealtime for Machine {}
-
-impl TryRng for Machine {
-    type Error = Infallible;
-
-    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
-        self.context.try_next_u32()
-    }
-
-    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
-        self.context.try_next_u64()
-    }
-
-    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
-        self.context.try_fill_bytes(bytes)
-    }
-}
-
-impl TryCryptoRng for Machine {}

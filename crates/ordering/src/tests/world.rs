@@ -11,13 +11,14 @@ use commonware_runtime::{
     deterministic::{self, Context},
 };
 use commonware_utils::sync::{Mutex, MutexGuard};
+use harbormint_runtime::Overlay;
 
 use super::{
     guardian::{Guardian, History, Memory},
-    machine::{Disk, Machine},
+    machine::{Disk, Drive, Machine},
     network::Network,
 };
-use crate::{Anchor, Config, Evidence, Role, Timing, Verdict, limits::TERM_VIEWS};
+use crate::{Anchor, Config, Evidence, Role, Timing, Verdict, Window, limits::TERM_VIEWS};
 
 pub const NAMESPACE: [u8; 32] = [7; 32];
 
@@ -72,12 +73,13 @@ pub struct Node {
     pub guardian: usize,
     pub disk: Disk,
     pub timing: Timing,
+    pub window: Window,
     pub memory: Arc<Mutex<Memory>>,
     task: Option<Handle<()>>,
 }
 
 /// A copy of a node's data folder.
-pub struct Backup(Disk, Memory);
+pub struct Backup(pub Disk, Memory);
 
 impl World {
     /// Adds a machine with a new disk for `guardian`. A second one is its twin.
@@ -85,13 +87,14 @@ impl World {
         let disk = Disk::default();
         crate::initialize(self.machine(&disk)).await.unwrap();
         let memory = Arc::new(Mutex::new(Memory::new(self.origin.clone())));
-        self.nodes.push(Node { guardian, disk, timing: Timing::default(), memory, task: None });
+        let (timing, window) = (Timing::default(), Window::ENDLESS);
+        self.nodes.push(Node { guardian, disk, timing, window, memory, task: None });
         self.nodes.len() - 1
     }
 
     pub fn start(&mut self, node: usize) {
         let machine = self.machine(&self.nodes[node].disk.clone());
-        let Node { guardian, timing, memory, task, .. } = &mut self.nodes[node];
+        let Node { guardian, timing, window, memory, task, .. } = &mut self.nodes[node];
         let anchor = {
             let mut memory = memory.lock();
             (memory.height, memory.replayed) = (memory.checkpoint.height(), false);
@@ -99,7 +102,15 @@ impl World {
         };
         let (signer, roster) = (self.signers[*guardian].clone(), self.roster.clone());
         let channels = self.network.connect(node, signer.public_key());
-        let config = Config { namespace: NAMESPACE, signer, roster, anchor, timing: *timing };
+        let config = Config {
+            namespace: NAMESPACE,
+            signer,
+            roster,
+            anchor,
+            timing: *timing,
+            window: *window,
+            quarantine: Default::default(),
+        };
         let guardian = Guardian { node, memory: memory.clone(), history: self.history.clone() };
         let started = machine.spawn(|machine| guardian.run(machine, config, channels));
         assert!(task.replace(started).is_none());
@@ -196,7 +207,7 @@ impl World {
     }
 
     /// Stops the load. All that honest nodes appended must then be ordered and delivered to all,
-    /// and none of them may have voted twice or been accused.
+    /// and none of them may have voted twice, been accused or been muted.
     pub async fn settle(&mut self, seconds: u64, cheats: &[usize]) {
         self.history().load = None;
         let is_honest = |node: &usize| !cheats.contains(&self.nodes[*node].guardian);
@@ -216,12 +227,22 @@ impl World {
         let has_jumped = honest.iter().any(|node| self.memory(*node).jumps > 0);
         assert!(self.history().ordered_twice == 0 || has_jumped || !cheats.is_empty());
         assert!(self.convicted().iter().all(|culprit| cheats.contains(culprit)));
+        assert!(self.muted().iter().all(|peer| cheats.contains(peer)), "{:?}", self.muted());
         for ((node, view), votes) in &self.network.links().votes {
             // Encodings start with the kind: 0 to notarize, 1 to nullify, 2 to finalize.
             let kinds: Vec<_> = votes.iter().map(|vote| vote[0]).collect();
             let is_sound = matches!(kinds[..], [_] | [0, 1] | [0, 2]);
             assert!(is_sound || !honest.contains(node), "{node} voted {kinds:?} in view {view}");
         }
+    }
+
+    /// The guardians that some running node has ever muted.
+    pub fn muted(&self) -> BTreeSet<usize> {
+        let metrics = self.context.encode();
+        let counted = |line: &&str| line.contains("peer_mutes_total{") && !line.ends_with(" 0");
+        let guardian =
+            |line: &str| line.split("guardian=\"").nth(1)?.split('"').next()?.parse().ok();
+        metrics.lines().filter(counted).map(|line| guardian(line).unwrap()).collect()
     }
 
     pub fn convicted(&self) -> BTreeSet<usize> {
@@ -251,6 +272,6 @@ impl World {
     fn machine(&mut self, disk: &Disk) -> Machine {
         self.boots += 1;
         let context = self.context.child("machine").with_attribute("boot", self.boots);
-        Machine { context, disk: disk.clone(), clock: self.clock.clone() }
+        Overlay::new(context).with_disk(Drive { disk: disk.clone(), clock: self.clock.clone() })
     }
 }

@@ -279,6 +279,7 @@ mod tests {
         assert_eq!(code(String::new()), 151);
         assert_eq!(code(raw(&[2, 0]).unwrap()), 153);
         assert_eq!(code(raw(&[1, 0]).unwrap()), 154);
+        assert_eq!(code(raw(&[0, 0]).unwrap()), 154);
         assert_eq!(code(raw(&[]).unwrap()), 154);
         assert_eq!(code(token(0).to_string()), 154);
         let mut no_point = token(1);

@@ -56,9 +56,12 @@ fn acceptances_make_no_refusal() {
 #[test]
 fn only_the_reserve_can_say_that_a_payout_is_made() {
     let (federation, reserve) = (MINT.federation(), &MINT.0.reserve);
-    let paid = Paid::sign(reserve, federation.id(), ID);
+    let paid = Paid::sign(reserve, federation.id(), vec![ID]);
     assert!(paid.verify(federation));
-    assert!(!Paid { request: RequestId([2; 32]), ..paid }.verify(federation));
-    assert!(!Paid::sign(reserve, FederationId([0; 32]), ID).verify(federation));
-    assert!(!Paid::sign(&MINT.0.guardians[0].identity, federation.id(), ID).verify(federation));
+    assert!(!Paid { requests: vec![RequestId([2; 32])], ..paid }.verify(federation));
+    assert!(!Paid { requests: vec![ID, RequestId([2; 32])], ..paid }.verify(federation));
+    assert!(!Paid::sign(reserve, FederationId([0; 32]), vec![ID]).verify(federation));
+    assert!(
+        !Paid::sign(&MINT.0.guardians[0].identity, federation.id(), vec![ID]).verify(federation)
+    );
 }

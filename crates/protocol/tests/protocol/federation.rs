@@ -26,6 +26,13 @@ fn any_two_quorums_share_an_honest_guardian_and_the_honest_make_a_quorum() {
 }
 
 #[test]
+fn a_file_of_another_version_is_refused_for_that_and_not_for_its_fields() {
+    assert!(serde_json::to_string(MINT.federation()).unwrap().starts_with(r#"{"version":1,"#));
+    let refusal = serde_json::from_str::<Federation>(r#"{"version":2,"novelty":0}"#).unwrap_err();
+    assert!(refusal.to_string().contains("for protocol version 2"), "{refusal}");
+}
+
+#[test]
 fn moves_lead_back_to_each_earlier_file_and_to_no_other() {
     let mut files = vec![MINT.federation().clone()];
     for (number, url) in [(0, "a"), (2, "b"), (0, "c")] {

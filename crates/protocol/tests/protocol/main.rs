@@ -4,9 +4,12 @@
 
 mod bulletins;
 mod certificates;
+mod edges;
+mod facts;
 mod federation;
 mod fees;
 mod mint;
 mod proofs;
 mod requests;
+mod shown;
 mod vectors;

@@ -153,7 +153,9 @@ fn an_honest_outcome_cannot_be_made_to_look_false() {
         acceptance(won, 5).statement(),
         Statement::Shares(Shares { id: won, shares: Vec::new() }),
         refusal(lost).statement(),
-        // A request can lose its tag first and an input later, so both reasons can be true.
+        // As the ledger moves on, each of these reasons can be the true one in its turn.
+        Refusal { id: lost, conflict: Conflict::Overdraft }.statement(),
+        Refusal { id: lost, conflict: Conflict::KeysetClosed }.statement(),
         Refusal { id: lost, conflict: Conflict::TagUsed }.statement(),
     ];
     let mut relabelled = MINT.certify(refusal(lost), 0..3);

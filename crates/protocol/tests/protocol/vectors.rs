@@ -111,7 +111,7 @@ fn redemption(mint: &Mint, out: &mut Vectors) -> Arc<Request> {
     let change = secret.unblind(keyset, &out.bytes("output.blind_signature", combined)).unwrap();
     change.note.verify(federation).unwrap();
     out.bytes("output.signature", change.note.signature);
-    out.bytes("paid", Paid::sign(&mint.0.reserve, federation.id(), id));
+    out.bytes("paid", Paid::sign(&mint.0.reserve, federation.id(), vec![id]));
 
     out.text("text.invite", Invite::new(federation, vec!["http://gateway".into()]));
     out.text("text.token", Token { federation: federation.id(), notes: vec![input] });
@@ -201,6 +201,7 @@ fn conversation(mint: &Mint, request: &Arc<Request>, said: &OpenBulletin, out: &
         ("find", Query::Find { nonce: NONCE, tags: vec![tag] }),
         ("attest_deposit", Query::AttestDeposit(transfer)),
         ("accuse", Query::Accuse(Box::new(proofs[0].clone()))),
+        ("ready", Query::Ready),
     ] {
         out.bytes(&format!("query.{name}"), query);
     }
@@ -213,6 +214,7 @@ fn conversation(mint: &Mint, request: &Arc<Request>, said: &OpenBulletin, out: &
         Notice::Unreadable(Rejection::Malformed),
     ];
     out.bytes("reply.notices", Reply::Notices(notices));
+    out.bytes("reply.ready", Reply::Notices(vec![Notice::Ready(true)]));
 }
 
 /// Locks a note of 8, which the payee then signs for.

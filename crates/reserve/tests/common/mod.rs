@@ -5,9 +5,12 @@
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Acceptance, Account, Amount, Bulletin, Dealt, Digest, Fact, GuardianId, Header, Mark, Nonce,
-    Payout, Position, Receipt, RequestId, hash,
+    OpenBulletin, Payout, Position, Receipt, RequestId, hash,
 };
-use harbormint_reserve::{SignedTransfer, Transfer};
+use harbormint_reserve::{
+    SignedTransfer, Transfer,
+    limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX},
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -43,25 +46,24 @@ impl Cast {
         self.sign(Transfer::deposit(self.member.public(), mint, Amount(amount), claim))
     }
 
-    /// One guardian's attestations of `facts`.
-    pub fn endorsements(&self, guardian: u8, facts: &[Acceptance]) -> Vec<Receipt> {
-        let mark = Mark { position: Position(0), head: Digest([0; 32]) };
-        let header = Header { guardian: GuardianId(guardian), mark };
-        let identity = &self.dealt.guardians[usize::from(guardian)].identity;
-        let mut receipts = Vec::new();
-        for facts in facts.chunks(1000) {
-            let statements = facts.iter().map(|fact| fact.statement()).collect();
-            let bulletin = Bulletin::sign(identity, self.dealt.federation.id(), header, statements);
-            let receipt = |(index, &fact)| Receipt::new(fact, vec![bulletin.attestation(index)]);
-            receipts.extend(facts.iter().enumerate().map(receipt));
-        }
-        receipts
+    /// One guardian's delivery of `facts`.
+    pub fn endorsements(&self, guardian: u8, facts: &[Acceptance]) -> Vec<Bulletin> {
+        let parts = facts.chunks(DELIVERY_PAYOUTS_MAX / DELIVERY_BULLETINS_MAX);
+        parts.map(|facts| self.bulletin(guardian, facts).into_bulletin()).collect()
     }
 
     /// A receipt that these guardians attest.
     pub fn receipt(&self, guardians: impl Iterator<Item = u8>, fact: Acceptance) -> Receipt {
-        let singles = guardians.flat_map(|guardian| self.endorsements(guardian, &[fact]));
-        Receipt::new(fact, singles.flat_map(|receipt| receipt.attestations).collect())
+        let attest = |guardian| self.bulletin(guardian, &[fact]).attestation(0);
+        Receipt::new(fact, guardians.map(attest).collect())
+    }
+
+    fn bulletin(&self, guardian: u8, facts: &[Acceptance]) -> OpenBulletin {
+        let mark = Mark { position: Position(0), head: Digest([0; 32]) };
+        let header = Header { guardian: GuardianId(guardian), mark };
+        let identity = &self.dealt.guardians[usize::from(guardian)].identity;
+        let statements = facts.iter().map(|fact| fact.statement()).collect();
+        Bulletin::sign(identity, self.dealt.federation.id(), header, statements)
     }
 }
 

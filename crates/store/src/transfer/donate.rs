@@ -42,5 +42,5 @@ async fn read<E: Runtime>(files: &Files<E>, part: Part) -> Option<Vec<u8>> {
     let Some(number) = part.chunk else { return Some(segment.chunk_hashes.concat()) };
     segment.chunk_hashes.get(number as usize)?;
     let chunk = segment.chunk(number as usize, ReadOptions::default()).await;
-    chunk.map(Vec::from).map_err(|_| files.report_damage(segment.reference)).ok()
+    chunk.map(Vec::from).map_err(|error| files.report(segment.reference, error)).ok()
 }

@@ -3,10 +3,14 @@
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::Duration;
 
-use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor, deterministic, tokio};
+use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor, deterministic};
 use commonware_utils::{NZU64, probability};
+use futures::FutureExt;
+use futures::future::{Either, select};
+use harbormint_runtime as runtime;
 use harbormint_store::{Error, Files, Manifest, PARTITION, SegmentRef};
 
 use crate::pipe::Pair;
@@ -15,8 +19,8 @@ use crate::{assert_holds, build, key, open, value};
 /// The runtime's own header, before the file's bytes.
 const HEADER_BYTES: u64 = 4096;
 
-fn runner(disk: &Path) -> tokio::Runner {
-    tokio::Runner::new(tokio::Config::new().with_storage_directory(disk))
+fn runner(disk: &Path) -> runtime::Runner {
+    runtime::Runner::new(runtime::Config::new().with_storage_directory(disk))
 }
 
 fn path(disk: &Path, partition: &str, file: &SegmentRef) -> PathBuf {
@@ -28,6 +32,11 @@ fn flip_bit(path: &Path, offset: u64) {
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
+}
+
+fn quarantined(disk: &Path) -> Vec<Vec<u8>> {
+    let copies = fs::read_dir(disk.join("damaged-segments")).into_iter().flatten();
+    copies.map(|copy| fs::read(copy.unwrap().path()).unwrap()).collect()
 }
 
 #[test]
@@ -93,6 +102,32 @@ fn a_damaged_page_is_never_answered_from_and_its_repair_spares_hard_links() {
     });
 }
 
+#[test]
+fn a_watcher_of_damage_wakes_when_the_list_changes_and_only_then() {
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path();
+    runner(disk).start(|context| async move {
+        let files = Files::open(context.child("files")).await.unwrap();
+        let mut watcher = files.damaged();
+        let mut news = || {
+            let list = watcher.borrow_and_update();
+            list.has_changed().then(|| list.clone())
+        };
+        let file = build(&files, 0..10).await;
+        let manifest = Manifest { segments: vec![file], tail: None };
+        let store = open(&context, &files, &manifest).await.unwrap();
+        assert_eq!(news(), None);
+
+        flip_bit(&path(disk, PARTITION, &file), HEADER_BYTES + 9);
+        for expected in [Some(vec![file]), None] {
+            assert!(store.lookup(&[key(0)]).await.is_err());
+            assert_eq!(news(), expected);
+        }
+        build(&files, 0..10).await;
+        assert_eq!(news(), Some(Vec::new()));
+    });
+}
+
 /// So it is when the disk has rotted under a good copy in the page cache.
 #[test]
 fn a_damaged_file_that_reads_well_again_is_still_written_anew() {
@@ -134,18 +169,106 @@ fn a_donor_finds_its_own_damage_and_does_not_pass_it_on() {
 
 #[test]
 fn the_scrub_finds_what_nobody_reads() {
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path();
+    runner(disk).start(|context| async move {
+        let files = Files::open(context.child("files")).await.unwrap();
+        let (sound, rotten) = (build(&files, 0..100).await, build(&files, 0..30_000).await);
+        flip_bit(&path(disk, PARTITION, &rotten), HEADER_BYTES + rotten.len - 1);
+        let scrub = files.clone().scrub(NZU64!(100_000_000));
+        context.child("scrub").spawn(|_| scrub);
+        let mut damaged = files.damaged();
+        let found = damaged.wait_for(|list| !list.is_empty());
+        let found = ::tokio::time::timeout(Duration::from_secs(120), found).await;
+        assert_eq!(*found.unwrap().unwrap(), [rotten]);
+        assert!(files.holds(&sound.hash) && !files.holds(&rotten.hash));
+    });
+}
+
+#[test]
+fn a_read_that_the_system_refuses_is_a_failure_and_no_damage() {
     deterministic::Runner::default().start(|context| async move {
         let files = Files::open(context.child("files")).await.unwrap();
         let file = build(&files, 0..30_000).await;
+        let manifest = Manifest { segments: vec![file], tail: None };
+        let store = open(&context, &files, &manifest).await.unwrap();
         let scrub = files.clone().scrub(NZU64!(1_000_000));
         context.child("scrub").spawn(|_| scrub);
         context.sleep(Duration::from_secs(30)).await;
-        assert!(files.damaged().borrow().is_empty());
+        assert!(files.damaged().borrow().is_empty() && files.failure().now_or_never().is_none());
 
         context.storage_fault_config().write().read_rate = Some(probability!(1.0));
         context.sleep(Duration::from_secs(30)).await;
-        assert_eq!(*files.damaged().borrow(), [file]);
+        assert!(matches!(files.failure().now_or_never(), Some(Error::File(_))));
+        assert!(matches!(store.lookup(&[key(1)]).await, Err(Error::File(_))));
+        assert!(matches!(open(&context, &files, &manifest).await, Err(Error::File(_))));
+        assert!(files.damaged().borrow().is_empty());
+
+        context.storage_fault_config().write().read_rate = None;
+        assert_holds(&store, 30_000).await;
     });
+}
+
+#[test]
+fn only_a_file_that_was_once_whole_is_moved_aside_for_its_repair() {
+    for was_whole in [true, false] {
+        let disk = tempfile::tempdir().unwrap();
+        let disk = disk.path();
+        let file = runner(disk).start(|context| async move {
+            build(&Files::open(context).await.unwrap(), 0..100).await
+        });
+        let own = path(disk, PARTITION, &file);
+        flip_bit(&own, HEADER_BYTES + 9);
+        let rotten = fs::read(&own).unwrap();
+
+        runner(disk).start(|context| async move {
+            let pair = Pair::start(&context).await;
+            build(&pair.donated, 0..100).await;
+            if was_whole {
+                pair.files.expect_whole(&Manifest { segments: vec![file], tail: None });
+            }
+            pair.fetcher.fetch(&[file]).await.unwrap();
+        });
+        assert!(quarantined(disk) == Vec::from_iter(was_whole.then_some(rotten)));
+    }
+}
+
+/// A cheat gives the hashes of a file, and then none of its chunks.
+#[test]
+fn fetches_that_are_cut_short_do_not_fill_the_quarantine() {
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path();
+    runner(disk).start(|context| async move {
+        let pair = Pair::start(&context).await;
+        let file = build(&pair.donated, 0..30_000).await;
+        flip_bit(&path(disk, "donated", &file), HEADER_BYTES + 9);
+        for _ in 0..3 {
+            let mut fetch = pair.fetcher.fetch(&[file]);
+            let mut progress = fetch.progress();
+            let some = pin!(progress.wait_for(|progress| progress.done_bytes > 0));
+            assert!(matches!(select(&mut fetch, some).await, Either::Right(_)));
+        }
+        assert!(path(disk, PARTITION, &file).exists() && quarantined(disk).is_empty());
+    });
+}
+
+#[test]
+fn files_that_no_manifest_accounts_for_can_be_moved_aside_instead_of_swept() {
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path();
+    let [named, rewritten, stray] = runner(disk).start(|context| async move {
+        let files = Files::open(context).await.unwrap();
+        [build(&files, 0..10).await, build(&files, 0..20).await, build(&files, 0..30).await]
+    });
+    let bytes = fs::read(path(disk, PARTITION, &stray)).unwrap();
+    runner(disk).start(|context| async move {
+        let files = Files::open(context).await.unwrap();
+        files.expect_whole(&Manifest { segments: vec![named], tail: None });
+        build(&files, 0..20).await;
+        files.set_aside_strays().await.unwrap();
+    });
+    let exists = [named, rewritten, stray].map(|file| path(disk, PARTITION, &file).exists());
+    assert!(exists == [true, true, false] && quarantined(disk) == [bytes]);
 }
 
 #[test]
@@ -168,5 +291,23 @@ fn a_damaged_file_that_is_no_longer_needed_is_not_repaired_for_ever() {
         drop(repair);
         pair.files.retain(&[manifest(new)]).await.unwrap();
         assert!(!path(disk, PARTITION, &old).exists());
+    });
+}
+
+#[test]
+fn a_file_that_was_cut_short_keeps_its_whole_chunks() {
+    let disk = tempfile::tempdir().unwrap();
+    let file = runner(disk.path()).start(|context| async move {
+        build(&Files::open(context).await.unwrap(), 0..30_000).await
+    });
+    let chunk = harbormint_store::limits::CHUNK_BYTES as u64;
+    let own = OpenOptions::new().write(true).open(path(disk.path(), PARTITION, &file)).unwrap();
+    own.set_len(HEADER_BYTES + 2 * chunk + 100).unwrap();
+
+    runner(disk.path()).start(|context| async move {
+        let pair = Pair::start(&context).await;
+        build(&pair.donated, 0..30_000).await;
+        pair.fetcher.fetch(&[file]).await.unwrap();
+        assert_eq!(*pair.chunks_given.lock() as u64, file.len.div_ceil(chunk) - 2);
     });
 }

@@ -7,8 +7,10 @@ mod damage;
 mod federation;
 mod folder;
 mod growth;
+mod lookup;
 mod model;
 mod pipe;
+mod retention;
 mod transfer;
 
 use std::ops::Range;

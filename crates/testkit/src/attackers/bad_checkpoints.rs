@@ -36,14 +36,17 @@ impl Attacker for BadCheckpoints {
         }
         let newest = news.newest.filter(|it| self.hoard.back() != Some(it));
         let latest = newest.as_ref().or(self.hoard.back()).map(|it| it.heading);
-        let headings = news.votes.iter().map(|vote| vote.0).chain(latest);
+        let headings = news.computed.iter().copied().chain(latest);
         let forge = |heading| {
             let heading = Heading { digest: Digest(cheat.rng.random()), ..heading };
             cheat.did("false_heading");
             (heading, cheat.keys.identity.sign(&heading.message(&cheat.federation)))
         };
         let votes = headings.map(forge).collect();
-        letter.rewrite(&Message::News(News { height: 0, newest: None, votes }));
+        // Its word helps honest guardians to sign, so it gives that only to get an endorsement of
+        // its own. When all are present, they must do without.
+        let computed = if self.is_anyone_away(cheat) { news.computed } else { Vec::new() };
+        letter.rewrite(&Message::News(News { height: 0, newest: None, computed, votes }));
 
         self.hoard.extend(newest.filter(|it| it.verify(&cheat.federation)));
         self.hoard.drain(..self.hoard.len().saturating_sub(HOARD_MAX));
@@ -54,10 +57,18 @@ impl Attacker for BadCheckpoints {
             && self.heard.insert(peer, cheat.now()).is_some_and(|at| at + ABSENCE < cheat.now())
             && let Some(old) = self.hoard.front()
         {
-            let news = News { height: 0, newest: Some(old.clone()), votes: Vec::new() };
+            let (computed, votes) = Default::default();
+            let news = News { height: 0, newest: Some(old.clone()), computed, votes };
             cheat.post(Letter::new(Channel::Checkpoints, vec![peer], &Message::News(news)));
             cheat.did("late_endorsement");
         }
         true
+    }
+}
+
+impl BadCheckpoints {
+    fn is_anyone_away(&self, cheat: &Cheat) -> bool {
+        let is_away = |peer| self.heard.get(peer).is_none_or(|at| *at + ABSENCE < cheat.now());
+        cheat.others().iter().any(is_away)
     }
 }

@@ -49,8 +49,9 @@ impl Attacker for BadSegments {
                     cheat.post(Letter::new(Channel::Checkpoints, letter.peers.clone(), &part));
                     cheat.did("wrong_checkpoint");
                 }
+                // Forged endorsements are left to the framer. They would get this one muted, and
+                // its wrong parts unread.
                 news.height = u64::MAX;
-                news.newest.iter_mut().for_each(|newest| newest.heading.epoch += 1);
                 letter.rewrite(&checkpoints::Message::News(news));
                 cheat.did("false_news");
             }

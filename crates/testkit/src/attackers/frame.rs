@@ -7,6 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use commonware_consensus::Viewable;
 use commonware_utils::Participant;
+use harbormint_guardian::checkpoint::wire as checkpoints;
 use harbormint_ordering::{Vote, wire::Bulk};
 use harbormint_protocol::{
     Acceptance, Attested, Bulletin, Certificate, Conflict, Entry, Header, Nonce, Outcome, Position,
@@ -49,7 +50,8 @@ impl Attacker for Frame {
         true
     }
 
-    /// Follows its own vote with a contrary one, in a victim's name.
+    /// Follows its own vote with a contrary one, in a victim's name, and passes a quorum's signatures
+    /// off as those of a later checkpoint.
     fn sending(&mut self, cheat: &mut Cheat, letter: &mut Letter) {
         if let Some(vote) = letter.vote().filter(|vote| cheat.strikes(vote.view().get()))
             && let Some(Vote::Notarize(mut forged)) = cheat.recast(&vote, |_| Some([0; 32]))
@@ -58,6 +60,13 @@ impl Attacker for Frame {
             forged.attestation.signer = Participant::new(victim.0.into());
             cheat.post(Letter::of_vote(cheat.others(), &Vote::Notarize(forged)));
             cheat.did("vote_in_false_name");
+        }
+        if let Some(checkpoints::Message::News(mut news)) = letter.read(Channel::Checkpoints)
+            && let Some(newest) = news.newest.as_mut().filter(|it| cheat.strikes(it.heading.epoch))
+        {
+            newest.heading.epoch += 1;
+            letter.rewrite(&checkpoints::Message::News(news));
+            cheat.did("forged_endorsement");
         }
     }
 

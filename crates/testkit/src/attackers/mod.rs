@@ -15,6 +15,8 @@ mod dawdle;
 mod equivocate;
 mod false_outcomes;
 mod flood;
+mod flood_certificates;
+mod flood_redemptions;
 mod forged_batches;
 mod frame;
 mod lying_gateway;
@@ -33,8 +35,9 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    flood_redemptions::REDEMPTIONS_PER_S,
     lying_gateway::{GatewayLie, LyingGateway},
-    process::{read_deeds, read_first_lie, serve, write_orders},
+    process::{read_deeds, read_first_lie, redemptions_file, serve, write_orders},
     rig::run,
     switches::{Deeds, Orders, Switches},
 };
@@ -78,14 +81,18 @@ pub enum Attack {
     Replay,
     /// Accuses honest guardians, and speaks in their names.
     Frame,
-    /// Signs no true checkpoint, and shows the endorsements that only it can make too late.
+    /// Signs only false checkpoints, and shows the endorsements that only it can make too late.
     BadCheckpoints,
     /// Gives nobody a checkpoint's bytes.
     WithholdCheckpoints,
+    /// Sends votes and certificates that fail only the signature check. The share scales the rate.
+    FloodCertificates,
+    /// Fills its lane with valid redemptions, if it was given any. The share scales the rate.
+    FloodRedemptions,
 }
 
 impl Attack {
-    /// Every attack.
+    /// Every attack but the [`Self::SATURATING`] ones.
     pub const ALL: [Self; 17] = [
         Self::BadShares,
         Self::CancellingShares,
@@ -106,11 +113,16 @@ impl Attack {
         Self::WithholdCheckpoints,
     ];
 
+    /// The attacks that use up real cores or a real reserve, which simulated time does not show.
+    pub const SATURATING: [Self; 2] = [Self::FloodCertificates, Self::FloodRedemptions];
+
     /// Whether there is a proof for what it signs. The others must never lead to a conviction.
     pub fn is_provable(self) -> bool {
         use Attack::*;
-        let as_donor = matches!(self, BadSegments | BadCheckpoints | WithholdCheckpoints);
-        !as_donor && !matches!(self, WithholdShares | Censor | Dawdle | Replay | Frame)
+        let as_donor = matches!(self, BadSegments | WithholdCheckpoints);
+        !as_donor
+            && !Self::SATURATING.contains(&self)
+            && !matches!(self, WithholdShares | Censor | Dawdle | Replay | Frame)
     }
 
     fn attacker(self) -> Box<dyn Attacker> {
@@ -134,6 +146,8 @@ impl Attack {
             Self::Frame => Box::new(frame::Frame::default()),
             Self::BadCheckpoints => Box::new(bad_checkpoints::BadCheckpoints::default()),
             Self::WithholdCheckpoints => Box::new(withhold_checkpoints::WithholdCheckpoints),
+            Self::FloodCertificates => Box::new(flood_certificates::FloodCertificates::default()),
+            Self::FloodRedemptions => Box::new(flood_redemptions::FloodRedemptions::default()),
         }
     }
 }

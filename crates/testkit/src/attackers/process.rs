@@ -16,19 +16,21 @@ use anyhow::Result;
 use harbormint_guardian::Config;
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Deeds, Orders, Switches, run};
+use super::{Attack, Deeds, Orders, Switches, flood_redemptions::SENT, run};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DEEDS_EXTENSION: &str = "deeds";
 const FIRST_LIE_EXTENSION: &str = "lied";
+const REDEMPTIONS_EXTENSION: &str = "redemptions";
 
 /// Runs a guardian on this thread that does as the file `orders` says. With no file, it is honest.
 pub fn serve(config: Config, orders: PathBuf) -> Result<Infallible> {
     let switches = Switches::with_past(read_deeds(&orders)?);
+    open_redemptions(&switches, &orders)?;
     switches.obey(read(&orders)?);
     let follower = switches.clone();
     thread::spawn(move || follow(&follower, &orders).expect("the cheat's files stay usable"));
-    Ok(config.serve_with(async |context, setup| {
+    Ok(config.serve_with(async |_, context, setup| {
         let free = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).and_then(|port| port.local_addr());
         run(context, setup, switches, free.expect("a port is free")).await
     })?)
@@ -47,6 +49,22 @@ pub fn read_deeds(orders: &Path) -> Result<Deeds> {
 /// When the cheat with this file of orders first lied to a client.
 pub fn read_first_lie(orders: &Path) -> Result<Option<SystemTime>> {
     read(&orders.with_extension(FIRST_LIE_EXTENSION))
+}
+
+/// Where the cheat with this file of orders looks for encoded redemptions to flood with.
+pub fn redemptions_file(orders: &Path) -> PathBuf {
+    orders.with_extension(REDEMPTIONS_EXTENSION)
+}
+
+/// Skips those that the cheat sent before a restart.
+fn open_redemptions(switches: &Switches, orders: &Path) -> Result<()> {
+    let path = redemptions_file(orders);
+    if path.exists() {
+        *switches.redemptions.lock() = Some(io::BufReader::new(fs::File::open(path)?));
+    }
+    let deeds = switches.deeds().remove(&Attack::FloodRedemptions).unwrap_or_default();
+    (0..deeds.get(SENT).copied().unwrap_or(0)).for_each(|_| drop(switches.next_redemption()));
+    Ok(())
 }
 
 fn follow(switches: &Switches, orders: &Path) -> Result<Infallible> {

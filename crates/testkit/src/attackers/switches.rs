@@ -2,11 +2,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs::File,
+    io::BufReader,
     sync::{Arc, OnceLock},
     time::SystemTime,
 };
 
+use borsh::BorshDeserialize;
 use commonware_utils::sync::Mutex;
+
+use harbormint_protocol::Request;
 
 use super::Attack;
 
@@ -24,6 +29,8 @@ pub struct Switches {
     /// Attacks that end with their next deed.
     once: Arc<Mutex<BTreeSet<Attack>>>,
     pub(super) first_lie: Arc<OnceLock<SystemTime>>,
+    /// Valid redemptions, one after another. Minutes of them are too many for memory.
+    pub(super) redemptions: Arc<Mutex<Option<BufReader<File>>>>,
 }
 
 impl Switches {
@@ -61,8 +68,13 @@ impl Switches {
         Self { deeds: Arc::new(Mutex::new(deeds)), ..Self::default() }
     }
 
-    pub(super) fn count(&self, attack: Attack, deed: &str) {
-        *self.deeds.lock().entry(attack).or_default().entry(deed.into()).or_default() += 1;
+    /// The next of the redemptions that this cheat was given.
+    pub(super) fn next_redemption(&self) -> Option<Request> {
+        Request::deserialize_reader(self.redemptions.lock().as_mut()?).ok()
+    }
+
+    pub(super) fn count(&self, attack: Attack, deed: &str, times: u64) {
+        *self.deeds.lock().entry(attack).or_default().entry(deed.into()).or_default() += times;
         if self.once.lock().remove(&attack) {
             self.turn_off(attack);
         }

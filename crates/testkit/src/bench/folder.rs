@@ -11,7 +11,10 @@ use harbormint_store::PARTITION;
 use tokio::runtime::Runtime;
 
 use super::{Machine, Setup, limits::REMOVALS_MAX};
-use crate::local::Layout;
+use crate::{
+    attackers::redemptions_file,
+    local::{Layout, Node},
+};
 
 /// Named after all that its contents follow from, so that the same command finds it again.
 #[derive(Clone)]
@@ -43,6 +46,16 @@ impl Folder {
 
     pub fn tape(&self, generator: u8) -> PathBuf {
         self.0.join(format!("jobs-{generator}"))
+    }
+
+    /// The redemptions with which `cheat` floods its lane.
+    pub fn redemptions(&self, cheat: GuardianId) -> PathBuf {
+        redemptions_file(&self.layout().orders(Node::Guardian(cheat)))
+    }
+
+    /// A gateway's TLS certificate and key.
+    pub fn certificate(&self, gateway: usize) -> PathBuf {
+        self.0.join(format!("gateway-{gateway}.pem"))
     }
 
     pub fn record(&self) -> PathBuf {

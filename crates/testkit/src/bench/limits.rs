@@ -44,6 +44,9 @@ pub const MEMBER_THREADS_MAX: usize = 8;
 /// There is one for each this many requests a second, and at least two. Idle ones cost wake-ups.
 pub const RATE_PER_MEMBER_THREAD: f64 = 2_500.0;
 
+/// The same with TLS, where a stall makes every request open a connection.
+pub const RATE_PER_MEMBER_THREAD_TLS: f64 = 800.0;
+
 /// A connection to a gateway carries 1,024 calls at once. With one for each this many requests a
 /// second, no call waits for a connection unless the mint stalls for five seconds.
 pub const RATE_PER_CONNECTION: f64 = 200.0;
@@ -116,8 +119,17 @@ pub const FAULT_TICK: Duration = Duration::from_millis(5);
 /// The seconds before a restart with which latency during the catch-up is compared,
 pub const CALM_BEFORE_REJOIN_S: usize = 10;
 
-/// and by how much it may be higher before it counts as a slowdown at all.
+/// and those with which its worst second is compared.
+pub const SECONDS_BEFORE_WORST: usize = 30;
+
+/// That second is looked for until this long after the guardian has gone live.
+pub const WORST_SECOND_WITHIN_S: f64 = 10.0;
+
+/// By how much latency may rise before it counts as a slowdown at all.
 pub const SLOWDOWN_GRACE_MS: f64 = 10.0;
+
+/// Connections that may wait for a proxy to accept them.
+pub const LINK_BACKLOG: u32 = 1_024;
 
 /// What a proxy holds in one direction of one connection,
 pub const LINK_BYTES_MAX: usize = 32 << 20;
@@ -127,6 +139,66 @@ pub const LINK_READS_MAX: usize = 1 << 16;
 
 /// of at most this size.
 pub const LINK_READ_BYTES: usize = 256 << 10;
+
+/// A capped link queues what it can send in this time, and one more piece for each connection.
+pub const CAP_QUEUE: Duration = Duration::from_millis(100);
+
+/// A piece is what it sends in this time, and at least a packet.
+pub const CAP_PIECE: Duration = Duration::from_micros(500);
+
+/// Its proxies' sockets hold what it sends in a real round trip, which is taken to be this on loopback,
+pub const CAP_LOOPBACK_ROUND_TRIP: Duration = Duration::from_millis(1);
+
+/// and this between machines.
+pub const CAP_MACHINES_ROUND_TRIP: Duration = Duration::from_millis(10);
+
+/// They hold at least this many packets.
+pub const CAP_WINDOW_PACKETS_MIN: usize = 8;
+
+/// The slowest capped link, on which a packet takes about as long as [`CAP_QUEUE`].
+pub const CAP_MBIT_S_MIN: f64 = 0.1;
+
+/// What a packet of 1,500 bytes carries,
+pub const PACKET_PAYLOAD_BYTES: usize = 1_448;
+
+/// and what IPv4 and TCP with timestamps take of it.
+pub const PACKET_HEADER_BYTES: usize = 52;
+
+/// Sessions that strangers keep open to each guardian that they flood.
+pub const FLOOD_SESSIONS: usize = 2_000;
+
+/// Parts that share those sessions. Each calls from an address of its own.
+pub const STRANGERS: u8 = 4;
+
+/// Threads for all strangers on a machine that also plays other parts.
+pub const STRANGER_THREADS_SHARED: usize = 4;
+
+/// Descriptors that strangers and members leave to the other parts of their process.
+pub const DESCRIPTORS_SPARED: usize = 2_048;
+
+/// What a stranger's socket holds unsent. Left to itself the kernel would give them gigabytes.
+pub const STRANGER_SEND_BUFFER_BYTES: u32 = 32 << 10;
+
+/// A flood's sessions open evenly over this time,
+pub const FLOOD_RAMP: Duration = Duration::from_secs(1);
+
+/// and one that is thrown out dials again after this long.
+pub const FLOOD_REDIAL: Duration = Duration::from_millis(100);
+
+/// A stranger that asks one question at a time waits this long for a reply.
+pub const FLOOD_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Strangers need a past to ask about, so a workload that has them preloads at least this many notes.
+pub const FLOOD_PRELOADED_MIN: u64 = 10_000;
+
+/// Preloaded notes whose serials strangers know: gigabytes of pages, so that no cache holds them,
+pub const KNOWN_SERIALS_MAX: u64 = 1 << 19;
+
+/// preloaded records whose tags they know,
+pub const KNOWN_RECORDS_MAX: u64 = 1 << 16;
+
+/// and of those, one in this many is of a request with the most outputs.
+pub const KNOWN_RECORDS_PER_LARGE: u64 = 64;
 
 /// Wrong answers that are described one by one.
 pub const EXAMPLES_MAX: u64 = 10;

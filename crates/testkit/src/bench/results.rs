@@ -39,6 +39,8 @@ pub struct ClientResults {
     pub history: Option<Verdict>,
     /// New notes that were unblinded, verified and spent after the run.
     pub notes_respent: u64,
+    /// How many of each flooding cheat's redemptions the reserve has paid.
+    pub flood_payouts: BTreeMap<GuardianId, u64>,
 }
 
 /// What the machines that run guardians, gateways and the reserve have seen.
@@ -51,6 +53,8 @@ pub struct ServerResults {
     pub deeds: BTreeMap<GuardianId, Deeds>,
     /// When each cheat first sent a client a lie, noticed or not.
     pub first_lies_s: BTreeMap<GuardianId, f64>,
+    /// What each flood sent and got, by the fault's number.
+    pub floods: BTreeMap<usize, Traffic>,
     pub rejoins: Vec<Rejoin>,
     pub failures: Vec<String>,
 }
@@ -72,6 +76,10 @@ pub struct Usage {
     pub cpu_s: f64,
     /// Of that, what a guardian's own metrics put down to each stage.
     pub stage_cpu_s: BTreeMap<String, f64>,
+    /// What a guardian sent to peers and clients in measured phases,
+    pub sent_bytes: f64,
+    /// and what it received from them.
+    pub received_bytes: f64,
     /// The most that it ever held.
     pub rss_mb: f64,
     /// The most that it had when a measured stretch began or ended. Nearly all are connections.
@@ -85,6 +93,20 @@ pub struct Struck {
     pub guardians: Vec<GuardianId>,
     pub start_s: f64,
     pub end_s: f64,
+}
+
+/// What one flood sent and got. Of a cheat's flood, only `sent` is known.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    /// A stranger's frames, a cheat's redemptions, or the copies of its votes and certificates.
+    pub sent: u64,
+    pub sent_bytes: u64,
+    pub replies: u64,
+    pub reply_bytes: u64,
+    /// Handshakes that were completed. One that is thrown out and comes back counts again.
+    pub sessions: u64,
+    /// Those in which a guardian said "spent" or gave shares, which shows that the aim is true.
+    pub sessions_served: u64,
 }
 
 /// A guardian's way back from a restart.
@@ -147,6 +169,32 @@ impl ClientResults {
         self.blames.extend(other.blames);
         self.history = self.history.take().into_iter().chain(other.history).reduce(Verdict::merge);
         self.notes_respent += other.notes_respent;
+        self.flood_payouts.extend(other.flood_payouts);
+    }
+}
+
+impl Usage {
+    pub fn none(part: Part) -> Self {
+        Self {
+            part,
+            cpu_s: 0.0,
+            stage_cpu_s: BTreeMap::new(),
+            sent_bytes: 0.0,
+            received_bytes: 0.0,
+            rss_mb: 0.0,
+            open_files: 0,
+        }
+    }
+}
+
+impl Traffic {
+    pub fn add(&mut self, other: Self) {
+        self.sent += other.sent;
+        self.sent_bytes += other.sent_bytes;
+        self.replies += other.replies;
+        self.reply_bytes += other.reply_bytes;
+        self.sessions += other.sessions;
+        self.sessions_served += other.sessions_served;
     }
 }
 
@@ -161,6 +209,9 @@ impl ServerResults {
         self.usage.sort_by_key(|usage| usage.part);
         self.deeds.extend(other.deeds);
         self.first_lies_s.extend(other.first_lies_s);
+        for (number, theirs) in other.floods {
+            self.floods.entry(number).or_default().add(theirs);
+        }
         self.rejoins.extend(other.rejoins);
         self.failures.extend(other.failures);
         for (number, theirs) in other.faults {

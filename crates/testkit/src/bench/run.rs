@@ -21,7 +21,7 @@ use super::{
     folder::Folder,
     limits::LEAD_IN,
     load::{Generator, Surroundings},
-    prepare::{self, Outputs, Plan, Workshop, tape},
+    prepare::{self, Outputs, Plan, Workshop, redemptions, tape},
     progress::say,
     results::{ClientResults, ServerResults},
     servers::Servers,
@@ -62,6 +62,7 @@ impl Run {
                 let workshop = Workshop { plan, dealt: &dealt, outputs: &outputs };
                 tape::write(&folder.tape(generator), &workshop)?;
             }
+            redemptions::write(&setup, &machine.parts, &dealt, &folder)?;
             anyhow::Ok(fs::File::create(folder.prepared())?.sync_all()?)
         };
         if !folder.prepared().exists() {

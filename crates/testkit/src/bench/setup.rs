@@ -3,12 +3,16 @@
 use std::{collections::BTreeSet, fmt, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
+use harbormint_gateway::Gateway;
 use harbormint_protocol::{Dealt, GuardianId};
+use harbormint_transport::descriptors_max;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 use super::{
     Seed, Workload,
-    limits::{DRAIN_S, HEALING_S},
+    authority::Authority,
+    limits::{DESCRIPTORS_SPARED, DRAIN_S, HEALING_S, STRANGERS},
 };
 use crate::local::{GATEWAYS_MAX, Node, Ports};
 
@@ -50,8 +54,8 @@ pub struct Machine {
     pub work_dir: PathBuf,
     /// Where to keep the record, if it is to be kept.
     pub record: Option<PathBuf>,
-    /// Whether `[network]` is to be imitated. A real network may bring its own delay.
-    pub adds_delay: bool,
+    /// Whether the network brings its own round trips and caps, so that none are emulated.
+    pub real_network: bool,
     /// Whether something other than the workload may cause faults.
     pub outside_faults: bool,
     /// How many connections each generator opens to the gateways. By default, enough for its rate.
@@ -70,6 +74,8 @@ pub enum Part {
     Gateway(u8),
     /// A load generator, numbered from 0.
     Generator(u8),
+    /// The strangers at one address, numbered from 0. Only a workload with their floods has them.
+    Strangers(u8),
 }
 
 impl Setup {
@@ -78,7 +84,9 @@ impl Setup {
         let guardians = (0..self.workload.guardians as u8).map(GuardianId).map(Part::Guardian);
         let gateways = (0..hosts.gateways.len() as u8).map(Part::Gateway);
         let generators = (0..self.generators).map(Part::Generator);
-        guardians.chain(gateways).chain(generators).chain([Part::Reserve]).collect()
+        let strangers = (0..STRANGERS).filter(|_| self.workload.has_strangers());
+        let clients = generators.chain(strangers.map(Part::Strangers));
+        guardians.chain(gateways).chain(clients).chain([Part::Reserve]).collect()
     }
 
     /// The second of the run after which answers no longer count, and all faults end.
@@ -91,12 +99,39 @@ impl Setup {
         self.drained_s() + HEALING_S.max(self.workload.expect.rejoin_s.unwrap_or(0.0))
     }
 
+    /// A new client for the gateway at `url`. With TLS it is the one that wallets use.
+    pub(super) fn gateway_client(&self, url: &str) -> Result<Gateway> {
+        Ok(match self.workload.network.tls {
+            true => Gateway::trusting(url, &Authority::new(self.seed)?.certificate())?,
+            false => Gateway::multiplexed(url)?,
+        })
+    }
+
+    /// How many sockets each of `parts`' crowds may open: the strangers, and with TLS each generator.
+    pub(super) fn sockets_each(&self, parts: &BTreeSet<Part>) -> usize {
+        let generators = parts.iter().filter_map(Part::generator);
+        let crowds = generators.filter(|_| self.workload.network.tls).count()
+            + usize::from(parts.iter().any(|part| part.strangers().is_some()));
+        let spare = descriptors_max().saturating_sub(DESCRIPTORS_SPARED);
+        spare.min(Semaphore::MAX_PERMITS) / crowds.max(1)
+    }
+
     pub(super) fn check(&self, Machine { hosts, parts, .. }: &Machine) -> Result<()> {
         let guardians = self.workload.guardians;
         ensure!(hosts.guardians.len() == guardians, "the workload has {guardians} guardians");
         let gateways = 1..=GATEWAYS_MAX;
         ensure!(gateways.contains(&hosts.gateways.len()), "a run has 1 to {GATEWAYS_MAX} gateways");
         ensure!(self.generators > 0, "a run needs a generator");
+        let serves = parts.iter().any(|part| matches!(part, Part::Guardian(_) | Part::Gateway(_)));
+        let floods = parts.iter().any(|part| part.strangers().is_some());
+        ensure!(
+            !(serves && floods) || *parts == self.parts(hosts),
+            "strangers need a machine with no guardian or gateway, whose address they would share"
+        );
+        // Preparing takes minutes, and the other machines would wait in vain.
+        if parts.iter().filter_map(Part::guardian).any(|it| self.workload.may_step_clock_of(it)) {
+            crate::local::find_libfaketime()?;
+        }
         match parts.difference(&self.parts(hosts)).next() {
             Some(part) => bail!("this run has no {part}"),
             None => Ok(()),
@@ -133,20 +168,20 @@ impl Hosts {
 }
 
 impl Machine {
-    pub(super) fn gateway_urls(&self) -> Vec<String> {
-        let url = |(number, host)| format!("http://{host}:{}", self.ports.gateway(number).port());
-        self.hosts.gateways.iter().enumerate().map(url).collect()
+    pub(super) fn gateway_url(&self, setup: &Setup, number: usize) -> String {
+        let scheme = if setup.workload.network.tls { "https" } else { "http" };
+        format!("{scheme}://{}:{}", self.hosts.gateways[number], self.ports.gateway(number).port())
     }
 }
 
 impl Part {
-    /// Its process. A generator has none of its own.
+    /// Its process. Generators and strangers have none of their own.
     pub(super) fn node(self) -> Option<Node> {
         match self {
             Self::Reserve => Some(Node::Reserve),
             Self::Guardian(id) => Some(Node::Guardian(id)),
             Self::Gateway(number) => Some(Node::Gateway(number.into())),
-            Self::Generator(_) => None,
+            Self::Generator(_) | Self::Strangers(_) => None,
         }
     }
 
@@ -157,6 +192,10 @@ impl Part {
     pub(super) fn generator(&self) -> Option<u8> {
         if let Self::Generator(number) = *self { Some(number) } else { None }
     }
+
+    pub(super) fn strangers(&self) -> Option<u8> {
+        if let Self::Strangers(number) = *self { Some(number) } else { None }
+    }
 }
 
 impl fmt::Display for Part {
@@ -166,6 +205,7 @@ impl fmt::Display for Part {
             Self::Guardian(id) => write!(f, "guardian-{id}"),
             Self::Gateway(number) => write!(f, "gateway-{number}"),
             Self::Generator(number) => write!(f, "generator-{number}"),
+            Self::Strangers(number) => write!(f, "strangers-{number}"),
         }
     }
 }
@@ -178,10 +218,13 @@ impl FromStr for Part {
             ("guardian", number) => number.parse().ok().map(GuardianId).map(Self::Guardian),
             ("gateway", number) => number.parse().ok().map(Self::Gateway),
             ("generator", number) => number.parse().ok().map(Self::Generator),
+            ("strangers", number) => number.parse().ok().map(Self::Strangers),
             _ => None,
         };
         let part = if text == "reserve" { Some(Self::Reserve) } else { numbered() };
-        part.context("a part is `reserve`, `guardian-N`, `gateway-N` or `generator-N`")
+        part.context(
+            "a part is `reserve`, `guardian-N`, `gateway-N`, `generator-N` or `strangers-N`",
+        )
     }
 }
 

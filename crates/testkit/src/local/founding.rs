@@ -149,7 +149,7 @@ fn hold_ceremony(
             "--keys" = layout.keys(node),
             "--data" = layout.data(node),
         };
-        founders.push(Process::start(program, &arguments, layout.log(node))?);
+        founders.push(Process::start(program, &arguments, &[], layout.log(node))?);
     }
     poll(|| founders.iter_mut().try_fold(true, |all, founder| Ok(founder.has_succeeded()? && all)))
         .context("the ceremony failed")?;

@@ -52,8 +52,13 @@ impl Layout {
     }
 
     /// What a corrupt guardian is to do.
-    pub(super) fn orders(&self, node: Node) -> PathBuf {
+    pub(crate) fn orders(&self, node: Node) -> PathBuf {
         self.0.join(format!("{node}.orders"))
+    }
+
+    /// How far a node's faked wall clock is ahead.
+    pub(super) fn clock(&self, node: Node) -> PathBuf {
+        self.0.join(format!("{node}.clock"))
     }
 
     /// Where the founders leave what only the ceremony needs.

@@ -3,6 +3,7 @@
 //! Make one with [`Local::found`], [`Local::dealt`] or [`Local::open`], then [`Local::start_all`].
 //! Every call blocks. Dropping the [`Local`] kills its processes and leaves its folder.
 
+mod faketime;
 mod founding;
 mod layout;
 mod ports;
@@ -22,12 +23,13 @@ use harbormint_guardian::Status;
 use harbormint_protocol::{Federation, GuardianId};
 use rustix::process::Signal;
 
+pub(crate) use self::faketime::find_libfaketime;
 pub use self::{
     layout::Layout,
     ports::{GATEWAYS_MAX, Ports},
 };
 use crate::attackers::{Deeds, Orders, read_deeds, read_first_lie, write_orders};
-use process::Process;
+use process::{Process, Variable};
 
 /// A federation's folder, its ports and those of its processes that are running.
 #[derive(Debug)]
@@ -36,6 +38,7 @@ pub struct Local {
     federation: Federation,
     layout: Layout,
     command_lines: BTreeMap<Node, Vec<OsString>>,
+    environments: BTreeMap<Node, Vec<Variable>>,
     // Before `ports`, so that the processes are gone when the ports are given back.
     running: BTreeMap<Node, Process>,
     ports: Ports,
@@ -135,7 +138,9 @@ impl Local {
     pub fn start(&mut self, node: Node) -> Result<()> {
         ensure!(!self.running.contains_key(&node), "{node} is running already");
         let arguments = self.command_line(node).clone();
-        let process = Process::start(&self.program, &arguments, self.layout.log(node))?;
+        let environment = self.environments.get(&node).map_or(&[][..], Vec::as_slice);
+        let process =
+            Process::start(&self.program, &arguments, environment, self.layout.log(node))?;
         self.running.insert(node, process);
         Ok(())
     }
@@ -235,8 +240,16 @@ impl Local {
         layout: Layout,
         ports: Ports,
     ) -> Self {
-        let (command_lines, running) = Default::default();
-        Self { program: program.into(), federation, layout, command_lines, running, ports }
+        let (command_lines, environments, running) = Default::default();
+        Self {
+            program: program.into(),
+            federation,
+            layout,
+            command_lines,
+            environments,
+            running,
+            ports,
+        }
     }
 
     fn signal(&mut self, node: Node, signal: Signal) -> Result<()> {

@@ -11,8 +11,13 @@ use std::{
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::faketime;
+
 /// How much of its log is quoted when a process fails.
 const QUOTED_LINES: usize = 20;
+
+/// An environment variable's name and value.
+pub(super) type Variable = (&'static str, OsString);
 
 /// A running `harbormint`. Dropping it is `kill -9`.
 ///
@@ -25,11 +30,17 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub(super) fn start(program: &Path, arguments: &[OsString], log: PathBuf) -> Result<Self> {
+    pub(super) fn start(
+        program: &Path,
+        arguments: &[OsString],
+        environment: &[Variable],
+        log: PathBuf,
+    ) -> Result<Self> {
         let output = File::options().create(true).append(true).open(&log)?;
         let child = Command::new(program)
             .args(arguments)
             .arg("--tethered")
+            .envs(environment.iter().cloned())
             .stdin(Stdio::piped())
             .stdout(output.try_clone()?)
             .stderr(output)
@@ -80,5 +91,6 @@ impl Drop for Process {
         // Both fail only if the process is gone already.
         let _ = self.child.kill();
         let _ = self.child.wait();
+        faketime::clean_up(self.id());
     }
 }

@@ -10,6 +10,7 @@ use std::{
 
 use commonware_runtime::{Supervisor, deterministic};
 use harbormint_guardian::{self as guardian, Misconduct, Monitor, Phase, Setup, Status};
+use harbormint_ordering::Evidence;
 use harbormint_protocol::{Dealt, Federation, GuardianId, GuardianKeys};
 use harbormint_reserve::LocalReserve;
 use rand::{Rng, RngExt, seq::IndexedRandom};
@@ -36,17 +37,21 @@ pub(super) struct Cluster {
     backups: Vec<Vec<Image>>,
     /// At most f at a time.
     faulty: BTreeMap<GuardianId, Faultiness>,
+    /// Those that have ever been [`Faultiness::Forgetful`].
+    forgetful: BTreeSet<GuardianId>,
     /// For each guardian with a twin, the machines that reach the twin instead.
     twins: BTreeMap<GuardianId, BTreeSet<MachineId>>,
     attackers: BTreeMap<GuardianId, Switches>,
     log: Log,
 }
 
-/// What a guardian restarts with.
+/// Whether a guardian must notice that its disk is not what it was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Loss {
-    Empty,
-    Old,
+    /// It must.
+    Evident,
+    /// The loss may be harmless, or its peers may never have heard of what it lost.
+    Subtle,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,6 +62,8 @@ enum Faultiness {
     Unaware(Loss),
     /// It noticed, and stops counting toward f once it is live.
     Recovering,
+    /// It did not notice. It may vote twice in a view, but must keep every promise to clients.
+    Forgetful,
     /// Nothing is expected of it.
     Cheat,
 }
@@ -76,7 +83,7 @@ impl Cluster {
         let local = LocalReserve::new(dealt.reserve.clone(), &federation);
         let reserve = RemoteReserve::new(local, runtime.child("reserve"));
         let ids = 0..(2 * n + CLIENTS) as MachineId;
-        ids.clone().for_each(|id| network.set_weather(id, scenario.weather));
+        ids.clone().for_each(|id| network.set_weather(id, scenario.weather_at(id)));
         let mut machines: Vec<_> = ids.map(|id| Machine::new(runtime, &network, id)).collect();
 
         let mut rng = runtime.child("disks");
@@ -100,6 +107,7 @@ impl Cluster {
 
         let roster = &federation.charter().guardians;
         let setup = |(keys, me): (&GuardianKeys, &harbormint_protocol::Guardian)| Setup {
+            folder: guardian::Folder::default(),
             federation: federation.clone(),
             keys: Arc::new(GuardianKeys {
                 identity: keys.identity.clone(),
@@ -112,6 +120,7 @@ impl Cluster {
             cores: NonZeroUsize::new(2).expect("it is not zero"),
             timing: scenario.timing,
             sessions_max: 1024,
+            free_time_per_second: Duration::from_millis(250),
             donate_bytes_per_s: NonZeroU64::new(1 << 20).expect("it is not zero"),
             monitor: Monitor::new(&federation),
         };
@@ -125,6 +134,7 @@ impl Cluster {
             setups,
             backups,
             faulty,
+            forgetful: BTreeSet::new(),
             twins,
             attackers: BTreeMap::new(),
             log,
@@ -212,6 +222,9 @@ impl Cluster {
             if self.is_wrongly_recovering(GuardianId(id)) {
                 return Err(format!("guardian {id} took its intact disk for an old one"));
             }
+            if self.has_missed_an_evident_loss(GuardianId(id)) {
+                return Err(format!("guardian {id} took its old disk for an intact one"));
+            }
             let Some(why) = self.machine(id).exit() else { continue };
             let is_cheat = self.guardian_on(id).is_some_and(|g| !self.honest().any(|h| h == g));
             if !self.machine(id).disk.has_failed() && !is_cheat {
@@ -224,29 +237,38 @@ impl Cluster {
         Ok(())
     }
 
-    /// Keeps a copy of each guardian's disk, for [`Loss::Old`].
+    /// Keeps a copy of each guardian's disk.
     pub fn back_up(&mut self) {
         for (backups, machine) in self.backups.iter_mut().zip(&self.machines) {
             backups.push(machine.disk.image());
         }
     }
 
-    /// Leaves `guardian` switched off, with an empty or old disk.
-    pub fn lose_disk(
-        &mut self,
-        guardian: GuardianId,
-        loss: Loss,
-        rng: &mut impl Rng,
-    ) -> Option<()> {
-        let image = match loss {
-            Loss::Empty => Image::default(),
-            Loss::Old => self.backups[guardian.index()].choose(rng)?.clone(),
-        };
+    /// One of the copies of `guardian`'s disk, if any has been made.
+    pub fn backup(&self, guardian: GuardianId, rng: &mut impl Rng) -> Option<Image> {
+        self.backups[guardian.index()].choose(rng).cloned()
+    }
+
+    /// Leaves `guardian` switched off, with `image` on its disk.
+    pub fn lose_disk(&mut self, guardian: GuardianId, image: &Image, loss: Loss) {
         self.stop(guardian.0, Stop::PowerCut);
-        self.machine(guardian.0).disk.restore(&image);
+        self.machine(guardian.0).disk.restore(image);
         self.log.record(Event::LostDisk(guardian));
         self.mark(guardian, Faultiness::Unaware(loss));
-        Some(())
+    }
+
+    /// Undoes [`Self::lose_disk`], given the `image` that the disk had then.
+    pub fn give_disk_back(&mut self, guardian: GuardianId, image: &Image) {
+        self.stop(guardian.0, Stop::PowerCut);
+        self.machine(guardian.0).disk.restore(image);
+        self.faulty.remove(&guardian);
+    }
+
+    /// Whether every guardian is sound, live and past its first block.
+    pub fn is_untroubled(&self) -> bool {
+        let is_live =
+            |id| self.status(id).is_some_and(|it| it.phase == Phase::Live && it.height > 0);
+        self.faulty.is_empty() && self.federation.guardian_ids().all(is_live)
     }
 
     /// Damages one of `guardian`'s segments, if it has one.
@@ -308,7 +330,15 @@ impl Cluster {
         {
             self.log.record(match &*conviction.misconduct {
                 Misconduct::Statement(proof) => Event::Proof(proof.clone()),
-                Misconduct::Ordering(_) => Event::Convicted(conviction.guardian),
+                Misconduct::Ordering(Evidence::DoubleVote(_))
+                    if self.forgetful.contains(&conviction.guardian) =>
+                {
+                    info!(guardian = %conviction.guardian, "a forgetful guardian voted twice");
+                    continue;
+                }
+                Misconduct::Ordering(_) | Misconduct::Checkpoint(_) => {
+                    Event::Convicted(conviction.guardian)
+                }
             });
         }
     }
@@ -317,21 +347,24 @@ impl Cluster {
     fn observe(&mut self, id: MachineId) {
         let guardian = GuardianId(id);
         let Some(&faultiness) = self.faulty.get(&guardian) else { return };
-        match (faultiness, self.status(guardian).map(|status| status.phase)) {
-            (Faultiness::Unaware(_), Some(Phase::Recovering)) => {
-                self.mark(guardian, Faultiness::Recovering)
+        let Some(Status { phase, lost_disk, .. }) = self.status(guardian) else { return };
+        match (faultiness, phase) {
+            (Faultiness::Unaware(_), _) if lost_disk => self.mark(guardian, Faultiness::Recovering),
+            (Faultiness::Unaware(Loss::Subtle), Phase::Live) => {
+                info!(%guardian, "a loss went unnoticed");
+                self.mark(guardian, Faultiness::Forgetful);
             }
-            // No peer that it asked had seen what it forgot, so it may contradict itself.
-            (Faultiness::Unaware(Loss::Old), Some(Phase::Live | Phase::Following { .. })) => {
-                info!(%guardian, "a rollback went unnoticed");
-                self.mark(guardian, Faultiness::Cheat);
-            }
-            (Faultiness::Recovering, Some(Phase::Live)) => {
+            (Faultiness::Recovering, Phase::Live) => {
                 info!(%guardian, "a guardian came back from a lost disk");
                 self.faulty.remove(&guardian);
             }
             _ => {}
         }
+    }
+
+    fn has_missed_an_evident_loss(&self, guardian: GuardianId) -> bool {
+        self.faulty.get(&guardian) == Some(&Faultiness::Unaware(Loss::Evident))
+            && self.status(guardian).is_some_and(|status| status.phase == Phase::Live)
     }
 
     /// More than f such mistakes after one power cut would halt the mint for good.
@@ -344,6 +377,9 @@ impl Cluster {
     fn mark(&mut self, guardian: GuardianId, faultiness: Faultiness) {
         if self.faulty.get(&guardian) != Some(&Faultiness::Cheat) {
             self.faulty.insert(guardian, faultiness);
+        }
+        if faultiness == Faultiness::Forgetful {
+            self.forgetful.insert(guardian);
         }
         if faultiness == Faultiness::Cheat {
             self.log.record(Event::Cheats(guardian));

@@ -12,6 +12,7 @@ mod members;
 mod ordeal;
 mod prober;
 mod reserve;
+mod restarts;
 mod run;
 pub mod runtime;
 mod scenario;

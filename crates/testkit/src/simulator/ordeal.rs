@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use clap::ValueEnum;
 use harbormint_protocol::{Amount, EpochRules, GuardianId, NoteFee};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use super::{Fault, Scenario, runtime::Weather};
 use crate::attackers::Attack;
@@ -32,6 +34,12 @@ pub enum Ordeal {
     SlowReplay,
     /// Again and again, one kind of file hangs at all guardians until they lose power.
     Unsynced,
+    /// All restart together, up to f of them from old copies, and one of those is far away.
+    Rollback,
+    /// All restart together without one of ordering's folders.
+    MissingFolder,
+    /// Wall clocks leap by up to a day, again and again. In odd seeds guardians restart as well.
+    Leaps,
     /// Anything, in a mint that takes a fee.
     Fees,
 }
@@ -83,6 +91,21 @@ impl Ordeal {
                 fault_gap: ms(2_000),
                 ..plain(seed)
             },
+            Self::Rollback => {
+                let (n, far) = ([4, 7][seed as usize % 2], [50, 200, 700][seed as usize % 3]);
+                let mut distances = vec![Duration::ZERO; n];
+                distances[0] = ms(far);
+                Scenario { n, distances, ..orderly(seed, Fault::EvidentRollback) }
+            }
+            Self::Leaps => {
+                let mut scenario = plain(seed);
+                scenario.faults = match seed % 2 {
+                    0 => vec![Fault::Resets, Fault::Partition, Fault::Freeze],
+                    _ => vec![Fault::CrashOne, Fault::CrashMany, Fault::EmptyDisk, Fault::OldDisk],
+                };
+                scenario.with_leaps(40, &mut ChaCha8Rng::seed_from_u64(!seed))
+            }
+            Self::MissingFolder => orderly(seed, Fault::FolderLostByAll),
             Self::SlowReplay => Scenario {
                 epochs: EpochRules {
                     blocks_max: 32,
@@ -107,7 +130,21 @@ impl Ordeal {
 
 /// Four honest guardians, whose faults begin once members have notes.
 fn plain(seed: u64) -> Scenario {
-    Scenario { n: 4, starts_calm: true, cheats: BTreeMap::new(), ..Scenario::draw(seed) }
+    Scenario { n: 4, starts_calm: true, cheats: BTreeMap::new(), ..Scenario::draw_even(seed) }
+}
+
+/// Nothing but `fault` goes wrong, so guardians have every chance to notice it. It hits guardian 0.
+fn orderly(seed: u64, fault: Fault) -> Scenario {
+    let ms = Duration::from_millis;
+    Scenario {
+        sync_times_max: vec![ms(8); 7],
+        storm: ms(9_000),
+        fault_gap: ms(400),
+        faults: vec![fault],
+        victim: Some(GuardianId(0)),
+        errands: 50,
+        ..plain(seed)
+    }
 }
 
 /// Guardian 0 ends an epoch with nearly every block, and no note is issued without guardian 3.

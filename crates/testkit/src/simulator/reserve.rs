@@ -9,7 +9,7 @@ use std::{
 };
 
 use commonware_runtime::{Clock, deterministic};
-use harbormint_protocol::{Deposit, Paid, Receipt, TransferId};
+use harbormint_protocol::{Bulletin, Deposit, Paid, Receipt, TransferId};
 use harbormint_reserve::{Error, LocalReserve, Reserve};
 
 #[derive(Clone)]
@@ -49,7 +49,15 @@ impl Reserve for RemoteReserve {
         self.call(self.local.deposit(transfer)).await
     }
 
-    async fn endorse(&self, receipts: Vec<Receipt>) -> Result<Vec<Paid>, Error> {
-        self.call(self.local.endorse(receipts)).await
+    async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {
+        self.call(self.local.endorse(bulletins)).await
+    }
+
+    async fn present(&self, receipt: Receipt) -> Result<bool, Error> {
+        self.call(self.local.present(receipt)).await
+    }
+
+    async fn latest_payouts(&self) -> Result<Vec<Receipt>, Error> {
+        self.call(self.local.latest_payouts()).await
     }
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor, deterministic};
 use futures::FutureExt;
 use harbormint_guardian::{Phase, Status};
-use harbormint_protocol::{Amount, Attested, Dealt, GuardianId, TrySum};
+use harbormint_protocol::{Amount, Attested, Dealt, GuardianId};
 use harbormint_reserve::Accounts;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -110,7 +110,7 @@ impl Run {
         while let now = self.log.now() - start
             && now < scenario.storm
         {
-            if now >= next_backup && scenario.faults.contains(&Fault::OldDisk) {
+            if now >= next_backup && scenario.faults.iter().any(Fault::needs_backups) {
                 self.cluster.back_up();
                 next_backup = now + BACKUP_INTERVAL;
             }
@@ -197,7 +197,7 @@ impl Run {
         let closing = |guardian: GuardianId| {
             let status = self.cluster.status(guardian).filter(|status| status.unpaid == 0)?;
             let attested = self.last_words[guardian.index()].borrow().clone()?;
-            let outstanding = status.outstanding.into_values().try_sum().ok()?;
+            let outstanding = Amount(status.outstanding.values().sum::<u128>().try_into().ok()?);
             let books = Books { position: status.mark.position, outstanding, unpaid: Amount::ZERO };
             let is_current = attested.attestation.header.mark == status.mark;
             is_current.then(|| Event::Closing { attested: Box::new(attested), books })

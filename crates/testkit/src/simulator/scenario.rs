@@ -11,7 +11,10 @@ use harbormint_protocol::{Dealt, EpochRules, GuardianId, NoteFee, encode};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{faults::Fault, runtime::Weather};
+use super::{
+    faults::Fault,
+    runtime::{MachineId, Weather},
+};
 use crate::attackers::{Attack, Orders};
 
 /// One run's federation, network, load and kinds of fault.
@@ -27,6 +30,8 @@ pub struct Scenario {
     pub timing: Timing,
     /// The network between faults.
     pub weather: Weather,
+    /// How much longer each guardian's packets take than `weather` says. It may be empty.
+    pub distances: Vec<Duration>,
     /// How long a sync takes on each guardian's disk. If there are none, chance decides.
     pub sync_times_max: Vec<Duration>,
     /// What each read of a disk takes on top of the usual.
@@ -39,6 +44,8 @@ pub struct Scenario {
     pub fault_gap: Duration,
     /// Leaving kinds out lets the rest reach states that a mix of all would keep disturbing.
     pub faults: Vec<Fault>,
+    /// Large steps of wall clocks, on top of those faults.
+    pub leaps: Vec<Leap>,
     /// The guardian that is hit by faults which pick one at random, if it is always the same.
     pub victim: Option<GuardianId>,
     /// How many things members do during the storm.
@@ -49,6 +56,19 @@ pub struct Scenario {
     pub cheats: BTreeMap<GuardianId, Orders>,
 }
 
+/// A machine's wall clock is set forward or back by up to a day.
+#[derive(Clone, Copy, Debug)]
+pub struct Leap {
+    /// When, from the start of the storm.
+    pub at: Duration,
+    /// Which of the machines that are in use then, modulo their number.
+    pub machine: usize,
+    /// How far.
+    pub by_ms: i64,
+}
+
+const DAY_MS: i64 = 86_400_000;
+
 const EPOCHS: [EpochRules; 3] = [
     EpochRules { blocks_max: 2, batch_bytes_max: 4 << 10, segment_entries_min: 1 },
     EpochRules { blocks_max: 5, batch_bytes_max: 2 << 10, segment_entries_min: 8 },
@@ -58,6 +78,33 @@ const EPOCHS: [EpochRules; 3] = [
 impl Scenario {
     /// The scenario of `seed`.
     pub fn draw(seed: u64) -> Self {
+        let mut scenario = Self::draw_even(seed);
+        // A stream of its own, so that a seed's other choices stay as they were without these.
+        let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
+        scenario.faults.extend(Fault::RESTARTS.into_iter().filter(|_| rng.random_bool(0.25)));
+        if rng.random() {
+            let distance = |_| Duration::from_millis(pick(rng, &[0, 0, 0, 10, 50, 50, 300]));
+            scenario.distances = (0..scenario.n).map(distance).collect();
+        }
+        let leaps = pick(rng, &[0, 0, 2, 12]);
+        scenario.with_leaps(leaps, rng)
+    }
+
+    /// The same with `count` leaps of wall clocks, at any time in the storm.
+    pub(super) fn with_leaps(self, count: usize, rng: &mut ChaCha8Rng) -> Self {
+        let leap = |_| {
+            let any = rng.random_range(-DAY_MS..DAY_MS);
+            Leap {
+                at: rng.random_range(Duration::ZERO..self.storm),
+                machine: rng.random::<u16>().into(),
+                by_ms: pick(rng, &[-DAY_MS, DAY_MS, any, any / 1_000]),
+            }
+        };
+        Self { leaps: (0..count).map(leap).collect(), ..self }
+    }
+
+    /// The same with all links alike, and without leaps or the [`Fault::RESTARTS`].
+    pub(super) fn draw_even(seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let ms = Duration::from_millis;
         let delay = ms(pick(rng, &[1, 10, 40, 40]));
@@ -77,17 +124,25 @@ impl Scenario {
                 jitter: delay * pick(rng, &[0, 1, 4]) / 4,
                 loss: pick(rng, &[0.0, 0.0, 0.002]),
             },
+            distances: Vec::new(),
             sync_times_max: Vec::new(),
             read_delay: Duration::ZERO,
             starts_calm: rng.random_bool(0.9),
             storm: ms(rng.random_range(4_000..12_000)),
             fault_gap: ms(pick(rng, &[400, 1_000, 1_000, 2_000])),
             faults,
+            leaps: Vec::new(),
             victim: None,
             errands: rng.random_range(15..35),
             traffic_gap: None,
             cheats: draw_cheats(rng, n),
         }
+    }
+
+    /// What becomes of `machine`'s packets between faults.
+    pub(super) fn weather_at(&self, machine: MachineId) -> Weather {
+        let distance = self.distances.get(usize::from(machine)).copied().unwrap_or_default();
+        Weather { delay: self.weather.delay + distance, ..self.weather }
     }
 
     /// The federation's keys. Dealing takes longer than many a run, so runs share them.

@@ -68,8 +68,13 @@ fn forged_batches() {
 
 #[test]
 fn framing() {
-    let deeds =
-        ["false_accusation", "batch_in_false_name", "vote_in_false_name", "bulletin_in_false_name"];
+    let deeds = [
+        "false_accusation",
+        "batch_in_false_name",
+        "vote_in_false_name",
+        "bulletin_in_false_name",
+        "forged_endorsement",
+    ];
     trial(Frame, &deeds, &[]);
 }
 

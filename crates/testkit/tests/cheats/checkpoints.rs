@@ -1,20 +1,20 @@
-//! A cheat signs no checkpoint while a guardian of four is away, so that none is certified.
+//! Cheats at checkpoints. Most sign none while a guardian of four is away, so that none is certified.
 
 use std::time::Duration;
 
-use harbormint_testkit::attackers::Attack::{BadCheckpoints, WithholdCheckpoints};
+use harbormint_testkit::attackers::Attack::{BadCheckpoints, Frame, WithholdCheckpoints};
 
-use crate::world::{World, simulate};
+use crate::world::{World, simulate, simulate_short_epochs};
 
 const CHEAT: u8 = 2;
 const ABSENT: u8 = 3;
 
-async fn leave_for_twelve_epochs(world: &mut World) {
+async fn leave_for(world: &mut World, epochs: u64) {
     world.cheat(CHEAT, BadCheckpoints, 1.0);
     world.pay_promptly(1).await;
     world.stop(ABSENT);
     let left = world.status(0).epoch;
-    while world.status(0).epoch < left + 12 {
+    while world.status(0).epoch < left + epochs {
         world.pay(1).await;
     }
     assert!(world.status(0).certified_epoch <= left, "the cheat's signature was not needed");
@@ -26,7 +26,7 @@ async fn come_back(world: &mut World) {
     world.wait_until_live().await;
     world.assert_did(CHEAT, BadCheckpoints, &["false_heading", "late_endorsement"]);
     world.pay(1).await;
-    world.assert_convicted(&[]).await;
+    world.assert_convicted(&[CHEAT]).await;
     assert!([0, 1, ABSENT].iter().all(|it| world.status(*it).certified_epoch >= missed));
     // Now no request is answered without it.
     world.stop(CHEAT);
@@ -36,7 +36,16 @@ async fn come_back(world: &mut World) {
 #[test]
 fn checkpoints_are_certified_again_once_the_absent_guardian_is_back() {
     simulate(4, async |world| {
-        leave_for_twelve_epochs(world).await;
+        leave_for(world, 12).await;
+        come_back(world).await;
+    });
+}
+
+/// Signatures are exchanged for 32 epochs at a time.
+#[test]
+fn checkpoints_are_certified_again_after_a_hundred_epochs_with_none() {
+    simulate_short_epochs(4, async |world| {
+        leave_for(world, 100).await;
         come_back(world).await;
     });
 }
@@ -44,12 +53,37 @@ fn checkpoints_are_certified_again_once_the_absent_guardian_is_back() {
 #[test]
 fn a_late_endorsement_of_a_checkpoint_that_nobody_offers_strands_nobody() {
     simulate(4, async |world| {
-        leave_for_twelve_epochs(world).await;
+        leave_for(world, 12).await;
         // Honest donors drop it only after 64 MiB of later ones. These lose it sooner.
         (0..ABSENT).for_each(|donor| world.cheat(donor, WithholdCheckpoints, 1.0));
         // So that the blocks do not come before it would jump.
         world.delay(ABSENT, Duration::from_millis(1500));
         come_back(world).await;
         world.assert_did(0, WithholdCheckpoints, &["ignored_ask"]);
+    });
+}
+
+#[test]
+fn an_endorsement_of_one_epoch_does_not_pass_for_that_of_the_next() {
+    simulate(4, async |world| {
+        world.cheat(CHEAT, Frame, 1.0);
+        while world.status(0).certified_epoch < 3 {
+            world.pay_promptly(1).await;
+        }
+        world.assert_did(CHEAT, Frame, &["forged_endorsement"]);
+        world.assert_convicted(&[]).await;
+    });
+}
+
+#[test]
+fn a_guardian_that_has_diverged_stops_without_having_signed_its_checkpoint() {
+    simulate(4, async |world| {
+        world.start_diverged(3).await;
+        world.sleep(Duration::from_secs(1)).await;
+        assert_eq!(world.status(0).epoch, 0, "it must come to the checkpoint with the others");
+        world.deposit(40).await;
+        world.sleep(Duration::from_secs(1)).await;
+        assert!(world.machines[3].exit().is_some_and(|why| why.contains("differs")));
+        assert!((0..3).all(|judge| !world.offences(judge).contains(&"false_checkpoint")));
     });
 }

@@ -52,15 +52,15 @@ impl Member {
     /// Reissues its notes, reads them as spent and fails to spend them again, `rounds` times.
     /// Returns its longest wait.
     pub async fn pay(&mut self, rounds: usize) -> Duration {
-        let mut times = vec![self.context.true_time()];
+        let mut times = vec![self.context.inner().true_time()];
         for _ in 0..rounds {
             let old = self.notes.clone();
             self.notes = self.spend(&old).await.expect("a sound request was refused");
-            times.push(self.context.true_time());
+            times.push(self.context.inner().true_time());
             assert_eq!(self.check(&old).await, [true; NOTES as usize]);
-            times.push(self.context.true_time());
+            times.push(self.context.inner().true_time());
             assert!(self.spend(&old).await.is_none(), "notes were spent twice");
-            times.push(self.context.true_time());
+            times.push(self.context.inner().true_time());
             self.next_guardian = (self.next_guardian + 1) % self.client.federation().n() as u8;
         }
         times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()

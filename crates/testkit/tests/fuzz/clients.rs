@@ -26,13 +26,15 @@ fn requests() {
 #[test]
 fn queries() {
     let (id, summary) = (acceptance().id, spend().summary());
+    let shown = ShownReceipt { receipt: certify(acceptance()), summary: Some(summary.clone()) };
     let frames = [
         vec![Query::Submit(spend()), Query::Watch { id, tag: summary.terms.tag }],
-        vec![Query::Inquire(claim())],
+        vec![Query::Inquire(claim()), Query::Ready],
         vec![Query::Collect(summary), Query::AttestDeposit(deposit().transfer)],
         vec![Query::Check { nonce: NONCE, serials: vec![Serial([1; 32]); 2] }],
         vec![Query::Find { nonce: NONCE, tags: vec![Tag([1; 32]); 2] }],
         vec![Query::Accuse(Box::new(proofs().remove(0)))],
+        vec![Query::Show(Box::new(shown))],
     ];
     let look = |query: Query| match query {
         Query::Submit(request) | Query::Inquire(request) => {
@@ -40,6 +42,7 @@ fn queries() {
         }
         Query::Collect(summary) => _ = summary.id(federation().id()),
         Query::Accuse(proof) => _ = (proof.lie().attestation.guardian(), proof.offence()),
+        Query::Show(shown) => _ = shown.summary.map(|summary| summary.id(federation().id())),
         _ => {}
     };
     target("queries", frames).run(canonical::<Vec<Query>>, |all| all.into_iter().for_each(look));
@@ -57,6 +60,8 @@ fn replies() {
         Notice::Rejected { id, rejection: Rejection::ForgedNote },
         Notice::Busy { id, retry_after_ms: 5 },
         Notice::Known(id),
+        Notice::Ready(true),
+        Notice::NoPayoutRoom(id),
         Notice::NoSuchDeposit(deposit().transfer),
         Notice::Unreadable(Rejection::Malformed),
     ]);
@@ -137,8 +142,14 @@ fn published_proofs() {
 
 #[test]
 fn audit_reports() {
-    let totals =
-        Totals { position: Position(9), deposited: 7, redeemed: 2, fees: 1, outstanding: 4 };
+    let totals = Totals {
+        position: Position(9),
+        deposited: 7,
+        redeemed: 2,
+        fees: 1,
+        outstanding: 4,
+        closed_keysets: 0,
+    };
     let report = Report::sign(&DEALT.guardians[0].identity, federation(), NONCE, totals, 3);
     target("audit report", [report]).check_every(50).run(canonical, |it: Report| {
         assert_eq!(it.verify(federation(), GuardianId(0), NONCE), it == report);

@@ -14,11 +14,14 @@ use commonware_utils::ordered::Set;
 use harbormint_fuzz::Target;
 use harbormint_guardian::{
     Certified, Checkpoint, Misconduct,
-    checkpoint::wire::{Message, News},
+    checkpoint::{
+        self, FalseCheckpoint, Heading,
+        wire::{Message, News},
+    },
 };
 use harbormint_ledger::Books;
 use harbormint_ordering::{
-    Cut, Evidence, Header, LaneName, SignedBatch, Vote, vote_domain,
+    Cut, Evidence, Header, LaneName, Milestone, SignedBatch, Vote, vote_domain,
     wire::{Bulk, Control, Report},
 };
 use harbormint_protocol::{Amount, Entry, GuardianId, Paid, Position, decode};
@@ -29,7 +32,7 @@ use crate::samples::*;
 
 #[test]
 fn batch_entries() {
-    let paid = Entry::Paid(Paid::sign(&DEALT.reserve, federation().id(), acceptance().id));
+    let paid = Entry::Paid(Paid::sign(&DEALT.reserve, federation().id(), vec![acceptance().id]));
     let seeds = [vec![Entry::Request(spend()), paid], vec![Entry::Request(claim())]];
     let look = |entry| match entry {
         Entry::Request(request) => _ = request.check_shape(federation()),
@@ -58,18 +61,26 @@ fn bulk_messages() {
 #[test]
 fn control_messages() {
     let (tips, vote) = (cut().tips, votes()[0].to_vec());
+    let milestone = Milestone { height: 2, signature: [1; 64] };
     let seeds = [
         Control::Proposal(cut()),
         Control::GetBlocks { digest: [1; 32], above: 2 },
         Control::GetBatches { author: 1, tip: tips[0], above: 2 },
         Control::Probe(1),
-        Control::Signed { nonce: 1, votes: vec![vote.clone()], finalization: Some(vote.clone()) },
+        Control::Milestone(milestone),
+        Control::Signed {
+            nonce: 1,
+            votes: vec![vote.clone()],
+            milestone: Some(milestone),
+            finalization: Some(vote.clone()),
+        },
         Control::Dispute(vote),
         Control::Report(Report {
             pruned_height: 1,
             committed_height: 2,
             tips,
             voting: true,
+            ready: true,
             complaint: Some(3),
             missing: 4,
             view_ms: 5,
@@ -113,7 +124,7 @@ fn proof_files() {
         Evidence::InvalidBatch { header: Box::new(one.signed), payload: one.payload },
     ];
     let lie = Misconduct::Statement(Box::new(proofs().remove(1)));
-    let seeds = evidence.map(Misconduct::Ordering).into_iter().chain([lie]);
+    let seeds = evidence.map(Misconduct::Ordering).into_iter().chain([lie, false_checkpoint()]);
     let target = target("proof file", seeds).with_byte_strings().check_every(100);
     target.run(canonical, |it: Misconduct| {
         assert!(it.culprit(federation(), &mut rng()).is_none_or(|by| by == GuardianId(0)));
@@ -128,6 +139,7 @@ fn checkpoint_messages() {
         Message::News(News {
             height: 1,
             newest: Some(endorsement),
+            computed: vec![heading],
             votes: vec![(heading, signature)],
         }),
         Message::Ask { digest: heading.digest, offset: 1 },
@@ -195,6 +207,15 @@ fn proposal(byte: u8) -> Proposal<Payload> {
 /// Two by guardian 0 that contradict each other.
 fn votes() -> [Bytes; 2] {
     [1, 2].map(|byte| Vote::Notarize(Notarize::sign(&scheme(0), proposal(byte)).unwrap()).encode())
+}
+
+/// By guardian 0.
+fn false_checkpoint() -> Misconduct {
+    let truth = certified().endorsement;
+    let heading = Heading { len: 1, ..truth.heading };
+    let signature = DEALT.guardians[0].identity.sign(&heading.message(federation()));
+    let lie = checkpoint::Vote { guardian: GuardianId(0), heading, signature };
+    Misconduct::Checkpoint(Box::new(FalseCheckpoint { lie, truth }))
 }
 
 fn certified() -> Certified {

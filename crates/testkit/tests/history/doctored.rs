@@ -70,6 +70,16 @@ fn a_refusal_before_the_winner_was_sent() {
 }
 
 #[test]
+fn a_keyset_is_closed() {
+    for conflict in [Conflict::KeysetClosed, Conflict::Overdraft] {
+        breaks(&[NoInflation], |mint| {
+            let request = mint.reissue();
+            mint.refuse_for(&request, conflict);
+        });
+    }
+}
+
+#[test]
 fn a_refusal_is_taken_back() {
     breaks(&[JustRefusals, OneAnswer], |mint| {
         let request = mint.reissue();

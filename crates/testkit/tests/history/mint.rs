@@ -119,8 +119,12 @@ impl Mint {
     }
 
     pub fn refuse(&mut self, request: &Request) {
+        self.refuse_for(request, Conflict::InputSpent);
+    }
+
+    pub fn refuse_for(&mut self, request: &Request, conflict: Conflict) {
         self.send(request);
-        let refusal = Refusal { id: id(request), conflict: Conflict::InputSpent };
+        let refusal = Refusal { id: id(request), conflict };
         let outcome = Outcome::Refused(self.certify(refusal, &[1, 2]));
         self.events.push(Event::Outcome { outcome, signatures: Vec::new() });
     }

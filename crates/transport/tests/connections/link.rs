@@ -20,6 +20,8 @@ struct State {
     frozen_before: SystemTime,
     /// Nothing that is sent from now on arrives before this time.
     held_until: SystemTime,
+    /// Whether the target is called only once the caller's first bytes are here.
+    is_lazy: bool,
 }
 
 impl Link {
@@ -35,11 +37,18 @@ impl Link {
             delay,
             frozen_before: SystemTime::UNIX_EPOCH,
             held_until: SystemTime::UNIX_EPOCH,
+            is_lazy: false,
         })));
         let mut listener = context.bind(front).await.unwrap();
         let proxy = link.clone();
         context.child("link").spawn(|context| async move {
-            while let Ok((_, near_sink, near_stream)) = listener.accept().await {
+            while let Ok((_, near_sink, mut near_stream)) = listener.accept().await {
+                while proxy.0.lock().is_lazy
+                    && near_stream.recv(0).await.is_ok()
+                    && near_stream.peek(1).is_empty()
+                {
+                    context.sleep(Duration::from_millis(1)).await;
+                }
                 let target = proxy.0.lock().target;
                 if let Ok((far_sink, far_stream)) = context.dial(target).await {
                     proxy.pump(&context, near_stream, far_sink);
@@ -48,6 +57,11 @@ impl Link {
             }
         });
         link
+    }
+
+    /// Lets a call arrive together with its first bytes, as it does on a real network.
+    pub fn call_with_first_bytes(&self) {
+        self.0.lock().is_lazy = true;
     }
 
     /// Silences the open connections, as a power cut or a partition does.

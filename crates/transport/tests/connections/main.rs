@@ -4,6 +4,7 @@
 
 mod link;
 mod peers;
+mod policer;
 mod session;
 
 use std::net::{Ipv4Addr, SocketAddr};

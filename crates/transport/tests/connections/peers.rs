@@ -1,10 +1,13 @@
+use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
 use commonware_macros::select;
 use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
 use commonware_runtime::deterministic::Context;
-use commonware_runtime::{Clock, Handle, Quota, Supervisor};
+use commonware_runtime::{
+    Clock, Handle, Listener, Network, Quota, Sink, Spawner, Stream, Supervisor,
+};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_transport::{Error, keys, peers};
 
@@ -211,6 +214,95 @@ fn a_stranger_or_another_federation_gets_no_connection() {
     });
 }
 
+/// Calls `port` every `gap` from the peers' own address, sends `opening` or a part of it, and stays.
+fn pester(context: &Context, port: u16, gap: Duration, opening: Vec<u8>) {
+    context.child("stranger").spawn(move |context| async move {
+        let mut open = VecDeque::new();
+        for length in [0, 9, opening.len()].into_iter().cycle() {
+            if let Ok((mut sink, stream)) = context.dial(local(port)).await {
+                let _ = sink.send(opening[..length].to_vec()).await;
+                open.truncate(2_000);
+                open.push_front((sink, stream));
+            }
+            context.sleep(gap).await;
+        }
+    });
+}
+
+/// The greeting and the knock with which guardian 0 of `n` calls guardian `index`.
+async fn overhear(context: &Context, n: u8, index: usize, port: u16) -> Vec<u8> {
+    let (mut listener, mut config) =
+        (context.bind(local(port)).await.unwrap(), config(0, n, port + 1));
+    config.roster[index].1 = local(port).to_string();
+    let caller = start(context, config);
+    let (_, _sink, mut stream) = listener.accept().await.unwrap();
+    let opening = stream.recv(120).await.unwrap().coalesce().as_ref().to_vec();
+    caller.network.abort();
+    opening
+}
+
+#[test]
+fn strangers_who_have_overheard_a_knock_delay_neither_side_of_a_restart() {
+    simulate(|context| async move {
+        let opening = overhear(&context, 2, 1, 400).await;
+        let (mut guardians, links) = federation(&context, 2, Duration::from_millis(40)).await;
+        for port in [200, 201, 300, 301] {
+            pester(&context, port, Duration::from_millis(1), opening.clone());
+        }
+        for (index, port) in [(0, 300), (1, 301)] {
+            guardians[index].network.abort();
+            context.sleep(Duration::from_secs(2)).await;
+            guardians[index] = start(&context, config(index, 2, port));
+            context.sleep(Duration::from_millis(100)).await;
+            links[index].redirect(local(port));
+            assert!(connected(&context, &mut guardians, 1).await);
+        }
+    });
+}
+
+#[test]
+fn strangers_do_not_push_out_a_handshake_whose_packets_take_five_seconds() {
+    simulate(|context| async move {
+        let opening = overhear(&context, 2, 1, 400).await;
+        Link::open(&context, local(150), local(201), Duration::ZERO).await.call_with_first_bytes();
+        Link::open(&context, local(101), local(150), Duration::from_secs(5)).await;
+        context.resolver_register("proxy.example", Some(vec![local(0).ip()]));
+        let mut guardians =
+            [0, 1].map(|index| start(&context, config(index, 2, 200 + index as u16)));
+        pester(&context, 201, Duration::from_millis(1), opening);
+        assert!(connected(&context, &mut guardians, 17).await);
+    });
+}
+
+#[test]
+fn a_cheat_that_knocks_and_stalls_uses_up_only_its_own_handshakes() {
+    simulate(|context| async move {
+        // The cheat is guardian 0. What it would say to guardian 2 is gathered beforehand.
+        let mut openings = Vec::new();
+        for number in 0..400 {
+            openings.push(overhear(&context, 3, 2, 400 + 2 * number).await);
+        }
+        context.resolver_register("proxy.example", Some(vec![local(0).ip()]));
+        let mut listener = start(&context, config(2, 3, 102));
+        context.child("cheat").spawn(|context| async move {
+            let mut open = Vec::new();
+            for opening in openings {
+                context.sleep(Duration::from_millis(5)).await;
+                let (mut sink, stream) = context.dial(local(102)).await.unwrap();
+                sink.send(opening).await.unwrap();
+                open.push((sink, stream));
+            }
+            std::future::pending::<()>().await
+        });
+        context.sleep(Duration::from_secs(1)).await;
+        let caller = start(&context, config(1, 3, 101));
+        context.sleep(Duration::from_millis(50)).await;
+        let recipient = Recipients::One(listener.key.clone());
+        assert_eq!(caller.sender.clone().send(recipient, vec![1], false).len(), 1);
+        listener.receiver.recv().await.unwrap();
+    });
+}
+
 #[test]
 fn a_roster_must_name_each_guardian_once() {
     simulate(|context| async move {
@@ -223,5 +315,23 @@ fn a_roster_must_name_each_guardian_once() {
                 Err(Error::Roster)
             ));
         }
+    });
+}
+
+#[test]
+fn a_peer_is_read_no_faster_than_160_mib_a_second() {
+    simulate(|context| async move {
+        let (mut guardians, _links) = federation(&context, 2, Duration::ZERO).await;
+        assert!(connected(&context, &mut guardians, 1).await);
+        let (junk, start) = (bytes::Bytes::from(vec![0; MIB]), context.current());
+        for _ in 0..80 {
+            guardians[0].sender.send(Recipients::All, junk.clone(), false);
+        }
+        let mut read = 0;
+        while read < 80 * MIB {
+            read += guardians[1].receiver.recv().await.unwrap().1.len();
+        }
+        let took = context.current().duration_since(start).unwrap();
+        assert!((470..600).contains(&took.as_millis()), "{took:?}");
     });
 }

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
 use commonware_runtime::deterministic::Context;
-use commonware_runtime::{Clock, Listener, Network, Runner, Spawner, Supervisor, tokio};
+use commonware_runtime::{Clock, Listener, Network, Runner, Spawner, Supervisor};
 use harbormint_crypto::ed25519::SigningKey;
+use harbormint_runtime as runtime;
 use harbormint_transport::{Error, session};
 use rand_core::CryptoRng;
 
@@ -51,7 +52,7 @@ where
 
 #[test]
 fn works_over_real_sockets_and_by_name() {
-    tokio::Runner::default().start(|context| async move {
+    runtime::Runner::new(runtime::Config::new()).start(|context| async move {
         let address = format!("localhost:{}", echo(&context, 0).await);
         let client = context
             .child("spawned")

@@ -141,7 +141,22 @@ async fn a_locked_token_is_accepted_once() {
         bob.prove(&world, 5).await;
         Some(())
     });
-    assert_eq!(moments.await, 2);
+    assert_eq!(moments.await, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_notes_that_pad_a_locked_token_are_not_lost() {
+    let moments = at_each_moment(async |world, moment| {
+        let (mut alice, bob) = (Member::funded(&world, 99).await, Member::funded(&world, 99).await);
+        let (_, token) =
+            alice.lock(&world.honest(), Amount(16), bob.payee().unwrap()).await.unwrap();
+        let accept = async |bob: &mut Member| _ = bob.accept(&world.honest(), &token).await;
+        let mut bob = crash(&world, bob, moment, accept).await?;
+        assert_eq!(bob.accept_offline(&token).unwrap_err().code(), 715);
+        bob.prove(&world, 99 + 16).await;
+        Some(())
+    });
+    assert_eq!(moments.await, 4);
 }
 
 /// After its first request the other two are under way together, and one of them is refused.

@@ -34,6 +34,8 @@ pub struct World {
 pub struct State {
     pub spent: BTreeSet<LedgerKey>,
     pub records: BTreeMap<Tag, Record>,
+    /// What is left to pay out, once the keyset is closed.
+    pub closed_with: Option<Amount>,
     /// Every request that any route has been shown.
     pub seen: Vec<Arc<Request>>,
     /// The serials of every check.
@@ -59,6 +61,10 @@ pub enum Conduct {
     Miscollects,
     /// Returns what a quorum truly said about something else.
     Replays,
+    /// Is the payer as well, and spends one of a request's notes just ahead of it.
+    Races,
+    /// Has no room for payouts.
+    Backlogged,
 }
 
 #[derive(Clone)]
@@ -102,6 +108,14 @@ impl World {
             Some(_) => return refuse(Conflict::TagUsed),
             None => {}
         }
+        if let Some(left) = &mut state.closed_with {
+            let notes = verified.request().inputs.notes().iter();
+            match left.try_sub(Amount(notes.map(|note| note.denomination.amount().0).sum())) {
+                _ if !terms.outputs.is_empty() => return refuse(Conflict::KeysetClosed),
+                Ok(rest) => *left = rest,
+                Err(_) => return refuse(Conflict::Overdraft),
+            }
+        }
         let position = Position(state.records.len() as u64 + 1);
         let record = Record {
             acceptance: Acceptance { id, position, payout: terms.payout },
@@ -117,10 +131,9 @@ impl World {
     pub async fn pay_out(&self) {
         let facts: Vec<_> = self.state().records.values().map(|record| record.acceptance).collect();
         let redemptions = facts.into_iter().filter(|fact| fact.payout.is_some());
-        self.reserve
-            .endorse(redemptions.map(|fact| self.certify(fact, 3)).collect())
-            .await
-            .unwrap();
+        for fact in redemptions {
+            self.reserve.present(self.certify(fact, 3)).await.unwrap();
+        }
     }
 
     fn issue(&self, verified: &Verified, record: &Record) -> Answer {
@@ -175,6 +188,9 @@ impl Mint for Route {
         let refusal = |id, signers| {
             Answer::Refused(world.certify(Refusal { id, conflict: Conflict::InputSpent }, signers))
         };
+        if matches!(conduct, Conduct::Backlogged) && request.terms.payout.is_some() {
+            return Err(Error::PayoutsBacklogged);
+        }
         let id = request.id(world.dealt.federation.id());
         let answer = async {
             match conduct {
@@ -189,7 +205,13 @@ impl Mint for Route {
                     }
                     _ => Err(Rejection::Malformed),
                 },
-                Conduct::Honest | Conduct::Stalls | Conduct::Miscollects => world.order(request),
+                Conduct::Races => {
+                    world.state().spent.insert(request.inputs.notes()[0].serial.ledger_key());
+                    world.order(request)
+                }
+                Conduct::Honest | Conduct::Stalls | Conduct::Miscollects | Conduct::Backlogged => {
+                    world.order(request)
+                }
             }
         };
         Ok(self.call(answer).await?)
@@ -198,7 +220,7 @@ impl Mint for Route {
     async fn check(&self, nonce: Nonce, serials: Vec<Serial>) -> Result<Readings, Error> {
         let Self(world, conduct) = self;
         let (nonce, signers) = match conduct {
-            Conduct::Honest | Conduct::Miscollects => (nonce, 3),
+            Conduct::Honest | Conduct::Miscollects | Conduct::Races => (nonce, 3),
             Conduct::Replays => (Nonce([0; 32]), 4),
             _ => (nonce, 1),
         };
@@ -286,7 +308,15 @@ impl Reserve for Route {
         self.call(self.0.reserve.deposit(transfer)).await
     }
 
-    async fn endorse(&self, receipts: Vec<Receipt>) -> Result<Vec<Paid>, reserve::Error> {
-        self.call(self.0.reserve.endorse(receipts)).await
+    async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, reserve::Error> {
+        self.call(self.0.reserve.endorse(bulletins)).await
+    }
+
+    async fn present(&self, receipt: Receipt) -> Result<bool, reserve::Error> {
+        self.call(self.0.reserve.present(receipt)).await
+    }
+
+    async fn latest_payouts(&self) -> Result<Vec<Receipt>, reserve::Error> {
+        self.call(self.0.reserve.latest_payouts()).await
     }
 }

@@ -74,3 +74,14 @@ async fn a_wallet_from_before_locked_notes_keeps_its_money_and_gets_an_address()
     assert_eq!(alice.payee().unwrap(), payee);
     alice.prove(&world, 9).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_of_a_later_version_is_refused_untouched() {
+    let Member { wallet, folder } = Member::funded(&World::new(1), 9).await;
+    drop(wallet);
+    let path = folder.path().join("wallet.sqlite");
+    rusqlite::Connection::open(&path).unwrap().pragma_update(None, "user_version", 99).unwrap();
+    let before = std::fs::read(&path).unwrap();
+    let refusal = Wallet::open(folder.path()).err().unwrap().to_string();
+    assert!(refusal.contains("newer version") && std::fs::read(&path).unwrap() == before);
+}

@@ -26,7 +26,8 @@ async fn the_wallet_goes_past_each_liar() {
         alice.faucet(&network(), Amount(50)).await.unwrap();
         alice.deposit(&network(), Amount(50)).await.unwrap();
         alice.redeem(&network(), Amount(20), address).await.unwrap();
-        assert_eq!(alice.check_held(&network()).await.unwrap(), Amount(0), "{liar:?}");
+        assert!(!alice.is_overtaken(&network()).await.unwrap(), "{liar:?}");
+        assert!(alice.check_held(&network()).await.unwrap().is_none(), "{liar:?}");
         Member::new(&world).receive(&network(), &half).await.unwrap();
         assert_eq!(alice.receive(&network(), &whole).await.unwrap_err().code(), 201);
         alice.prove(&world, 30 + 8).await;
@@ -77,4 +78,20 @@ async fn a_silent_party_is_waited_for_once_and_holds_up_no_other() {
     assert_eq!(shop.resume(&reserve_down).await.unwrap().len(), 3);
     assert!(start.elapsed() < reserve_down.timeout + Duration::from_secs(1));
     assert_eq!(shop.holds(), spendable(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_payouts_is_named_at_once_and_holds_up_only_the_redemption() {
+    let world = World::new(1);
+    let (mut alice, began) = (Member::funded(&world, 9).await, Instant::now());
+    let (address, full) = (alice.address(), world.network(&[Backlogged, Backlogged], Honest));
+    let waits = alice.redeem(&full, Amount(5), address).await;
+    assert!(matches!(waits, Err(Error::RedemptionWaits { .. })), "{waits:?}");
+    assert!(alice.resume(&full).await.unwrap().is_empty());
+    alice.receive(&full, &token(&world, &[3])).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(3));
+
+    alice.resume(&world.network(&[Backlogged, Honest], Honest)).await.unwrap();
+    assert_eq!(alice.at_reserve(&world).await, 5);
+    alice.prove(&world, 4 + 8).await;
 }

@@ -128,7 +128,7 @@ async fn two_devices_on_one_seed_lose_nothing() {
     laptop.receive(&network, &token(&world, &[3])).await.unwrap();
     assert_eq!(world.state().seen.len(), before + 2);
 
-    assert_eq!(laptop.check_held(&network).await.unwrap(), Amount(2));
+    assert_eq!(laptop.check_held(&network).await.unwrap().unwrap().amount, Amount(2));
     laptop.prove(&world, 97 + 8).await;
 }
 
@@ -178,7 +178,7 @@ async fn a_note_that_was_sent_cannot_come_back_worth_more() {
 async fn small_notes_are_made_up_again_but_only_if_the_mint_answers() {
     let world = World::new(1);
     let mut alice = Member::funded(&world, 1000).await;
-    assert!(alice.restock(&world.honest()).await.unwrap().is_none());
+    assert!(alice.restock(&world.honest()).await.unwrap().is_empty());
     while alice.send(Amount(1)).is_ok() {}
     assert_eq!(alice.reach().unwrap(), Amount::ZERO);
 
@@ -186,9 +186,9 @@ async fn small_notes_are_made_up_again_but_only_if_the_mint_answers() {
     let down = world.network(&[Conduct::Stalls], Conduct::Honest);
     assert_eq!(alice.restock(&down).await.unwrap_err().code(), 721);
     assert_eq!(alice.holds(), before);
-    assert!(alice.restock(&world.honest()).await.unwrap().is_some());
+    assert!(!alice.restock(&world.honest()).await.unwrap().is_empty());
     assert_eq!(alice.reach().unwrap(), before.spendable);
-    assert!(alice.restock(&world.honest()).await.unwrap().is_none());
+    assert!(alice.restock(&world.honest()).await.unwrap().is_empty());
 }
 
 #[tokio::test(start_paused = true)]

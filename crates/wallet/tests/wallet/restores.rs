@@ -18,7 +18,7 @@ async fn restored(world: &Arc<World>, seed: &Seed, paid: Option<Payee>) -> Membe
 }
 
 /// Whether `action` was cut short at this moment.
-async fn dies(world: &World, moment: usize, action: impl Future) -> bool {
+pub async fn dies(world: &World, moment: usize, action: impl Future) -> bool {
     world.state().moments_left = Some(moment);
     let died = tokio::select! {
         _ = action => false,
@@ -54,9 +54,8 @@ async fn a_long_past_with_the_longest_gaps_is_found() {
     let mut alice = Member::new(&world);
     for _ in 0..3 {
         for _ in 0..70 {
-            let spent = token(&world, &[0]);
-            world.state().spent.insert(spent.notes[0].note.serial.ledger_key());
-            alice.receive(&world.honest(), &spent).await.unwrap_err();
+            let racing = world.network(&[Races], Honest);
+            alice.receive(&racing, &token(&world, &[0])).await.unwrap_err();
         }
         alice.receive(&world.honest(), &token(&world, &[39; 100])).await.unwrap();
     }
@@ -210,9 +209,7 @@ async fn a_device_whose_first_requests_were_refused_is_found_and_so_is_a_copy_of
     let world = World::new(1);
     let (network, words) = (world.honest(), Seed::random(&mut rand::rng()));
     let mut phone = restored(&world, &words, None).await;
-    let spent = token(&world, &[0]);
-    world.state().spent.insert(spent.notes[0].note.serial.ledger_key());
-    phone.receive(&network, &spent).await.unwrap_err();
+    phone.receive(&world.network(&[Races], Honest), &token(&world, &[0])).await.unwrap_err();
     let mut copy = phone.copy();
     phone.receive(&network, &token(&world, &[1])).await.unwrap();
     copy.receive(&network, &token(&world, &[2])).await.unwrap();

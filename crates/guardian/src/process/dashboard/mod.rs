@@ -16,8 +16,9 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use commonware_runtime::{Spawner, Supervisor, tokio::Context};
+use commonware_runtime::{Spawner, Supervisor};
 use harbormint_reserve::HttpReserve;
+use harbormint_runtime::Context;
 
 pub use backing::{Backing, Verdict};
 pub(super) use door::Door;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Backing, Verdict};
 use crate::{
-    Phase, Status,
+    Census, Status,
     limits::{PEER_LAG_BLOCKS_MAX, PEER_SILENCE_MAX},
 };
 
@@ -49,7 +49,7 @@ pub enum Health {
     Well,
     /// This guardian serves, but something wants attention.
     Degraded,
-    /// It does not serve, or the notes are not backed.
+    /// It or the mint does not serve, or the notes are not backed.
     Failing,
 }
 
@@ -64,6 +64,8 @@ pub struct Peer {
     pub lag_blocks: Option<u64>,
     /// Since its last report, if one has come since we started.
     pub silent_ms: Option<u64>,
+    /// Whether it has just sent false signed data, and is not listened to where it did.
+    pub muted: bool,
 }
 
 /// How a guardian is doing.
@@ -74,6 +76,8 @@ pub enum PeerState {
     Up,
     /// It votes, but is behind.
     Lagging,
+    /// It votes, but does not serve. Its own dashboard says why.
+    Unready,
     /// It runs, but does not vote yet.
     Recovering,
     /// It is silent.
@@ -107,7 +111,7 @@ pub struct Sample {
 impl PeerState {
     /// Whether it counts towards a quorum.
     pub fn votes(self) -> bool {
-        matches!(self, Self::Up | Self::Lagging)
+        matches!(self, Self::Up | Self::Lagging | Self::Unready)
     }
 }
 
@@ -120,11 +124,12 @@ impl Peer {
         let state = match recent {
             None => PeerState::Down,
             Some(Heard { voting: false, .. }) => PeerState::Recovering,
+            Some(Heard { ready: false, .. }) => PeerState::Unready,
             Some(_) if lag_blocks > Some(PEER_LAG_BLOCKS_MAX) => PeerState::Lagging,
             Some(_) => PeerState::Up,
         };
         let silent_ms = silence.map(|silence| silence.as_millis() as u64);
-        Self { name: name.into(), state, lag_blocks, silent_ms }
+        Self { name: name.into(), state, lag_blocks, silent_ms, muted: false }
     }
 }
 
@@ -132,26 +137,29 @@ impl Peer {
 pub(super) fn judge(
     status: &Status,
     guardians: &[Peer],
-    quorum: usize,
     backing: Option<Backing>,
 ) -> (Health, String) {
-    let n = guardians.len();
-    let voting = guardians.iter().filter(|peer| peer.state.votes()).count();
+    let Census { guardians: n, ready, quorum, .. } = status.readiness.census;
+    let unready = (!status.is_ready()).then(|| status.readiness.explain(&status.phase));
     let verdict = backing.map(|backing| backing.verdict);
     if let Some(Verdict::Short(shortfall)) = verdict {
-        (Health::Failing, format!("The reserve holds {shortfall} less than the notes are worth."))
-    } else if status.phase != Phase::Live {
-        (Health::Failing, format!("This guardian is {}.", status.phase))
-    } else if voting < quorum {
-        let count = format!("{voting} of {n} guardians vote, and it takes {quorum}");
-        (Health::Failing, format!("No quorum is in reach: {count}."))
+        let short = format!("The reserve holds {shortfall} less than the notes are worth.");
+        (Health::Failing, unready.into_iter().fold(short, |short, why| format!("{short} {why}")))
+    } else if let Some(why) = unready {
+        (Health::Failing, why)
+    } else if !status.closed.is_empty() {
+        let alarm = "More was spent than was issued, so a keyset is closed: see \"An overdraft\" \
+                     in the guide for operators.";
+        (Health::Failing, alarm.into())
     } else if verdict == Some(Verdict::Doubtful) {
         let doubt = "The reserve may not cover the payouts that wait: run `harbormint audit`.";
         (Health::Degraded, doubt.into())
     } else if !status.convicted.is_empty() {
         (Health::Degraded, "The mint is open, but there is proof of cheating.".into())
-    } else if voting < n {
-        let count = format!("{voting} of {n} guardians. It takes {quorum}");
+    } else if guardians.iter().any(|peer| peer.muted) {
+        (Health::Degraded, "The mint is open, but a guardian is muted for invalid messages.".into())
+    } else if ready < n {
+        let count = format!("{ready} of {n} guardians. It takes {quorum}");
         (Health::Degraded, format!("The mint is open with {count}."))
     } else if guardians.iter().any(|peer| peer.state == PeerState::Lagging) {
         (Health::Degraded, "The mint is open, but not every guardian keeps up.".into())

@@ -1,7 +1,7 @@
 // Draws the overview. Text reaches the page only as text nodes, never as markup.
 
 const REFRESH_MS = 1000;
-const TIMEOUT_MS = 5000;
+const TIMEOUT_MS = 4000;
 const RECENT_SAMPLES = 10;
 const CHART_SPANS_S = [120, 240, 600];
 
@@ -39,10 +39,11 @@ function showHealth(health, headline, catchingUp) {
 }
 
 function showGuardians({ guardians, me, status }) {
-  const row = ({ name, state, lag_blocks, silent_ms }, number) => {
+  const row = ({ name, state, lag_blocks, silent_ms, muted }, number) => {
     const convicted = status.convicted.includes(number);
     const tags = [html("span", { class: "tag" }, state)];
     if (convicted) tags.push(html("span", { class: "tag convicted" }, "convicted"));
+    if (muted) tags.push(html("span", { class: "tag muted-peer" }, "muted"));
     if (number === status.leader && state !== "down") tags.push(html("span", { class: "tag role" }, "leads"));
     const cells = [[number], [named(name)], tags, [digits(lag_blocks)], [number === me ? "this one" : ago(silent_ms)]];
     const marks = { "data-guardian": number, "data-state": state, "data-convicted": convicted };

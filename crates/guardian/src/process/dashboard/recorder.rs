@@ -5,12 +5,12 @@ use std::{collections::VecDeque, mem, sync::Arc, time::SystemTime};
 use commonware_runtime::{
     Clock,
     telemetry::metrics::{Gauge, MetricsExt},
-    tokio::Context,
 };
 use commonware_utils::sync::Mutex;
 use harbormint_ordering::Heard;
 use harbormint_protocol::{Digest, Federation, GuardianId};
 use harbormint_reserve::HttpReserve;
+use harbormint_runtime::Context;
 
 use super::{
     Backing, Verdict,
@@ -43,6 +43,7 @@ struct Reading {
 
 struct Gauges {
     voting: Gauge,
+    ready: Gauge,
     absent: Gauge,
     quorum: Gauge,
     unpaid: Gauge,
@@ -56,7 +57,8 @@ impl Recorder {
         let Setup { federation, keys, monitor, .. } = setup;
         let gauges = Gauges {
             voting: context.gauge("voting", "Guardians that are heard and vote, this one too"),
-            absent: context.gauge("absent", "The other guardians"),
+            ready: context.gauge("ready", "Those of them that say that they are ready"),
+            absent: context.gauge("absent", "Guardians that do not"),
             quorum: context.gauge("quorum", "How many must vote"),
             unpaid: context.gauge("unpaid", "Payouts that the reserve has yet to acknowledge"),
             reserve_up: context.gauge("reserve_up", "1 while the reserve answers"),
@@ -79,7 +81,7 @@ impl Recorder {
     pub fn overview(&self) -> Overview {
         let (status, backing) = (self.monitor.status(), self.backing());
         let (guardians, quorum) = (self.guardians(&status), self.federation.t());
-        let (health, headline) = judge(&status, &guardians, quorum, backing);
+        let (health, headline) = judge(&status, &guardians, backing);
         let charge = |Conviction { guardian, misconduct }| Charge {
             guardian,
             offence: misconduct.offence().into(),
@@ -108,7 +110,9 @@ impl Recorder {
             let status = self.monitor.status();
             let voting = self.guardians(&status).iter().filter(|peer| peer.state.votes()).count();
             show(&self.gauges.voting, voting);
-            show(&self.gauges.absent, self.federation.n() - voting);
+            let ready = status.readiness.census.ready;
+            show(&self.gauges.ready, ready);
+            show(&self.gauges.absent, self.federation.n() - ready);
             show(&self.gauges.unpaid, status.unpaid);
 
             let metrics = self.monitor.instruments().and_then(|it| it.metrics.upgrade());
@@ -172,10 +176,7 @@ impl Recorder {
 
     /// Books that are behind, or cut off, lack redemptions that the reserve has paid.
     fn is_current(&self, status: &Status) -> bool {
-        let guardians = self.guardians(status);
-        status.phase == Phase::Live
-            && guardians[self.me.index()].state == PeerState::Up
-            && guardians.iter().filter(|peer| peer.state.votes()).count() >= self.federation.t()
+        self.guardians(status)[self.me.index()].state == PeerState::Up
     }
 
     fn guardians(&self, status: &Status) -> Vec<Peer> {
@@ -183,14 +184,20 @@ impl Recorder {
         let heard = self.monitor.instruments().map(|it| it.heard.borrow().clone());
         let mut heard = heard.unwrap_or_default();
         heard.resize(self.federation.n(), None);
-        let voting = status.phase == Phase::Live;
-        heard[self.me.index()] = Some(Heard { at: now, height: status.height, voting });
+        let (voting, ready) = (status.phase == Phase::Live, status.readiness.obstacle.is_none());
+        heard[self.me.index()] = Some(Heard { at: now, height: status.height, voting, ready });
 
         // Up to f may claim any height, which must not make the others look late.
         let mut heights: Vec<_> = heard.iter().map(|it| it.map_or(0, |it| it.height)).collect();
         heights.sort_unstable();
         let front = heights[self.federation.t() - 1];
         let roster = self.federation.charter().guardians.iter().zip(heard);
-        roster.map(|(guardian, heard)| Peer::new(&guardian.name, heard, front, now)).collect()
+        let mut peers: Vec<_> =
+            roster.map(|(guardian, heard)| Peer::new(&guardian.name, heard, front, now)).collect();
+        let muted_until = self.monitor.instruments().map(|it| it.muted_until.borrow().clone());
+        for (peer, until) in peers.iter_mut().zip(muted_until.unwrap_or_default()) {
+            peer.muted = now < until;
+        }
+        peers
     }
 }

@@ -10,13 +10,13 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_utils::ordered::Set;
 use harbormint_guardian::{Error, Monitor, Runtime, Setup};
 use harbormint_ordering::{Timing, vote_domain};
-use harbormint_protocol::{Federation, GuardianId, GuardianKeys, Header, Query, hash};
+use harbormint_protocol::{Federation, GuardianId, GuardianKeys, Header, Query, Request, hash};
 use harbormint_transport::keys::{self, PeerKey};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::{Notify, mpsc};
 
-use super::{Letter, lane::Lanes, limits::LETTERS_MAX};
+use super::{Channel, Letter, lane::Lanes, limits::LETTERS_MAX};
 use crate::attackers::{Attack, Orders, Switches};
 
 pub struct Cheat {
@@ -31,6 +31,8 @@ pub struct Cheat {
     pub rng: ChaCha8Rng,
     /// Whether the guardian led at the last tick.
     pub is_leading: bool,
+    /// For each channel, the copies of posted letters that its quota has let out.
+    pub let_out: [usize; Channel::ALL.len()],
 
     pub(super) roster: Vec<PeerKey>,
     pub(super) lanes: Lanes,
@@ -64,7 +66,19 @@ impl Cheat {
 
     /// Counts a deed of the attack whose turn it is.
     pub fn did(&self, deed: &'static str) {
-        self.switches.count(self.attack, deed);
+        self.did_many(deed, 1);
+    }
+
+    /// Counts a deed so many times.
+    pub fn did_many(&self, deed: &'static str, times: usize) {
+        if times > 0 {
+            self.switches.count(self.attack, deed, times as u64);
+        }
+    }
+
+    /// The next of the valid redemptions that the cheat was given, while they last.
+    pub fn next_redemption(&self) -> Option<Request> {
+        self.switches.next_redemption()
     }
 
     /// Counts a deed that tells a client something false for certain.
@@ -126,6 +140,7 @@ impl Cheat {
             share: 0.0,
             rng: ChaCha8Rng::from_rng(&mut context),
             is_leading: false,
+            let_out: Default::default(),
             roster,
             lanes: Lanes::new(signer),
             letters: Vec::new(),

@@ -21,6 +21,8 @@ pub(super) struct Lanes {
     /// The number of the latest lane that an attacker has written to.
     spoiled: Option<u64>,
     side: Tip,
+    /// Whether an attacker has asked to keep its side lane since the last attempt to mend.
+    is_held: bool,
 }
 
 /// Makes a leader propose a batch of a side lane, and vote for it.
@@ -32,7 +34,7 @@ pub struct Smuggler {
 
 impl Lanes {
     pub fn new(signer: PrivateKey) -> Self {
-        Self { signer, real: 0, spoiled: None, side: Tip::default() }
+        Self { signer, real: 0, spoiled: None, side: Tip::default(), is_held: false }
     }
 }
 
@@ -53,6 +55,23 @@ impl Cheat {
         }
     }
 
+    /// The start of a side lane that is later than `after`, and than any that this cheat has used.
+    pub fn open_lane(&mut self, after: LaneName) -> Tip {
+        let mended = self.lanes.spoiled.map_or(0, |spoiled| spoiled + 1);
+        let number = after.number.max(self.lanes.real).max(mended).saturating_add(1);
+        Tip { lane: LaneName { number, nonce: self.rng.next_u64() }, ..Tip::default() }
+    }
+
+    /// Keeps the rig from replacing the side lane, for as long as this is called at every tick.
+    pub fn hold_lane(&mut self) {
+        self.lanes.is_held = true;
+    }
+
+    /// Signs `payload` as the batch that follows `parent`.
+    pub fn sign_after(&mut self, parent: Tip, payload: Bytes) -> SignedBatch {
+        self.sign_batch(self.header_after(parent), payload)
+    }
+
     /// Signs `payload` for the place that `header` gives.
     pub fn sign_batch(&mut self, header: Header, payload: Bytes) -> SignedBatch {
         if header.author == self.me.0 {
@@ -69,6 +88,9 @@ impl Cheat {
 
     /// Has an empty lane ordered after the spoiled ones, or the guardian could not be honest again.
     pub(super) fn mend_lane(&mut self) {
+        if std::mem::take(&mut self.lanes.is_held) {
+            return;
+        }
         let Some(spoiled) = self.lanes.spoiled.filter(|it| *it >= self.lanes.real) else { return };
         let start = Tip { lane: LaneName { number: spoiled + 1, nonce: 0 }, ..Tip::default() };
         let batch = self.seal(self.header_after(start), Bytes::new());
@@ -76,7 +98,7 @@ impl Cheat {
     }
 
     fn push_after(&mut self, parent: Tip, payload: Bytes) -> Tip {
-        let batch = self.sign_batch(self.header_after(parent), payload);
+        let batch = self.sign_after(parent, payload);
         self.lanes.side = batch.signed.header.tip();
         self.post(Letter::new(Channel::Bulk, self.others(), &Bulk::Push(batch)));
         self.lanes.side

@@ -45,7 +45,8 @@ pub async fn run<E: Runtime>(
 
     let (informants, queries) = informant::queues(&setup.federation);
     let cheat = Cheat::new(context.child("cheat"), &setup, switches, informants)?;
-    let attackers = Attack::ALL.map(|attack| (attack, attack.attacker())).into();
+    let attacks = Attack::ALL.into_iter().chain(Attack::SATURATING);
+    let attackers = attacks.map(|attack| (attack, attack.attacker())).collect();
     let gang = Gang(Arc::new(Mutex::new(Members { cheat, attackers })));
 
     let (channels, postman) = wiretap::attach(&context, &gang, connect(&context, &setup)?);
@@ -56,7 +57,7 @@ pub async fn run<E: Runtime>(
     let rig =
         context.child("rig").spawn(|_| futures::future::join3(postman, middleman, informants));
     select! {
-        failure = run_on(context, setup, channels) => failure,
+        failure = run_on(context.child("clients"), context, setup, channels) => failure,
         _ = rig => Err(Error::Stopped),
     }
 }

@@ -29,6 +29,7 @@ pub enum Channel {
     Control,
     Checkpoints,
     Transfer,
+    Receipts,
 }
 
 /// A message between this guardian and some peers.
@@ -41,7 +42,7 @@ pub struct Letter {
 }
 
 impl Channel {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Votes,
         Self::Certificates,
         Self::Resolver,
@@ -49,6 +50,7 @@ impl Channel {
         Self::Control,
         Self::Checkpoints,
         Self::Transfer,
+        Self::Receipts,
     ];
 }
 
@@ -95,7 +97,7 @@ pub(super) struct Tapped<T> {
 pub(super) fn attach<E: Runtime, S: Sender<PublicKey = PeerKey>, R>(
     context: &E,
     gang: &Gang,
-    Channels { ordering, checkpoints, transfer }: Channels<S, R>,
+    Channels { ordering, checkpoints, transfer, receipts }: Channels<S, R>,
 ) -> (Channels<Tapped<S>, Tapped<R>>, impl Future<Output = ()> + Send + use<E, S, R>) {
     let mut senders = Vec::new();
     let mut tap = |(sender, receiver): (S, R)| {
@@ -105,7 +107,12 @@ pub(super) fn attach<E: Runtime, S: Sender<PublicKey = PeerKey>, R>(
         (sender, Tapped { end: receiver, channel, gang: gang.clone() })
     };
     let ordering = ordering.map(&mut tap);
-    let channels = Channels { ordering, checkpoints: tap(checkpoints), transfer: tap(transfer) };
+    let channels = Channels {
+        ordering,
+        checkpoints: tap(checkpoints),
+        transfer: tap(transfer),
+        receipts: tap(receipts),
+    };
     (channels, deliver(context.child("postman"), gang.clone(), senders))
 }
 
@@ -132,7 +139,8 @@ async fn deliver(
             for (_, Letter { channel, peers, bytes }) in due {
                 let to = peers.iter().map(|peer| roster[peer.index()].clone()).collect();
                 let is_urgent = matches!(channel, Channel::Votes | Channel::Control);
-                senders[channel as usize].send(Recipients::Some(to), bytes, is_urgent);
+                let sent = senders[channel as usize].send(Recipients::Some(to), bytes, is_urgent);
+                gang.with(|cheat| cheat.let_out[channel as usize] += sent.len());
             }
             select! {
                 () = &mut tick => break,

@@ -8,13 +8,14 @@ use futures::future::join_all;
 use harbormint_client::{Issued, Mint};
 use harbormint_guardian::{Misconduct, Status};
 use harbormint_protocol::{
-    Amount, Attested, GuardianId, Nonce, OwnedNote, Request, Serial, Tag, Terms, TrySum,
+    Amount, Attested, GuardianId, Nonce, OwnedNote, Request, Serial, Tag, Terms,
 };
 use harbormint_reserve::Accounts;
 use rayon::prelude::*;
 use tokio::time::{sleep, timeout};
 
 use super::{
+    cheats::FloodRedemptions,
     members::{Members, Visit},
     patience::Miss,
     scores::Ticket,
@@ -56,7 +57,12 @@ impl Members {
 
     /// Waits until every guardian is live, has applied all that we have seen, owes nothing, and
     /// has as much outstanding as the reserve holds. Then records what each one says.
-    pub async fn close_books(&self, watch: &Watch, clock: Clock) -> Result<()> {
+    pub async fn close_books(
+        &self,
+        watch: &Watch,
+        clock: Clock,
+        flood: &FloodRedemptions,
+    ) -> Result<()> {
         let began = SystemTime::now();
         let deadline_s = self.setup.healed_s().max(clock.at(began) + CLOSING_S);
         let words = loop {
@@ -77,7 +83,7 @@ impl Members {
         for (attested, books) in words.iter().flatten().cloned() {
             self.diary.note(Event::Closing { attested: Box::new(attested), books });
         }
-        self.copy_journal().await.context("cannot read the reserve's journal")?;
+        self.copy_journal(flood).await.context("cannot read the reserve's journal")?;
         words.into_iter().try_for_each(|word| word.map(drop))
     }
 
@@ -104,7 +110,7 @@ impl Members {
             blames.push(Blame { guardian, lied_at_s: None, proved_at_s: clock.at(charge.seen_at) });
             self.diary.note(match charge.misconduct {
                 Misconduct::Statement(proof) => Event::Proof(proof),
-                Misconduct::Ordering(_) => Event::Convicted(guardian),
+                Misconduct::Ordering(_) | Misconduct::Checkpoint(_) => Event::Convicted(guardian),
             });
         }
         for held in
@@ -154,19 +160,22 @@ impl Members {
         ensure!(reached >= self.memory.position(), "it is behind, at position {reached}");
         ensure!(unpaid == 0, "it has {unpaid} payouts left to make");
 
-        let outstanding = outstanding.into_values().try_sum()?;
+        let outstanding = Amount(outstanding.values().sum::<u128>().try_into()?);
         let backing = backing.context("the reserve does not answer")?;
         ensure!(outstanding == backing, "it has {outstanding} outstanding, backed by {backing}");
         Ok((attested, Books { position: mark.position, outstanding, unpaid: Amount::ZERO }))
     }
 
-    async fn copy_journal(&self) -> Result<()> {
+    async fn copy_journal(&self, flood: &FloodRedemptions) -> Result<()> {
         let (federation, mut after) = (&self.federation, 0);
         loop {
             let page = self.reserve.journal(after).await?;
             after += page.movements.len() as u64;
             let lines = page.movements.iter().filter_map(|it| Event::of_movement(federation, it));
             lines.for_each(|line| self.diary.note(line));
+            for cheat in page.movements.iter().filter_map(|it| flood.record(it, &self.diary)) {
+                self.scores.update(|results| *results.flood_payouts.entry(cheat).or_default() += 1);
+            }
             if after >= page.length {
                 return Ok(());
             }

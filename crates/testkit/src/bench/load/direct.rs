@@ -7,10 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use commonware_runtime::{Runner as _, Supervisor, tokio as runtime};
+use commonware_runtime::{Runner as _, Supervisor};
 use commonware_utils::sync::Mutex;
 use harbormint_client::{Config, Direction, Quorum};
 use harbormint_protocol::{Attested, Federation, GuardianId, Reply, decode};
+use harbormint_runtime as runtime;
 use tokio::sync::oneshot;
 
 use super::diary::Diary;

@@ -1,6 +1,7 @@
 //! A load generator: sends each prepared request when it is due, whatever became of the last, and
 //! times it from then until its answer has been verified.
 
+mod cheats;
 mod closing;
 mod diary;
 mod direct;
@@ -26,8 +27,8 @@ use tokio::{
 };
 
 use self::{
-    diary::Diary, direct::Direct, gateways::Gateways, members::Members, patience::Patience,
-    scores::Scores, verifier::Verifier,
+    cheats::FloodRedemptions, diary::Diary, direct::Direct, gateways::Gateways, members::Members,
+    patience::Patience, scores::Scores, verifier::Verifier,
 };
 pub use self::{
     tally::{Arrival, Count, Ending, Tally},
@@ -37,7 +38,10 @@ use super::{
     Machine, Part, Setup,
     clock::Clock,
     folder::Folder,
-    limits::{JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL, RATE_PER_MEMBER_THREAD, SEND_TICK},
+    limits::{
+        JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL, RATE_PER_MEMBER_THREAD,
+        RATE_PER_MEMBER_THREAD_TLS, SEND_TICK,
+    },
     prepare::{self, Outputs, tape},
     progress::{Progress, say},
     results::ClientResults,
@@ -60,6 +64,7 @@ pub struct Surroundings<'a> {
 pub struct Generator<'a> {
     around: &'a Surroundings<'a>,
     jobs: tape::Jobs,
+    flood: FloodRedemptions,
     diary: Diary,
     gateways: Gateways,
     direct: Direct,
@@ -84,12 +89,16 @@ impl<'a> Generator<'a> {
 
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let rate = setup.workload.peak_rate() / f64::from(setup.generators);
-        let threads =
-            ((rate / RATE_PER_MEMBER_THREAD).ceil() as usize).clamp(2, MEMBER_THREADS_MAX);
+        let rate_each = match setup.workload.network.tls {
+            true => RATE_PER_MEMBER_THREAD_TLS,
+            false => RATE_PER_MEMBER_THREAD,
+        };
+        let threads = ((rate / rate_each).ceil() as usize).clamp(2, MEMBER_THREADS_MAX);
         let threads = threads.min(thread::available_parallelism()?.get());
         Ok(Self {
             around,
             jobs: tape::read(&folder.tape(number))?,
+            flood: FloodRedemptions::read(around, number)?,
             gateways: Gateways::new(setup, machine, &diary)?,
             direct: Direct::start(federation.clone(), diary.clone(), folder.scratch(number))?,
             verifier: Verifier::new(federation.clone())?,
@@ -101,7 +110,7 @@ impl<'a> Generator<'a> {
     /// Plays the whole run, and checks its record. Calls `drained` once no answer that counts is
     /// still to come.
     pub fn play(self, clock: Clock, drained: impl FnOnce()) -> Result<ClientResults> {
-        let Self { around, jobs, diary, gateways, direct, verifier, runtime } = self;
+        let Self { around, jobs, flood, diary, gateways, direct, verifier, runtime } = self;
         let Surroundings { setup, federation, watch, .. } = around;
         let scores = Arc::new(Scores::new((*setup).clone(), clock));
         let members = Arc::new(Members {
@@ -148,7 +157,7 @@ impl<'a> Generator<'a> {
             members.patience.heal();
             _ = places.acquire_many(JOBS_OPEN_MAX as u32).await;
             members.spend_sample(&around.outputs).await;
-            if let Err(error) = members.close_books(watch, clock).await {
+            if let Err(error) = members.close_books(watch, clock, &flood).await {
                 scores.update(|results| results.failures.push(format!("{error:#}")));
             }
             members.collect_proofs(watch, clock).await;

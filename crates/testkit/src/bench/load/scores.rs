@@ -50,7 +50,7 @@ impl Scores {
     pub fn tried(&self, asked_s: f64, error: Option<&Error>) {
         let took_s = (self.clock.now_s() - asked_s).max(0.0);
         if asked_s < self.setup.workload.seconds()
-            && matches!(error, None | Some(Error::Busy { .. }))
+            && matches!(error, None | Some(Error::Busy { .. } | Error::PayoutsBacklogged))
         {
             self.results.lock().tally.tried(asked_s, took_s, error.is_some());
         }

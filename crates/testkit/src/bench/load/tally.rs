@@ -14,6 +14,8 @@ pub struct Tally {
     pub kinds: BTreeMap<Kind, Count>,
     /// Of the reissues that were due in measured phases.
     pub waits: Waits,
+    /// The same of deposits, redemptions and checks, each kind by itself.
+    pub other_waits: BTreeMap<Kind, Waits>,
     /// Of the reissues that were completed in measured phases, whenever they were due.
     pub flow: Flow,
     /// How late each request was sent.
@@ -33,6 +35,15 @@ pub struct Count {
     pub answered: u64,
     /// How many were told to try later, while more than f guardians were away.
     pub excused: u64,
+}
+
+impl Count {
+    /// Counts `other`'s requests too.
+    pub fn add(&mut self, other: Self) {
+        self.sent += other.sent;
+        self.answered += other.answered;
+        self.excused += other.excused;
+    }
 }
 
 /// Completed reissues, and their notes.
@@ -115,12 +126,12 @@ impl Tally {
 
     pub fn merge(&mut self, other: &Self) {
         for (kind, theirs) in &other.kinds {
-            let ours = self.kinds.entry(*kind).or_default();
-            ours.sent += theirs.sent;
-            ours.answered += theirs.answered;
-            ours.excused += theirs.excused;
+            self.kinds.entry(*kind).or_default().add(*theirs);
         }
         self.waits.merge(&other.waits);
+        for (kind, theirs) in &other.other_waits {
+            self.other_waits.entry(*kind).or_default().merge(theirs);
+        }
         self.flow.add(other.flow);
         self.lag.merge(&other.lag);
         for (index, theirs) in other.seconds.iter().enumerate() {
@@ -158,8 +169,12 @@ impl Tally {
         }
         if workload.is_measured(at_s) {
             count(self.kinds.entry(kind).or_default());
-            if kind == Kind::Reissue {
-                wait(&mut self.waits);
+            match kind {
+                Kind::Reissue => wait(&mut self.waits),
+                Kind::Deposit | Kind::Redeem | Kind::Check => {
+                    wait(self.other_waits.entry(kind).or_default());
+                }
+                _ => {}
             }
         }
     }

@@ -28,7 +28,7 @@ pub fn initialize_guardians(
     let (federation, workload) = (&dealt.federation, &setup.workload);
     let held_by = |guardian| workload.preloaded_spent - workload.missed_by(guardian).unwrap_or(0);
     let Some(most) = guardians.iter().copied().map(held_by).max() else { return Ok(()) };
-    let all = preload::build(setup, federation.active_keyset().id(), most, &folder.preload())?;
+    let all = preload::build(setup, federation, most, &folder.preload())?;
     let identities: Vec<_> = dealt.guardians.iter().map(|keys| keys.identity.clone()).collect();
 
     for &guardian in guardians {

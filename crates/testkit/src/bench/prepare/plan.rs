@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use super::{
     arrivals::arrivals,
     pattern::{Pattern, worth},
+    redemptions,
 };
 use crate::bench::{
     Setup,
@@ -54,14 +55,15 @@ pub enum Origin {
     Run { generator: u8, number: u64 },
 }
 
-/// What all the valid, unspent notes that the generators prepare are worth.
+/// What all the valid, unspent notes of the generators and the cheats are worth.
 pub fn outstanding(setup: &Setup) -> Amount {
     let of_generator = |generator| {
         let plan = Plan::new(setup, generator);
         let numbers = 0..plan.arrivals().count() as u64;
         numbers.into_par_iter().map(|number| plan.unspent_worth(number)).sum::<u64>()
     };
-    Amount((0..setup.generators).into_par_iter().map(of_generator).sum())
+    let members: u64 = (0..setup.generators).into_par_iter().map(of_generator).sum();
+    Amount(members + redemptions::worth(&setup.workload))
 }
 
 /// How many of the preloaded notes are real.

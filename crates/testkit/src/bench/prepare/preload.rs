@@ -4,19 +4,21 @@
 //! The ledger keeps only a hash of each spent serial, so random bytes are as good as real notes.
 //! An evenly spread sample is real all the same, so that it can be spent again.
 
-use std::{ops::Range, path::Path};
+use std::{ops::Range, path::Path, sync::Arc};
 
 use anyhow::Result;
-use commonware_runtime::{Runner as _, tokio as runtime};
+use commonware_runtime::Runner as _;
 use futures::{StreamExt, TryStreamExt, stream};
 use harbormint_protocol::{
-    Acceptance, Denomination, Digest, KeysetId, LedgerKey, Position, Record, RequestId, Serial,
-    encode,
+    Acceptance, Denomination, Digest, Federation, KeysetId, LedgerKey, Position, Record, RequestId,
+    Serial, encode,
 };
+use harbormint_runtime as runtime;
 use harbormint_store::{Files, SegmentRef};
 use rand::RngExt;
 
 use super::{
+    Known,
     plan::{Origin, preloaded_samples},
     workshop::first_note_key,
 };
@@ -30,17 +32,19 @@ use crate::bench::{
 /// Builds the segments that hold the first `notes` spent notes, in the storage folder `folder`.
 pub fn build(
     setup: &Setup,
-    keyset: KeysetId,
+    federation: &Federation,
     notes: u64,
     folder: &Path,
 ) -> Result<Vec<SegmentRef>> {
+    let keyset = federation.active_keyset().id();
+    let known = &Arc::new(Known::new(setup, federation));
     let progress = &Progress::new("preloading spent notes", notes);
     let config = runtime::Config::new().with_storage_directory(folder);
     runtime::Runner::new(config).start(|context| async move {
         let files = &Files::open(context).await?;
         let build = |range: Range<u64>| async move {
-            let (setup, count) = (setup.clone(), range.end - range.start);
-            let segment = files.build(move || entries(&setup, keyset, range)).await;
+            let (setup, known, count) = (setup.clone(), known.clone(), range.end - range.start);
+            let segment = files.build(move || entries(&setup, &known, keyset, range)).await;
             progress.advance(count);
             segment
         };
@@ -77,9 +81,18 @@ fn serial(setup: &Setup, sample: u64) -> Serial {
     Serial::of(&first_note_key(setup.seed, Origin::Preloaded { sample }))
 }
 
-fn entries(setup: &Setup, keyset: KeysetId, notes: Range<u64>) -> Vec<(LedgerKey, Vec<u8>)> {
+fn entries(
+    setup: &Setup,
+    known: &Known,
+    keyset: KeysetId,
+    notes: Range<u64>,
+) -> Vec<(LedgerKey, Vec<u8>)> {
     let rng = &mut setup.seed.rng("segment", notes.start);
     let mut entries: Vec<_> = notes.clone().map(|_| (rng.random(), Vec::new())).collect();
+
+    for (note, (key, _)) in notes.clone().zip(&mut entries) {
+        *key = known.serial_at(note).map_or(*key, |serial| serial.ledger_key());
+    }
 
     let samples = preloaded_samples(setup);
     let stride = setup.workload.preloaded_spent / samples;
@@ -94,7 +107,8 @@ fn entries(setup: &Setup, keyset: KeysetId, notes: Range<u64>) -> Vec<(LedgerKey
             keyset,
             denominations: Denomination::all().take(OUTPUTS_PER_RECORD).collect(),
         };
-        entries.push((rng.random(), encode(&record)));
+        let (key, record) = known.record_at(position).unwrap_or((rng.random(), record));
+        entries.push((key, encode(&record)));
     }
     entries
 }

@@ -2,6 +2,7 @@
 
 mod burst;
 mod html;
+mod rejoin;
 mod table;
 mod verdict;
 
@@ -13,9 +14,8 @@ use serde::Serialize;
 use self::burst::Burst;
 use super::{
     Part, Results,
-    limits::{CALM_BEFORE_REJOIN_S, SLOWDOWN_GRACE_MS},
     load::{Count, Waits},
-    results::{Rejoin, Struck, Usage},
+    results::{Rejoin, Struck, Traffic, Usage},
     workload::Kind,
 };
 use crate::attackers::Deeds;
@@ -38,18 +38,22 @@ pub struct Report {
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub max_ms: Option<f64>,
+    pub other_p99_ms: Option<f64>,
     pub completed: Option<f64>,
+    pub served: Option<f64>,
     pub longest_stall_ms: Option<f64>,
     pub wrong_answers: u64,
     pub liars: Vec<GuardianId>,
     pub blame_s: Option<f64>,
     pub rejoin_s: Option<f64>,
     pub rejoin_slowdown: Option<f64>,
+    pub rejoin_worst_second: Option<f64>,
     #[serde(flatten)]
     pub burst: Burst,
     pub guardian_cpu_us_per_request: Option<f64>,
     pub stage_cpu_us_per_request: BTreeMap<String, f64>,
     pub guardian_rss_mb: Option<f64>,
+    guardian_bytes_per_request: BTreeMap<GuardianId, Bytes>,
     pub gateway_cpu_us_per_request: Option<f64>,
     pub gateway_open_files: Option<f64>,
     pub generator_lag_p99_ms: Option<f64>,
@@ -58,8 +62,26 @@ pub struct Report {
     kinds: BTreeMap<Kind, Count>,
     processes: Vec<Usage>,
     faults: Vec<Struck>,
+    floods: Vec<Flood>,
+    flood_payouts: BTreeMap<GuardianId, u64>,
     deeds: BTreeMap<GuardianId, Deeds>,
     timeline: Vec<Moment>,
+}
+
+/// One guardian's traffic with peers and clients.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+struct Bytes {
+    sent: f64,
+    received: f64,
+}
+
+/// A flood as it happened.
+#[derive(Clone, Debug, Serialize)]
+struct Flood {
+    #[serde(flatten)]
+    fault: Struck,
+    #[serde(flatten)]
+    traffic: Traffic,
 }
 
 /// One second of the timeline.
@@ -85,11 +107,10 @@ impl Report {
         let seconds: f64 = workload.measured().iter().map(|span| span.end - span.start).sum();
         let per_s = |count: u64| ratio(count as f64, seconds);
         let requests: u64 = tally.kinds.values().map(|count| count.sent).sum();
-        let us_per_request = |cpu_s: f64| ratio(cpu_s * 1e6, requests as f64);
+        let per_request = |total: f64| ratio(total, requests as f64);
+        let us_per_request = |cpu_s: f64| per_request(cpu_s * 1e6);
 
-        let honest = || tally.kinds.iter().filter(|(kind, _)| kind.is_honest());
-        let owed: u64 = honest().map(|(_, count)| count.sent).sum();
-        let completed: u64 = honest().map(|(_, count)| count.answered + count.excused).sum();
+        let Count { sent, answered, excused } = honest(&tally.kinds);
         let loaded = workload.measured_under_load().into_iter();
         let stalls = loaded.map(|span| tally.longest_stall_ms(span));
         let has_reissues = tally.kinds.contains_key(&Kind::Reissue);
@@ -99,6 +120,11 @@ impl Report {
         let busiest = guardians().max_by(|a, b| a.cpu_s.total_cmp(&b.cpu_s));
         let stages = busiest.iter().flat_map(|usage| &usage.stage_cpu_s);
         let blames = blame_s(results);
+        let bytes_per_request = |usage: &Usage| {
+            let [sent, received] = [usage.sent_bytes, usage.received_bytes].map(per_request);
+            Some((usage.part.guardian()?, Bytes { sent: sent?, received: received? }))
+        };
+        let rejoins = || servers.rejoins.iter();
         let rejoin_s = |r: &Rejoin| r.rejoined_s.map_or(NEVER, |back| back - r.restarted_s);
 
         let mut report = Self {
@@ -113,19 +139,25 @@ impl Report {
             p50_ms: quantile_ms(&tally.waits, 0.5),
             p99_ms: quantile_ms(&tally.waits, 0.99),
             max_ms: quantile_ms(&tally.waits, 1.0),
-            completed: ratio(completed as f64, owed as f64),
+            other_p99_ms: worst(tally.other_waits.values().filter_map(|it| quantile_ms(it, 0.99))),
+            completed: ratio((answered + excused) as f64, sent as f64),
+            served: ratio(answered as f64, sent as f64),
             longest_stall_ms: stalls.max().filter(|_| has_reissues).map(|ms| ms as f64),
             wrong_answers: clients.all_wrong_answers(),
             liars: blames.keys().copied().collect(),
             blame_s: worst(blames.values().flatten().copied()),
-            rejoin_s: worst(servers.rejoins.iter().map(rejoin_s)),
-            rejoin_slowdown: worst(servers.rejoins.iter().filter_map(|r| slowdown(results, r))),
+            rejoin_s: worst(rejoins().map(rejoin_s)),
+            rejoin_slowdown: worst(rejoins().filter_map(|it| rejoin::slowdown(results, it))),
+            rejoin_worst_second: worst(
+                rejoins().filter_map(|it| rejoin::worst_second(results, it)),
+            ),
             burst: Burst::of(results),
             guardian_cpu_us_per_request: busiest.and_then(|usage| us_per_request(usage.cpu_s)),
             stage_cpu_us_per_request: stages
                 .filter_map(|(stage, cpu_s)| Some((stage.clone(), us_per_request(*cpu_s)?)))
                 .collect(),
             guardian_rss_mb: worst(guardians().map(|usage| usage.rss_mb)),
+            guardian_bytes_per_request: guardians().filter_map(bytes_per_request).collect(),
             gateway_cpu_us_per_request: (gateways().map(|usage| usage.cpu_s))
                 .reduce(|a, b| a + b)
                 .and_then(us_per_request),
@@ -136,6 +168,8 @@ impl Report {
             kinds: tally.kinds.clone(),
             processes: servers.usage.clone(),
             faults: servers.faults.values().cloned().collect(),
+            floods: floods(results),
+            flood_payouts: clients.flood_payouts.clone(),
             deeds: servers.deeds.clone(),
             timeline: timeline(results),
         };
@@ -143,6 +177,20 @@ impl Report {
         report.passed = report.failures.is_empty();
         report
     }
+}
+
+/// The honest kinds of request, added up.
+fn honest(kinds: &BTreeMap<Kind, Count>) -> Count {
+    let mut sum = Count::default();
+    kinds.iter().filter(|(kind, _)| kind.is_honest()).for_each(|(_, count)| sum.add(*count));
+    sum
+}
+
+fn floods(Results { servers, .. }: &Results) -> Vec<Flood> {
+    let flood = |(number, traffic): (_, &Traffic)| {
+        Some(Flood { fault: servers.faults.get(number)?.clone(), traffic: *traffic })
+    };
+    servers.floods.iter().filter_map(flood).collect()
 }
 
 fn timeline(Results { setup, clients, .. }: &Results) -> Vec<Moment> {
@@ -177,25 +225,6 @@ fn blame_s(Results { clients, servers, .. }: &Results) -> BTreeMap<GuardianId, O
         Some(blames().map(|blame| blame.proved_at_s).reduce(f64::min)? - lied)
     };
     clients.blames.iter().map(|blame| (blame.guardian, of(blame.guardian))).collect()
-}
-
-/// The p99 during a catch-up, less the grace, over the p99 just before it.
-fn slowdown(Results { setup, clients, .. }: &Results, rejoin: &Rejoin) -> Option<f64> {
-    let p99_ms = |seconds: std::ops::Range<usize>| {
-        let mut waits = Waits::default();
-        for (second, counts) in clients.tally.seconds.iter().enumerate() {
-            if seconds.contains(&second) && setup.workload.is_measured(second as f64 + 0.5) {
-                waits.merge(&counts.waits);
-            }
-        }
-        waits.quantile_ms(0.99)
-    };
-    let start = rejoin.restarted_s as usize;
-    let end = rejoin.rejoined_s.map_or(usize::MAX, |back| back as usize + 1);
-    let before = p99_ms(start.saturating_sub(CALM_BEFORE_REJOIN_S)..start)?;
-    let during = p99_ms(start..end)?;
-    let graced = (during - SLOWDOWN_GRACE_MS).max(during.min(before));
-    before.is_finite().then(|| (graced / before).min(NEVER))
 }
 
 fn quantile_ms(waits: &Waits, fraction: f64) -> Option<f64> {

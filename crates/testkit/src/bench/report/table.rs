@@ -4,7 +4,7 @@ use std::fmt;
 
 use harbormint_protocol::GuardianId;
 
-use super::{NEVER, Report};
+use super::{Bytes, Count, Flood, NEVER, Report, honest, ratio};
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -20,11 +20,22 @@ impl fmt::Display for Report {
         row("latency, p50", self.p50_ms, 1, "ms")?;
         row("latency, p99", self.p99_ms, 1, "ms")?;
         row("latency, worst", self.max_ms, 1, "ms")?;
+        row("other kinds, worst p99", self.other_p99_ms, 1, "ms")?;
         row("longest stall", self.longest_stall_ms, 0, "ms")?;
-        row("completed", self.completed.map(|part| part * 100.0), 4, "% of honest requests")?;
+        let Count { sent, answered, excused } = honest(&self.kinds);
+        row("honest requests", Some(sent as f64), 0, "in measured phases")?;
+        for (ending, count) in [
+            ("  got a final answer", answered),
+            ("  only told to try later", excused),
+            ("  neither", sent.saturating_sub(answered + excused)),
+        ] {
+            let percent = figure(ratio(count as f64 * 100.0, sent as f64), 4);
+            row(ending, (sent > 0).then_some(count as f64), 0, &format!("({percent}%)"))?;
+        }
         row("from lie to proof", self.blame_s, 2, "s")?;
         row("from restart to service", self.rejoin_s, 2, "s")?;
         row("slowdown meanwhile", self.rejoin_slowdown, 2, "times")?;
+        row("  in the worst second", self.rejoin_worst_second, 2, "times")?;
         let burst = &self.burst;
         row("in the burst: completed", burst.burst_reissues_per_s, 1, "a second")?;
         row("  of those due", burst.burst_served.map(|part| part * 100.0), 1, "%")?;
@@ -36,12 +47,22 @@ impl fmt::Display for Report {
             row(&format!("  {stage}"), Some(*us), 0, "µs a request")?;
         }
         row("largest guardian's memory", self.guardian_rss_mb, 0, "MB")?;
+        for usage in self.processes.iter().filter(|usage| usage.part.guardian().is_some()) {
+            row(&format!("  {}", usage.part), Some(usage.rss_mb), 0, "MB")?;
+        }
         row("gateways' CPU", self.gateway_cpu_us_per_request, 0, "µs a request")?;
         row("each gateway's open files", self.gateway_open_files, 0, "at least")?;
         row("generator's lag, p99", self.generator_lag_p99_ms, 1, "ms")?;
         row("spent after the run", Some(self.notes_respent as f64), 0, "new notes")?;
         writeln!(f, "  {:<26}{:>12}", "wrong answers", self.wrong_answers)?;
         writeln!(f, "  {:<26}{:>12}", "liars", list(&self.liars))?;
+
+        if !self.guardian_bytes_per_request.is_empty() {
+            writeln!(f, "\n  {:<26}{:>12}{:>12}", "bytes for a request", "sent", "received")?;
+        }
+        for (guardian, Bytes { sent, received }) in &self.guardian_bytes_per_request {
+            writeln!(f, "    guardian-{:<15}{sent:>12.0}{received:>12.0}", guardian.0)?;
+        }
 
         writeln!(f, "\n  {:<14}{:>12}{:>12}{:>12}", "", "sent", "answered", "try later")?;
         for (kind, count) in &self.kinds {
@@ -56,6 +77,10 @@ impl fmt::Display for Report {
             let gap = if index == 0 { "\n" } else { "" };
             let (start_s, end_s, guardians) = (fault.start_s, fault.end_s, list(&fault.guardians));
             writeln!(f, "{gap}  {start_s:6.1} s to {end_s:6.1} s  {} {guardians}", fault.kind)?;
+        }
+        self.floods.iter().try_for_each(|flood| write!(f, "\n{flood}"))?;
+        for (cheat, paid) in &self.flood_payouts {
+            writeln!(f, "\n  The reserve paid {paid} of guardian {cheat}'s own redemptions")?;
         }
         for (guardian, deeds) in &self.deeds {
             writeln!(f, "\n  What guardian {guardian} did")?;
@@ -72,6 +97,30 @@ impl fmt::Display for Report {
 
         writeln!(f, "\n{}", if self.passed { "PASSED" } else { "FAILED" })?;
         self.failures.iter().try_for_each(|failure| writeln!(f, "  {failure}"))
+    }
+}
+
+impl fmt::Display for Flood {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { fault, traffic } = self;
+        let (sent, seconds) = (traffic.sent, fault.end_s - fault.start_s);
+        let per_s = sent as f64 / seconds;
+        writeln!(
+            f,
+            "  {} from {:.1} s sent {sent}, {per_s:.0} a second",
+            fault.kind, fault.start_s
+        )?;
+        if fault.kind.is_by_strangers() {
+            let mbit_s = |bytes: u64| bytes as f64 * 8e-6 / seconds;
+            let (out, back) = (mbit_s(traffic.sent_bytes), mbit_s(traffic.reply_bytes));
+            writeln!(
+                f,
+                "    {out:.1} Mbit/s, and got {} replies, {back:.1} Mbit/s",
+                traffic.replies
+            )?;
+            writeln!(f, "    {} sessions, {} served", traffic.sessions, traffic.sessions_served)?;
+        }
+        Ok(())
     }
 }
 

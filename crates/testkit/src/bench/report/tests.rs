@@ -59,6 +59,25 @@ fn a_lost_request_is_infinitely_slow() {
 }
 
 #[test]
+fn try_later_counts_as_completed_but_is_never_shown_as_served() {
+    let mostly_excused = |expect| {
+        let mut results = run(expect, |at_s| (at_s < 1.0).then_some(0.1));
+        for tick in 100..1000 {
+            let arrival = Arrival { kind: Kind::Reissue, at_s: f64::from(tick) / 100.0 };
+            results.clients.tally.end(&results.setup.workload, arrival, Ending::Excused, 10.0);
+        }
+        results
+    };
+    let report = Report::of(&mostly_excused("completed = 1\nserved = 0.1"));
+    assert_eq!((report.completed, report.served, report.passed), (Some(1.0), Some(0.1), true));
+    let table = report.to_string().split_whitespace().collect::<Vec<_>>().join(" ");
+    let rows = "honest requests 1000 in measured phases got a final answer 100 (10.0000%) \
+                only told to try later 900 (90.0000%) neither 0 (0.0000%)";
+    assert!(table.contains(rows) && !table.contains("100.0000"), "{report}");
+    fails_with(&mostly_excused("served = 0.11"), "served is 0.100000, and must be 0.11");
+}
+
+#[test]
 fn a_burst_is_judged_by_what_is_served_how_soon_the_rest_is_told_and_the_recovery() {
     let with = |expect: &str, slow_until_s: f64| {
         let mut results = run("", |at_s| match at_s {
@@ -71,14 +90,53 @@ fn a_burst_is_judged_by_what_is_served_how_soon_the_rest_is_told_and_the_recover
         let more = [phase("burst = true"), phase(""), format!("[expect]\np99_ms = 100\n{expect}")];
         results.setup.workload = minimal(&more.concat()).unwrap();
         results.clients.tally.tried(11.0, 0.05, true);
+        results.clients.tally.tried(11.0, 0.4, false);
         results
     };
     let met = "burst_served = 0.5\nburst_refusal_p99_ms = 51\nrecovery_s = 2";
     assert_eq!(Report::of(&with(met, 17.0)).failures, [""; 0]);
     fails_with(&with("burst_served = 0.51", 17.0), "burst_served is 0.50");
     fails_with(&with("burst_refusal_p99_ms = 49", 17.0), "burst_refusal_p99_ms is 50");
+    assert!(Report::of(&with("burst_answer_p99_ms = 405", 17.0)).passed);
+    fails_with(&with("burst_answer_p99_ms = 399", 17.0), "burst_answer_p99_ms is 40");
     fails_with(&with(met, 17.1), "recovery_s is 3");
     fails_with(&with("recovery_s = 99", 20.0), "recovery_s is infinite");
+}
+
+#[test]
+fn the_slowest_of_deposits_redemptions_and_checks_is_held_to_its_own_limit() {
+    let with_one = |kind, wait_s: Option<f64>| {
+        let mut results = run("p99_ms = 101\nother_p99_ms = 3000", |_| Some(0.1));
+        let (tally, workload) = (&mut results.clients.tally, &results.setup.workload);
+        // So many quick ones of another kind would hide it in a common figure.
+        let quick = if kind == Kind::Check { Kind::Deposit } else { Kind::Check };
+        for (kind, wait_s) in [(quick, Some(0.1)); 200].into_iter().chain([(kind, wait_s)]) {
+            let arrival = Arrival { kind, at_s: 1.0 };
+            tally.begin(workload, arrival);
+            tally.lag.end(0.001);
+            wait_s.inspect(|wait_s| tally.end(workload, arrival, Ending::ANSWERED, 1.0 + wait_s));
+        }
+        results
+    };
+    for kind in [Kind::Deposit, Kind::Redeem, Kind::Check] {
+        assert!(Report::of(&with_one(kind, Some(2.9))).passed);
+        fails_with(&with_one(kind, Some(3.1)), "other_p99_ms is 310");
+        fails_with(&with_one(kind, None), "other_p99_ms is infinite");
+    }
+    assert!(Report::of(&with_one(Kind::LostAnswer, Some(3.1))).passed);
+}
+
+#[test]
+fn a_flood_that_sent_nothing_fails_the_run() {
+    for kind in ["flood_certificates", "flood_redemptions", "flood_reads", "flood_collects"] {
+        let mut results =
+            run(&format!("[[fault]]\nkind = '{kind}'\nguardians = [1]"), |_| Some(0.1));
+        fails_with(&results, &format!("fault 1, {kind}, sent nothing"));
+        results.servers.floods.insert(0, Traffic::default());
+        fails_with(&results, "sent nothing");
+        results.servers.floods.insert(0, Traffic { sent: 1, ..Traffic::default() });
+        assert!(Report::of(&results).passed);
+    }
 }
 
 #[test]
@@ -140,4 +198,56 @@ fn a_rejoin_is_held_to_its_time_and_to_the_latency_before_it() {
     fails_with(&rejoining("rejoin_slowdown = 1.1", 0.125, Some(7.0)), "rejoin_slowdown is 1.1");
     fails_with(&rejoining("rejoin_s = 1", 0.1, Some(7.0)), "rejoin_s is 2.00");
     fails_with(&rejoining("rejoin_s = 1", 0.1, None), "rejoin_s is infinite");
+}
+
+#[test]
+fn a_rejoin_is_held_to_its_worst_second_until_ten_seconds_after_going_live() {
+    // Restarted at 5 s and live at 7 s. The worst second before took 200 ms, and all others 100.
+    let with_spike = |second: f64, wait_s: f64| {
+        let mut results = run("", |at_s| match at_s.floor() {
+            2.0 => Some(0.2),
+            now if now == second => Some(wait_s),
+            _ => Some(0.1),
+        });
+        let more = "[[phase]]\nseconds = 10\nrate = 100\n[expect]\nrejoin_worst_second = 1.2";
+        results.setup.workload = minimal(more).unwrap();
+        let rejoin = Rejoin { guardian: GuardianId(0), restarted_s: 5.0, rejoined_s: Some(7.0) };
+        results.servers.rejoins.push(rejoin);
+        results
+    };
+    for second in [5.0, 7.0, 16.0] {
+        assert!(Report::of(&with_spike(second, 0.247)).passed, "10 ms are forgiven");
+        fails_with(&with_spike(second, 0.27), "rejoin_worst_second is 1.3");
+    }
+    assert!(Report::of(&with_spike(18.0, 1.0)).passed);
+}
+
+#[test]
+fn the_busiest_guardian_the_largest_one_and_all_gateways_are_held_to_their_limits() {
+    let with = |expect| {
+        let mut results = run(expect, |_| Some(0.1));
+        let usage = |part, cpu_s, rss_mb| Usage {
+            cpu_s,
+            rss_mb,
+            sent_bytes: 2e6,
+            received_bytes: 3e6,
+            ..Usage::none(part)
+        };
+        results.servers.usage = vec![
+            usage(Part::Guardian(GuardianId(0)), 0.125, 900.0),
+            usage(Part::Guardian(GuardianId(1)), 0.25, 800.0),
+            usage(Part::Gateway(0), 0.5, 2000.0),
+            usage(Part::Gateway(1), 0.25, 2000.0),
+        ];
+        results
+    };
+    let met = "guardian_cpu_us_per_request = 250\ngateway_cpu_us_per_request = 750\n\
+               guardian_rss_mb = 900";
+    let report = Report::of(&with(met));
+    assert_eq!(report.failures, [""; 0]);
+    let bytes = Vec::from_iter(report.guardian_bytes_per_request.into_values());
+    assert_eq!(bytes, [Bytes { sent: 2000.0, received: 3000.0 }; 2]);
+    fails_with(&with("guardian_cpu_us_per_request = 249"), "guardian_cpu_us_per_request is 250");
+    fails_with(&with("gateway_cpu_us_per_request = 749"), "gateway_cpu_us_per_request is 750");
+    fails_with(&with("guardian_rss_mb = 899"), "guardian_rss_mb is 900");
 }

@@ -19,13 +19,33 @@ pub fn failures(results: &Results, report: &Report) -> Vec<String> {
         let lag = figure(report.generator_lag_p99_ms, 0);
         failures.push(format!("the generator fell behind: it sent 1% over {lag} ms late"));
     }
+    for (index, fault) in results.setup.workload.faults.iter().enumerate() {
+        let sent = results.servers.floods.get(&index).map_or(0, |traffic| traffic.sent);
+        if fault.kind.is_flood() && sent == 0 {
+            failures.push(format!("fault {}, {}, sent nothing", index + 1, fault.kind));
+        }
+    }
 
     for (name, found, limit) in [
         ("p99_ms", report.p99_ms, expect.p99_ms),
+        ("other_p99_ms", report.other_p99_ms, expect.other_p99_ms),
         ("longest_stall_ms", report.longest_stall_ms, expect.longest_stall_ms),
         ("blame_s", report.blame_s, expect.blame_s),
         ("rejoin_s", report.rejoin_s, expect.rejoin_s),
         ("rejoin_slowdown", report.rejoin_slowdown, expect.rejoin_slowdown),
+        ("rejoin_worst_second", report.rejoin_worst_second, expect.rejoin_worst_second),
+        (
+            "guardian_cpu_us_per_request",
+            report.guardian_cpu_us_per_request,
+            expect.guardian_cpu_us_per_request,
+        ),
+        (
+            "gateway_cpu_us_per_request",
+            report.gateway_cpu_us_per_request,
+            expect.gateway_cpu_us_per_request,
+        ),
+        ("guardian_rss_mb", report.guardian_rss_mb, expect.guardian_rss_mb),
+        ("burst_answer_p99_ms", report.burst.burst_answer_p99_ms, expect.burst_answer_p99_ms),
         ("burst_refusal_p99_ms", report.burst.burst_refusal_p99_ms, expect.burst_refusal_p99_ms),
         ("recovery_s", report.burst.recovery_s, expect.recovery_s),
     ] {
@@ -35,6 +55,7 @@ pub fn failures(results: &Results, report: &Report) -> Vec<String> {
     }
     for (name, found, least) in [
         ("completed", report.completed, expect.completed),
+        ("served", report.served, expect.served),
         ("burst_served", report.burst.burst_served, expect.burst_served),
     ] {
         if let Some((found, least)) = found.zip(least).filter(|(found, least)| found < least) {

@@ -3,16 +3,17 @@
 //! Every machine follows all of them, since each holds its own end of the links and each generator
 //! must know who is away. It touches only its own processes.
 
-use std::{collections::BTreeSet, fs, time::Duration};
+use std::{collections::BTreeSet, fs};
 
 use anyhow::{Context, Result};
 use harbormint_protocol::GuardianId;
 
-use super::{Servers, links::Trouble};
+use super::{Servers, links::Trouble, rot};
 use crate::{
     attackers::Orders,
     bench::{
         folder::copy_data,
+        progress::say,
         results::{Rejoin, Struck},
         workload::{Fault, FaultKind, Role, Victims},
     },
@@ -35,6 +36,7 @@ impl Servers<'_> {
             }
             if is_over && self.active.remove(&number) {
                 self.links.end(number);
+                self.end_flood(number)?;
                 self.seen.faults.entry(number).and_modify(|struck| struck.end_s = now_s);
                 has_changed = true;
             }
@@ -62,6 +64,17 @@ impl Servers<'_> {
         Ok(())
     }
 
+    /// Slows the guardians of each `stale_disk` that has a delay, until that fault begins.
+    pub(super) fn slow_stale_guardians(&self) {
+        for (number, fault) in self.setup.workload.faults.iter().enumerate() {
+            if let Some((guardians, delay)) = fault.delay_before()
+                && self.joined_s <= fault.start_s()
+            {
+                self.links.begin(number, Trouble::Slow(guardians.to_vec(), delay));
+            }
+        }
+    }
+
     fn begin(&mut self, number: usize, fault: &Fault, now_s: f64) -> Result<()> {
         let mut candidates = self.processes.local.federation().guardian_ids();
         let guardians = match &fault.guardians {
@@ -80,18 +93,30 @@ impl Servers<'_> {
             FaultKind::Kill | FaultKind::Behind => self.processes.kill(&guardians)?,
             FaultKind::WipeDisk | FaultKind::StaleDisk => {
                 self.processes.kill(&guardians)?;
+                self.links.end(number);
                 for &guardian in guardians.iter().filter(|g| self.processes.is_here(**g)) {
                     let replaced = self.replace_disk(number, fault.kind, guardian);
                     replaced
                         .with_context(|| format!("cannot replace guardian {guardian}'s data"))?;
                 }
             }
+            FaultKind::Rot => {
+                self.processes.kill(&guardians)?;
+                for &guardian in guardians.iter().filter(|g| self.processes.is_here(**g)) {
+                    let data = self.folder.layout().data(Node::Guardian(guardian));
+                    let mut rng = self.setup.seed.rng("rot", (number as u64, guardian));
+                    let (file, bit) = rot::flip_a_bit(&data, &mut rng)
+                        .with_context(|| format!("cannot rot guardian {guardian}'s data"))?;
+                    say(format!("flipped bit {bit} of guardian {guardian}'s {}", file.display()));
+                }
+            }
             FaultKind::Partition => self.links.begin(number, Trouble::Partition(guardians.clone())),
             FaultKind::Slow => {
-                let delay = Duration::from_secs_f64(fault.delay_ms.unwrap_or(0.0) / 1000.0);
+                let delay = fault.delay().unwrap_or_default();
                 self.links.begin(number, Trouble::Slow(guardians.clone(), delay));
             }
-            FaultKind::Pause | FaultKind::Cheat(_) => {}
+            FaultKind::FloodReads | FaultKind::FloodCollects => {}
+            FaultKind::Pause | FaultKind::ClockStep | FaultKind::Cheat(_) => {}
         }
         if fault.kind.kills() {
             // A way back that is cut short has taken at least this long.
@@ -101,7 +126,7 @@ impl Servers<'_> {
         let struck = Struck { kind: fault.kind, guardians, start_s: now_s, end_s: Struck::LASTING };
         self.seen.faults.insert(number, struck);
         self.active.insert(number);
-        Ok(())
+        self.begin_flood(number)
     }
 
     fn replace_disk(&self, number: usize, kind: FaultKind, guardian: GuardianId) -> Result<()> {
@@ -127,6 +152,7 @@ impl Servers<'_> {
             }
             if self.processes.is_here(guardian) {
                 self.processes.local.cheat(guardian, &orders)?;
+                self.set_clock(guardian)?;
             }
             if !kinds.iter().any(|kind| kind.kills())
                 && self.processes.start(Node::Guardian(guardian))?

@@ -33,6 +33,12 @@ impl Processes {
         self.meters.contains_key(&Node::Guardian(guardian))
     }
 
+    /// Whether `guardian` runs on this machine, and is not paused.
+    pub fn is_awake(&self, guardian: GuardianId) -> bool {
+        let node = Node::Guardian(guardian);
+        self.local.pid(node).is_some() && !self.paused.contains(&node)
+    }
+
     /// Returns whether it had to be started.
     pub fn start(&mut self, node: Node) -> Result<bool> {
         let Some(meter) = self.meters.get_mut(&node) else { return Ok(false) };

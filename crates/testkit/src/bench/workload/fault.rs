@@ -1,6 +1,6 @@
 //! What breaks during a run.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use anyhow::{Result, ensure};
 use harbormint_protocol::GuardianId;
@@ -26,6 +26,7 @@ pub struct Fault {
     pub share: f64,
     pub delay_ms: Option<f64>,
     pub missed: Option<u64>,
+    pub step_s: Option<f64>,
 }
 
 /// Whom a fault hits.
@@ -53,9 +54,13 @@ pub enum FaultKind {
     Pause,
     Partition,
     Slow,
+    ClockStep,
     WipeDisk,
     StaleDisk,
+    Rot,
     Behind,
+    FloodReads,
+    FloodCollects,
     #[serde(untagged)]
     Cheat(Attack),
 }
@@ -69,6 +74,23 @@ impl Fault {
     /// When it ends, unless the run ends first.
     pub fn end_s(&self) -> f64 {
         self.at_s + self.for_s
+    }
+
+    /// Whom it slows from the start of the run until it begins, and by how much.
+    pub fn delay_before(&self) -> Option<(&[GuardianId], Duration)> {
+        match (self.kind, &self.guardians) {
+            (FaultKind::StaleDisk, Victims::Listed(listed)) => Some((listed, self.delay()?)),
+            _ => None,
+        }
+    }
+
+    pub fn delay(&self) -> Option<Duration> {
+        self.delay_ms.map(|ms| Duration::from_secs_f64(ms / 1000.0))
+    }
+
+    /// How far it steps wall clocks, if that is its kind.
+    pub fn clock_step_s(&self) -> Option<f64> {
+        self.step_s.filter(|_| self.kind == FaultKind::ClockStep)
     }
 
     /// Whether it can hit `guardian`.
@@ -89,6 +111,14 @@ impl Fault {
         }
         match self.kind {
             FaultKind::Slow => ensure!(self.delay_ms.is_some(), "`slow` needs `delay_ms`"),
+            FaultKind::StaleDisk => ensure!(
+                self.delay_ms.is_none() || self.delay_before().is_some(),
+                "`stale_disk` with `delay_ms` needs a list of guardians"
+            ),
+            FaultKind::ClockStep => ensure!(
+                self.step_s.is_some_and(|step_s| (0.01..=1e9).contains(&step_s.abs())),
+                "`clock_step` needs `step_s`, from 0.01 to 1e9 either way"
+            ),
             FaultKind::Behind => ensure!(
                 self.missed.is_some_and(|missed| missed <= workload.preloaded_spent),
                 "`behind` needs `missed`, which can be at most `preloaded_spent`"
@@ -102,7 +132,18 @@ impl Fault {
 impl FaultKind {
     /// Whether the guardian's process is gone while it lasts.
     pub fn kills(self) -> bool {
-        matches!(self, Self::Kill | Self::WipeDisk | Self::StaleDisk | Self::Behind)
+        matches!(self, Self::Kill | Self::WipeDisk | Self::StaleDisk | Self::Rot | Self::Behind)
+    }
+
+    /// Whether strangers cause it, from outside the federation.
+    pub fn is_by_strangers(self) -> bool {
+        matches!(self, Self::FloodReads | Self::FloodCollects)
+    }
+
+    /// Whether it is a flood that fails the run if it sends nothing.
+    pub fn is_flood(self) -> bool {
+        self.is_by_strangers()
+            || matches!(self, Self::Cheat(it) if Attack::SATURATING.contains(&it))
     }
 
     /// Whether it takes a guardian that cheats.

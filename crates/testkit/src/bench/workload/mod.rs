@@ -2,6 +2,7 @@
 //!
 //! `workloads/README.md` explains every key.
 
+mod expect;
 mod fault;
 mod mix;
 
@@ -14,10 +15,11 @@ use harbormint_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use expect::Expect;
 pub use fault::{Fault, FaultKind, Role, Victims};
 pub use mix::Kind;
 
-use super::limits::{RATE_MAX, RUN_SECONDS_MAX};
+use super::limits::{CAP_MBIT_S_MIN, FLOOD_PRELOADED_MIN, RATE_MAX, RUN_SECONDS_MAX};
 
 /// A workload. One that came from [`Workload::read`] or from `parse` has been checked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,28 +90,15 @@ pub struct Skew {
     pub hot_notes: f64,
 }
 
-/// The links between guardians.
+/// What lies between members, gateways and guardians.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Network {
     pub round_trip_ms: f64,
     pub jitter_ms: f64,
-}
-
-/// What a run must show to pass.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Expect {
-    pub p99_ms: Option<f64>,
-    pub completed: Option<f64>,
-    pub longest_stall_ms: Option<f64>,
-    pub liars: Option<Vec<GuardianId>>,
-    pub blame_s: Option<f64>,
-    pub rejoin_s: Option<f64>,
-    pub rejoin_slowdown: Option<f64>,
-    pub burst_served: Option<f64>,
-    pub burst_refusal_p99_ms: Option<f64>,
-    pub recovery_s: Option<f64>,
+    pub gateway_round_trip_ms: f64,
+    pub link_mbit_s: Option<f64>,
+    pub tls: bool,
 }
 
 impl Workload {
@@ -117,6 +106,11 @@ impl Workload {
     pub fn read(path: &Path) -> Result<Self> {
         let read = || fs::read_to_string(path)?.parse::<Self>();
         read().with_context(|| format!("cannot use the workload {}", path.display()))
+    }
+
+    /// Whether any fault may step `guardian`'s wall clock.
+    pub(super) fn may_step_clock_of(&self, guardian: GuardianId) -> bool {
+        self.faults.iter().any(|fault| fault.clock_step_s().is_some() && fault.may_hit(guardian))
     }
 
     /// The same workload, with `rate` throughout every phase.
@@ -188,6 +182,27 @@ impl Workload {
         behind.filter(|fault| fault.may_hit(guardian)).filter_map(|fault| fault.missed).max()
     }
 
+    /// Whether any fault needs strangers.
+    pub(crate) fn has_strangers(&self) -> bool {
+        self.faults.iter().any(|fault| fault.kind.is_by_strangers())
+    }
+
+    /// Whether `network` or a fault ever holds up what guardians send each other.
+    pub(crate) fn hinders_peers(&self, network: Network) -> bool {
+        network.round_trip_ms + network.jitter_ms > 0.0
+            || self.faults.iter().any(|fault| fault.kind == FaultKind::Partition)
+            || self.hinders_all(network)
+    }
+
+    /// Whether `network` or a fault ever holds up what passes between guardians and clients.
+    pub(crate) fn hinders_clients(&self, network: Network) -> bool {
+        network.gateway_round_trip_ms > 0.0 || self.hinders_all(network)
+    }
+
+    fn hinders_all(&self, network: Network) -> bool {
+        network.link_mbit_s.is_some() || self.faults.iter().any(|fault| fault.delay_ms.is_some())
+    }
+
     fn check(&self) -> Result<()> {
         ensure!(
             (GUARDIANS_MIN..=GUARDIANS_MAX).contains(&self.guardians),
@@ -216,22 +231,15 @@ impl Workload {
         let Skew { members, denominations, guardians, hot_notes } = self.skew;
         check_numbers("[skew]", [members, denominations, guardians, hot_notes])?;
         check_numbers("[race]", [self.race.within_ms])?;
-        check_numbers("[network]", [self.network.round_trip_ms, self.network.jitter_ms])?;
+        let Network { round_trip_ms, jitter_ms, gateway_round_trip_ms, link_mbit_s, .. } =
+            self.network;
+        let mbit_s = link_mbit_s.unwrap_or(CAP_MBIT_S_MIN);
+        check_numbers("[network]", [round_trip_ms, jitter_ms, gateway_round_trip_ms, mbit_s])?;
+        ensure!(mbit_s >= CAP_MBIT_S_MIN, "`link_mbit_s` must be at least {CAP_MBIT_S_MIN}");
         for (number, fault) in (1..).zip(&self.faults) {
             fault.check(self).with_context(|| format!("in fault number {number}"))?;
         }
-        let Expect {
-            p99_ms, completed, longest_stall_ms, blame_s, rejoin_s, rejoin_slowdown, ..
-        } = self.expect;
-        let limits = [p99_ms, completed, longest_stall_ms, blame_s, rejoin_s, rejoin_slowdown];
-        check_numbers("[expect]", limits.into_iter().flatten())?;
-        let Expect { burst_served, burst_refusal_p99_ms, recovery_s, .. } = self.expect;
-        for limit in [burst_served, burst_refusal_p99_ms, recovery_s].into_iter().flatten() {
-            check_numbers("[expect]", [limit])?;
-            ensure!(self.bursts().len() == 1, "this [expect] needs one `burst`");
-        }
-        ensure!(recovery_s.is_none() || p99_ms.is_some(), "`recovery_s` needs `p99_ms`");
-        self.check_guardians(self.expect.liars.as_deref().unwrap_or_default())
+        self.expect.check(self)
     }
 
     fn check_guardians(&self, guardians: &[GuardianId]) -> Result<()> {
@@ -261,7 +269,10 @@ impl FromStr for Workload {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let workload: Self = toml::from_str(text)?;
+        let mut workload: Self = toml::from_str(text)?;
+        if workload.has_strangers() {
+            workload.preloaded_spent = workload.preloaded_spent.max(FLOOD_PRELOADED_MIN);
+        }
         workload.check()?;
         Ok(workload)
     }
@@ -311,7 +322,7 @@ pub(crate) mod tests {
     #[test]
     fn every_workload_in_the_repository_is_valid() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        let entries = [&folder, &folder.join("engines")].map(|it| fs::read_dir(it).unwrap());
+        let entries = ["", "engines", "floods"].map(|it| fs::read_dir(folder.join(it)).unwrap());
         let paths = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
         let files: Vec<_> =
             paths.filter(|path| path.extension().is_some_and(|it| it == "toml")).collect();
@@ -332,6 +343,10 @@ pub(crate) mod tests {
             ("race = -1", "[mix]"),
             ("[skew]\nmember = 1", "member"),
             ("[expect]\np99 = 1", "p99"),
+            ("[expect]\nguardian_rss_mb = -1", "[expect]"),
+            ("[expect]\nburst_answer_p99_ms = 1", "`burst`"),
+            ("[network]\nlink_mbit_s = 0", "link_mbit_s"),
+            ("[network]\ngateway_round_trip_ms = -1", "[network]"),
             ("[expect]\nliars = [4]", "no guardian 4"),
             ("[[shape]]\ninputs = 0\noutputs = 1", "inputs"),
             ("[[phase]]\nseconds = 1\nrate = nan", "[[phase]]"),

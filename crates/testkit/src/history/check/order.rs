@@ -16,15 +16,13 @@ pub struct Order<'a> {
 /// The highest position seen by each moment.
 pub struct Timeline(Vec<(Moment, u64)>);
 
-/// What takes a position. Clients never see a `Paid`, so those are the gaps between acceptances.
+/// What takes a position. Clients never see a `Paid`, so those are the gaps between acceptances,
+/// and each settles the oldest redemption that is still unpaid.
 #[derive(BorshSerialize)]
 enum Change {
     Accepted(RequestId),
     Paid(RequestId),
 }
-
-/// Hashes to spend, between two marks, on guessing which payouts fill the gaps.
-const GUESSES_MAX: u64 = 20_000;
 
 pub fn check<'a>(run: &Run, fates: &'a [Fate], facts: &Facts) -> Order<'a> {
     let order = Order::new(run, fates);
@@ -116,48 +114,21 @@ impl<'a> Order<'a> {
         if !run.is_whole && known.len() as u64 != end - start {
             return 0;
         }
-        let mut hashes_left = known.len() as u64 + GUESSES_MAX;
-        if self.reaches(from.head, start + 1, known, to, &mut hashes_left) {
+        let settled = self.gaps_up_to(run, start) as usize;
+        let mut unpaid = self.redemptions.iter().skip(settled);
+        let mut known = known.iter().peekable();
+        let head = (start + 1..=end).try_fold(from.head, |head, position| {
+            let change = match known.next_if(|(at, _)| *at == position) {
+                Some((_, fate)) => Change::Accepted(fate.sent.id),
+                None => Change::Paid(unpaid.next().filter(|(at, _)| *at < position)?.1),
+            };
+            Some(extend(head, change))
+        });
+        if head == Some(to.head) {
             return end - start;
         }
-        if hashes_left > 0 {
-            run.broken(
-                Promise::OneOrder,
-                format!("the head at {end} does not follow from {start}"),
-            );
-        }
+        run.broken(Promise::OneOrder, format!("the head at {end} does not follow from {start}"));
         0
-    }
-
-    fn reaches(
-        &self,
-        mut head: Digest,
-        mut next: u64,
-        mut known: &[(u64, &Fate)],
-        goal: Mark,
-        hashes_left: &mut u64,
-    ) -> bool {
-        while let [(position, fate), rest @ ..] = known
-            && *position == next
-        {
-            head = extend(head, Change::Accepted(fate.sent.id));
-            (next, known, *hashes_left) = (next + 1, rest, hashes_left.saturating_sub(1));
-        }
-        if next > goal.position.0 {
-            return head == goal.head;
-        }
-        // No guess would be likely to fill so many gaps, and each one takes stack.
-        if (goal.position.0 - next).saturating_sub(known.len() as u64) > 16 {
-            *hashes_left = 0;
-        }
-        for &(_, id) in self.redemptions_up_to(next).iter().rev() {
-            let Some(fewer) = hashes_left.checked_sub(1) else { break };
-            *hashes_left = fewer;
-            if self.reaches(extend(head, Change::Paid(id)), next + 1, known, goal, hashes_left) {
-                return true;
-            }
-        }
-        false
     }
 }
 

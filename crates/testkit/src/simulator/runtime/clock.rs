@@ -5,17 +5,16 @@ use std::time::{Duration, SystemTime};
 /// Turns true time into what the machine sees.
 #[derive(Clone, Copy)]
 pub struct Skew {
-    /// What the clock showed when true time began.
+    /// What the wall clock showed when true time began. Setting the clock moves this.
     pub origin: SystemTime,
     /// Its speed. 1000 is true.
     pub per_mille: u32,
 }
 
 impl Skew {
-    /// What the clock shows at `true_time`.
-    pub fn read(self, true_time: SystemTime) -> SystemTime {
-        let elapsed = true_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        self.origin + elapsed * self.per_mille / 1000
+    /// What the monotonic clock shows at `true_time`. The wall clock shows `origin` more.
+    pub fn uptime(self, true_time: Duration) -> Duration {
+        true_time * self.per_mille / 1000
     }
 
     /// How long it takes for the clock to advance by at least `shown`.

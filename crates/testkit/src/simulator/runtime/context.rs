@@ -5,30 +5,32 @@ use std::{
     fmt::Display,
     future::poll_fn,
     net::{IpAddr, SocketAddr},
-    num::NonZeroUsize,
     ops::RangeInclusive,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use commonware_parallel::Rayon;
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, Spawner, Storage,
-    Strategizer, Supervisor, deterministic,
+    Supervisor, deterministic,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
+use harbormint_runtime::{Monotonic, Uptime};
 use rand_core::{TryCryptoRng, TryRng};
 
 use super::{disk, machine::Process, network};
 
-/// A task's view of its machine.
-pub struct Context {
+/// A task's view of its machine, with the clock that the real programs make for themselves.
+pub type Context = Monotonic<Bare>;
+
+/// The machine as commonware's real runtime shows one: its `Clock` is the wall clock.
+pub struct Bare {
     inner: deterministic::Context,
     process: Arc<Process>,
 }
 
-impl Context {
+impl Bare {
     pub(super) fn new(inner: deterministic::Context, process: Arc<Process>) -> Self {
         Self { inner, process }
     }
@@ -39,7 +41,7 @@ impl Context {
     }
 }
 
-impl Supervisor for Context {
+impl Supervisor for Bare {
     fn name(&self) -> Name {
         self.inner.name()
     }
@@ -53,7 +55,7 @@ impl Supervisor for Context {
     }
 }
 
-impl Spawner for Context {
+impl Spawner for Bare {
     fn shared(self, _blocking: bool) -> Self {
         self
     }
@@ -85,13 +87,7 @@ impl Spawner for Context {
     }
 }
 
-impl Strategizer for Context {
-    fn strategy(&self, parallelism: NonZeroUsize) -> Rayon {
-        self.inner.strategy(parallelism)
-    }
-}
-
-impl Metrics for Context {
+impl Metrics for Bare {
     fn register<N: Into<String>, H: Into<String>, M: Metric>(
         &self,
         name: N,
@@ -106,9 +102,10 @@ impl Metrics for Context {
     }
 }
 
-impl Clock for Context {
+impl Clock for Bare {
     fn current(&self) -> SystemTime {
-        self.process.read_clock(self.inner.current())
+        let origin = self.process.skew.lock().origin;
+        origin + self.uptime()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
@@ -123,7 +120,13 @@ impl Clock for Context {
     }
 }
 
-impl governor::clock::Clock for Context {
+impl Uptime for Bare {
+    fn uptime(&self) -> Duration {
+        self.process.read_clock(self.true_time())
+    }
+}
+
+impl governor::clock::Clock for Bare {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -131,9 +134,9 @@ impl governor::clock::Clock for Context {
     }
 }
 
-impl governor::clock::ReasonablyRealtime for Context {}
+impl governor::clock::ReasonablyRealtime for Bare {}
 
-impl Network for Context {
+impl Network for Bare {
     type Listener = network::Listener;
 
     async fn bind(&self, socket: SocketAddr) -> Result<network::Listener, Error> {
@@ -145,13 +148,13 @@ impl Network for Context {
     }
 }
 
-impl Resolver for Context {
+impl Resolver for Bare {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
         self.inner.resolve(host).await
     }
 }
 
-impl Storage for Context {
+impl Storage for Bare {
     type Blob = disk::Blob;
 
     async fn open_versioned(
@@ -172,7 +175,7 @@ impl Storage for Context {
     }
 }
 
-impl TryRng for Context {
+impl TryRng for Bare {
     type Error = Infallible;
 
     fn try_next_u32(&mut self) -> Result<u32, Infallible> {
@@ -188,4 +191,4 @@ impl TryRng for Context {
     }
 }
 
-impl TryCryptoRng for Context {}
+impl TryCryptoRng for Bare {}

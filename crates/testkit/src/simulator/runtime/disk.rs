@@ -63,6 +63,8 @@ struct State {
     stalled_until: SystemTime,
     hung_partition: Option<String>,
     fault: Option<DiskFault>,
+    /// How many reads succeed before one fails.
+    reads_left: Option<usize>,
     has_failed: bool,
     rng: ChaCha8Rng,
 }
@@ -79,6 +81,7 @@ impl Disk {
             stalled_until: SystemTime::UNIX_EPOCH,
             hung_partition: None,
             fault: None,
+            reads_left: None,
             has_failed: false,
             rng,
         };
@@ -114,6 +117,11 @@ impl Disk {
     /// Makes the disk fail, or stop failing.
     pub fn set_fault(&self, fault: Option<DiskFault>) {
         self.state.lock().fault = fault;
+    }
+
+    /// Fails a single read, open or listing, once `successes` of them have been made.
+    pub fn fail_read_after(&self, successes: usize) {
+        self.state.lock().reads_left = Some(successes);
     }
 
     /// Whether the running process has been given an error.
@@ -180,6 +188,7 @@ impl Disk {
             *slot = File::new(version, bytes);
         }
         (state.fault, state.hung_partition, state.has_failed) = (None, None, false);
+        state.reads_left = None;
         harmed
     }
 
@@ -191,6 +200,7 @@ impl Disk {
     ) -> Result<(Blob, u64, BlobVersion), Error> {
         self.clock.sleep(self.sync_time() / 8).await;
         let mut state = self.state.lock();
+        state.count_read()?;
         if !state.partitions.get(partition).is_some_and(|files| files.contains_key(name)) {
             state.fail_if(DiskFault::Full)?;
         }
@@ -229,7 +239,8 @@ impl Disk {
     }
 
     pub(super) fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        state.count_read()?;
         let files =
             state.partitions.get(partition).ok_or(Error::PartitionMissing(partition.into()))?;
         Ok(files.keys().cloned().collect())
@@ -251,7 +262,31 @@ impl Disk {
     }
 }
 
+impl Image {
+    /// The same, but with `partition` as it is in `other`, or missing if it is not there.
+    pub fn with_partition_of(mut self, other: &Self, partition: &str) -> Self {
+        self.0.remove(partition);
+        self.0.extend(other.0.get(partition).map(|files| (partition.into(), files.clone())));
+        self
+    }
+
+    /// Every file's partition, name and bytes.
+    pub fn files(&self) -> BTreeMap<(&str, &[u8]), &[u8]> {
+        let files = self.0.iter().flat_map(|(partition, files)| {
+            files.iter().map(|(name, (_, bytes))| ((&partition[..], &name[..]), &bytes[..]))
+        });
+        files.collect()
+    }
+}
+
 impl State {
+    fn count_read(&mut self) -> Result<(), Error> {
+        let fails = self.reads_left == Some(0);
+        self.reads_left = self.reads_left.and_then(|left| left.checked_sub(1));
+        self.has_failed |= fails;
+        if fails { Err(Error::ReadFailed) } else { Ok(()) }
+    }
+
     fn fail_if(&mut self, fault: DiskFault) -> Result<(), Error> {
         if self.fault != Some(fault) {
             return Ok(());
@@ -312,6 +347,7 @@ impl commonware_runtime::Blob for Blob {
     async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
         let delay = self.disk.state.lock().read_delay;
         self.disk.clock.sleep(self.disk.sync_time() / 16 + delay).await;
+        self.disk.state.lock().count_read()?;
         let file = self.file.lock();
         let bytes = file.cached.get(offset as usize..).and_then(|rest| rest.get(..len));
         let mut buffer = IoBufMut::with_capacity(len);

@@ -11,10 +11,11 @@ use std::{
 
 use commonware_runtime::{Handle, Spawner, Supervisor, deterministic};
 use commonware_utils::sync::Mutex;
+use harbormint_runtime::monotonic;
 use rand::RngExt;
 use tokio::sync::oneshot;
 
-use super::{Context, MachineId, Network, clock::Skew, disk::Disk};
+use super::{Context, MachineId, Network, clock::Skew, context::Bare, disk::Disk};
 
 /// A computer that can be started, stopped, frozen and damaged.
 pub struct Machine {
@@ -105,8 +106,8 @@ impl Machine {
         });
         let inner = self.runtime.child("process").with_attribute("boot", self.boots);
         let own = process.clone();
-        let handle = Context::new(inner, process.clone())
-            .spawn(move |context| async move { own.exit(main(context).await) });
+        let handle = Bare::new(inner, process.clone())
+            .spawn(move |bare| async move { own.exit(main(monotonic(bare)).await) });
         self.running = Some((process, handle));
     }
 
@@ -157,7 +158,7 @@ impl Machine {
         }
     }
 
-    /// Sets the clock forward or back.
+    /// Sets the wall clock forward or back.
     pub fn step_clock(&self, by_ms: i64) {
         let (origin, by) =
             (&mut self.skew.lock().origin, Duration::from_millis(by_ms.unsigned_abs()));
@@ -188,11 +189,11 @@ impl Process {
         })
     }
 
-    /// What its clock shows at `true_time`.
-    pub fn read_clock(&self, true_time: SystemTime) -> SystemTime {
+    /// What its monotonic clock shows at `true_time`.
+    pub fn read_clock(&self, true_time: Duration) -> Duration {
         let reads = CLOCK_READS.replace(CLOCK_READS.get().saturating_add(1));
         assert!(reads != CLOCK_READS_PER_POLL_MAX, "a task spins without yielding");
-        self.skew.lock().read(true_time)
+        self.skew.lock().uptime(true_time)
     }
 
     fn exit(&self, why: String) {

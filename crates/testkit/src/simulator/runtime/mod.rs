@@ -10,7 +10,7 @@ mod file;
 mod machine;
 mod network;
 
-pub use context::Context;
+pub use context::{Bare, Context};
 pub use disk::{DiskFault, Image};
 pub use machine::{Machine, Stop, running_machine};
 pub use network::{MachineId, Network, Weather};

@@ -1,0 +1,22 @@
+//! The rules for every file in a guardian's data folder. It knows nothing of what the files mean.
+//!
+//! Any file may be the last copy of something, so a file that cannot be used is one of four things,
+//! and only the last is ever deleted:
+//!
+//! | it is | how that shows | what follows |
+//! |---|---|---|
+//! | of another version | a sound header names one | [`Error::Version`] stops the guardian |
+//! | unreadable for now | the system gives an error | [`Error::Failed`] stops the guardian |
+//! | damaged | bytes are read, and fail a checksum | it goes to the [`Quarantine`], and is replaced |
+//! | unfinished | it was never fsynced, so nothing relied on it | it is dropped |
+
+mod error;
+mod folder;
+mod partition;
+mod quarantine;
+pub mod whole;
+
+pub use error::Error;
+pub use folder::Folder;
+pub use partition::Partition;
+pub use quarantine::{Entry, Quarantine, Size};

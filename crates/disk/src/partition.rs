@@ -1,0 +1,117 @@
+//! The kinds of file in a data folder, and the version of each.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use commonware_runtime::{Blob, BlobVersion, Error as RuntimeError, ReadOptions, Storage};
+
+use crate::Error;
+
+/// One kind of file. On a real disk it is a folder, in which each file's name is written in hex.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Partition<'a> {
+    /// The folder's name.
+    pub name: &'a str,
+    /// The version of its files' format, which each has in its header. Raise it with any change
+    /// to their bytes, also one that comes with a new release of commonware.
+    pub version: u16,
+}
+
+impl Partition<'static> {
+    /// An empty file whose name says which federation the folder belongs to.
+    pub const OWNER: Self = Self { name: "federation", version: 1 };
+    /// The newest certified checkpoints.
+    pub const CHECKPOINTS: Self = Self { name: "checkpoints", version: 1 };
+    /// The spent set and the records.
+    pub const SEGMENTS: Self = Self { name: "segments", version: 1 };
+    /// Proofs against cheats.
+    pub const PROOFS: Self = Self { name: "proofs", version: 1 };
+    /// A receipt that the ledger has lost.
+    pub const HALT: Self = Self { name: "halt", version: 1 };
+    /// Recent batches and blocks.
+    pub const LOG: Self = Self { name: "ordering-log", version: 1 };
+    /// How far the log has been fsynced.
+    pub const WATERMARK: Self = Self { name: "ordering-synced", version: 1 };
+    /// The consensus engine's journal.
+    pub const VOTES: Self = Self { name: "ordering-votes", version: 1 };
+    /// Whether this disk remembers all of the guardian's votes.
+    pub const STANDING: Self = Self { name: "ordering-standing", version: 1 };
+    /// The last things that each peer signed.
+    pub const PEERS: Self = Self { name: "ordering-peers", version: 1 };
+
+    /// All that a data folder holds, apart from the quarantine.
+    pub const ALL: &[Self] = &[
+        Self::OWNER,
+        Self::CHECKPOINTS,
+        Self::SEGMENTS,
+        Self::PROOFS,
+        Self::HALT,
+        Self::LOG,
+        Self::WATERMARK,
+        Self::VOTES,
+        Self::STANDING,
+        Self::PEERS,
+    ];
+}
+
+impl Partition<'_> {
+    /// The names of its files, sorted.
+    pub async fn names(self, disk: &impl Storage) -> Result<Vec<Vec<u8>>, Error> {
+        let mut names = match disk.scan(self.name).await {
+            Err(RuntimeError::PartitionMissing(_)) => Vec::new(),
+            names => names.map_err(|cause| Error::failed(self.name, cause))?,
+        };
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// A file and its length. One that does not exist is made.
+    pub async fn open<E: Storage>(self, disk: &E, name: &[u8]) -> Result<(E::Blob, u64), Error> {
+        let opened = disk.open_versioned(self.name, name, self.versions()).await;
+        opened.map(|(blob, len, _)| (blob, len)).map_err(|cause| self.error(name, cause))
+    }
+
+    /// Reads `len` bytes of the open file `name`.
+    pub async fn read(
+        self,
+        name: &[u8],
+        blob: &impl Blob,
+        offset: u64,
+        len: usize,
+    ) -> Result<Bytes, Error> {
+        let read = blob.read_at(offset, len, ReadOptions::default()).await;
+        Ok(read.map_err(|cause| self.error(name, cause))?.coalesce().freeze().into())
+    }
+
+    /// Deletes a file, if it exists.
+    pub async fn remove(self, disk: &impl Storage, name: &[u8]) -> Result<(), Error> {
+        match disk.remove(self.name, Some(name)).await {
+            Ok(()) | Err(RuntimeError::BlobMissing(..) | RuntimeError::PartitionMissing(_)) => {
+                Ok(())
+            }
+            Err(cause) => Err(self.error(name, cause)),
+        }
+    }
+
+    /// What to give to [`Storage::open_versioned`].
+    pub fn versions(self) -> RangeInclusive<BlobVersion> {
+        BlobVersion::new(self.version)..=BlobVersion::new(self.version)
+    }
+
+    /// What an error of the runtime says about the file `name`.
+    pub fn error(self, name: &[u8], cause: RuntimeError) -> Error {
+        let file = self.path(name);
+        match cause {
+            RuntimeError::BlobVersionMismatch { found, .. } => {
+                Error::Version { file, found: found.get(), known: self.version }
+            }
+            _ if Error::is_damage(&cause) => Error::Damaged { file, cause: cause.to_string() },
+            _ => Error::failed(file, cause),
+        }
+    }
+
+    /// Where the file `name` lies in the data folder.
+    pub fn path(self, name: &[u8]) -> String {
+        format!("{}/{}", self.name, hex::encode(name))
+    }
+}

@@ -1,0 +1,253 @@
+//! Where damaged files are kept, since a damaged file may still be the best copy that is left.
+//!
+//! A file of `segments/` goes to `damaged-segments/`, and so on. The runtime cannot rename, so the
+//! file is copied, the copy is fsynced, and only then is the file removed. The copy's name is the
+//! file's, followed by its length and hash. So a move that was cut short is done again in the same
+//! place, and no copy is ever written over by other bytes.
+
+use std::fmt;
+
+use commonware_runtime::{Blob, Storage, WriteOptions};
+
+use crate::{Error, Folder, Partition};
+
+/// A quarantine that holds this much takes no more, and the guardian stops instead.
+const BOUND: Size = Size { files: 4096, bytes: 4 << 30 };
+
+/// One read, write and fsync of a copy. A journal's fsync may have to wait behind as much.
+const COPY_BYTES: usize = 4 << 20;
+
+/// What a copy's name has after the file's own: 8 bytes of length, and 8 of hash.
+const SUFFIX_BYTES: usize = 16;
+
+/// The `damaged-*` partitions of a data folder. Nothing is remembered of them, so an operator may
+/// empty them at any time.
+#[derive(Clone, Debug)]
+pub struct Quarantine {
+    folder: Folder,
+    bound: Size,
+}
+
+/// A file in the quarantine.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Where it came from.
+    pub partition: Partition<'static>,
+    /// Its name there.
+    pub name: Vec<u8>,
+    suffix: [u8; SUFFIX_BYTES],
+}
+
+/// An amount of files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Size {
+    /// How many there are.
+    pub files: u64,
+    /// Their lengths together.
+    pub bytes: u64,
+}
+
+impl Quarantine {
+    pub(crate) fn of(folder: Folder) -> Self {
+        Self { folder, bound: BOUND }
+    }
+
+    /// The same with another bound.
+    pub fn with_bound(self, bound: Size) -> Self {
+        Self { bound, ..self }
+    }
+
+    /// Moves a file aside. It must exist, and not be open.
+    pub async fn take(
+        &self,
+        disk: &impl Storage,
+        partition: Partition<'_>,
+        name: &[u8],
+    ) -> Result<(), Error> {
+        self.check_room(disk, partition.path(name)).await?;
+        self.copy_closed(disk, partition, name).await?;
+        partition.remove(disk, name).await
+    }
+
+    /// Opens a file that its user can do without. If its header is damaged, an empty one replaces it.
+    pub async fn open_or_replace<E: Storage>(
+        &self,
+        disk: &E,
+        partition: Partition<'_>,
+        name: &[u8],
+    ) -> Result<(E::Blob, u64), Error> {
+        match partition.open(disk, name).await {
+            Err(Error::Damaged { .. }) => self.take(disk, partition, name).await?,
+            opened => return opened,
+        }
+        partition.open(disk, name).await
+    }
+
+    /// Moves aside all files of a partition, which make sense only together. None may be open.
+    ///
+    /// It takes all or none, so they may carry the quarantine past its bound.
+    pub async fn take_all(
+        &self,
+        disk: &impl Storage,
+        partition: Partition<'_>,
+    ) -> Result<(), Error> {
+        let names = partition.names(disk).await?;
+        if names.is_empty() {
+            return Ok(());
+        }
+        self.check_room(disk, partition.name.into()).await?;
+        for name in &names {
+            self.copy_closed(disk, partition, name).await?;
+        }
+        let removed = disk.remove(partition.name, None).await;
+        removed.map_err(|cause| Error::failed(partition.name, cause))
+    }
+
+    /// Keeps a copy of an open file of `len` bytes, which the caller may then cut or replace.
+    pub async fn keep_copy(
+        &self,
+        disk: &impl Storage,
+        partition: Partition<'_>,
+        name: &[u8],
+        (blob, len): (&impl Blob, u64),
+    ) -> Result<(), Error> {
+        self.check_room(disk, partition.path(name)).await?;
+        copy_open(disk, partition, name, blob, len).await
+    }
+
+    /// All that it holds. Operators work in its folders, and what they leave there is passed over.
+    pub async fn entries(&self, disk: &impl Storage) -> Result<Vec<Entry>, Error> {
+        let mut entries = Vec::new();
+        for &partition in Partition::ALL {
+            let aside = Partition { name: &aside(partition), ..partition };
+            let copies = match aside.names(disk).await {
+                Ok(names) => names,
+                Err(error) => self.folder.names_among_others(aside).ok_or(error)?,
+            };
+            let parts = copies.iter().filter_map(|copy| copy.split_last_chunk());
+            entries.extend(parts.map(|(name, &suffix)| Entry {
+                partition,
+                name: name.to_vec(),
+                suffix,
+            }));
+        }
+        Ok(entries)
+    }
+
+    /// Deletes the largest of `replaced` until the quarantine is at most half full. The caller
+    /// must know that none of them is the last copy of anything.
+    pub async fn make_room(
+        &self,
+        disk: &impl Storage,
+        mut replaced: Vec<Entry>,
+    ) -> Result<(), Error> {
+        let mut held = Size::of(&self.entries(disk).await?);
+        replaced.sort_by_key(Entry::bytes);
+        while (held.files > self.bound.files / 2 || held.bytes > self.bound.bytes / 2)
+            && let Some(entry) = replaced.pop()
+        {
+            let copies = Partition { name: &aside(entry.partition), ..entry.partition };
+            let copy = [&entry.name[..], &entry.suffix].concat();
+            copies.remove(disk, &copy).await?;
+            tracing::warn!(copy = %copies.path(&copy), "deleted a damaged file that is replaced");
+            held.files = held.files.saturating_sub(1);
+            held.bytes = held.bytes.saturating_sub(entry.bytes());
+        }
+        Ok(())
+    }
+
+    async fn check_room(&self, disk: &impl Storage, file: String) -> Result<(), Error> {
+        let held = Size::of(&self.entries(disk).await?);
+        if held.files >= self.bound.files || held.bytes >= self.bound.bytes {
+            return Err(Error::QuarantineFull { file, held });
+        }
+        Ok(())
+    }
+
+    async fn copy_closed(
+        &self,
+        disk: &impl Storage,
+        partition: Partition<'_>,
+        name: &[u8],
+    ) -> Result<(), Error> {
+        match partition.open(disk, name).await {
+            Ok((blob, len)) => copy_open(disk, partition, name, &blob, len).await,
+            Err(Error::Damaged { file, .. }) => {
+                let (len, hash) = self.folder.hash(&file)?;
+                let copies = Partition { name: &aside(partition), ..partition };
+                let copy = copies.path(&copy_name(name, len, hash));
+                self.folder.copy(&file, &copy).map(|()| report(&file, &copy))
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+impl Default for Quarantine {
+    /// That of a simulated disk.
+    fn default() -> Self {
+        Folder::default().quarantine()
+    }
+}
+
+impl Entry {
+    fn bytes(&self) -> u64 {
+        u64::from_be_bytes(*self.suffix.first_chunk().expect("the length comes first"))
+    }
+}
+
+impl Size {
+    /// How much `entries` are.
+    pub fn of(entries: &[Entry]) -> Self {
+        let bytes = entries.iter().map(Entry::bytes).fold(0, u64::saturating_add);
+        Self { files: entries.len() as u64, bytes }
+    }
+}
+
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} files of {} MiB", self.files, self.bytes.div_ceil(1 << 20))
+    }
+}
+
+async fn copy_open(
+    disk: &impl Storage,
+    partition: Partition<'_>,
+    name: &[u8],
+    blob: &impl Blob,
+    len: u64,
+) -> Result<(), Error> {
+    let read = |offset: u64| {
+        partition.read(name, blob, offset, (len - offset).min(COPY_BYTES as u64) as usize)
+    };
+    let mut hasher = blake3::Hasher::new();
+    for offset in (0..len).step_by(COPY_BYTES) {
+        hasher.update(&read(offset).await?);
+    }
+    let copies = Partition { name: &aside(partition), ..partition };
+    let copy = copy_name(name, len, hasher.finalize());
+    let failed = |cause| copies.error(&copy, cause);
+
+    // What an earlier try left has no byte that the file itself lacks.
+    copies.remove(disk, &copy).await?;
+    let (target, _) = copies.open(disk, &copy).await?;
+    for offset in (0..len).step_by(COPY_BYTES) {
+        let part = read(offset).await?;
+        target.write_at(offset, part, WriteOptions::default()).await.map_err(failed)?;
+        target.sync().await.map_err(failed)?;
+    }
+    report(&partition.path(name), &copies.path(&copy));
+    Ok(())
+}
+
+fn aside(partition: Partition<'_>) -> String {
+    format!("damaged-{}", partition.name)
+}
+
+fn copy_name(name: &[u8], len: u64, hash: blake3::Hash) -> Vec<u8> {
+    [name, &len.to_be_bytes(), &hash.as_bytes()[..8]].concat()
+}
+
+fn report(file: &str, copy: &str) {
+    tracing::error!(%file, %copy, "moved a file aside: keep it until this guardian is live again");
+}

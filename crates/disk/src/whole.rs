@@ -1,0 +1,92 @@
+//! Small files that are written once and read whole.
+//!
+//! ```text
+//! file = state (1 byte) | BLAKE3(contents) | contents
+//! ```
+//!
+//! A bad hash alone would not tell rot from a write that a crash cut short. So the state says
+//! "unfinished" until all the rest is fsynced. A single byte cannot be torn.
+
+use bytes::Bytes;
+use commonware_runtime::{Blob, Storage, WriteOptions};
+
+use crate::{Error, Partition, Quarantine};
+
+/// No bit of one is as in the other, and neither is what a blank or erased sector holds.
+const UNFINISHED: u8 = 0x5a;
+const FINISHED: u8 = 0xa5;
+
+/// Makes a durable file. If a finished one of that name exists, it stays as it is.
+pub async fn write(
+    disk: &impl Storage,
+    partition: Partition<'_>,
+    name: &[u8],
+    contents: &[u8],
+) -> Result<(), Error> {
+    let (blob, len) = partition.open(disk, name).await?;
+    if !is_unfinished(&partition.read(name, &blob, 0, len as usize).await?) {
+        return Ok(());
+    }
+    let write = async {
+        if len > 0 {
+            blob.resize(0).await?;
+        }
+        let body = [blake3::hash(contents).as_bytes(), contents].concat();
+        for (offset, bytes) in [(0, vec![UNFINISHED]), (1, body), (0, vec![FINISHED])] {
+            blob.write_at(offset, bytes, WriteOptions::default()).await?;
+            blob.sync().await?;
+        }
+        Ok(())
+    };
+    write.await.map_err(|cause| partition.error(name, cause))
+}
+
+/// The name and contents of every sound file, by name. Damaged files are moved aside, and
+/// unfinished ones deleted.
+pub async fn read_all(
+    disk: &impl Storage,
+    quarantine: &Quarantine,
+    partition: Partition<'_>,
+) -> Result<Vec<(Vec<u8>, Bytes)>, Error> {
+    let mut files = Vec::new();
+    for name in partition.names(disk).await? {
+        match read(disk, partition, &name).await {
+            Ok(Some(contents)) => files.push((name, contents)),
+            Ok(None) => partition.remove(disk, &name).await?,
+            Err(damage @ Error::Damaged { .. }) => {
+                tracing::warn!("{damage}");
+                quarantine.take(disk, partition, &name).await?;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(files)
+}
+
+/// `None` if it is unfinished.
+async fn read(
+    disk: &impl Storage,
+    partition: Partition<'_>,
+    name: &[u8],
+) -> Result<Option<Bytes>, Error> {
+    let (blob, len) = partition.open(disk, name).await?;
+    let bytes = partition.read(name, &blob, 0, len as usize).await?;
+    if is_unfinished(&bytes) {
+        return Ok(None);
+    }
+    let Some(contents) = contents(&bytes) else {
+        return Err(Error::Damaged { file: partition.path(name), cause: "bad checksum".into() });
+    };
+    // After a mere kill we may have read what was never fsynced, and we are about to rely on it.
+    blob.sync().await.map_err(|cause| partition.error(name, cause))?;
+    Ok(Some(bytes.slice_ref(contents)))
+}
+
+fn is_unfinished(file: &[u8]) -> bool {
+    matches!(file, [] | [_] | [UNFINISHED, ..])
+}
+
+fn contents(file: &[u8]) -> Option<&[u8]> {
+    let (hash, contents) = file.strip_prefix(&[FINISHED])?.split_first_chunk::<32>()?;
+    (blake3::hash(contents) == *hash).then_some(contents)
+}

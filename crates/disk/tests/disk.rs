@@ -1,0 +1,174 @@
+//! The folder's rules, on a simulated disk that loses power and on a real one that rots.
+
+#![cfg(test)]
+
+use std::fs;
+
+use commonware_runtime::{
+    Blob, Runner as _, Storage, WriteOptions,
+    deterministic::{Config, Context, FaultConfig, PartialWriteMode, Runner, WriteConfig},
+};
+use commonware_utils::probability;
+use harbormint_disk::{Error, Folder, Partition, Quarantine, Size, whole};
+use harbormint_runtime as runtime;
+
+const LOG: Partition = Partition::LOG;
+const COPIES: Partition = Partition { name: "damaged-ordering-log", ..LOG };
+
+async fn put(disk: &impl Storage, name: &[u8], bytes: &[u8]) {
+    let (blob, _) = LOG.open(disk, name).await.unwrap();
+    blob.write_at(0, bytes.to_vec(), WriteOptions::SYNC).await.unwrap();
+}
+
+async fn contents(disk: &impl Storage, partition: Partition<'_>) -> Vec<Vec<u8>> {
+    let mut all = Vec::new();
+    for name in partition.names(disk).await.unwrap() {
+        let (blob, len) = partition.open(disk, &name).await.unwrap();
+        all.push(partition.read(&name, &blob, 0, len as usize).await.unwrap().to_vec());
+    }
+    all
+}
+
+/// Runs `work` on a disk on which any call may fail, cuts the power, and runs `after`. Returns
+/// whether `work` was cut short.
+fn cut_short(
+    seed: u64,
+    before: impl AsyncFnOnce(&Context),
+    work: impl AsyncFnOnce(&Context) -> Result<(), Error>,
+    after: impl AsyncFnOnce(&Context, bool),
+) -> bool {
+    let rate = probability!(0.1);
+    let mode = PartialWriteMode::Subset;
+    let write = WriteConfig { failure_rate: rate, retention_rate: probability!(0.5), mode };
+    let faults = FaultConfig {
+        open_rate: Some(rate),
+        read_rate: Some(rate),
+        write_rate: Some(write),
+        sync_rate: Some(rate),
+        remove_rate: Some(rate),
+        ..Default::default()
+    };
+    let (is_done, disk) =
+        Runner::new(Config::new().with_seed(seed)).start_and_recover(async |disk| {
+            before(&disk).await;
+            *disk.storage_fault_config().write() = faults;
+            work(&disk).await.is_ok()
+        });
+    Runner::from(disk).start(async |disk| {
+        *disk.storage_fault_config().write() = FaultConfig::default();
+        after(&disk, is_done).await;
+    });
+    !is_done
+}
+
+#[test]
+fn a_move_that_is_cut_short_loses_nothing_and_is_finished_without_a_second_copy() {
+    let (quarantine, files) = (Quarantine::default(), [vec![1; 3000], vec![2; 5000]]);
+    let run = |seed: &u64| {
+        let fill = async |disk: &Context| {
+            put(disk, b"a", &files[0]).await;
+            put(disk, b"b", &files[1]).await;
+        };
+        let take = async |disk: &Context| quarantine.take_all(disk, LOG).await;
+        cut_short(*seed, fill, take, async |disk, _| {
+            assert!(contents(disk, LOG).await == files || contents(disk, COPIES).await == files);
+            take(disk).await.unwrap();
+            assert!(contents(disk, LOG).await.is_empty() && contents(disk, COPIES).await == files);
+        })
+    };
+    assert!((100..200).contains(&(0..200).filter(run).count()));
+}
+
+#[test]
+fn a_whole_file_that_is_cut_short_is_absent_and_not_damaged() {
+    let (quarantine, bytes) = (Quarantine::default(), vec![7; 3000]);
+    let run = |seed: &u64| {
+        let write = async |disk: &Context| whole::write(disk, LOG, b"a", &bytes).await;
+        cut_short(
+            *seed,
+            async |_| (),
+            write,
+            async |disk, is_done| {
+                let found = whole::read_all(disk, &quarantine, LOG).await.unwrap();
+                assert!(found.iter().all(|(_, it)| *it == bytes) && found.len() >= is_done.into());
+                assert_eq!(quarantine.entries(disk).await.unwrap(), []);
+            },
+        )
+    };
+    assert!((50..200).contains(&(0..200).filter(run).count()));
+}
+
+#[test]
+fn a_whole_file_outlives_a_failed_read_and_a_second_write() {
+    Runner::default().start(async |disk| {
+        let quarantine = Quarantine::default();
+        whole::write(&disk, LOG, b"a", b"first").await.unwrap();
+        disk.storage_fault_config().write().read_rate = Some(probability!(1.0));
+        let read = whole::read_all(&disk, &quarantine, LOG).await;
+        assert!(matches!(read, Err(Error::Failed { .. })));
+
+        disk.storage_fault_config().write().read_rate = None;
+        whole::write(&disk, LOG, b"a", b"second").await.unwrap();
+        assert_eq!(whole::read_all(&disk, &quarantine, LOG).await.unwrap()[0].1, b"first"[..]);
+    });
+}
+
+#[test]
+fn a_full_quarantine_takes_nothing_and_gives_up_only_what_is_replaced() {
+    for bound in [Size { files: 4, bytes: 1 << 20 }, Size { files: 100, bytes: 100 }] {
+        Runner::default().start(async |disk| {
+            let quarantine = Quarantine::default().with_bound(bound);
+            for len in [10, 20, 30, 40] {
+                put(&disk, &[len], &vec![0; len.into()]).await;
+                quarantine.take(&disk, LOG, &[len]).await.unwrap();
+            }
+            put(&disk, b"last", b"last").await;
+            let held = Size { files: 4, bytes: 100 };
+            let full = Error::QuarantineFull { file: LOG.path(b"last"), held };
+            assert_eq!(quarantine.take(&disk, LOG, b"last").await, Err(full));
+            assert_eq!(contents(&disk, LOG).await, [b"last"]);
+
+            let entries = quarantine.entries(&disk).await.unwrap();
+            quarantine.make_room(&disk, entries[..3].to_vec()).await.unwrap();
+            let left = quarantine.entries(&disk).await.unwrap();
+            assert_eq!(left, [entries[0].clone(), entries[3].clone()]);
+            quarantine.take(&disk, LOG, b"last").await.unwrap();
+        });
+    }
+}
+
+/// Every bit of the runtime's header and of ours, and one of the padding and of the contents.
+#[test]
+fn no_flipped_bit_passes_for_another_version_or_for_an_unfinished_write() {
+    let root = tempfile::tempdir().unwrap();
+    let (folder, path) = (Folder::at(root.path()), root.path().join(LOG.path(b"a")));
+    let config = runtime::Config::new().with_storage_directory(root.path());
+    runtime::Runner::new(config).start(async |disk| {
+        whole::write(&disk, LOG, b"a", b"contents").await.unwrap();
+        let sound = fs::read(&path).unwrap();
+        for bit in (0..13 * 8).chain(4096 * 8..4098 * 8).chain([sound.len() * 8 - 1]) {
+            let mut rotten = sound.clone();
+            rotten[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, &rotten).unwrap();
+            folder.check_versions(&disk).await.unwrap();
+            assert_eq!(whole::read_all(&disk, &folder.quarantine(), LOG).await.unwrap(), []);
+
+            let copy = fs::read_dir(root.path().join(COPIES.name)).unwrap().next().unwrap();
+            assert!(fs::read(copy.unwrap().path()).unwrap() == rotten && !path.exists(), "{bit}");
+            disk.remove(COPIES.name, None).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn another_version_in_any_partition_is_refused() {
+    for &partition in Partition::ALL {
+        Runner::default().start(async |disk| {
+            let (known, found) = (partition.version, partition.version + 1);
+            Partition { version: found, ..partition }.open(&disk, b"a").await.unwrap();
+            let refusal = Error::Version { file: partition.path(b"a"), found, known };
+            assert_eq!(Folder::default().check_versions(&disk).await, Err(refusal.clone()));
+            assert_eq!(Quarantine::default().take_all(&disk, partition).await, Err(refusal));
+        });
+    }
+}

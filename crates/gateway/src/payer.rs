@@ -1,0 +1,237 @@
+//! Has each member pay for what its calls may cost the guardians.
+//!
+//! To a guardian, a gateway is one client, which can spend what its members' accepted requests have
+//! earned it. If a few members could spend all that on forgeries or reads, the rest would starve. So
+//! the gateway shares it out by the [same rule](harbormint_transport::fair) as a guardian does.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    num::NonZeroUsize,
+    pin::pin,
+    time::Duration,
+};
+
+use harbormint_client::{Answer, Error, Issued, Runtime};
+use harbormint_protocol::{Request, price};
+use harbormint_transport::{
+    Guest, Room,
+    fair::{Allowance, Budget, Payment, Rewarded, Size, Stake},
+};
+use tokio::time::timeout;
+
+use crate::limits::{
+    BUSY, HOLD, QUESTION_WORK_MAX, QUESTIONS_BUDGET, QUESTIONS_WAITING_MAX, REQUESTS_BUDGET,
+    SCREEN_TIME_PER_CORE,
+};
+
+/// What members may have the guardians do without having earned it.
+#[derive(Clone)]
+pub struct Budgets {
+    /// The gateway's own cores, and not the guardians'.
+    screen: Budget,
+    requests: Budget,
+    collects: Budget,
+    questions: Budget,
+    unanswered: Room,
+}
+
+/// One member's connection.
+#[derive(Clone)]
+pub struct Payer {
+    pub address: IpAddr,
+    /// For the gateway's own time.
+    http: Allowance,
+    screen: Allowance,
+    /// Apart, so that a flood of one kind holds up no other.
+    requests: Allowance,
+    collects: Allowance,
+    questions: Allowance,
+    unanswered: Room,
+}
+
+impl Budgets {
+    pub fn start(context: impl Runtime, screen_cores: NonZeroUsize) -> Self {
+        let per_second = SCREEN_TIME_PER_CORE * screen_cores.get() as u32;
+        Self {
+            screen: Budget::start(context.child("screen"), Size { per_second, burst: per_second }),
+            requests: Budget::start(context.child("requests"), REQUESTS_BUDGET),
+            collects: Budget::start(context.child("collects"), QUESTIONS_BUDGET),
+            questions: Budget::start(context.child("questions"), QUESTIONS_BUDGET),
+            unanswered: Room::new(QUESTIONS_WAITING_MAX),
+        }
+    }
+
+    pub fn payer(&self, address: SocketAddr, http: &Allowance) -> Payer {
+        let [screen, requests, collects, questions] =
+            [&self.screen, &self.requests, &self.collects, &self.questions]
+                .map(|it| it.allowance(address.ip()));
+        let unanswered = self.unanswered.clone();
+        Payer {
+            address: address.ip(),
+            http: http.clone(),
+            screen,
+            requests,
+            collects,
+            questions,
+            unanswered,
+        }
+    }
+}
+
+impl Payer {
+    /// Pays for a question, which brings nothing new to the ledger, and has it asked.
+    pub async fn ask<T>(
+        &self,
+        price: Duration,
+        question: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        self.attend(pay(&self.questions, price).await?, question).await
+    }
+
+    /// Pays for making the shares of a request again, and has them collected.
+    pub async fn collect(
+        &self,
+        price: Duration,
+        collect: impl Future<Output = Result<Issued, Error>>,
+    ) -> Result<Issued, Error> {
+        self.attend(pay(&self.collects, price).await?, collect).await
+    }
+
+    /// Stakes what it takes to find that `request` is forged, and has it verified.
+    ///
+    /// Returns the part that a sound request takes too, which stays at stake until it is
+    /// [accepted](Self::submit). Otherwise an old one could fill the screen's cores for nothing.
+    pub async fn screen(
+        &self,
+        request: &Request,
+        verify: impl Future<Output = Result<(), Error>>,
+    ) -> Result<Stake, Error> {
+        let payment = pay(&self.screen, price::stake(request)).await?;
+        verify.await?;
+        let mut stake = payment.into_stake();
+        let verifying = stake.split_off(price::reward(request));
+        stake.refund();
+        Ok(verifying)
+    }
+
+    /// Stakes what `request` would cost if it came to nothing, and has it submitted.
+    ///
+    /// A member that hangs up forfeits its stake, since a forger would not wait for the verdict.
+    pub async fn submit(
+        &self,
+        request: &Request,
+        guardians: usize,
+        rewarded: &Rewarded,
+        screened: Option<Stake>,
+        submit: impl Future<Output = Result<Answer, Error>>,
+    ) -> Result<Answer, Error> {
+        let stake = pay(&self.requests, at_worst(request, guardians)).await?.into_stake();
+        let answer = submit.await;
+        match &answer {
+            Ok(Answer::Issued(issued)) if rewarded.is_first(issued.receipt.fact.position.0) => {
+                screened.into_iter().chain([stake]).for_each(Stake::refund);
+                let reward = price::reward(request);
+                [&self.http, &self.screen, &self.requests, &self.collects, &self.questions]
+                    .iter()
+                    .for_each(|it| it.earn(reward));
+            }
+            // The member is not to blame for these.
+            Err(Error::Busy { .. } | Error::PayoutsBacklogged | Error::Unknown(_)) => {
+                stake.refund()
+            }
+            Ok(_) | Err(Error::Rejected(_)) => {}
+        }
+        answer
+    }
+
+    /// Waits for the answer to a question that has been paid for.
+    ///
+    /// A guardian answers all of a gateway's questions in one line. So the payment runs until the
+    /// answer comes, and a flood waits here, where members are told apart.
+    async fn attend<T>(
+        &self,
+        payment: Payment,
+        question: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let mut question = pin!(question);
+        if let Ok(answer) = timeout(QUESTION_WORK_MAX, &mut question).await {
+            return answer;
+        }
+        drop(payment);
+        let guest = Guest::new(self.address);
+        let _place = self.unanswered.take(&guest, 1);
+        tokio::select! {
+            answer = question => answer,
+            () = guest.evicted() => Err(BUSY),
+        }
+    }
+}
+
+/// What a request that comes to nothing costs each guardian, on average.
+///
+/// It is a forgery, which one of them must find in a shared batch. Or it is old, and each reads a
+/// page for every key and may sign it again.
+fn at_worst(request: &Request, guardians: usize) -> Duration {
+    let forged = (price::stake(request) + price::SEARCH) / guardians as u32;
+    let pages = price::PAGE * (request.inputs.notes().len() as u32 + 1);
+    forged.max(pages + price::shares(&request.terms))
+}
+
+async fn pay(allowance: &Allowance, price: Duration) -> Result<Payment, Error> {
+    timeout(HOLD, allowance.pay(price)).await.map_err(|_| BUSY)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use commonware_runtime::{Runner, Supervisor, deterministic};
+    use futures::FutureExt;
+    use harbormint_protocol::{Inputs, KeysetId, Rejection, Tag, Terms};
+
+    use super::*;
+
+    const EARNED: Duration = Duration::from_secs(1);
+
+    /// Runs `test` with a member and a small request. The budgets' clock stands still, so a busy
+    /// machine changes nothing.
+    fn with_member<T>(test: impl FnOnce(Payer, Request) -> T) -> T {
+        let timers = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let _timers = timers.enter();
+        deterministic::Runner::default().start(async |context| {
+            let budgets = Budgets::start(context.child("all"), NonZeroUsize::MIN);
+            let address = SocketAddr::from(([10, 0, 0, 1], 1));
+            let payer = budgets.payer(address, &budgets.questions.allowance(address.ip()));
+            [&payer.screen, &payer.requests].iter().for_each(|it| it.earn(EARNED));
+
+            let (tag, keyset) = (Tag([0; 32]), KeysetId([0; 8]));
+            let terms = Terms { tag, keyset, outputs: Vec::new(), payout: None };
+            test(payer, Request { inputs: Inputs::Notes(Vec::new()), terms, witnesses: vec![] })
+        })
+    }
+
+    /// What a request's `ending` costs a member, at a mint of seven. One that is not ready at once
+    /// is hung up on.
+    fn lost_by(ending: impl Future<Output = Result<Answer, Error>>) -> Duration {
+        with_member(|payer, request| {
+            payer.submit(&request, 7, &Rewarded::default(), None, ending).now_or_never();
+            EARNED - payer.requests.balance()
+        })
+    }
+
+    #[test]
+    fn a_sound_request_that_is_not_accepted_pays_for_its_screening() {
+        with_member(|payer, request| {
+            payer.screen(&request, ready(Ok(()))).now_or_never();
+            assert_eq!(EARNED - payer.screen.balance(), price::reward(&request));
+        });
+    }
+
+    #[test]
+    fn hanging_up_costs_as_much_as_a_forgery_and_a_busy_mint_nothing() {
+        let forged = lost_by(ready(Err(Error::Rejected(Rejection::ForgedNote))));
+        assert!(forged >= price::SEARCH / 7);
+        assert_eq!(lost_by(pending()), forged);
+        assert_eq!(lost_by(ready(Err(BUSY))), Duration::ZERO);
+    }
+}

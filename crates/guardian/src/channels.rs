@@ -1,0 +1,84 @@
+//! The channels to the other guardians, and what a peer may send on each.
+
+use commonware_p2p::Receiver;
+use harbormint_ordering as ordering;
+use harbormint_store::transfer;
+use harbormint_transport::{
+    keys::{self, PeerKey},
+    peers,
+    policer::{Inbox, Outbox, Policer, Tariff},
+};
+
+use crate::{
+    Error, Runtime, Setup, checkpoint::wire, limits::TRANSFER_QUEUE_BYTES_MAX, lost_history,
+    misconduct::roster,
+};
+
+/// The donor paces its own answers, and a chunk is hashed only if it was asked for.
+const TRANSFER_TARIFF: Tariff = Tariff {
+    quota: transfer::QUOTA,
+    message_bytes_max: transfer::MESSAGE_BYTES_MAX as usize,
+    queue_bytes_max: TRANSFER_QUEUE_BYTES_MAX,
+    price: Tariff::FREE,
+};
+
+/// A guardian's channels to its peers.
+pub struct Channels<S, R> {
+    /// Lanes and votes.
+    pub ordering: ordering::Channels<S, R>,
+    /// Signatures on checkpoints.
+    pub checkpoints: (S, R),
+    /// Segment files.
+    pub transfer: (S, R),
+    /// Questions about receipts that may have been lost.
+    pub receipts: (S, R),
+}
+
+/// Starts the network among the guardians.
+pub fn connect<E: Runtime, R>(
+    context: &E,
+    setup: &Setup<R>,
+) -> Result<Channels<Outbox<peers::Sender<E>>, peers::Receiver>, Error> {
+    let identities = setup.federation.charter().guardians.iter().map(|guardian| guardian.identity);
+    let config = peers::Config {
+        namespace: setup.federation.id().0.to_vec(),
+        identity: setup.keys.identity.clone(),
+        listen: setup.listen_peers,
+        roster: identities.zip(setup.peers.iter().cloned()).collect(),
+        message_bytes_max: (ordering::MESSAGE_BYTES_MAX as u32).max(transfer::MESSAGE_BYTES_MAX),
+    };
+    let (mut network, _) = peers::network(context.child("peers"), config)?;
+    let me = keys::to_peer(&setup.keys.identity.public())?;
+    let others: Vec<_> = roster(&setup.federation)?.into_iter().filter(|it| *it != me).collect();
+    let mut numbers = 0..;
+    let mut register = |tariff: Tariff| {
+        let number = numbers.next().expect("it has no end");
+        let (sender, receiver) = network.register(number, tariff.quota);
+        (Outbox::new(sender, &others, tariff), receiver)
+    };
+    let channels = Channels {
+        ordering: ordering::tariffs(setup.federation.n()).map(&mut register),
+        checkpoints: register(wire::TARIFF),
+        transfer: register(TRANSFER_TARIFF),
+        receipts: register(lost_history::peers::TARIFF),
+    };
+    network.start();
+    Ok(channels)
+}
+
+impl<S, R: Receiver<PublicKey = PeerKey>> Channels<S, R> {
+    /// Puts every channel behind one policer.
+    pub(crate) fn guard(self, context: &impl Runtime, roster: &[PeerKey]) -> Channels<S, Inbox> {
+        let policer = Policer::new(context.child("policer"), roster.to_vec());
+        let guard = |(sender, receiver), tariff| {
+            (sender, policer.guard(context.child("policer"), tariff, receiver))
+        };
+        let mut tariffs = ordering::tariffs(roster.len()).into_iter();
+        Channels {
+            ordering: self.ordering.map(|it| guard(it, tariffs.next().expect("one for each"))),
+            checkpoints: guard(self.checkpoints, wire::TARIFF),
+            transfer: guard(self.transfer, TRANSFER_TARIFF),
+            receipts: guard(self.receipts, lost_history::peers::TARIFF),
+        }
+    }
+}

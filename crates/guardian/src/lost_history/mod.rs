@@ -1,0 +1,200 @@
+//! Halts a guardian whose ledger lacks something that t guardians have signed a receipt for.
+//!
+//! That happens when more than f disks are lost or restored from backups. The ledger then takes
+//! spent notes for unspent, and no guardian can tell by itself. But the receipts are still out
+//! there: the reserve has those of payouts (`reserve.rs`), and clients show theirs.
+//!
+//! A receipt for a position that this ledger has passed is looked up, and is proof if it is not
+//! there. One for a later position may only mean that this guardian is behind. It is proof once a
+//! quorum has said that it is behind too (`inquiry.rs`, asked in `peers.rs`).
+//!
+//! A halted guardian serves no client and orders no payout. It goes on following the others, so
+//! that the halt ends if the receipt turns up in its ledger.
+
+mod inquiry;
+pub(crate) mod peers;
+pub(crate) mod reserve;
+
+use std::sync::Arc;
+
+use commonware_utils::sync::Mutex;
+use harbormint_disk::{Partition, Quarantine, whole};
+use harbormint_protocol::{Position, ShownReceipt, decode, encode};
+
+use crate::{
+    Error, Phase, Runtime,
+    guardian::Guardian,
+    limits::{FOLLOW_INTERVAL, SHOWN_WAIT_MAX},
+    metrics::{Stage, show},
+};
+
+const PARTITION: Partition = Partition::HALT;
+const FILE: &[u8] = b"receipt";
+
+/// What a guardian knows of receipts that its ledger may lack.
+#[derive(Default)]
+pub(crate) struct LostHistory(Mutex<Known>);
+
+#[derive(Default)]
+struct Known {
+    /// The receipt that this guardian has halted for.
+    proof: Option<Arc<ShownReceipt>>,
+    /// The furthest true receipt that was ahead of the ledger, until a quorum is asked about it.
+    ahead: Option<Arc<ShownReceipt>>,
+    /// The ledger is past all that this guardian has signed, so its position is testimony.
+    is_settled: bool,
+    reserve: reserve::Progress,
+}
+
+impl LostHistory {
+    /// The phase to be in, given the one that the disk and the peers allow.
+    pub fn restrict(&self, allowed: Phase) -> Phase {
+        let mut known = self.0.lock();
+        known.is_settled = allowed == Phase::Live;
+        match &known.proof {
+            Some(proof) => Phase::Halted { receipt_position: proof.position() },
+            None if known.is_settled && known.reserve == reserve::Progress::Asking => {
+                Phase::Comparing
+            }
+            None => allowed,
+        }
+    }
+
+    /// Whether the ledger is known to hold the reserve's latest payouts. Newer ones would bury any
+    /// that it lacks, so none is delivered before.
+    pub fn may_pay(&self) -> bool {
+        self.0.lock().reserve == reserve::Progress::Compared
+    }
+
+    /// A guardian that is replaying or recovering may be short of its own receipts.
+    fn may_testify(&self) -> bool {
+        self.0.lock().is_settled
+    }
+
+    fn proof(&self) -> Option<Arc<ShownReceipt>> {
+        self.0.lock().proof.clone()
+    }
+}
+
+impl<E: Runtime> Guardian<E> {
+    /// Takes a client's receipt. Returns whether that client may be served.
+    ///
+    /// The client waits a moment for the verdict, since its next request may spend a note again.
+    pub(crate) async fn hear_receipt(self: &Arc<Self>, shown: ShownReceipt) -> bool {
+        let guardian = self.clone();
+        let examine = async move { guardian.examine(Arc::new(shown)).await };
+        let _ = self.context.timeout(SHOWN_WAIT_MAX, examine).await;
+        self.lost_history.proof().is_none()
+    }
+
+    /// Takes up the halt of an earlier run.
+    pub(crate) async fn resume_halt(&self, quarantine: &Quarantine) -> Result<(), Error> {
+        for (name, bytes) in whole::read_all(&self.context, quarantine, PARTITION).await? {
+            let proof =
+                decode::<ShownReceipt>(&bytes).ok().filter(|it| it.verify(&self.federation));
+            self.halt(Arc::new(proof.ok_or_else(|| Error::ForeignFile(PARTITION.path(&name)))?));
+        }
+        Ok(())
+    }
+
+    /// Returns once the ledger has been held against `shown`, which may take catching up.
+    async fn examine(&self, shown: Arc<ShownReceipt>) {
+        if self.consider(shown.clone()).await {
+            while self.position() < shown.position() {
+                self.context.sleep(FOLLOW_INTERVAL).await;
+            }
+            self.consider(shown).await;
+        }
+    }
+
+    /// Halts if `shown` is proof by itself. Returns whether it is true, and ahead of the ledger.
+    ///
+    /// Anyone can replay a receipt that the ledger holds. That costs one look-up and no signature.
+    async fn consider(&self, shown: Arc<ShownReceipt>) -> bool {
+        let is_ahead = self.position() < shown.position();
+        if !is_ahead && self.holds(&shown).await != Some(false) {
+            return false;
+        }
+        let (federation, copy) = (self.federation.clone(), shown.clone());
+        if !self.pool.run(Stage::Chore, move |_| copy.verify(&federation)).await {
+            return false;
+        }
+        if is_ahead {
+            let ahead = &mut self.lost_history.0.lock().ahead;
+            if ahead.as_ref().is_none_or(|other| other.position() < shown.position()) {
+                *ahead = Some(shown);
+            }
+        } else {
+            self.halt(shown);
+        }
+        is_ahead
+    }
+
+    /// `None` if the ledger cannot tell.
+    async fn holds(&self, shown: &ShownReceipt) -> Option<bool> {
+        let (view, _) = self.view(vec![harbormint_ledger::receipt_key(shown)?]).await.ok()?;
+        view.holds_receipt(shown)
+    }
+
+    fn halt(&self, proof: Arc<ShownReceipt>) {
+        let mut known = self.lost_history.0.lock();
+        if known.proof.is_none() {
+            let (request, position) = (proof.receipt.fact.id, proof.position());
+            tracing::error!(%request, %position, "halting: the ledger has lost a request that has a receipt");
+            show(&self.metrics.halted, 1);
+            known.proof = Some(proof);
+        }
+    }
+
+    async fn save_halt(&self, proof: &ShownReceipt) -> Result<(), Error> {
+        whole::write(&self.context, PARTITION, FILE, &encode(proof)).await?;
+        tracing::info!(file = PARTITION.path(FILE), "the halt is saved");
+        Ok(())
+    }
+
+    async fn end_halt(&self) -> Result<(), Error> {
+        PARTITION.remove(&self.context, FILE).await?;
+        tracing::warn!("the halt is over: the ledger holds the request that it had lost");
+        show(&self.metrics.halted, 0);
+        self.lost_history.0.lock().proof = None;
+        Ok(())
+    }
+
+    fn position(&self) -> Position {
+        self.monitor.read(|status| status.mark.position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_protocol::{Acceptance, Receipt, RequestId};
+
+    use super::*;
+
+    #[test]
+    fn a_guardian_serves_without_the_reserve_but_pays_only_after_comparing() {
+        let history = LostHistory::default();
+        for (progress, phase, may_pay) in [
+            (reserve::Progress::Asking, Phase::Comparing, false),
+            (reserve::Progress::Postponed, Phase::Live, false),
+            (reserve::Progress::Compared, Phase::Live, true),
+        ] {
+            history.0.lock().reserve = progress;
+            assert_eq!((history.restrict(Phase::Live), history.may_pay()), (phase, may_pay));
+        }
+    }
+
+    #[test]
+    fn only_a_guardian_that_is_past_all_it_signed_testifies_halted_or_not() {
+        let history = LostHistory::default();
+        let fact = Acceptance { id: RequestId([1; 32]), position: Position(7), payout: None };
+        for proof in [None, Some(Arc::new(Receipt::new(fact, Vec::new()).into()))] {
+            history.0.lock().proof = proof;
+            for allowed in [Phase::Starting, Phase::Live, Phase::Recovering, Phase::Probing] {
+                history.restrict(allowed);
+                assert_eq!(history.may_testify(), allowed == Phase::Live);
+            }
+        }
+        assert_eq!(history.restrict(Phase::Live), Phase::Halted { receipt_position: Position(7) });
+    }
+}

@@ -1,0 +1,150 @@
+//! Asks the other guardians about a receipt that is ahead, answers them, and passes on a proof.
+//!
+//! All is sent at one steady pace, so nobody can cause more traffic by showing more receipts.
+
+use std::{convert::Infallible, pin::pin, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_macros::select;
+use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_runtime::Quota;
+use commonware_utils::NZU32;
+use harbormint_protocol::{Nonce, Position, ShownReceipt, decode, encode};
+use harbormint_transport::{keys::PeerKey, policer::Tariff};
+use rand_core::Rng;
+
+use super::inquiry::Inquiry;
+use crate::{
+    Error, Runtime,
+    guardian::Guardian,
+    limits::{NEWS_INTERVAL, SHOWN_BYTES_MAX},
+};
+
+/// What a peer may send on the channel. An honest one sends two messages in each interval.
+pub(crate) const TARIFF: Tariff = Tariff {
+    quota: Quota::per_second(NZU32!(12)).allow_burst(NZU32!(4)),
+    message_bytes_max: SHOWN_BYTES_MAX,
+    queue_bytes_max: 8 * SHOWN_BYTES_MAX,
+    price: Tariff::FREE,
+};
+
+/// Any message may be lost, so each is sent again for as long as it matters.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Message {
+    /// How far does your ledger go?
+    Ask(Nonce),
+    /// This far, and I have signed nothing beyond it.
+    Answer(Nonce, Position),
+    /// I have halted for this. The receiver judges it as it would a stranger's.
+    Proof(Arc<ShownReceipt>),
+}
+
+struct Inquirer<E: Runtime, S> {
+    guardian: Arc<Guardian<E>>,
+    roster: Vec<PeerKey>,
+    sender: S,
+    /// It runs to its end. If each later receipt began it anew, a stream of them would stall it.
+    inquiry: Option<(Arc<ShownReceipt>, Inquiry)>,
+    is_saved: bool,
+}
+
+pub(crate) async fn run<E: Runtime>(
+    mut rng: E,
+    guardian: Arc<Guardian<E>>,
+    roster: Vec<PeerKey>,
+    (sender, mut receiver): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
+) -> Result<Infallible, Error> {
+    let is_saved = guardian.lost_history.proof().is_some();
+    let mut inquirer =
+        Inquirer { guardian: guardian.clone(), roster, sender, inquiry: None, is_saved };
+    let mut tick = pin!(guardian.context.sleep(NEWS_INTERVAL));
+    loop {
+        select! {
+            () = &mut tick => {
+                match guardian.lost_history.proof() {
+                    Some(proof) => inquirer.uphold(proof).await?,
+                    None => inquirer.inquire(&mut rng).await,
+                }
+                tick.set(guardian.context.sleep(NEWS_INTERVAL));
+            },
+            received = receiver.recv() => {
+                let (peer, bytes) = received.map_err(|_| Error::Stopped)?;
+                if let Ok(message) = decode(bytes.as_ref()) {
+                    inquirer.receive(peer, message).await;
+                }
+            },
+        }
+        if let Some(proof) = guardian.lost_history.proof().filter(|_| !inquirer.is_saved) {
+            guardian.save_halt(&proof).await?;
+            inquirer.is_saved = true;
+        }
+    }
+}
+
+impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
+    /// Only finding the request ends a halt. A ledger that has merely passed its position may have
+    /// done so with another history.
+    async fn uphold(&mut self, proof: Arc<ShownReceipt>) -> Result<(), Error> {
+        if self.guardian.holds(&proof).await == Some(true) {
+            self.is_saved = false;
+            return self.guardian.end_halt().await;
+        }
+        self.send(Recipients::All, &Message::Proof(proof));
+        Ok(())
+    }
+
+    async fn inquire(&mut self, rng: &mut impl Rng) {
+        let position = self.guardian.position();
+        if let Some((reached, _)) = self.inquiry.take_if(|(shown, _)| shown.position() <= position)
+        {
+            self.guardian.consider(reached).await;
+        }
+        if self.inquiry.is_none() {
+            let Some(shown) = self.guardian.lost_history.0.lock().ahead.take() else { return };
+            let mut nonce = Nonce([0; 32]);
+            rng.fill_bytes(&mut nonce.0);
+            self.inquiry = Some((shown.clone(), Inquiry::new(shown.position(), nonce)));
+        }
+        let Some(nonce) = self.inquiry.as_ref().map(|(_, inquiry)| inquiry.nonce) else { return };
+        self.send(Recipients::All, &Message::Ask(nonce));
+        if let Some(position) = self.testimony() {
+            self.count(self.guardian.me.index(), nonce, position);
+        }
+    }
+
+    async fn receive(&mut self, peer: PeerKey, message: Message) {
+        match message {
+            Message::Ask(nonce) => {
+                if let Some(position) = self.testimony() {
+                    self.send(Recipients::One(peer), &Message::Answer(nonce, position));
+                }
+            }
+            Message::Answer(nonce, position) => {
+                if let Ok(peer) = self.roster.binary_search(&peer) {
+                    self.count(peer, nonce, position);
+                }
+            }
+            Message::Proof(_) if self.guardian.lost_history.proof().is_some() => {}
+            Message::Proof(shown) => _ = self.guardian.consider(shown).await,
+        }
+    }
+
+    fn count(&mut self, guardian: usize, nonce: Nonce, position: Position) {
+        let t = self.guardian.federation.t();
+        let proven = self.inquiry.take_if(|(_, inquiry)| {
+            inquiry.hear(guardian, nonce, position);
+            inquiry.proves_loss(t)
+        });
+        if let Some((proof, _)) = proven {
+            self.guardian.halt(proof);
+        }
+    }
+
+    fn testimony(&self) -> Option<Position> {
+        self.guardian.lost_history.may_testify().then(|| self.guardian.position())
+    }
+
+    fn send(&mut self, to: Recipients<PeerKey>, message: &Message) {
+        self.sender.send(to, encode(message), false);
+    }
+}

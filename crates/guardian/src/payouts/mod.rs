@@ -1,0 +1,119 @@
+//! Delivers redemptions to the reserve, oldest first, until its acknowledgement is in the ledger.
+//!
+//! Each guardian delivers only its own attestation. The reserve pays when it has t.
+
+mod room;
+
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use harbormint_protocol::{Acceptance, Bulletin, Fact, Position};
+use harbormint_reserve::{
+    Reserve,
+    limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX},
+};
+pub(crate) use room::PayoutRoom;
+
+use crate::{
+    Error, Phase, Runtime,
+    guardian::Guardian,
+    limits::{PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX, PAYOUT_ORDERING_PATIENCE, RESERVE_TIMEOUT},
+    spread::Admitted,
+};
+
+/// The acknowledgements on their way through this guardian's lane: the position of each one's last
+/// redemption, and when it set out.
+#[derive(Default)]
+struct Unordered(VecDeque<(Position, SystemTime)>);
+
+pub(crate) async fn run<E: Runtime>(
+    guardian: Arc<Guardian<E>>,
+    reserve: impl Reserve,
+) -> Result<Infallible, Error> {
+    let (mut unordered, mut pause) = (Unordered::default(), PAYOUT_INTERVAL);
+    let mut was_reachable = true;
+    loop {
+        guardian.context.sleep(pause).await;
+        let due = due(&guardian, &mut unordered).await;
+        if due.is_empty() {
+            pause = PAYOUT_INTERVAL;
+            continue;
+        }
+
+        let (reserve, bulletins) = (reserve.clone(), endorse(&guardian, &due));
+        let delivery = async move { reserve.endorse(bulletins).await };
+        let paid =
+            guardian.context.timeout(RESERVE_TIMEOUT, delivery).await.ok().and_then(Result::ok);
+        if was_reachable && paid.is_none() {
+            tracing::warn!("the reserve does not answer: payouts wait until it does");
+        }
+        was_reachable = paid.is_some();
+
+        let made = paid.as_ref().and_then(|paid| due.get(..paid.requests.len())?.last());
+        if let Some(last) = made
+            && let Some(entry) = paid.and_then(|paid| Admitted::paid(paid, &guardian.federation))
+        {
+            guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
+            unordered.0.push_back((last.position, guardian.context.current()));
+            let is_behind = due.len() == DELIVERY_PAYOUTS_MAX;
+            pause = if is_behind { Duration::ZERO } else { PAYOUT_INTERVAL };
+        } else {
+            pause = (pause * 2).clamp(PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX);
+        }
+    }
+}
+
+/// The oldest payouts for which this guardian has no acknowledgement.
+async fn due<E: Runtime>(guardian: &Guardian<E>, unordered: &mut Unordered) -> Vec<Acceptance> {
+    let is_idle = guardian.monitor.read(|status| status.phase != Phase::Live || status.unpaid == 0);
+    if is_idle || !guardian.lost_history.may_pay() {
+        return Vec::new();
+    }
+    let state = guardian.state.read().await;
+    let unpaid = state.books.unpaid();
+    let Some(oldest) = unpaid.oldest() else { return Vec::new() };
+    let acknowledged = unordered.reach(oldest.position, guardian.context.current());
+    unpaid.after(acknowledged).take(DELIVERY_PAYOUTS_MAX).copied().collect()
+}
+
+fn endorse<E: Runtime>(guardian: &Guardian<E>, due: &[Acceptance]) -> Vec<Bulletin> {
+    let attest = |facts: &[Acceptance]| {
+        guardian.attest(facts.iter().map(|fact| fact.statement()).collect()).into_bulletin()
+    };
+    due.chunks(DELIVERY_PAYOUTS_MAX / DELIVERY_BULLETINS_MAX).map(attest).collect()
+}
+
+impl Unordered {
+    /// The position up to which nothing needs delivering, given that of the `oldest` unpaid payout.
+    fn reach(&mut self, oldest: Position, now: SystemTime) -> Position {
+        self.0.retain(|(last, _)| *last >= oldest);
+        // The ledger settles in order, so those behind a lost acknowledgement are lost too.
+        if self.0.front().is_some_and(|(_, since)| now >= *since + PAYOUT_ORDERING_PATIENCE) {
+            self.0.clear();
+        }
+        self.0.back().map_or(Position(0), |(last, _)| *last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delivery_starts_over_only_if_an_acknowledgement_is_not_ordered_in_time() {
+        let start = SystemTime::UNIX_EPOCH;
+        let late = start + PAYOUT_ORDERING_PATIENCE;
+        let reach = |oldest, now| {
+            let sent = [(Position(5), start), (Position(9), start + PAYOUT_INTERVAL)];
+            Unordered(sent.into()).reach(Position(oldest), now).0
+        };
+        assert_eq!(
+            [reach(5, start), reach(6, late), reach(5, late), reach(10, start)],
+            [9, 9, 0, 0]
+        );
+    }
+}

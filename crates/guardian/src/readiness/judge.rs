@@ -1,0 +1,239 @@
+//! The rules of readiness, in two steps.
+//!
+//! First a guardian looks for an [`Obstacle`] of its own. It has none if it is live, hears a quorum
+//! that votes, and no work has waited [`STALL_PATIENCE`] without any of it getting done. The work is
+//! its own batches and the blocks that are final, so no f cheats can invent it or hide it. It tells
+//! its peers the result. Then it counts: the mint is open if t guardians have no obstacle.
+//!
+//! So n-f sound guardians read as open whatever the rest say. If ordering stops, every honest
+//! guardian meets an obstacle, and f liars are not t. The first step never uses a peer's result, so
+//! an outage cannot keep itself alive.
+//!
+//! A mint with no work gives no sign of a fault that only work would meet, such as a stuck disk.
+//! The first request shows it.
+
+use std::time::SystemTime;
+
+use harbormint_ordering::Heard;
+use harbormint_protocol::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Phase,
+    limits::{PEER_SILENCE_MAX, STALL_PATIENCE},
+};
+
+/// Whether a guardian and the mint serve, as that guardian sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Readiness {
+    /// What keeps this guardian from serving, if anything does.
+    pub obstacle: Option<Obstacle>,
+    /// What keeps the mint from serving, unless it is open.
+    pub outage: Option<Outage>,
+    /// The counts behind both.
+    pub census: Census,
+}
+
+/// Why one guardian does not serve. Of several reasons, the earliest here is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    /// Its [`Phase`] says why.
+    NotLive,
+    /// Blocks are final, and its ledger stands still.
+    NotApplying,
+    /// It hears fewer than t guardians that vote.
+    NoQuorum,
+    /// It votes for no new block until a checkpoint is certified.
+    WindowFull,
+    /// Its batches wait, and none is ordered.
+    NotOrdered,
+}
+
+/// Why the mint is not known to serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outage {
+    /// This guardian has only just started, or hears nobody but up to f, who could all be cheats.
+    Unknown,
+    /// Fewer than t guardians are heard and vote.
+    NoQuorum,
+    /// Fewer than t guardians sign checkpoints, and the log may grow no further.
+    NotCertifying,
+    /// A quorum says that it votes, and yet batches wait.
+    NotOrdering,
+    /// Fewer than t guardians are free of obstacles.
+    TooFewReady,
+}
+
+/// How many guardians are in each state, this one included. Each state is within the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    /// In the roster.
+    pub guardians: usize,
+    /// Heard lately.
+    pub heard: usize,
+    /// Voting, by their own word.
+    pub voting: usize,
+    /// Free of obstacles, by their own word.
+    pub ready: usize,
+    /// How many it takes.
+    pub quorum: usize,
+}
+
+/// What a guardian sees at one moment.
+pub(super) struct Observation {
+    pub is_live: bool,
+    pub is_voting: bool,
+    /// The oldest of its own batches that is not ordered.
+    pub awaited_batch: Option<u64>,
+    pub is_window_full: bool,
+    pub finalized_height: u64,
+    /// The last block applied, and the position, which moves within a long block too.
+    pub applied: (u64, Position),
+    /// The last report of each peer that has made one.
+    pub peers: Vec<Heard>,
+}
+
+/// Turns a series of observations into verdicts.
+pub(super) struct Judge {
+    guardians: usize,
+    quorum: usize,
+    started: SystemTime,
+    ordering: Queue<u64>,
+    certifying: Queue<()>,
+    applying: Queue<(u64, Position)>,
+}
+
+/// What is first in a queue of work, and since when. A long queue that moves is no stall.
+struct Queue<T>(Option<(T, SystemTime)>);
+
+impl Judge {
+    pub fn new(guardians: usize, quorum: usize, now: SystemTime) -> Self {
+        let (ordering, certifying, applying) = (Queue(None), Queue(None), Queue(None));
+        Self { guardians, quorum, started: now, ordering, certifying, applying }
+    }
+
+    pub fn observe(&mut self, seen: &Observation, now: SystemTime) -> Readiness {
+        let Self { guardians, quorum, .. } = *self;
+        let age = |since| now.duration_since(since).unwrap_or_default();
+        let heard = seen.peers.iter().filter(|peer| age(peer.at) <= PEER_SILENCE_MAX);
+        let voters = heard.clone().filter(|peer| peer.voting);
+        let voting = voters.clone().count() + usize::from(seen.is_voting);
+
+        let unapplied = (seen.applied.0 < seen.finalized_height).then_some(seen.applied);
+        let is_apply_stalled = self.applying.is_stalled(unapplied, now);
+        let is_order_stalled = self.ordering.is_stalled(seen.awaited_batch, now);
+        let is_paused = self.certifying.is_stalled(seen.is_window_full.then_some(()), now);
+        let obstacle = if !(seen.is_live && seen.is_voting) {
+            Some(Obstacle::NotLive)
+        } else if is_apply_stalled {
+            Some(Obstacle::NotApplying)
+        } else if voting < quorum {
+            Some(Obstacle::NoQuorum)
+        } else if is_paused {
+            Some(Obstacle::WindowFull)
+        } else {
+            is_order_stalled.then_some(Obstacle::NotOrdered)
+        };
+
+        let ready = voters.filter(|peer| peer.ready).count() + usize::from(obstacle.is_none());
+        let census = Census { guardians, heard: heard.count() + 1, voting, ready, quorum };
+        let outage = if ready >= quorum {
+            None
+        } else if age(self.started) < PEER_SILENCE_MAX || census.is_isolated() {
+            Some(Outage::Unknown)
+        } else if voting < quorum {
+            Some(Outage::NoQuorum)
+        } else if is_paused {
+            Some(Outage::NotCertifying)
+        } else if obstacle == Some(Obstacle::NotOrdered) {
+            Some(Outage::NotOrdering)
+        } else {
+            Some(Outage::TooFewReady)
+        };
+        Readiness { obstacle, outage, census }
+    }
+}
+
+impl<T: PartialEq> Queue<T> {
+    fn is_stalled(&mut self, first: Option<T>, now: SystemTime) -> bool {
+        if self.0.as_ref().map(|(known, _)| known) != first.as_ref() {
+            self.0 = first.map(|first| (first, now));
+        }
+        self.0.as_ref().is_some_and(|(_, since)| now >= *since + STALL_PATIENCE)
+    }
+}
+
+impl Census {
+    /// Whether no more than f peers are heard.
+    fn is_isolated(&self) -> bool {
+        self.heard + self.quorum <= self.guardians + 1
+    }
+}
+
+impl Readiness {
+    /// That of a guardian that has observed nothing yet.
+    pub(crate) fn at_start(guardians: usize, quorum: usize) -> Self {
+        let census = Census { guardians, heard: 1, voting: 0, ready: 0, quorum };
+        Self { obstacle: Some(Obstacle::NotLive), outage: Some(Outage::Unknown), census }
+    }
+
+    /// Whether this guardian and the mint both serve.
+    pub fn is_ready(&self) -> bool {
+        self.obstacle.is_none() && self.outage.is_none()
+    }
+
+    /// The state of a guardian in `phase` and of its mint, with the likely reasons, for an operator.
+    pub fn explain(&self, phase: &Phase) -> String {
+        let own = match (self.obstacle, self.outage) {
+            _ if *phase != Phase::Live => format!("This guardian is {phase}. "),
+            (Some(Obstacle::NotApplying), _) => "This guardian does not apply the blocks that are \
+                final: its disk may be stuck, or a segment under repair. "
+                .into(),
+            (Some(Obstacle::WindowFull), None) => {
+                "This guardian does not vote: it has not heard of \
+                the checkpoints that the others have certified. "
+                    .into()
+            }
+            (Some(Obstacle::NotOrdered), None) => "This guardian's batches are not ordered: what \
+                it sends may not reach the others. "
+                .into(),
+            _ => String::new(),
+        };
+        own + &self.explain_outage()
+    }
+
+    fn explain_outage(&self) -> String {
+        let Census { guardians, heard, voting, ready, quorum } = self.census;
+        let no_quorum = format!(
+            "No quorum is in reach: {voting} of {guardians} guardians vote, and it takes {quorum}."
+        );
+        match self.outage {
+            None => "The mint is open.".into(),
+            Some(Outage::Unknown) if self.obstacle == Some(Obstacle::NoQuorum) => format!(
+                "{no_quorum} This one hears too few to know whether the mint is open: it may be \
+                 cut off."
+            ),
+            Some(Outage::Unknown) => "It is not known yet whether the mint is open.".into(),
+            Some(Outage::NoQuorum) if heard > voting => {
+                format!("{no_quorum} {} more are starting or recovering.", heard - voting)
+            }
+            Some(Outage::NoQuorum) => no_quorum,
+            Some(Outage::NotCertifying) => format!(
+                "The mint has paused, so that no disk fills: fewer than {quorum} guardians sign \
+                 checkpoints, though {voting} of {guardians} vote. It goes on once those that are \
+                 down or behind have signed."
+            ),
+            Some(Outage::NotOrdering) => format!(
+                "The mint is stalled: requests wait and none is ordered, though {voting} of \
+                 {guardians} guardians say that they vote. Votes may be lost or crowded out, or \
+                 disks stuck."
+            ),
+            Some(Outage::TooFewReady) => format!(
+                "The mint is stalled: {ready} of {guardians} guardians are ready, and it takes \
+                 {quorum}. The unready ones are catching up, cannot apply blocks, or hear no quorum."
+            ),
+        }
+    }
+}

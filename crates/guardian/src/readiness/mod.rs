@@ -1,0 +1,99 @@
+//! Whether this guardian and the mint serve, judged by progress.
+//!
+//! `judge.rs` has the rules. This file feeds it, and passes on what it says. The verdict is only
+//! ever shown: no vote or answer depends on it.
+
+mod judge;
+#[cfg(test)]
+mod tests;
+
+use std::{convert::Infallible, sync::Arc};
+
+use commonware_runtime::telemetry::metrics::{Gauge, GaugeFamily, MetricsExt};
+use harbormint_ordering::{Handle, Role};
+
+use crate::{
+    Error, Phase, Runtime, Status, checked::Checked, guardian::Guardian,
+    limits::READINESS_INTERVAL, metrics::show,
+};
+pub use judge::{Census, Obstacle, Outage, Readiness};
+use judge::{Judge, Observation};
+
+type Reasons = GaugeFamily<[(&'static str, &'static str); 1]>;
+
+pub(crate) struct Gauges {
+    ready: Gauge,
+    obstacle: Reasons,
+    outage: Reasons,
+}
+
+pub(crate) async fn run<E: Runtime>(
+    guardian: Arc<Guardian<E>>,
+    ordering: Handle<Checked>,
+    gauges: Gauges,
+) -> Result<Infallible, Error> {
+    let Guardian { context, federation, monitor, .. } = &*guardian;
+    let mut judge = Judge::new(federation.n(), federation.t(), context.current());
+    let (lanes, heard) = (ordering.status(), ordering.heard());
+    loop {
+        let (lanes, before) = (lanes.borrow().clone(), monitor.status());
+        let observation = Observation {
+            is_live: before.phase == Phase::Live,
+            is_voting: lanes.role == Role::Voting,
+            awaited_batch: lanes.awaited,
+            is_window_full: lanes.is_window_full,
+            finalized_height: lanes.finalized_height,
+            applied: (before.height, before.mark.position),
+            peers: heard.borrow().iter().flatten().copied().collect(),
+        };
+        let readiness = judge.observe(&observation, context.current());
+        ordering.set_ready(readiness.obstacle.is_none());
+        monitor.update(|status| status.readiness = readiness);
+        gauges.show(&readiness);
+        log_change(&before, readiness);
+        context.sleep(READINESS_INTERVAL).await;
+    }
+}
+
+fn log_change(before: &Status, readiness: Readiness) {
+    match (before.readiness.is_ready(), readiness.is_ready()) {
+        (false, true) => tracing::info!("ready: the mint is open"),
+        (true, false) => tracing::warn!("not ready: {}", readiness.explain(&before.phase)),
+        _ => {}
+    }
+}
+
+impl Gauges {
+    pub fn new(context: &impl commonware_runtime::Metrics) -> Self {
+        Self {
+            ready: context.gauge("ready", "1 while this guardian and the mint both serve"),
+            obstacle: context.family("obstacle", "1 for what keeps this guardian from serving"),
+            outage: context.family("outage", "1 for what keeps the mint from serving"),
+        }
+    }
+
+    fn show(&self, readiness: &Readiness) {
+        show(&self.ready, u8::from(readiness.is_ready()));
+        let set = |family: &Reasons, reason, holds: bool| {
+            family.get_or_create(&[("reason", reason)]).set(holds.into());
+        };
+        for (obstacle, reason) in [
+            (Obstacle::NotLive, "not_live"),
+            (Obstacle::NotApplying, "not_applying"),
+            (Obstacle::NoQuorum, "no_quorum"),
+            (Obstacle::WindowFull, "window_full"),
+            (Obstacle::NotOrdered, "not_ordered"),
+        ] {
+            set(&self.obstacle, reason, readiness.obstacle == Some(obstacle));
+        }
+        for (outage, reason) in [
+            (Outage::Unknown, "unknown"),
+            (Outage::NoQuorum, "no_quorum"),
+            (Outage::NotCertifying, "not_certifying"),
+            (Outage::NotOrdering, "not_ordering"),
+            (Outage::TooFewReady, "too_few_ready"),
+        ] {
+            set(&self.outage, reason, readiness.outage == Some(outage));
+        }
+    }
+}

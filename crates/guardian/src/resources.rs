@@ -1,0 +1,127 @@
+//! What a session may use of this guardian's time and memory.
+//!
+//! A session pays for all that it asks, by the rules of [`fair`](harbormint_transport::fair) and at
+//! the [prices](harbormint_protocol::price) of the protocol. It earns by requests that are accepted.
+//! So a busy gateway seldom waits for its means, and all floods together get a fixed part of the cores.
+
+use std::{net::IpAddr, sync::Arc, time::Duration};
+
+use commonware_runtime::{Error, IoBufs, Stream};
+use harbormint_transport::{
+    Guest, Place, Room,
+    fair::{Allowance, Budget, Size},
+    price,
+};
+
+use crate::{
+    Runtime,
+    limits::{
+        ESTABLISHED_BALANCE_MIN, FRAME_HEADER_BYTES_MAX, FRAME_WEIGHT, RESERVE_TIME_PER_SECOND,
+        SESSION_BYTES_MAX,
+    },
+};
+
+/// What all sessions share.
+pub(crate) struct Commons {
+    pub time: Budget,
+    /// Apart, because calls to a reserve that is down take long to end.
+    reserve: Budget,
+    /// For the sessions that are not established, and for those that are.
+    memory: [Room; 2],
+}
+
+/// One session's part. Each kind of work has an allowance of its own, so that a flood of one kind
+/// through a gateway holds up no other.
+pub(crate) struct Resources {
+    /// Reading frames, what memory alone can answer, and replying.
+    pub frames: Allowance,
+    /// Verifying requests, and having them ordered.
+    pub requests: Allowance,
+    /// Reading the disk, signing again, and checking proofs.
+    pub answers: Allowance,
+    /// Asking the reserve.
+    pub deposits: Allowance,
+    pub guest: Guest,
+    memory: [Room; 2],
+}
+
+/// Has a frame paid for when it is announced, and counts its bytes until the next is asked for.
+pub(crate) struct Metered<I> {
+    stream: I,
+    resources: Arc<Resources>,
+    frame: Option<Place>,
+}
+
+impl Commons {
+    pub fn start(context: impl Runtime, time_per_second: Duration) -> Self {
+        let budget = |name, per_second| {
+            Budget::start(context.child(name), Size { per_second, burst: per_second })
+        };
+        Self {
+            time: budget("time", time_per_second),
+            reserve: budget("reserve", RESERVE_TIME_PER_SECOND),
+            memory: [(); 2].map(|()| Room::new(SESSION_BYTES_MAX)),
+        }
+    }
+
+    pub fn enter(&self, address: IpAddr) -> Arc<Resources> {
+        let [frames, requests, answers] = [(); 3].map(|()| self.time.allowance(address));
+        let (deposits, memory) = (self.reserve.allowance(address), self.memory.clone());
+        Arc::new(Resources {
+            frames,
+            requests,
+            answers,
+            deposits,
+            guest: Guest::new(address),
+            memory,
+        })
+    }
+}
+
+impl Resources {
+    /// Rewards the session for a request that has been accepted.
+    pub fn earn(&self, reward: Duration) {
+        for allowance in [&self.frames, &self.requests, &self.answers, &self.deposits] {
+            allowance.earn(reward);
+        }
+    }
+
+    /// Counts an accepted request to the merit of the session's source, in each of the two budgets.
+    pub fn add_merit(&self) {
+        self.frames.add_merit();
+        self.deposits.add_merit();
+    }
+
+    /// Counts memory. Strangers who fill theirs throw out no session that is established.
+    pub fn hold(&self, bytes: usize) -> Place {
+        let is_established = self.frames.balance() >= ESTABLISHED_BALANCE_MIN;
+        self.memory[usize::from(is_established)].take(&self.guest, bytes)
+    }
+
+    pub fn meter<I>(self: &Arc<Self>, stream: I) -> Metered<I> {
+        Metered { stream, resources: self.clone(), frame: None }
+    }
+
+    #[cfg(test)]
+    pub fn plenty() -> Arc<Self> {
+        let size = Size { per_second: Duration::from_secs(1), burst: Duration::from_secs(1) };
+        let (budget, memory) = (Budget::new(size, || Duration::ZERO), Room::new(usize::MAX));
+        let memory = [memory.clone(), memory];
+        Commons { time: budget.clone(), reserve: budget, memory }.enter([10, 0, 0, 1].into())
+    }
+}
+
+impl<I: Stream> Stream for Metered<I> {
+    async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
+        self.frame = None;
+        if len > FRAME_HEADER_BYTES_MAX {
+            drop(self.resources.frames.pay(price::bytes(len)).await);
+            self.frame = Some(self.resources.hold(len * FRAME_WEIGHT));
+        }
+        self.stream.recv(len).await
+    }
+
+    fn peek(&self, max_len: usize) -> &[u8] {
+        self.stream.peek(max_len)
+    }
+}

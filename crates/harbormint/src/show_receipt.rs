@@ -1,0 +1,56 @@
+//! `harbormint proof show`: holds a member's receipt against every guardian's ledger.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use harbormint_client::{Config, Mint, Quorum};
+use harbormint_guardian::{Phase, Status};
+use harbormint_protocol::{Federation, Nonce, Receipt, Serial, decode};
+use harbormint_runtime as runtime;
+use tokio::time::{sleep, timeout};
+
+use crate::pages;
+
+/// For the guardians to be reached and to ask each other. They send no verdict, and only halt.
+const PATIENCE: Duration = Duration::from_secs(5);
+const VERDICT_DELAY: Duration = Duration::from_secs(1);
+
+/// Fails unless t guardians serve from ledgers that reach the receipt's position.
+pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
+    let receipt = hex::decode(hex.trim_ascii()).ok().and_then(|bytes| decode(&bytes).ok());
+    let receipt: Receipt = receipt.context("the file holds no receipt in hex")?;
+    ensure!(receipt.verify(&federation), "this federation's guardians did not sign the receipt");
+    let (fact, federation) = (receipt.fact, Arc::new(federation));
+
+    let config =
+        Config { shown: Some(Box::new(receipt.into())), ..Config::new(federation.clone()) };
+    runtime::without_disk(1, async |context| {
+        let quorum = Quorum::start(context, config);
+        // A guardian answers a session's read only after it has looked at that session's receipt.
+        let read = quorum.check(Nonce(rand::random()), vec![Serial(rand::random())]);
+        let _ = timeout(PATIENCE, read).await;
+        sleep(VERDICT_DELAY).await;
+    })?;
+
+    let mut past = 0;
+    for (id, guardian) in federation.guardian_ids().zip(&federation.charter().guardians) {
+        let state = match pages::get::<Status>(&guardian.url, "/status", None) {
+            Ok(Status { phase, mark, .. }) => {
+                past += usize::from(phase == Phase::Live && mark.position >= fact.position);
+                format!("at position {}, {phase}", mark.position)
+            }
+            Err(_) => "does not answer".into(),
+        };
+        println!("Guardian {id} ({}): {state}", guardian.name.escape_debug());
+    }
+    ensure!(past >= federation.t(), "no quorum serves at position {} or later", fact.position);
+    match fact.payout {
+        Some(_) => println!("A quorum has seen the receipt, and serves."),
+        None => println!(
+            "A quorum is past position {}. Whether by the same history, only a redemption's \
+             receipt can show.",
+            fact.position
+        ),
+    }
+    Ok(())
+}

@@ -1,0 +1,316 @@
+//! What no operator should do: all guardians are restored from backups, and forget what they signed.
+
+use std::{fs, path::PathBuf, process::Command, sync::Arc};
+
+use harbormint_client::Answer;
+use harbormint_guardian::Phase;
+use harbormint_protocol::*;
+use harbormint_testkit::local::{Local, Node};
+
+use crate::{
+    harness::{Member, guardian, payout, with_federation},
+    line::Heard,
+    shell::{Shell, wait_until},
+};
+
+const GATEWAY: Node = Node::Gateway(0);
+
+/// Nobody shows a receipt, so the lost spend is noticed only when the books run out.
+#[test]
+fn a_token_that_is_received_twice_closes_the_keyset_and_stops_no_guardian() {
+    with_federation(7, async |local, _| {
+        let (shell, invite) = (Shell::new(), invite(local));
+        let wallet = |owner, line: &str| shell.wallet(owner, line);
+        for owner in ["alice", "bob", "carol"] {
+            wallet(owner, &format!("join {invite}")).unwrap();
+        }
+        wallet("alice", "faucet 120").unwrap();
+        wallet("alice", "deposit 100").unwrap();
+        let token = wallet("alice", "send 60").unwrap()["token"].as_str().unwrap().to_owned();
+        back_up(local, "old");
+        local.start_all().unwrap();
+        wallet("bob", &format!("receive {token}")).unwrap();
+        local.kill(GATEWAY).unwrap();
+        restore(local, "old");
+        local.start_all().unwrap();
+
+        wallet("carol", &format!("receive {token}")).unwrap();
+        wallet("bob", "redeem 60").unwrap();
+        assert_eq!(wallet("carol", "redeem 60"), Err(204));
+        assert_eq!(wallet("carol", "balance").unwrap()["balance"]["spendable"], 60);
+
+        stop(local);
+        local.start_all().unwrap();
+        let keyset = local.federation().active_keyset().id();
+        assert_eq!(local.settled_status().unwrap().closed, [keyset].into());
+        let metrics = local.get(guardian(0), "/metrics").unwrap();
+        assert!(metrics.contains("harbormint_closed_keysets 1"), "{metrics}");
+        assert!(metrics.contains("harbormint_void_batches_total 0"), "{metrics}");
+        assert!(log(local, guardian(0)).contains("a keyset is closed"));
+        let status = shell.refuse(&format!("status {}", local.url(guardian(0))));
+        assert!(status.contains("a keyset is closed"), "{status}");
+        assert!(shell.refuse(&format!("audit {invite}")).contains("A keyset is closed"));
+
+        // No note is issued, no deposit is stuck, and what is outstanding can be redeemed.
+        let address = wallet("bob", "address").unwrap()["address"].as_str().unwrap().to_owned();
+        assert_eq!(wallet("alice", &format!("lock 1 --to {address}")), Err(203));
+        assert_eq!(wallet("alice", "deposit 20").unwrap()["operation"]["cashed_out"], 20);
+        wallet("alice", "redeem 40").unwrap();
+        local.settled_status().unwrap();
+        assert_eq!(wallet("alice", "account").unwrap()["amount"], 60);
+    });
+}
+
+#[test]
+fn a_payout_at_the_reserve_halts_all_until_the_right_disks_are_back() {
+    with_federation(7, async |local, member| {
+        let notes = member.deposit(&[3, 4]).await;
+        back_up(local, "old");
+        local.start_all().unwrap();
+        redeem(local, &member, &notes[..1]).await;
+        // The gateway forgets its receipt, so only the reserve has one.
+        local.kill(GATEWAY).unwrap();
+        back_up(local, "right");
+        restore(local, "old");
+        let before: Vec<_> = local.guardians().map(|node| log(local, node).len()).collect();
+        start_guardians(local);
+        wait_until_halted(local, 2);
+        for (node, before) in local.guardians().zip(before) {
+            assert!(!log(local, node)[before..].contains("live"), "{node} has served");
+        }
+        let status = Shell::new().refuse(&format!("status {}", local.url(guardian(0))));
+        assert!(status.contains("has lost history"), "{status}");
+        assert!(local.get(guardian(0), "/metrics").unwrap().contains("harbormint_halted 1"));
+
+        // The halt outlasts a restart, with nobody to show the receipt again.
+        let is_saved = |node| log(local, node).contains("the halt is saved");
+        wait_until(|| local.guardians().all(is_saved));
+        local.kill(Node::Reserve).unwrap();
+        stop(local);
+        start_guardians(local);
+        wait_until_halted(local, 2);
+
+        // The right ledger ends it, also where the proof is still in the folder.
+        stop(local);
+        let proof = local.layout().root().join("proof");
+        fs::rename(halt_folder(local, guardian(0)), &proof).unwrap();
+        restore(local, "right");
+        fs::rename(&proof, halt_folder(local, guardian(0))).unwrap();
+        local.start_all().unwrap();
+        assert!(log(local, guardian(0)).contains("the halt is over"));
+        assert_eq!(member.are_spent(&notes).await, [true, false]);
+        member.reissue(&notes[1..]).await;
+    });
+}
+
+#[test]
+fn a_gateway_shows_its_newest_receipt_before_a_note_is_spent_again() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        back_up(local, "old");
+        local.start_all().unwrap();
+        member.reissue(&notes).await;
+        restore(local, "old");
+        start_guardians(local);
+        wait_until_halted(local, 2);
+        assert!(local.guardians().all(|node| local.status(node).unwrap().mark.position.0 == 1));
+    });
+}
+
+#[test]
+fn an_operator_shows_a_members_receipt() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        back_up(local, "old");
+        local.start_all().unwrap();
+        let receipt = member.accepted(&member.replacing(&notes).spend(&notes)).await.receipt;
+        let shell = Shell::new();
+        fs::write(shell.path("receipt"), hex::encode(encode(&receipt))).unwrap();
+        let federation = local.layout().federation();
+        let show = format!("proof show receipt --federation {}", federation.display());
+        assert!(shell.succeed(&show).contains("A quorum is past position 2"));
+
+        local.kill(GATEWAY).unwrap();
+        restore(local, "old");
+        local.start_all().unwrap();
+        shell.refuse(&show);
+        wait_until_halted(local, 2);
+    });
+}
+
+/// The reserve is down while the ledger passes the lost payout's position with other requests.
+#[test]
+fn another_history_is_proof_at_once_and_one_guardian_tells_the_others() {
+    with_federation(4, async |local, member| {
+        let mut notes = member.deposit(&[3, 4]).await;
+        back_up(local, "old");
+        local.start_all().unwrap();
+        let receipt = redeem(local, &member, &[notes.remove(0)]).await;
+        local.kill(GATEWAY).unwrap();
+        local.kill(Node::Reserve).unwrap();
+        restore(local, "old");
+        start_guardians(local);
+        local.start(GATEWAY).unwrap();
+        for _ in 0..3 {
+            notes = member.reissue(&notes).await;
+        }
+        wait_until(|| local.status(guardian(1)).unwrap().mark.position.0 == 4);
+
+        let mut line = member.line(GuardianId(1)).await;
+        assert_eq!(line.ask(Query::Show(Box::new(receipt.into()))).await, Heard::HangUp);
+        wait_until_halted(local, 2);
+    });
+}
+
+/// The reserve is down, and a member sends the lost redemption again. The spend before it stays lost.
+#[test]
+fn a_redemption_that_is_accepted_again_does_not_pass_for_the_lost_one() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3, 4]).await;
+        back_up(local, "old");
+        local.start_all().unwrap();
+        member.reissue(&notes[1..]).await;
+        let request: Arc<_> = member.draft(&[]).paying(payout(8)).spend(&notes[..1]);
+        let receipt = member.accepted(&request).await.receipt;
+        local.kill(GATEWAY).unwrap();
+        local.kill(Node::Reserve).unwrap();
+        restore(local, "old");
+        start_guardians(local);
+        local.start(GATEWAY).unwrap();
+        member.accepted(&request).await;
+        member.reissue(&notes[1..]).await;
+        wait_until(|| local.status(guardian(1)).unwrap().mark.position.0 == 3);
+
+        let mut line = member.line(GuardianId(1)).await;
+        line.tell(Query::Show(Box::new(receipt.into()))).await;
+        let ping = Query::Check { nonce: Nonce([0; 32]), serials: Vec::new() };
+        assert_eq!(line.ask(ping).await, Heard::HangUp);
+        wait_until_halted(local, 3);
+    });
+}
+
+#[test]
+fn true_receipts_and_forged_ones_halt_nobody_who_is_merely_behind() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3, 4]).await;
+        let request = member.replacing(&notes[..1]).spend(&notes[..1]);
+        let receipt = member.accepted(&request).await.receipt;
+        let with = |request: &Request| ShownReceipt {
+            receipt: receipt.clone(),
+            summary: Some(request.summary()),
+        };
+        let moved = |position| {
+            let mut shown = with(&request);
+            shown.receipt.fact.position = Position(position);
+            shown
+        };
+        let other = member.replacing(&notes[1..]).spend(&notes[1..]);
+        for shown in [with(&request), with(&other), moved(1), moved(99), receipt.clone().into()] {
+            for id in local.federation().guardian_ids() {
+                let mut line = member.line(id).await;
+                line.tell(Query::Show(Box::new(shown.clone()))).await;
+                assert_eq!(line.drain().await, []);
+            }
+        }
+
+        // A live guardian wakes up to a receipt that is ahead of it.
+        let mut line = member.line(GuardianId(3)).await;
+        local.pause(guardian(3)).unwrap();
+        let fresh = member.deposit(&[2]).await;
+        let ahead = member.accepted(&member.replacing(&fresh).spend(&fresh)).await.receipt;
+        line.tell(Query::Show(Box::new(ahead.into()))).await;
+        local.resume(guardian(3)).unwrap();
+        assert_eq!(line.drain().await, []);
+
+        // One guardian misses a payout. It then hears of it from the reserve, while only one
+        // of those who know is there to ask.
+        local.kill(guardian(3)).unwrap();
+        redeem(local, &member, &notes[1..]).await;
+        local.kill(guardian(1)).unwrap();
+        local.pause(guardian(2)).unwrap();
+        local.start(guardian(3)).unwrap();
+        wait_until(|| local.status(guardian(3)).is_ok());
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        local.resume(guardian(2)).unwrap();
+        local.start_all().unwrap();
+        member.deposit(&[1]).await;
+        assert!(local.guardians().all(|node| !log(local, node).contains("halting")));
+    });
+}
+
+#[test]
+fn a_reserve_that_hangs_keeps_no_guardian_from_serving() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        local.pause(Node::Reserve).unwrap();
+        stop(local);
+        start_guardians(local);
+        let notes = member.reissue(&notes).await;
+        local.resume(Node::Reserve).unwrap();
+        redeem(local, &member, &notes).await;
+    });
+}
+
+/// Returns once the reserve has paid.
+async fn redeem(local: &mut Local, member: &Member, notes: &[OwnedNote]) -> Receipt {
+    let amount = notes.iter().map(|owned| owned.note.denomination.amount().0).sum();
+    let request: Arc<_> = member.draft(&[]).paying(payout(amount)).spend(notes);
+    let Answer::Issued(issued) = member.submit(&request).await else { panic!("it was refused") };
+    local.settled_status().unwrap();
+    issued.receipt
+}
+
+/// Leaves the guardians stopped, as does [`restore`].
+fn back_up(local: &mut Local, name: &str) {
+    local.settled_status().unwrap();
+    stop(local);
+    for node in local.guardians() {
+        let data = local.layout().data(node);
+        copy(data.clone(), data.with_extension(name));
+    }
+}
+
+fn restore(local: &mut Local, name: &str) {
+    stop(local);
+    for node in local.guardians() {
+        let data = local.layout().data(node);
+        fs::remove_dir_all(&data).unwrap();
+        copy(data.with_extension(name), data);
+    }
+}
+
+fn copy(from: PathBuf, to: PathBuf) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+fn stop(local: &mut Local) {
+    for node in local.guardians() {
+        if local.pid(node).is_some() {
+            local.kill(node).unwrap();
+        }
+    }
+}
+
+fn start_guardians(local: &mut Local) {
+    local.guardians().for_each(|node| local.start(node).unwrap());
+}
+
+fn wait_until_halted(local: &Local, position: u64) {
+    let halted = Phase::Halted { receipt_position: Position(position) };
+    for node in local.guardians() {
+        wait_until(|| local.status(node).is_ok_and(|status| status.phase == halted));
+        assert!(local.get(node, "/ready").is_err());
+    }
+}
+
+fn halt_folder(local: &Local, node: Node) -> PathBuf {
+    local.layout().data(node).join("halt")
+}
+
+fn invite(local: &Local) -> Invite {
+    Invite::new(local.federation(), vec![local.url(GATEWAY)])
+}
+
+fn log(local: &Local, node: Node) -> String {
+    fs::read_to_string(local.layout().log(node)).unwrap()
+}

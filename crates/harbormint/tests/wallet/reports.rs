@@ -1,0 +1,165 @@
+//! The commands tell a member what the wallet knows, and no more.
+
+use std::{
+    fs,
+    io::Write,
+    path::Path,
+    process::{Command, Output},
+};
+
+use harbormint_protocol::Invite;
+use harbormint_testkit::local::{Local, Node};
+use serde_json::{Value, json};
+
+use crate::{Member, PROGRAM, federation};
+
+impl Member {
+    fn funded(local: &Local, folder: &Path) -> Self {
+        let member = Self::join(local, folder.join("alice"));
+        member.succeeds("faucet 1000");
+        member.succeeds("deposit 1000");
+        member
+    }
+
+    /// What a command prints for people.
+    fn prints(&self, arguments: &str) -> Output {
+        let mut command = Command::new(PROGRAM);
+        command.args(["wallet", "--timeout", "600"]).args(arguments.split(' '));
+        command.env("HARBORMINT_WALLET", &self.0).output().unwrap()
+    }
+
+    fn says(&self, arguments: &str) -> String {
+        let Output { stdout, stderr, .. } = self.prints(arguments);
+        String::from_utf8([stdout, stderr].concat()).unwrap()
+    }
+
+    fn status_of(&self, operation: &Value) -> Value {
+        let history = self.succeeds("history --offline");
+        let mut all = history["operations"].as_array().unwrap().iter();
+        all.find(|it| it["number"] == operation["number"]).unwrap()["status"].clone()
+    }
+}
+
+#[test]
+fn a_device_that_a_restore_has_overtaken_says_so_and_pays_nobody() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let (old, bob) =
+        (Member::funded(&local, folder.path()), Member::join(&local, folder.path().join("bob")));
+    Member(old.0.clone()).restore(&local, "--direct");
+
+    // Offline it cannot know.
+    let void = old.succeeds("send 100 --offline");
+    let receive = format!("receive {} --timeout 600", void["token"].as_str().unwrap());
+    assert_eq!(bob.exits(1, &receive)["error"]["code"], 201);
+    let twin = Member(folder.path().join("twin"));
+    fs::create_dir(&twin.0).unwrap();
+    fs::copy(old.0.join("wallet.sqlite"), twin.0.join("wallet.sqlite")).unwrap();
+
+    let said = old.says("check");
+    assert!(said.contains("Another device with your 12 words has taken 900"), "{said}");
+    assert!(said.contains("100 is spent") && !said.contains("claimed"), "{said}");
+    assert_eq!(old.status_of(&void["operation"]), "spent");
+    assert_eq!(old.succeeds("balance --offline")["balance"]["spendable"], 0);
+
+    // Any other command has only a few seconds to ask, which a busy machine may not fit into.
+    let refusal = |_| {
+        let output = twin.start("send 1").wait_with_output().unwrap();
+        (!output.status.success()).then(|| serde_json::from_slice(&output.stdout).unwrap())
+    };
+    let refused: Value = (0..3).find_map(refusal).expect("it pays with spent notes");
+    assert_eq!(refused["error"]["code"], 712);
+    assert_eq!(refused["finished"][0]["kind"], "overtaken");
+}
+
+#[test]
+fn notes_that_a_restore_took_do_not_vanish_in_silence_as_padding() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let (alice, old) =
+        (Member::funded(&local, folder.path()), Member::join(&local, folder.path().join("old")));
+    old.succeeds(&format!("receive {}", alice.token("send 1")));
+    let payee = old.succeeds("address")["address"].as_str().unwrap().to_owned();
+    old.succeeds(&format!("receive --offline {}", alice.token(&format!("lock 16 --to {payee}"))));
+    Member(old.0.clone()).restore(&local, "--direct");
+
+    let said = old.says("check");
+    assert!(said.contains("Another device with your 12 words has taken 1,"), "{said}");
+}
+
+#[test]
+fn a_repeated_receive_is_no_payment_and_tells_how_the_first_stands() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let (alice, bob) =
+        (Member::funded(&local, folder.path()), Member::join(&local, folder.path().join("bob")));
+    let again = |arguments: String| {
+        let json = bob.exits(1, &format!("receive {arguments} --timeout 600"));
+        let (error, first) = (&json["error"], &json["operation"]);
+        json!([error["code"], first["number"], first["status"], first["error"]["code"]])
+    };
+    let good = alice.token("send 10");
+    bob.succeeds(&format!("receive --offline {good}"));
+    assert_eq!(again(format!("--offline {good}")), json!([715, 1, "pending", null]));
+    assert_eq!(again(good), json!([715, 1, "done", null]));
+
+    let void = alice.succeeds("send 20");
+    alice.succeeds(&format!("take-back {}", void["operation"]["number"]));
+    assert_eq!(alice.status_of(&void["operation"]), "returned");
+    let void = void["token"].as_str().unwrap();
+    assert_eq!(bob.exits(1, &format!("receive {void} --timeout 600"))["error"]["code"], 201);
+    assert_eq!(again(void.into()), json!([715, 2, "failed", 201]));
+
+    let payee = bob.succeeds("address")["address"].as_str().unwrap().to_owned();
+    let locked = alice.token(&format!("lock 30 --to {payee}"));
+    assert!(alice.says(&format!("check {locked}")).contains("locked to another address"));
+    bob.succeeds(&format!("receive {locked}"));
+    // The address has changed, but the wallet still knows what it did with the token.
+    bob.succeeds("restore");
+    assert_eq!(again(locked), json!([715, 3, "done", null]));
+}
+
+#[test]
+fn the_backup_has_all_that_a_restore_needs_and_says_what_it_leaves_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let (alice, bob) =
+        (Member::funded(&local, folder.path()), Member::join(&local, folder.path().join("bob")));
+    let payee = bob.succeeds("address")["address"].as_str().unwrap().to_owned();
+    let locked = alice.token(&format!("lock 77 --to {payee}"));
+    bob.succeeds(&format!("receive --offline {locked}"));
+    assert_eq!(bob.succeeds("words")["not_covered"], 77);
+    assert!(bob.says("words").contains("not cover 77"));
+
+    let backup = String::from_utf8(alice.prints("words").stdout).unwrap();
+    let line = |prefix| backup.lines().find(|line| line.starts_with(prefix)).expect(prefix);
+    let heir = Member(folder.path().join("heir"));
+    // Without an invite a restore reads no words, so it must not send the member to `join` alone.
+    assert!(heir.says("restore").contains("invite code to `join`, or to `restore`"));
+    assert!(bob.says("restore").contains("this wallet's own words"));
+    let restore = format!("restore {} --paid {} --timeout 600", line("hminvite"), line("hmpayee"));
+    let mut restore = heir.start(&restore);
+    restore.stdin.take().unwrap().write_all(backup.as_bytes()).unwrap();
+    assert!(restore.wait_with_output().unwrap().status.success());
+    let balance = &heir.succeeds("balance --offline")["balance"];
+    assert_eq!((&balance["spendable"], &balance["unclaimed"]), (&923.into(), &77.into()));
+}
+
+#[test]
+fn joining_goes_by_the_gateway_that_is_given_and_keeps_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let (alice, url) = (Member(folder.path().join("alice")), local.url(Node::Gateway(0)));
+    let moved = Invite::new(local.federation(), vec!["http://127.0.0.1:1".into()]);
+    let moved = Invite { guardians: Vec::new(), ..moved };
+    alice.exits(0, &format!("join {moved} --gateway {url} --timeout 60"));
+    let kept: Invite = alice.succeeds("words")["invite"].as_str().unwrap().parse().unwrap();
+    assert_eq!(kept.gateways, [url]);
+
+    // Only the gateway has the file, and `--direct` must not ask it.
+    let through = Invite { guardians: Vec::new(), ..kept };
+    assert_eq!(
+        alice.exits(1, &format!("join {through} --direct --timeout 1"))["error"]["code"],
+        721
+    );
+}

@@ -1,0 +1,37 @@
+//! A guardian's signed word on how far its disk goes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::DecodeExt as _;
+use commonware_cryptography::{
+    Signer as _, Verifier as _,
+    ed25519::{PrivateKey, PublicKey, Signature},
+};
+
+/// Says that the signer's disk holds every block up to `height`, or a checkpoint in their place.
+///
+/// Peers keep it only to show it back. A guardian that is too far away for its votes to count casts
+/// few or none, and could not otherwise be shown that its disk is old.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Milestone {
+    /// The last block that the signer had delivered.
+    pub height: u64,
+    /// By its identity key.
+    pub signature: [u8; 64],
+}
+
+impl Milestone {
+    pub(crate) fn sign(namespace: &[u8; 32], signer: &PrivateKey, height: u64) -> Self {
+        let signature = signer.sign(&domain(namespace), &height.to_le_bytes());
+        let signature = signature.as_ref().try_into().expect("Ed25519 signatures have 64 bytes");
+        Self { height, signature }
+    }
+
+    pub(crate) fn is_signed_by(&self, namespace: &[u8; 32], key: &PublicKey) -> bool {
+        Signature::decode(bytes::Bytes::copy_from_slice(&self.signature))
+            .is_ok_and(|it| key.verify(&domain(namespace), &self.height.to_le_bytes(), &it))
+    }
+}
+
+fn domain(namespace: &[u8; 32]) -> Vec<u8> {
+    [b"harbormint milestone ", &namespace[..]].concat()
+}

@@ -1,0 +1,39 @@
+//! Finds out first hand whether batches are being ordered.
+//!
+//! A peer's batch that waits proves nothing, since a cheat can send us one that nobody else will
+//! ever see. A batch of our own does. So when a peer's is overdue and none of ours is under way, we
+//! put an empty one in our lane: a *canary*. Its fate shows in the status, as `awaited`.
+
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::Sender;
+
+use super::{Replica, lane::Lane};
+use crate::Validator;
+
+/// A batch is overdue after this many leader timeouts.
+const OVERDUE_TIMEOUTS: u32 = 2;
+
+impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
+    /// Sends a canary if a batch that we could order is overdue.
+    ///
+    /// One canary answers for all batches that came before it, and an empty batch calls for none.
+    /// So an idle mint comes to rest, however slow it is and whatever is left in its lanes.
+    pub fn send_canary(&mut self, now: SystemTime) {
+        let patience = self.timing.leader_timeout * OVERDUE_TIMEOUTS;
+        let calls_for_one = |(lane, ordered): (&Lane<_>, _)| {
+            let last_overdue = lane.reach(ordered, |_, held| held.has_waited(patience, now));
+            let overdue = lane.path(ordered, &last_overdue).unwrap_or_default();
+            let mut batches = overdue.iter().filter_map(|tip| lane.get(tip));
+            batches.any(|held| !held.batch.payload.is_empty() && held.since > self.canary_sent)
+        };
+        if self.own.awaited().is_none()
+            && self.lanes.iter().zip(&self.head().tips).any(calls_for_one)
+        {
+            self.canary_sent = now;
+            self.append(Bytes::new(), None, now);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! The disk as commonware's journal and metadata store see it when they open their files.
+//!
+//! Both stamp no version of ours, and both cut off in silence whatever fails its checksum, taking
+//! it for a torn write. This wrapper stamps the version, and has its say before anything is cut.
+
+use std::{
+    io,
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use commonware_runtime::{
+    Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, Supervisor,
+    WriteOptions,
+};
+use harbormint_disk::{Partition, Quarantine};
+use harbormint_runtime::Overlay;
+
+/// What the journal checksums and writes as one.
+const PAGE_BYTES: usize = 4096;
+/// What a disk writes whole or not at all.
+const SECTOR_BYTES: usize = 512;
+
+/// The runtime `E`, for the files of one partition.
+pub(super) type Inspected<E> = Overlay<E, E, InspectedDisk<E>>;
+
+pub(super) struct InspectedDisk<E>(Arc<Rules<E>>);
+
+/// What becomes of bytes that the library wants to cut off.
+pub(super) enum OnCut {
+    /// For a metadata store, which empties a bad copy and falls back on the older one: opening
+    /// fails as it does for damage.
+    Refuse,
+    /// For a journal: it may cut, but the file is first copied unless it looks torn.
+    KeepCopy(Quarantine),
+}
+
+struct Rules<E> {
+    disk: E,
+    partition: Partition<'static>,
+    on_cut: OnCut,
+}
+
+pub(super) struct InspectedBlob<E: Storage> {
+    inner: E::Blob,
+    name: Vec<u8>,
+    /// How much is left of what the file held when it was opened.
+    found_len: AtomicU64,
+    rules: Arc<Rules<E>>,
+}
+
+pub(super) fn inspected<E: Supervisor + Storage>(
+    context: E,
+    partition: Partition<'static>,
+    on_cut: OnCut,
+) -> Inspected<E> {
+    let rules = Rules { disk: context.child("disk"), partition, on_cut };
+    Overlay::new(context).with_disk(InspectedDisk(Arc::new(rules)))
+}
+
+impl<E: Storage> InspectedBlob<E> {
+    async fn before_cut(&self, old: u64, len: u64) -> Result<(), Error> {
+        let Rules { disk, partition, on_cut } = &*self.rules;
+        let quarantine = match on_cut {
+            OnCut::Refuse if len == 0 => return Err(Error::InvalidChecksum),
+            // A shorter value has been written.
+            OnCut::Refuse => return Ok(()),
+            OnCut::KeepCopy(quarantine) => quarantine,
+        };
+        let cut = self.read_at(len, (old - len) as usize, ReadOptions::default());
+        if looks_torn(cut.await?.coalesce().as_ref()) {
+            return Ok(());
+        }
+        let copy = quarantine.keep_copy(disk, *partition, &self.name, (&self.inner, old));
+        copy.await.map_err(|cause| io::Error::other(cause).into())
+    }
+}
+
+/// Whether the first page of `cut` was never written whole. A page begins with an entry and ends
+/// with checksums, so neither of those sectors is blank unless it never reached the disk.
+///
+/// A page that was torn between them passes for damage, which costs only a needless copy.
+fn looks_torn(cut: &[u8]) -> bool {
+    let is_blank = |sector: &[u8]| sector.iter().all(|byte| *byte == 0);
+    cut.first_chunk::<PAGE_BYTES>().is_none_or(|page| {
+        is_blank(&page[..SECTOR_BYTES]) || is_blank(&page[PAGE_BYTES - SECTOR_BYTES..])
+    })
+}
+
+impl<E: Storage> Blob for InspectedBlob<E> {
+    async fn read_at_buf(
+        &self,
+        offset: u64,
+        length: usize,
+        buffers: impl Into<IoBufsMut> + Send,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
+        self.inner.read_at_buf(offset, length, buffers, options).await
+    }
+
+    async fn read_at(
+        &self,
+        offset: u64,
+        length: usize,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
+        self.inner.read_at(offset, length, options).await
+    }
+
+    async fn write_at(
+        &self,
+        offset: u64,
+        buffers: impl Into<IoBufs> + Send,
+        options: WriteOptions,
+    ) -> Result<(), Error> {
+        self.inner.write_at(offset, buffers, options).await
+    }
+
+    async fn resize(&self, length: u64) -> Result<(), Error> {
+        let old = self.found_len.fetch_min(length, Ordering::Relaxed);
+        if length < old {
+            self.before_cut(old, length).await?;
+        }
+        self.inner.resize(length).await
+    }
+
+    async fn sync(&self) -> Result<(), Error> {
+        self.inner.sync().await
+    }
+
+    async fn start_sync(&self) -> Handle<()> {
+        self.inner.start_sync().await
+    }
+}
+
+impl<E: Storage> Storage for InspectedDisk<E> {
+    type Blob = InspectedBlob<E>;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        _: RangeInclusive<BlobVersion>,
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        let versions = self.0.partition.versions();
+        let (inner, len, version) = self.0.disk.open_versioned(partition, name, versions).await?;
+        let (name, rules) = (name.to_vec(), self.0.clone());
+        Ok((InspectedBlob { inner, name, found_len: len.into(), rules }, len, version))
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.0.disk.remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.0.disk.scan(partition).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_page_that_is_short_or_lacks_an_end_looks_torn() {
+        let mut page = vec![0; PAGE_BYTES];
+        (page[0], page[PAGE_BYTES - 1]) = (1, 1);
+        assert!(!looks_torn(&page) && looks_torn(&page[..PAGE_BYTES - 1]));
+        for end in [0, PAGE_BYTES - 1] {
+            let mut torn = page.clone();
+            torn[end] = 0;
+            assert!(looks_torn(&torn));
+        }
+    }
+}

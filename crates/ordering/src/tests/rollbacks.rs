@@ -1,0 +1,145 @@
+//! Disks that are old in whole or in part, where no running peer remembers better.
+
+use rand_chacha::ChaCha20Rng;
+use rand_core::{Rng as _, SeedableRng as _};
+
+use super::{
+    machine::Disk,
+    network::VOTES,
+    world::{World, ms, simulate},
+};
+use crate::Role;
+
+#[test]
+fn a_far_guardian_notices_its_rollback_after_all_have_lost_power() {
+    for (seed, distance) in [(0, 50), (1, 300), (2, 2000)] {
+        simulate(seed, 4, async |world| {
+            world.warm_up().await;
+            world.network.links().far.insert(0, ms(distance));
+            let backup = world.backup(0);
+            world.wait(distance + 800).await;
+            (0..4).for_each(|node| world.cut_power(node));
+            world.restore(0, backup);
+            world.start_all();
+            assert_eq!(role_after_probe(world, 0).await, Role::Recovering);
+            world.network.links().far.clear();
+            world.settle(10, &[]).await;
+        });
+    }
+}
+
+#[test]
+fn a_guardian_whose_votes_reach_nobody_notices_by_its_milestone() {
+    simulate(0, 4, async |world| {
+        world.network.links().tamper = Box::new(|it| it.from != 0 || it.channel != VOTES);
+        world.warm_up().await;
+        let backup = world.backup(0);
+        world.wait(500).await;
+        world.cut_power(0);
+        world.restore(0, backup);
+        world.start(0);
+        assert_eq!(role_after_probe(world, 0).await, Role::Recovering);
+    });
+}
+
+#[test]
+fn any_one_folder_that_is_old_or_missing_at_all_guardians_is_noticed() {
+    let log = ["ordering-log", "ordering-synced"];
+    for (folders, is_old) in
+        [&log[..], &["ordering-votes"]].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        simulate(0, 4, async |world| {
+            world.warm_up().await;
+            let copies: Vec<_> = (0..4).map(|node| world.backup(node).0).collect();
+            world.wait(1000).await;
+            for (node, copy) in copies.into_iter().enumerate() {
+                world.cut_power(node);
+                let source = if is_old { copy } else { Disk::default() };
+                folders.iter().for_each(|it| world.nodes[node].disk.take_from(&source, it));
+                // Its next replay is not held against it.
+                world.nodes[node].memory.lock().seen_height = 0;
+            }
+            world.start_all();
+            for node in 0..4 {
+                assert_eq!(role_after_probe(world, node).await, Role::Recovering, "{folders:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_missing_log_is_noticed_with_no_peer_to_ask() {
+    simulate(0, 4, async |world| {
+        world.nodes[0].disk.take_from(&Disk::default(), "ordering-log");
+        world.start(0);
+        assert_eq!(role_after_probe(world, 0).await, Role::Recovering);
+    });
+}
+
+#[test]
+fn a_rollback_that_nobody_can_show_still_ends_above_all_that_was_delivered() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        // It hears everything, and votes on it, but is not heard.
+        world.network.links().cut.extend((1..4).map(|peer| (0, peer)));
+        let backup = world.backup(0);
+        world.wait(1000).await;
+        let delivered = world.memory(0).height;
+        world.cut_power(0);
+        world.restore(0, backup);
+        assert!(world.memory(0).height + 10 < delivered);
+        world.network.links().cut.clear();
+        world.wait(500).await;
+
+        world.start(0);
+        assert_eq!(role_after_probe(world, 0).await, Role::Voting);
+        let fresh = |world: &World| world.memory(0).status?.fresh_height;
+        world.wait_until(2, "a fresh block", |world| fresh(world).is_some()).await;
+        assert!(fresh(world) > Some(delivered));
+        // This also sees that it did not vote again in the views that it has forgotten.
+        world.settle(2, &[]).await;
+    });
+}
+
+#[test]
+fn an_idle_federation_makes_a_fresh_block_for_each_start() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.settle(1, &[]).await;
+        let height = world.height();
+        world.cut_power(0);
+        world.start(0);
+        world.wait(1500).await;
+        assert_eq!(world.memory(0).status.unwrap().fresh_height, Some(height + 1));
+    });
+}
+
+/// More than f false alarms at once would stop the mint for good.
+#[test]
+fn no_run_of_power_cuts_makes_a_whole_disk_pass_for_an_old_one() {
+    for (seed, distance) in (0..).zip([0, 20, 150, 700]) {
+        let mut rng = ChaCha20Rng::seed_from_u64(seed);
+        let mut below = move |bound: u64| rng.next_u64() % bound;
+        simulate(seed, 4, async |world| {
+            world.warm_up().await;
+            world.network.links().far.insert(0, ms(distance));
+            for _ in 0..25 {
+                world.nodes[below(4) as usize].disk.slow_down(ms(below(60)));
+                for node in (0..4).filter(|_| below(10) < 7) {
+                    world.cut_power(node);
+                    world.start(node);
+                }
+                world.wait(below(1500)).await;
+                assert!((0..4).all(|node| world.role(node) != Some(Role::Recovering)), "{seed}");
+            }
+            world.network.links().far.clear();
+            world.settle(60, &[]).await;
+        });
+    }
+}
+
+async fn role_after_probe(world: &World, node: usize) -> Role {
+    let role = |world: &World| world.role(node).filter(|role| *role != Role::Probing);
+    world.wait_until(10, "the probe ends", |world| role(world).is_some()).await;
+    role(world).unwrap()
+}

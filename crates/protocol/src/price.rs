@@ -1,0 +1,48 @@
+//! What a guardian charges its clients, in time on one core with IFMA.
+//!
+//! No rule of the protocol depends on these. They are here because a gateway must not let its
+//! members spend more at the guardians than they have earned it there.
+
+use std::time::Duration;
+
+use crate::{Request, Terms};
+
+/// Sorting out one query, and keeping a watch for it.
+pub const QUERY: Duration = Duration::from_micros(5);
+
+/// Reading a page of a segment. A quarter of it is processor time, and the rest is for the disk.
+pub const PAGE: Duration = Duration::from_micros(100);
+
+/// The pairings that a batch needs, however small it is.
+pub const BATCH: Duration = Duration::from_micros(1_100);
+
+/// Finding one forgery in a large batch.
+pub const SEARCH: Duration = Duration::from_millis(5);
+
+/// Checking a proof against a guardian or a receipt, apart from its bytes.
+pub const PROOF: Duration = Duration::from_millis(5);
+
+/// Asking the reserve about a deposit.
+pub const DEPOSIT: Duration = Duration::from_millis(2);
+
+/// What a request costs if it is not accepted in the end, and so what is staked on it.
+///
+/// A forgery takes pairings of its own. A sound request that loses has been spread, verified and
+/// signed ahead by the other guardians too. The two come to about the same.
+pub fn stake(request: &Request) -> Duration {
+    BATCH + Duration::from_micros(50) * notes(request)
+}
+
+/// What an accepted request earns for each kind of work: about what it took to verify.
+pub fn reward(request: &Request) -> Duration {
+    Duration::from_micros(12) * notes(request) + QUERY
+}
+
+/// Making a request's shares again.
+pub fn shares(terms: &Terms) -> Duration {
+    Duration::from_micros(20) * terms.outputs.len() as u32 + QUERY
+}
+
+fn notes(request: &Request) -> u32 {
+    (request.inputs.notes().len() + request.terms.outputs.len()) as u32
+}

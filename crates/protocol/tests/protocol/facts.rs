@@ -1,0 +1,116 @@
+//! What the ledger, the guardians and the wallets read off a value, and then trust.
+
+use std::sync::Arc;
+
+use harbormint_crypto::{
+    bls::{BlindedMessage, sign_all},
+    tweak::BaseKey,
+};
+use harbormint_protocol::*;
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
+
+use crate::mint::{MINT, acceptance, denomination, key, mark};
+
+fn verify(request: &Request) -> Verified {
+    let rng = &mut ChaCha20Rng::seed_from_u64(0);
+    verify_all(MINT.federation(), [Arc::new(request.clone())], rng).remove(0).unwrap()
+}
+
+#[test]
+fn a_verified_request_names_what_it_spends_and_what_to_sign() {
+    let draft = MINT.draft("facts", &[0, 1], &[1, 0]);
+    let request = MINT.sign(&draft);
+    let spent: Vec<_> = draft.notes.iter().map(|owned| owned.note.serial.ledger_key()).collect();
+    let checked = verify(&request);
+    let vouched = Verified::by_vouchers(MINT.federation(), Arc::new(request.clone())).unwrap();
+    for verified in [&checked, &vouched] {
+        assert_eq!(verified.id(), request.id(MINT.federation().id()));
+        assert_eq!(verified.inputs_digest(), request.inputs.digest());
+        assert_eq!(verified.input_keys(), spent);
+    }
+    let to_sign = checked.blinded().unwrap().iter().map(BlindedMessage::encode);
+    assert!(to_sign.eq(draft.terms.outputs.iter().map(|output| output.blinded)));
+    assert!(vouched.blinded().is_none());
+
+    let entry = VerifiedEntry::Request(Arc::new(checked));
+    assert_eq!(**entry.request().unwrap().request(), request);
+}
+
+#[test]
+fn a_deposit_spends_its_transfer() {
+    let (transfer, claim) = (TransferId([1; 32]), key("claim").public());
+    let deposit = Certificate::new(Deposit { transfer, amount: Amount(1), claim }, Vec::new());
+    assert_eq!(Inputs::Deposit(deposit).ledger_keys(), [transfer.ledger_key()]);
+}
+
+#[test]
+fn the_fee_is_what_neither_outputs_nor_payout_take() {
+    let mut request = MINT.sign(&MINT.draft("fee", &[4], &[2, 0]));
+    let mut fee = |paid_out| {
+        let payout = Payout { account: Account([1; 32]), amount: Amount(paid_out) };
+        request.terms.payout = Some(payout);
+        request.fee()
+    };
+    assert_eq!([fee(8), fee(11), fee(12)], [Ok(Amount(3)), Ok(Amount::ZERO), Err(Overflow)]);
+}
+
+#[test]
+fn a_token_claims_the_sum_of_its_notes() {
+    let notes = MINT.draft("token", &[3, 1], &[]).notes;
+    let token = Token { federation: MINT.federation().id(), notes: notes.clone() };
+    assert_eq!(token.plain_notes(), [notes[0].note, notes[1].note]);
+    assert_eq!(token.amount(), Ok(Amount(10)));
+}
+
+#[test]
+fn a_locked_token_claims_the_sum_of_its_notes() {
+    let (federation, keyset) = (MINT.federation(), MINT.federation().active_keyset().id());
+    let key = BaseKey::of(&key("payee"));
+    let payee = Payee { federation: federation.id(), salt: Salt([1; 16]), key };
+    let lock = |exponent: u8| {
+        let secret =
+            LockedSecret::from_seed(&payee, keyset, denomination(exponent), &[exponent; 32]);
+        let blinded = BlindedMessage::decode(&secret.output().blinded).unwrap();
+        secret.unblind(&sign_all(&[(&MINT.0.mint_keys[usize::from(exponent)], &blinded)])[0])
+    };
+    let token = LockedToken { payee, notes: vec![lock(3).unwrap(), lock(1).unwrap()] };
+    let verdicts: Vec<_> = token.plain_notes().iter().map(|note| note.verify(federation)).collect();
+    assert_eq!(verdicts, [Ok(()); 2]);
+    assert_eq!(token.amount(), Ok(Amount(10)));
+}
+
+#[test]
+fn a_bulletin_falls_into_statements_that_stand_alone() {
+    let statements = [1, 2, 3].map(|position| acceptance(RequestId([0; 32]), position).statement());
+    let parts = MINT.bulletin(4, mark(3, "true"), statements.to_vec()).into_attested();
+    assert!(parts.iter().map(|part| &part.statement).eq(&statements));
+    assert!(parts.iter().all(|part| part.signer(MINT.federation()) == Some(GuardianId(4))));
+}
+
+#[test]
+fn guardians_are_numbered_from_zero() {
+    assert_eq!(MINT.federation().n(), 7);
+    assert!(MINT.federation().guardian_ids().eq((0..7).map(GuardianId)));
+}
+
+#[test]
+fn an_invite_leads_to_its_gateways_and_then_to_its_guardians() {
+    let (gateways, guardians) = (vec!["gateway".into()], vec!["guardian".into()]);
+    let invite = Invite { fingerprint: Digest([0; 32]), gateways, guardians };
+    assert!(invite.urls().eq(["gateway", "guardian"]));
+}
+
+#[test]
+fn people_are_shown_the_numbers_that_travel() {
+    assert_eq!(format!("{} {} {}", Amount(12), GuardianId(3), Position(45)), "12 3 45");
+    assert_eq!([Rejection::ForgedNote.code(), Conflict::TagUsed.code()], [111, 202]);
+    assert_eq!(
+        "hmaddr1".parse::<Invite>().unwrap_err().to_string(),
+        "this is not an invite code, which would begin with \"hminvite1\""
+    );
+    assert_eq!(
+        "hminvite1".parse::<Invite>().unwrap_err().to_string(),
+        "the invite code is mistyped or cut short: copy it again, whole"
+    );
+}

@@ -1,0 +1,39 @@
+//! What a call costs the book, in time on one core. See [`fair`](harbormint_transport::fair).
+//!
+//! A call beyond the limits is rejected unchecked. It pays only as the largest sound one does, since
+//! others would have to wait while the budget made up for a higher price.
+
+use std::time::Duration;
+
+use harbormint_protocol::{Bulletin, limits::GUARDIANS_MAX};
+
+use crate::limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX};
+
+/// Finding one row, and signing the answer.
+pub const LOOK_UP: Duration = Duration::from_micros(50);
+
+/// Checking a transfer's signature, and making it.
+pub const TRANSFER: Duration = Duration::from_micros(150);
+
+/// Checking a guardian's signature.
+const SIGNATURE: Duration = Duration::from_micros(50);
+
+/// Checking a receipt with so many attestations, and paying on it.
+pub fn receipt(attestations: usize) -> Duration {
+    TRANSFER + SIGNATURE * attestations.min(GUARDIANS_MAX) as u32
+}
+
+/// Opening a guardian's bulletins, and looking up each redemption in them.
+pub fn delivery(bulletins: &[Bulletin]) -> Duration {
+    let statements: usize = bulletins.iter().map(|bulletin| bulletin.statements.len()).sum();
+    LOOK_UP
+        + SIGNATURE * bulletins.len().min(DELIVERY_BULLETINS_MAX) as u32
+        + Duration::from_micros(3) * statements.min(DELIVERY_PAYOUTS_MAX) as u32
+}
+
+/// Reading, encoding and sending so many movements, each with so many signatures.
+///
+/// It is high enough that pages alone cannot overdraw the budget for HTTP, which pays afterwards.
+pub fn page(movements: usize, signatures: usize) -> Duration {
+    LOOK_UP + Duration::from_micros(24) * (movements * signatures) as u32
+}

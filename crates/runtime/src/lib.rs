@@ -1,0 +1,13 @@
+//! The commonware runtime that the programs run on, with a [`monotonic`] clock in place of its own.
+//! An [`Overlay`] replaces the clock, the disk or the network of any runtime.
+//!
+//! It knows nothing of the mint.
+
+mod clock;
+mod overlay;
+mod runner;
+
+pub use clock::{Monotonic, MonotonicClock, Uptime, monotonic};
+pub use commonware_runtime::tokio::Config;
+pub use overlay::Overlay;
+pub use runner::{Context, Runner, without_disk};

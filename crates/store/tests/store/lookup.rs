@@ -1,0 +1,44 @@
+//! What a look-up makes of the index's hints.
+
+use commonware_runtime::{Runner as _, Supervisor, deterministic::Runner};
+use commonware_utils::probability;
+use harbormint_store::{Files, Manifest};
+
+use crate::{assert_holds, build, insert, key, open};
+
+/// Two keys share a fingerprint once in a million times. A failed advance leaves false hints at will.
+#[test]
+fn a_false_hint_hides_no_key_and_invents_none() {
+    Runner::default().start(|context| async move {
+        let files = Files::open(context.child("files")).await.unwrap();
+        let elsewhere = Files::open_in(context.child("elsewhere"), "elsewhere").await.unwrap();
+        let manifest = |segments: &[_]| Manifest { segments: segments.to_vec(), tail: None };
+        let first = build(&files, 0..100).await;
+        let mut store = open(&context, &files, &manifest(&[first])).await.unwrap();
+
+        // This leaves the hint that the second segment holds 200 to 499.
+        let (stray, missing) = (build(&files, 200..500).await, build(&elsewhere, 0..1).await);
+        assert!(store.advance(&manifest(&[first, stray, missing])).await.is_err());
+
+        let (second, third) = (build(&files, 100..200).await, build(&files, 200..300).await);
+        store.advance(&manifest(&[first, second, third])).await.unwrap();
+        insert(&mut store, 300..400);
+        assert_holds(&store, 400).await;
+
+        context.storage_fault_config().write().read_rate = Some(probability!(1.0));
+        assert!(store.lookup(&[key(450)]).await.is_err(), "the false hints are there");
+    });
+}
+
+#[test]
+fn an_absent_key_costs_no_read() {
+    Runner::default().start(|context| async move {
+        let files = Files::open(context.child("files")).await.unwrap();
+        let manifest = Manifest { segments: vec![build(&files, 0..1000).await], tail: None };
+        let store = open(&context, &files, &manifest).await.unwrap();
+
+        context.storage_fault_config().write().read_rate = Some(probability!(1.0));
+        let absent: Vec<_> = (1000..2000).map(key).collect();
+        assert_eq!(store.lookup(&absent).await.unwrap(), vec![None; 1000]);
+    });
+}

@@ -1,0 +1,120 @@
+//! Faults that test what a guardian makes of its disk at a start.
+//!
+//! When all restart together, nobody remembers anything but what is on the disks, and whom a
+//! guardian hears first is down to who starts first.
+
+use std::time::Duration;
+
+use harbormint_protocol::GuardianId;
+use rand::{RngExt, seq::IteratorRandom};
+use tracing::info;
+
+use super::{
+    cluster::{Cluster, Loss},
+    faults::{Step, Storm},
+    runtime::{Image, MachineId, Stop},
+    scenario::pick,
+};
+
+/// A copy of this age is from before things that the peers have heard and saved, on any link.
+pub(super) const EVIDENT_AGE: Duration = Duration::from_millis(2_500);
+
+/// Long enough for those that started first to be answering, if they are going to.
+const LATE: Duration = Duration::from_secs(3);
+
+/// Sets of folders without which no guardian can know what it has voted for or applied.
+const VITAL_FOLDERS: [&[&str]; 4] = [
+    &["ordering-log", "ordering-synced"],
+    &["ordering-log"],
+    &["ordering-votes"],
+    &["ordering-standing"],
+];
+
+impl Storm<'_> {
+    /// Stops all at one instant. Up to f start late, and the rest at once.
+    pub fn restart_all(&mut self, cluster: &mut Cluster) {
+        let how = pick(&mut self.rng, &[Stop::Kill, Stop::PowerCut]);
+        cluster.running().collect::<Vec<_>>().into_iter().for_each(|id| cluster.stop(id, how));
+        self.agenda.retain(|(_, step)| !matches!(step, Step::Start(_)));
+
+        let (n, f) = (cluster.federation.n(), cluster.federation.f());
+        let count = self.rng.random_range(0..=f);
+        let late = (0..n as MachineId).sample(&mut self.rng, count);
+        for machine in 0..2 * n as MachineId {
+            let soon = Duration::from_millis(self.rng.random_range(0..100));
+            self.later(if late.contains(&machine) { LATE } else { soon }, Step::Start(machine));
+        }
+    }
+
+    /// Copies the disks of `victim` and of up to f-1 others, to put them back at this `age`.
+    ///
+    /// Another guardian may be stopped meanwhile, so that it sees nothing of what they forget.
+    pub fn copy_disks(
+        &mut self,
+        cluster: &mut Cluster,
+        victim: MachineId,
+        age: Duration,
+        loss: Loss,
+    ) {
+        let others = cluster.federation.guardian_ids().filter(|id| id.0 != victim);
+        let mut others = others.sample(&mut self.rng, cluster.federation.f());
+        if let Some(absent) = others.pop().filter(|_| self.rng.random()) {
+            self.crash(cluster, absent.0, Stop::Kill, age + LATE);
+        }
+        let copied = [GuardianId(victim)].into_iter().chain(others);
+        let copies = copied.map(|id| (id, cluster.machine(id.0).disk.image())).collect();
+        self.later(age, Step::RollBack(copies, loss));
+    }
+
+    /// Restarts all, and as many from `copies` as may be faulty.
+    pub fn roll_back(
+        &mut self,
+        cluster: &mut Cluster,
+        copies: Vec<(GuardianId, Image)>,
+        loss: Loss,
+    ) {
+        self.restart_all(cluster);
+        for (guardian, image) in copies {
+            if cluster.expendable().any(|id| id == guardian) {
+                info!(%guardian, "a disk was rolled back in a joint restart");
+                cluster.lose_disk(guardian, &image, loss);
+            }
+        }
+    }
+
+    /// Switches `guardian` off, and returns its disk with one folder missing or as it once was.
+    pub fn without_a_folder(
+        &mut self,
+        cluster: &mut Cluster,
+        guardian: GuardianId,
+    ) -> Option<Image> {
+        let folder =
+            cluster.machine(guardian.0).disk.partitions().into_iter().choose(&mut self.rng)?;
+        let old = cluster.backup(guardian, &mut self.rng).filter(|_| self.rng.random());
+        if self.rng.random() {
+            self.restart_all(cluster);
+        }
+        cluster.stop(guardian.0, Stop::PowerCut);
+        info!(%guardian, is_old = old.is_some(), "a guardian lost its folder {folder}");
+        let image = cluster.machine(guardian.0).disk.image();
+        Some(image.with_partition_of(&old.unwrap_or_default(), &folder))
+    }
+
+    /// Beyond f the mint may halt, but it must not answer as if nothing were missing.
+    pub fn lose_folder_everywhere(&mut self, cluster: &mut Cluster) {
+        let folders = pick(&mut self.rng, &VITAL_FOLDERS);
+        for guardian in cluster.federation.guardian_ids() {
+            cluster.stop(guardian.0, Stop::Kill);
+            let whole = cluster.machine(guardian.0).disk.image();
+            let without =
+                |image: Image, folder: &&str| image.with_partition_of(&Image::default(), folder);
+            cluster.lose_disk(
+                guardian,
+                &folders.iter().fold(whole.clone(), without),
+                Loss::Evident,
+            );
+            self.later(Duration::ZERO, Step::Start(guardian.0));
+            self.later(LATE, Step::GiveDiskBack(guardian, whole));
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Whole guardians on a disk that fails, beside a cheat who gives them something to keep.
+
+use std::time::Duration;
+
+use harbormint_testkit::attackers::Attack;
+
+use crate::world::simulate;
+
+#[test]
+fn whichever_read_of_a_start_fails_the_guardian_stops_and_loses_nothing() {
+    simulate(4, async |world| {
+        world.cheat(0, Attack::BadShares, 1.0);
+        world.pay(12).await;
+        world.assert_convicted(&[0]).await;
+        (0..4).for_each(|guardian| world.stop(guardian));
+        let disk = world.machines[3].disk.clone();
+        let image = disk.image();
+        let mut before = image.files();
+        // These are written over all the time.
+        before
+            .retain(|(partition, _), _| !["ordering-synced", "ordering-peers"].contains(partition));
+        for kind in ["checkpoints", "segments", "proofs", "ordering-log", "ordering-votes"] {
+            assert!(before.keys().any(|(partition, _)| *partition == kind), "no {kind}");
+        }
+
+        for successes in 0.. {
+            disk.restore(&image);
+            disk.fail_read_after(successes);
+            world.start(3);
+            world.sleep(Duration::from_millis(1500)).await;
+            let (has_failed, exit) = (disk.has_failed(), world.machines[3].exit());
+            world.stop(3);
+            let after = disk.image();
+            let after = after.files();
+            for (file, bytes) in &before {
+                let is_kept = after.get(file).is_some_and(|now| now.starts_with(bytes));
+                assert!(is_kept, "read {successes} cost {file:?}");
+            }
+            assert!(after.keys().all(|(partition, _)| !partition.starts_with("damaged-")));
+            if !has_failed {
+                assert!(exit.is_none() && successes > before.len(), "{successes}: {exit:?}");
+                break;
+            }
+            assert!(
+                exit.as_ref().is_some_and(|it| it.contains("read failed")),
+                "{successes}: {exit:?}"
+            );
+        }
+        (0..4).for_each(|guardian| world.start(guardian));
+        world.wait_until_live().await;
+        world.pay(1).await;
+    });
+}

@@ -1,0 +1,165 @@
+//! Neither a guardian nor a client can use up the room for unpaid payouts.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use commonware_p2p::{Recipients, Sender};
+use commonware_runtime::Clock;
+use futures::future::join_all;
+use harbormint_client::{Answer, Error as ClientError, Mint, Route};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_ordering::{Header, LaneName, SignedBatch, wire::Bulk};
+use harbormint_protocol::{
+    Account, Amount, Bulletin, Denomination, Deposit, Entry, Nonce, Note, OutputSecret, OwnedNote,
+    Paid, Payout, Receipt, Request, Serial, Tag, Terms, TransferId, encode,
+};
+use harbormint_reserve::{Accounts, Error, LocalReserve, Reserve, Transfer};
+use harbormint_transport::keys;
+
+use crate::world::{World, simulate_one_epoch};
+
+const CHEAT: u8 = 3;
+const CHEATS_ACCOUNT: Account = Account([3; 32]);
+const MEMBERS_ACCOUNT: Account = Account([4; 32]);
+
+/// A reserve that answers at once, unless it is down.
+#[derive(Clone)]
+pub struct SwitchedReserve {
+    pub local: LocalReserve,
+    is_down: Arc<AtomicBool>,
+}
+
+#[test]
+fn a_cheat_fills_only_its_own_room_and_every_accepted_redemption_is_paid() {
+    simulate_one_epoch(4, async |world| {
+        let reserve = world.setups[0].reserve.clone();
+        back(world, Denomination::new(14).unwrap()).await;
+        reserve.is_down.store(true, Relaxed);
+        flood_lane(world, 26, 400);
+        world.sleep(Duration::from_secs(7)).await;
+
+        let honest = redemption(world, MEMBERS_ACCOUNT);
+        let answer = world.client.submit_via(honest, Route::Any).await;
+        assert!(matches!(answer, Ok(Answer::Issued(_))), "{answer:?}");
+        assert_eq!(world.status(0).unpaid, 7_000 + 1);
+        world.pay_promptly(1).await;
+
+        reserve.is_down.store(false, Relaxed);
+        world.sleep(Duration::from_secs(2)).await;
+        assert_eq!(reserve.local.balance(MEMBERS_ACCOUNT).await, Ok(Amount(1)));
+        assert_eq!(reserve.local.balance(CHEATS_ACCOUNT).await, Ok(Amount(7_000)));
+        assert_eq!((world.status(0).unpaid, world.status(0).redeemed), (0, 7_001));
+    });
+}
+
+#[test]
+fn a_client_gets_half_of_each_guardians_room_and_is_then_told_that_payouts_wait() {
+    simulate_one_epoch(4, async |world| {
+        back(world, Denomination::new(14).unwrap()).await;
+        world.setups[0].reserve.is_down.store(true, Relaxed);
+        let half = 4 * world.federation.unpaid_per_lane_max() / 2;
+        let requests: Vec<_> = (0..half + 10).map(|_| redemption(world, MEMBERS_ACCOUNT)).collect();
+        let is_accepted = async |request: &Arc<Request>| loop {
+            match world.client.submit_via(request.clone(), Route::Any).await {
+                Ok(Answer::Issued(_)) => break true,
+                Err(ClientError::PayoutsBacklogged) => break false,
+                Err(ClientError::Busy { .. }) => {}
+                other => panic!("{other:?}"),
+            }
+        };
+        let mut accepted = Vec::new();
+        for some in requests.chunks(500) {
+            accepted.extend(join_all(some.iter().map(is_accepted)).await);
+        }
+        assert_eq!(accepted.into_iter().filter(|it| *it).count(), half);
+        // An alert goes by this label.
+        assert!(world.requests("no_payout_room") >= 10);
+    });
+}
+
+/// Deposits the worth of one large note. The dealer's key then stands in for making change of it.
+async fn back(world: &mut World, denomination: Denomination) {
+    let [owner, claim, tag] = [(); 3].map(|()| SigningKey::random(&mut world.runtime));
+    let (federation, amount) = (&world.federation, denomination.amount());
+    let bank = federation.charter().reserve.identity;
+    let pay_in = Transfer::deposit(owner.public(), federation.account(), amount, claim.public());
+    for transfer in [Transfer::faucet(owner.public(), amount, Nonce([0; 32])), pay_in] {
+        world.setups[0].reserve.local.transfer(transfer.sign(&bank, &owner)).await.unwrap();
+    }
+    let attested = world.client.attest_deposit(pay_in.id(&bank)).await.unwrap();
+    let outputs = vec![OutputSecret::from_seed(denomination, &[1; 32]).output()];
+    let keyset = federation.active_keyset().id();
+    let terms = Terms { tag: Tag::of(&tag), keyset, outputs, payout: None };
+    let request = Request::deposit(federation.id(), attested, &claim, terms, &tag);
+    world.client.submit_via(Arc::new(request), Route::Any).await.unwrap();
+}
+
+/// Of one unit.
+fn redemption(world: &mut World, account: Account) -> Arc<Request> {
+    let [key, tag] = [(); 2].map(|()| SigningKey::random(&mut world.runtime));
+    let (keyset, serial) = (world.federation.active_keyset().id(), Serial::of(&key));
+    let signature = world.mint_keys[0].sign_message(&serial.0);
+    let note = Note { keyset, denomination: Denomination::new(0).unwrap(), serial, signature };
+    let payout = Some(Payout { account, amount: Amount(1) });
+    let terms = Terms { tag: Tag::of(&tag), keyset, outputs: Vec::new(), payout };
+    Arc::new(Request::spend(world.federation.id(), &[OwnedNote { note, key }], terms, &tag))
+}
+
+/// Replaces the cheat with a program that only puts ten batches of redemptions a second in its lane.
+fn flood_lane(world: &mut World, batches: usize, batch_len: usize) {
+    let mut entry = || Entry::Request(redemption(world, CHEATS_ACCOUNT));
+    let payload = |_| encode(&(0..batch_len).map(|_| entry()).collect::<Vec<_>>());
+    let payloads: Vec<_> = (0..batches).map(payload).collect();
+    let setup = world.setups[usize::from(CHEAT)].clone();
+    world.stop(CHEAT);
+    world.machines[usize::from(CHEAT)].start(move |context| async move {
+        let mut channels = harbormint_guardian::connect(&context, &setup).unwrap();
+        let signer = keys::signer(&setup.keys.identity);
+        let (lane, mut parent) = (LaneName { number: u64::MAX - 1, nonce: 0 }, [0; 32]);
+        context.sleep(Duration::from_secs(2)).await;
+        for (sequence, payload) in (1..).zip(payloads) {
+            let digest = blake3::hash(&payload).into();
+            let header = Header { author: CHEAT, lane, sequence, parent, payload: digest };
+            parent = header.tip().digest;
+            let signed = header.sign(&setup.federation.id().0, &signer);
+            let push = Bulk::Push(SignedBatch { signed, payload: payload.into() });
+            channels.ordering[3].0.send(Recipients::All, encode(&push), false);
+            context.sleep(Duration::from_millis(100)).await;
+        }
+        std::future::pending().await
+    });
+}
+
+impl SwitchedReserve {
+    pub fn new(local: LocalReserve) -> Self {
+        Self { local, is_down: Arc::default() }
+    }
+
+    fn reach(&self) -> Result<&LocalReserve, Error> {
+        let is_up = !self.is_down.load(Relaxed);
+        is_up.then_some(&self.local).ok_or_else(|| Error::Unknown("it is down".into()))
+    }
+}
+
+impl Reserve for SwitchedReserve {
+    async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
+        self.reach()?.deposit(transfer).await
+    }
+
+    async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {
+        self.reach()?.endorse(bulletins).await
+    }
+
+    async fn present(&self, receipt: Receipt) -> Result<bool, Error> {
+        self.reach()?.present(receipt).await
+    }
+
+    async fn latest_payouts(&self) -> Result<Vec<Receipt>, Error> {
+        self.reach()?.latest_payouts().await
+    }
+}

@@ -1,0 +1,395 @@
+//! Shares a server's time among its clients, so that none can crowd out the rest.
+//!
+//! All that a client can ask has a price, which is the time that it may take. The client pays
+//! beforehand, in one of two ways.
+//!
+//! - **From what it has earned** by useful work. That never waits. Earnings fade within seconds, so
+//!   a client can spend only in proportion to what it has lately brought, and cannot save for a flood.
+//! - **From the [`Budget`]** that all share. That refills at a fixed rate, which is all that floods
+//!   can take. Those who wait for it are served fairly: by address, and within one by connection.
+//!   Addresses are cheap, so up to half goes by *merit*: a source's part of the latest useful work.
+//!
+//! Nobody is suspected or refused. This module does not know what is being paid for.
+
+mod merit;
+mod queue;
+mod rewarded;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    convert::Infallible,
+    net::IpAddr,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use commonware_macros::select;
+use commonware_runtime::{Clock, Spawner};
+use commonware_utils::sync::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::{
+    limits::{EARNINGS_LIFE, RUNNING_PARTS},
+    source::Source,
+};
+use merit::Merits;
+use queue::{Flow, Queue, Ticket};
+pub use rewarded::Rewarded;
+
+/// The time that a server gives away. Clones share it.
+#[derive(Clone)]
+pub struct Budget(Arc<Shared>);
+
+/// How much a [`Budget`] gives.
+#[derive(Clone, Copy, Debug)]
+pub struct Size {
+    /// In the long run. One second is one core.
+    pub per_second: Duration,
+    /// At once, after a rest.
+    pub burst: Duration,
+}
+
+/// One connection's means of paying. Clones share it.
+#[derive(Clone)]
+pub struct Allowance(Arc<Purse>);
+
+/// Paid work that is under way.
+///
+/// A budget pays for only so much at a time, so a slow disk or processor builds no queue of free
+/// work. Keep this until the work is done.
+#[must_use]
+pub struct Payment {
+    stake: Stake,
+    /// Its part of the budget's running work.
+    running: Duration,
+}
+
+/// A price that may yet be given back. Dropping it forfeits it.
+pub struct Stake {
+    payer: Allowance,
+    amount: Duration,
+    /// How much of that came from earnings. The rest is the budget's.
+    earned: Duration,
+}
+
+struct Shared {
+    size: Size,
+    /// The time since some fixed moment.
+    now: Box<dyn Fn() -> Duration + Send + Sync>,
+    state: Mutex<State>,
+    /// Apart from the state, so that useful work does not wait for a lock that floods take.
+    merits: Mutex<Merits>,
+    /// Tells [`Budget::run`] that it may have something to do.
+    changed: Notify,
+    spent_ns: AtomicU64,
+}
+
+struct State {
+    /// When all that has been spent is made up for. The budget is empty while that is far ahead.
+    full_at: Duration,
+    running: Duration,
+    waiting: Queue<(Allowance, oneshot::Sender<Payment>)>,
+}
+
+struct Purse {
+    budget: Budget,
+    flow: Flow,
+    earnings: Mutex<Earnings>,
+    earned: Notify,
+    /// How many of its payments wait for the budget.
+    waiting: AtomicU64,
+}
+
+#[derive(Default)]
+struct Earnings {
+    balance: Duration,
+    /// Stakes from the budget that came back while it waited. They pay, but are no earnings.
+    kept: Duration,
+    as_of: Duration,
+}
+
+/// Gives up a place in the queue when dropped.
+struct Waiting<'a>(&'a Purse, Ticket);
+
+impl Budget {
+    /// A budget whose time is a commonware runtime's, served by a task of its own.
+    pub fn start(context: impl Clock + Spawner, size: Size) -> Self {
+        let (clock, start) = (Arc::new(context.child("clock")), context.current());
+        let budget =
+            Self::new(size, move || clock.current().duration_since(start).unwrap_or_default());
+        let served = budget.clone();
+        context.spawn(|clock| async move { served.run(|time| clock.sleep(time)).await });
+        budget
+    }
+
+    /// A budget that pays those who wait only while [`Self::run`] is polled.
+    pub fn new(size: Size, now: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        let state =
+            State { full_at: Duration::ZERO, running: Duration::ZERO, waiting: Queue::default() };
+        let (merits, changed, spent_ns) = Default::default();
+        Self(Arc::new(Shared {
+            size,
+            now: Box::new(now),
+            state: Mutex::new(state),
+            merits,
+            changed,
+            spent_ns,
+        }))
+    }
+
+    /// The allowance of a new connection from `address`. It has earned nothing.
+    pub fn allowance(&self, address: IpAddr) -> Allowance {
+        let (flow, (earnings, earned, waiting)) =
+            (Flow::new(Source::from(address)), Default::default());
+        Allowance(Arc::new(Purse { budget: self.clone(), flow, earnings, earned, waiting }))
+    }
+
+    /// How many payments wait for it.
+    pub fn waiting(&self) -> usize {
+        self.0.state.lock().waiting.len()
+    }
+
+    /// All that it has ever paid, refunds not counted.
+    pub fn spent(&self) -> Duration {
+        Duration::from_nanos(self.0.spent_ns.load(Relaxed))
+    }
+
+    /// Pays those who wait, in turn.
+    pub async fn run<F: Future>(&self, sleep: impl Fn(Duration) -> F) -> Infallible {
+        let shared = &*self.0;
+        loop {
+            let next = {
+                let state = &mut *shared.state.lock();
+                match state.waiting.next_price().and_then(|it| shared.time_until_able(state, it)) {
+                    Some(Duration::ZERO) => {
+                        let ((payer, reply), price) = state.waiting.pop().expect("one waits");
+                        Ok((reply, shared.grant(state, payer, price)))
+                    }
+                    wait => Err(wait),
+                }
+            };
+            match next {
+                // The payer may have left this instant, and a payment locks the state when dropped.
+                Ok((reply, payment)) => drop(reply.send(payment)),
+                Err(None) => shared.changed.notified().await,
+                Err(Some(wait)) => select! {
+                    _ = sleep(wait) => {},
+                    () = shared.changed.notified() => {},
+                },
+            }
+        }
+    }
+}
+
+impl Shared {
+    /// How long it is until `price` can be paid. `None` while too much work is running.
+    ///
+    /// A full budget pays any price. Work must leave as much room as it takes, so that dear work
+    /// never shuts out cheaper.
+    fn time_until_able(&self, state: &State, price: Duration) -> Option<Duration> {
+        let spare = self.time_to_refill(self.size.burst.saturating_sub(price));
+        (state.running + 2 * self.weight(price) <= self.size.per_second / RUNNING_PARTS)
+            .then(|| state.full_at.saturating_sub(spare + (self.now)()))
+    }
+
+    /// What work counts as while it runs.
+    fn weight(&self, price: Duration) -> Duration {
+        price.min(self.size.per_second / RUNNING_PARTS / 4)
+    }
+
+    fn grant(&self, state: &mut State, payer: Allowance, price: Duration) -> Payment {
+        self.spend(state, price);
+        let running = self.weight(price);
+        state.running += running;
+        Payment { stake: Stake { payer, amount: price, earned: Duration::ZERO }, running }
+    }
+
+    fn spend(&self, state: &mut State, amount: Duration) {
+        state.full_at = state.full_at.max((self.now)()) + self.time_to_refill(amount);
+        self.spent_ns.fetch_add(nanoseconds(amount), Relaxed);
+    }
+
+    fn update(&self, change: impl FnOnce(&mut State)) {
+        let state = &mut *self.state.lock();
+        change(state);
+        if state.waiting.len() > 0 {
+            self.changed.notify_one();
+        }
+    }
+
+    fn time_to_refill(&self, amount: Duration) -> Duration {
+        scale(amount, Duration::from_secs(1), self.size.per_second)
+    }
+}
+
+impl Allowance {
+    /// Pays from earnings, or else waits for the budget. Cancelling the wait costs only the turn.
+    pub async fn pay(&self, price: Duration) -> Payment {
+        let mut earned = pin!(self.0.earned.notified());
+        let from_earnings = || {
+            let earned = self.with_earnings(|Earnings { balance, kept, .. }| {
+                let earned = price.saturating_sub(*kept);
+                *balance = balance.checked_sub(earned)?;
+                *kept -= price - earned;
+                Some(earned)
+            })?;
+            let stake = Stake { payer: self.clone(), amount: price, earned };
+            Some(Payment { stake, running: Duration::ZERO })
+        };
+        if let Some(payment) = from_earnings() {
+            return payment;
+        }
+        let (shared, (reply, mut granted)) = (&*self.0.budget.0, oneshot::channel());
+        let _waiting = {
+            let state = &mut *shared.state.lock();
+            if state.waiting.len() == 0
+                && shared.time_until_able(state, price) == Some(Duration::ZERO)
+            {
+                return shared.grant(state, self.clone(), price);
+            }
+            self.0.waiting.fetch_add(1, Relaxed);
+            let flow = &self.0.flow;
+            let weight = shared.merits.lock().weight(flow.source, state.waiting.sources());
+            Waiting(&self.0, state.waiting.push(flow, weight, price, (self.clone(), reply)))
+        };
+        shared.changed.notify_one();
+        loop {
+            select! {
+                payment = &mut granted => return payment.expect("only we give up our place"),
+                () = &mut earned => earned.set(self.0.earned.notified()),
+            }
+            if let Some(payment) = from_earnings() {
+                return payment;
+            }
+        }
+    }
+
+    /// Pays from earnings alone, if at least `rest` is left of them afterwards.
+    pub fn pay_leaving(&self, price: Duration, rest: Duration) -> Option<Stake> {
+        self.with_earnings(|Earnings { balance, .. }| {
+            *balance = balance.checked_sub(price).filter(|left| *left >= rest)?;
+            Some(Stake { payer: self.clone(), amount: price, earned: price })
+        })
+    }
+
+    /// Pays for what has been done already, at once. The connection's next turn comes so much later.
+    pub fn charge(&self, cost: Duration) {
+        if self.pay_leaving(cost, Duration::ZERO).is_none() {
+            let shared = &*self.0.budget.0;
+            let state = &mut *shared.state.lock();
+            shared.spend(state, cost);
+            state.waiting.charge(&self.0.flow, cost);
+        }
+    }
+
+    /// Rewards the connection for useful work.
+    pub fn earn(&self, amount: Duration) {
+        self.with_earnings(|it| it.balance += amount);
+        self.0.earned.notify_waiters();
+    }
+
+    /// Counts one piece of useful work to the merit of the connection's source.
+    pub fn add_merit(&self) {
+        self.0.budget.0.merits.lock().add(self.0.flow.source);
+    }
+
+    /// Returns once its balance is at least `amount`.
+    pub async fn has_earned(&self, amount: Duration) {
+        loop {
+            let earned = self.0.earned.notified();
+            if self.balance() >= amount {
+                return;
+            }
+            earned.await;
+        }
+    }
+
+    /// What is left of its earnings.
+    pub fn balance(&self) -> Duration {
+        self.with_earnings(|it| it.balance)
+    }
+
+    fn with_earnings<T>(&self, change: impl FnOnce(&mut Earnings) -> T) -> T {
+        let earnings = &mut *self.0.earnings.lock();
+        let Earnings { balance, kept, as_of } = earnings;
+        let now = (self.0.budget.0.now)();
+        let passed = now.saturating_sub(std::mem::replace(as_of, now)).min(EARNINGS_LIFE);
+        *balance -= scale(*balance, passed, EARNINGS_LIFE);
+        *kept -= scale(*kept, passed, EARNINGS_LIFE);
+        change(earnings)
+    }
+}
+
+impl Payment {
+    /// Takes up to `amount` of the price as a stake, which may outlast the work.
+    pub fn split_off(&mut self, amount: Duration) -> Stake {
+        self.stake.split_off(amount)
+    }
+
+    /// Ends the work, and keeps all of the price as a stake.
+    pub fn into_stake(mut self) -> Stake {
+        self.split_off(Duration::MAX)
+    }
+}
+
+impl Drop for Payment {
+    fn drop(&mut self) {
+        if !self.running.is_zero() {
+            self.stake.payer.0.budget.0.update(|state| state.running -= self.running);
+        }
+    }
+}
+
+impl Stake {
+    /// Takes up to `amount` out of this stake, as one of its own.
+    pub fn split_off(&mut self, amount: Duration) -> Self {
+        let amount = amount.min(self.amount);
+        let earned = amount.min(self.earned);
+        (self.amount, self.earned) = (self.amount - amount, self.earned - earned);
+        Self { payer: self.payer.clone(), amount, earned }
+    }
+
+    /// Gives the price back to where it came from, and with it the turn that it took.
+    ///
+    /// A payer that is waiting to pay again keeps the budget's part for that. In a crowd it would otherwise
+    /// queue anew for each stake, and never get going.
+    pub fn refund(self) {
+        let (purse, free) = (&*self.payer.0, self.amount - self.earned);
+        if !self.earned.is_zero() {
+            self.payer.earn(self.earned);
+        }
+        if free.is_zero() {
+            return;
+        }
+        if purse.waiting.load(Relaxed) > 0 {
+            self.payer.with_earnings(|it| it.kept += free);
+            return purse.earned.notify_waiters();
+        }
+        let shared = &*purse.budget.0;
+        let time = shared.time_to_refill(free);
+        shared.update(|state| {
+            state.full_at = state.full_at.saturating_sub(time);
+            state.waiting.refund(&purse.flow, free);
+        });
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.waiting.fetch_sub(1, Relaxed);
+        self.0.budget.0.state.lock().waiting.remove(self.1);
+    }
+}
+
+fn scale(amount: Duration, times: Duration, over: Duration) -> Duration {
+    Duration::from_nanos_u128(amount.as_nanos() * times.as_nanos() / over.as_nanos())
+}
+
+fn nanoseconds(time: Duration) -> u64 {
+    time.as_nanos().try_into().unwrap_or(u64::MAX)
+}

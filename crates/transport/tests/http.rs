@@ -1,0 +1,108 @@
+//! What the HTTP server lets a stranger have, over real sockets.
+
+#![allow(clippy::unwrap_used)]
+
+use std::{
+    future::pending,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use axum::{Router, body::Bytes, routing::get};
+use futures::{FutureExt, future::select_all};
+use harbormint_transport::{
+    http::{self, Capacity},
+    price,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+
+/// A server that reads each call's body, and never answers.
+fn start(bytes: usize, time_per_second: Duration) -> SocketAddr {
+    serve(Router::new().fallback(async |_: Bytes| pending::<()>().await), bytes, time_per_second)
+}
+
+fn serve(router: Router, bytes: usize, time_per_second: Duration) -> SocketAddr {
+    let listener = http::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let capacity = Capacity { connections: 100, bytes, time_per_second };
+    tokio::spawn(http::serve(listener, router, capacity, |_, _| ()));
+    address
+}
+
+/// An HTTP/2 frame that belongs to no call.
+fn frame(kind: u8, payload: &[u8]) -> Vec<u8> {
+    [&[0, 0, payload.len() as u8, kind, 0, 0, 0, 0, 0], payload].concat()
+}
+
+#[tokio::test]
+async fn frames_that_belong_to_no_call_are_read_only_as_fast_as_they_are_paid_for() {
+    let (settings, ping, unknown) = (4, 6, 0x77);
+    let junk = frame(unknown, b"").repeat(20_000);
+    // The burst pays for one half, and the other takes a second.
+    let address = start(1 << 20, price::bytes(junk.len() / 2));
+    let (began, mut stream) = (Instant::now(), TcpStream::connect(address).await.unwrap());
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    let frames = [preface, frame(settings, b""), junk, frame(ping, b"all read")];
+    stream.write_all(&frames.concat()).await.unwrap();
+
+    let mut heard = Vec::new();
+    while !heard.ends_with(b"all read") {
+        heard.push(stream.read_u8().await.unwrap());
+    }
+    assert!(began.elapsed() >= Duration::from_secs(1), "{:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn a_call_that_waits_for_its_answer_still_counts_as_memory() {
+    let address = start(1 << 20, Duration::from_secs(1));
+    let head = b"POST / HTTP/1.1\r\ncontent-length: 100000\r\n\r\n";
+    let (call, mut hang_ups) = ([&head[..], &[0; 100_000]].concat(), Vec::new());
+    for _ in 0..12 {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(&call).await.unwrap();
+        hang_ups.push(async move { stream.read_u8().await }.boxed());
+        // Bodies that arrived together would be counted together in any case.
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let first = timeout(Duration::from_secs(20), select_all(hang_ups)).await;
+    assert!(first.expect("all calls are still held").0.is_err());
+}
+
+/// Others would have to wait until the overdraft was made up for. `HEAD` has a page made too.
+#[tokio::test]
+async fn long_pages_are_made_only_as_fast_as_they_are_paid_for() {
+    for method in ["GET", "HEAD"] {
+        let (page, made) = (Bytes::from(vec![0; 1 << 20]), Arc::new(AtomicU32::new(0)));
+        let (price, count) = (price::bytes(page.len()), made.clone());
+        let make = async move || {
+            count.fetch_add(1, Relaxed);
+            page
+        };
+        let began = Instant::now();
+        let address = serve(Router::new().route("/", get(make)), usize::MAX, 10 * price);
+
+        // The method as a literal, and `http` and `/` from the static table.
+        let head = [&[2, method.len() as u8], method.as_bytes(), &[0x86, 0x84]].concat();
+        let call = |number: u8| {
+            [&[0, 0, head.len() as u8, 1, 5, 0, 0, 0, 2 * number + 1], &head[..]].concat()
+        };
+        let mut frames = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), frame(4, b"")].concat();
+        frames.extend((0..100).flat_map(call));
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(&frames).await.unwrap();
+
+        while made.load(Relaxed) < 15 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let (made, paid_for) = (made.load(Relaxed), 10.0 * (1.0 + began.elapsed().as_secs_f64()));
+        assert!(f64::from(made) <= paid_for + 1.0, "{method}: {made} pages");
+    }
+}

@@ -1,0 +1,234 @@
+//! Which notes a request hands in and asks for. Nothing here touches a disk or a network.
+//!
+//! Guardians see the denominations of both. Whatever in them follows from the notes that a wallet
+//! holds tells what it has paid away, so these rules look at those as little as they can. Every
+//! wallet must follow the same ones: `docs/wallet.md` has them, and `linking.rs` attacks them.
+
+use std::collections::BTreeSet;
+
+use harbormint_protocol::{Amount, Denomination, Note, NoteFee, Overflow, limits::OUTPUTS_MAX};
+
+use crate::{
+    change::{Selection, buy, cover, fewest, price, reach, select},
+    limits::{
+        LOT_NOTES, REORDER_PAYMENTS, SPARE_NOTES_MAX, SPLIT_FACTOR, STOCK_FEE_PARTS, STOCK_NOTES,
+        SWEPT_NOTES_MAX,
+    },
+    wallet::worth,
+};
+
+/// A request that exchanges some of the wallet's own notes for others.
+pub(crate) struct Plan {
+    pub inputs: Vec<Note>,
+    pub outputs: Vec<Denomination>,
+}
+
+/// Spends `budget` on a whole stock if `kept` is running out of small notes, or else on none.
+///
+/// Asking for just what is missing would spell out the payments since the last request.
+pub(crate) fn restock(budget: Amount, kept: &[Note], fee: NoteFee) -> Vec<Denomination> {
+    let (offered, _) = small_notes(budget, fee);
+    let held: Vec<_> = kept.iter().map(|note| note.denomination).collect();
+    let is_low = |d: &Denomination| {
+        // So much in notes up to `d` pays that many prices, whatever their digits up to `d` are.
+        let enough = REORDER_PAYMENTS * (2 * d.amount().0 - 1);
+        worth_up_to(&held, *d) < enough.min(worth_up_to(&offered, *d))
+    };
+    let mut small = offered.iter().filter(|d| d.amount().0 <= budget.0.div_ceil(SPLIT_FACTOR));
+    if small.any(is_low) { stock(budget, fee) } else { fewest(budget, fee) }
+}
+
+/// The notes to redeem `amount` with, and those that are kept.
+///
+/// Without the exact notes it takes a few large ones. The nearest from below would be all the small
+/// ones, shown under the name of an account.
+pub(crate) fn to_redeem(notes: Vec<Note>, amount: Amount) -> (Vec<Note>, Vec<Note>) {
+    let Selection { taken, mut left, missing } = select(notes, amount);
+    if missing == Amount::ZERO {
+        return (taken, left);
+    }
+    left.extend(taken);
+    (cover(&mut left, amount), left)
+}
+
+/// Makes the change that `selection` lacks for `amount`, if its other notes cover the fee.
+pub(crate) fn split(
+    Selection { mut left, missing, .. }: Selection,
+    amount: Amount,
+    fee: NoteFee,
+) -> Result<Option<Plan>, Overflow> {
+    let price = price(missing, fee)?;
+    let aim = ample(&left, amount).max(price);
+    let mut inputs = cover(&mut left, aim);
+    if worth(&inputs)? < price {
+        return Ok(None);
+    }
+    inputs.extend(spare(&mut left, SWEPT_NOTES_MAX));
+    let budget = worth(&inputs)?;
+    let mut outputs = stock(budget, fee);
+    // Only a fee can leave a stock too small for this. Then the request must show what is missing.
+    if !can_pay(&outputs, missing) {
+        outputs = restock(budget.try_sub(price)?, &left, fee);
+        outputs.extend(missing.denominations());
+    }
+    Ok(Some(Plan { inputs, outputs }))
+}
+
+/// What to reissue unasked at a mint with no fee: a note that stands in the way of paying every
+/// price, or else a pile of spare ones, each of which a restore would have to collect.
+pub(crate) fn tidy(mut notes: Vec<Note>) -> Result<Option<Plan>, Overflow> {
+    let (reach, free) = (reach(notes.clone())?, NoteFee::default());
+    let worths = notes.iter().map(|note| note.denomination.amount());
+    if let Some(too_large) = worths.filter(|worth| *worth > reach).min() {
+        let aim = ample(&notes, too_large);
+        let inputs = cover(&mut notes, aim);
+        return Ok(Some(Plan { outputs: stock(worth(&inputs)?, free), inputs }));
+    }
+    let inputs = spare(&mut notes, 2 * SPARE_NOTES_MAX);
+    let outputs = restock(worth(&inputs)?, &notes, free);
+    Ok(Some(Plan { inputs, outputs }).filter(|plan| plan.inputs.len() >= SPARE_NOTES_MAX))
+}
+
+/// Notes of `held` that make `locked` up to one of every denomination below its largest.
+///
+/// Alone, the locked notes would be just the outputs of the payer's request. Padded, they show only
+/// the largest. No padding hides a token that repeats a denomination.
+pub(crate) fn padding(locked: &[Note], held: &[Note], fee: NoteFee) -> Result<Vec<Note>, Overflow> {
+    let present: BTreeSet<_> = locked.iter().map(|note| note.denomination).collect();
+    let Some(largest) = present.last().filter(|_| present.len() == locked.len()) else {
+        return Ok(Vec::new());
+    };
+    let absent = Denomination::all().filter(|d| d < largest && !present.contains(d));
+    let padding = absent.filter_map(|d| held.iter().rfind(|note| note.denomination == d));
+    Ok(padding.take(affordable(worth(locked)?, fee)).copied().collect())
+}
+
+/// Spends `budget` on [`small_notes`], and the rest on as few as it can.
+fn stock(budget: Amount, fee: NoteFee) -> Vec<Denomination> {
+    let (mut wanted, rest) = small_notes(budget, fee);
+    wanted.extend(fewest(rest, fee));
+    if wanted.len() > OUTPUTS_MAX { fewest(budget, fee) } else { wanted }
+}
+
+/// Buys [`STOCK_NOTES`] of each denomination from the smallest upwards, and returns what is left.
+fn small_notes(budget: Amount, fee: NoteFee) -> (Vec<Denomination>, Amount) {
+    let (mut wanted, mut rest) = (Vec::new(), budget);
+    // If fees allow only a few, one of each pays more prices than several of the smallest.
+    let (rounds, each) =
+        if fee == NoteFee::default() { (1, STOCK_NOTES) } else { (STOCK_NOTES, 1) };
+    for denomination in (0..rounds).flat_map(|_| Denomination::all()) {
+        for _ in 0..each {
+            if wanted.len() < affordable(budget, fee) && buy(&mut rest, denomination, fee) {
+                wanted.push(denomination);
+            }
+        }
+    }
+    (wanted, rest)
+}
+
+/// How many notes a request for `amount` may have beyond those that it needs.
+fn affordable(amount: Amount, NoteFee(fee): NoteFee) -> usize {
+    (amount.0 / STOCK_FEE_PARTS).checked_div(fee.0).map_or(usize::MAX, |count| count as usize)
+}
+
+/// What to split for `amount`. Less would soon run out again, and more would grind up savings.
+fn ample(notes: &[Note], amount: Amount) -> Amount {
+    let largest = notes.iter().map(|note| note.denomination.amount()).max().unwrap_or_default();
+    Amount(amount.0.saturating_mul(SPLIT_FACTOR)).min(largest)
+}
+
+/// Takes from `notes` up to `count_max` beyond the stock, in whole lots and the smallest first.
+fn spare(notes: &mut Vec<Note>, count_max: usize) -> Vec<Note> {
+    let mut spare = Vec::new();
+    for denomination in Denomination::all().filter(|d| *d < Denomination::LARGEST) {
+        let held = notes.iter().filter(|note| note.denomination == denomination).count();
+        let lots = held.saturating_sub(STOCK_NOTES).min(count_max - spare.len()) / LOT_NOTES;
+        let alike = notes.extract_if(.., |note| note.denomination == denomination);
+        spare.extend(alike.take(lots * LOT_NOTES));
+    }
+    spare
+}
+
+fn can_pay(denominations: &[Denomination], amount: Amount) -> bool {
+    let mut worths: Vec<_> = denominations.iter().map(|d| d.amount()).collect();
+    worths.sort_unstable();
+    worths.into_iter().rfold(amount, |rest, worth| rest.try_sub(worth).unwrap_or(rest)).0 == 0
+}
+
+fn worth_up_to(denominations: &[Denomination], largest: Denomination) -> u64 {
+    let small = denominations.iter().filter(|d| **d <= largest);
+    small.fold(0, |sum, d| d.amount().0.saturating_add(sum))
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use harbormint_protocol::TrySum;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{
+        change::tests::{FREE, denominations, notes},
+        limits::AMOUNT_MAX,
+    };
+
+    pub fn carry_out(held: &mut Vec<Note>, plan: &Plan) {
+        for input in &plan.inputs {
+            held.swap_remove(held.iter().position(|note| note == input).unwrap());
+        }
+        held.extend(notes(plan.outputs.clone()));
+    }
+
+    proptest! {
+        #[test]
+        fn new_notes_add_up_and_fit_a_request(kept in denominations(60, 39), amount in 0..=AMOUNT_MAX.0) {
+            let wanted = restock(Amount(amount), &notes(kept), FREE);
+            prop_assert!(wanted.len() < OUTPUTS_MAX);
+            prop_assert_eq!(wanted.iter().map(|d| d.amount()).try_sum(), Ok(Amount(amount)));
+        }
+
+        #[test]
+        fn new_notes_leave_a_fee_that_the_mint_takes(
+            kept in denominations(60, 39), budget in 0..=AMOUNT_MAX.0, fee in 0..=1u64 << 32, scales in [0..45, 0..33],
+        ) {
+            let (budget, fee) = (Amount(budget >> scales[0]), NoteFee(Amount(fee >> scales[1])));
+            let wanted = restock(budget, &notes(kept), fee);
+            let paid = budget.try_sub(wanted.iter().map(|d| d.amount()).try_sum().unwrap()).unwrap();
+            prop_assert!(wanted.len() < OUTPUTS_MAX && fee.is_met(wanted.len(), paid));
+        }
+
+        #[test]
+        fn a_deposit_pays_any_three_small_prices(prices in [1..=10_000u64, 1..=10_000, 1..=10_000]) {
+            let mut held = notes(restock(Amount(50_000), &[], FREE));
+            for price in prices {
+                let Selection { left, missing, .. } = select(held, Amount(price));
+                prop_assert_eq!(missing, Amount::ZERO);
+                held = left;
+            }
+        }
+
+        #[test]
+        fn what_is_held_decides_one_bit_of_the_new_notes(kept in denominations(200, 15), budget in 0..99_999u64, fee in 0..4u64) {
+            let (budget, fee) = (Amount(budget), NoteFee(Amount(fee)));
+            let wanted = restock(budget, &notes(kept), fee);
+            prop_assert!(wanted == fewest(budget, fee) || wanted == restock(budget, &[], fee));
+        }
+
+        #[test]
+        fn tidying_comes_to_an_end_with_notes_that_pay_any_price(held in denominations(900, 39), lowest in 0..39u8) {
+            let mut held = notes(held.into_iter().filter(|d| d.exponent() >= lowest));
+            let before = worth(&held).unwrap();
+            for _ in 0..50 {
+                let Some(plan) = tidy(held.clone()).unwrap() else { break };
+                carry_out(&mut held, &plan);
+            }
+            prop_assert!(tidy(held.clone()).unwrap().is_none());
+            prop_assert_eq!(reach(held), Ok(before));
+        }
+    }
+
+    #[test]
+    fn the_largest_request_is_not_made_larger() {
+        let amount = Amount(Denomination::LARGEST.amount().0 * OUTPUTS_MAX as u64);
+        assert_eq!(restock(amount, &[], FREE), [Denomination::LARGEST; OUTPUTS_MAX]);
+    }
+}

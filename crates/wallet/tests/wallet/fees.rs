@@ -1,0 +1,87 @@
+//! At a mint with a fee, what the wallet cannot do costs nothing.
+
+use std::sync::Arc;
+
+use harbormint_protocol::Amount;
+use harbormint_wallet::Balance;
+
+use crate::{Member, fake::World, restores::dies, spendable, token};
+
+const NOTES: u64 = 260;
+
+/// A till with more notes than a request holds, each worth 4, at a mint with a fee of 1.
+async fn till() -> (Arc<World>, Member) {
+    let world = World::with_fee(1, 1);
+    // The tokens come from nowhere, so another member's deposit backs them.
+    Member::funded(&world, 8 * NOTES).await;
+    let mut shop = Member::new(&world);
+    for _ in 0..NOTES {
+        shop.receive(&world.honest(), &token(&world, &[2, 0])).await.unwrap();
+    }
+    assert_eq!(shop.holds(), spendable(4 * NOTES));
+    (world, shop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_whole_balance_is_redeemed_for_nothing_however_many_notes_it_is_in() {
+    let (world, mut shop) = till().await;
+    let address = shop.address();
+    let redemption = shop.redeem(&world.honest(), Amount(4 * NOTES), address).await.unwrap();
+    assert_eq!((redemption.fee, shop.holds()), (Amount::ZERO, spendable(0)));
+    assert_eq!(shop.at_reserve(&world).await, 4 * NOTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_redemption_in_parts_survives_a_crash_and_keeps_its_change() {
+    let (world, mut shop) = till().await;
+    let (network, address, amount) = (world.honest(), shop.address(), 4 * NOTES - 3);
+    // Two reads come first, and then the first part is ordered but not answered.
+    assert!(dies(&world, 5, shop.redeem(&network, Amount(amount), address)).await);
+    assert_eq!(shop.holds(), Balance { pending: Amount(4 * NOTES), ..spendable(0) });
+    for moment in 0.. {
+        shop = shop.restart();
+        if !dies(&world, moment, shop.resume(&network)).await {
+            break;
+        }
+    }
+    assert_eq!(shop.at_reserve(&world).await, amount);
+    shop.prove(&world, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_part_is_paid_if_a_note_is_known_to_be_spent() {
+    let (world, mut shop) = till().await;
+    let (network, address) = (world.honest(), shop.address());
+    shop.copy().redeem(&network, Amount(4), address).await.unwrap();
+    assert_eq!(shop.redeem(&network, Amount(4 * NOTES), address).await.unwrap_err().code(), 712);
+    assert_eq!((shop.at_reserve(&world).await, shop.holds()), (4, spendable(4 * NOTES - 4)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_redemption_that_loses_a_race_between_its_parts_says_what_was_paid() {
+    let (world, mut shop) = till().await;
+    let (network, address) = (world.honest(), shop.address());
+    let (_, all) = shop.copy().send(Amount(4 * NOTES)).unwrap();
+    assert!(dies(&world, 5, shop.redeem(&network, Amount(4 * NOTES), address)).await);
+    let is_unspent = |key: &_| !world.state().spent.contains(key);
+    let last = all.notes.iter().map(|owned| owned.note.serial.ledger_key()).find(is_unspent);
+    world.state().spent.insert(last.unwrap());
+
+    let failure = shop.resume(&network).await.unwrap()[0].failure().unwrap();
+    assert_eq!(failure.code(), 723);
+    assert!(failure.to_string().starts_with("only 1024 is paid"), "{failure}");
+    world.pay_out().await;
+    assert_eq!(shop.at_reserve(&world).await, 1024);
+    shop.prove(&world, 12).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_merge_is_paid_for_on_the_way_to_a_payment_that_fails() {
+    let (world, mut shop) = till().await;
+    let payee = Member::new(&world).payee().unwrap();
+    for amount in [4 * NOTES - 8, 4 * NOTES] {
+        let refusal = shop.lock(&world.honest(), Amount(amount), payee).await.unwrap_err();
+        assert_eq!(shop.holds(), spendable(4 * NOTES));
+        assert!(refusal.code() == 712 && refusal.to_string().contains("fee"), "{refusal}");
+    }
+}

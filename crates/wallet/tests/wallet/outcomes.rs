@@ -1,0 +1,95 @@
+//! What the wallet says of an operation that did not simply succeed.
+
+use harbormint_protocol::{Amount, Token};
+use harbormint_wallet::{Error, Kind};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::{
+    Member,
+    fake::{Conduct::*, World},
+    restores::dies,
+    token,
+};
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_whose_change_is_not_made_does_not_promise_to_go_on() {
+    let world = World::new(1);
+    let (mut alice, payee) = (Member::funded(&world, 1000).await, Member::new(&world).payee());
+    while alice.send(Amount(1)).is_ok() {}
+    let (down, before) = (world.network(&[Stalls], Honest), alice.holds());
+    assert_eq!(alice.lock(&down, Amount(1), payee.unwrap()).await.unwrap_err().code(), 724);
+    alice.resume(&world.honest()).await.unwrap();
+    assert_eq!(alice.holds(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposit_that_a_restore_has_claimed_is_not_called_lost() {
+    let world = World::new(1);
+    let (network, mut old) = (world.honest(), Member::new(&world));
+    old.faucet(&network, Amount(20)).await.unwrap();
+    assert!(dies(&world, 2, old.deposit(&network, Amount(20))).await);
+    Member::with_seed(&world, old.seed()).restore(&network, None).await.unwrap();
+    let failure = old.resume(&network).await.unwrap()[0].failure().unwrap();
+    assert_eq!(failure.to_string(), "another device with your 12 words has claimed this deposit");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_device_notices_from_one_note_even_after_a_larger_has_come_in() {
+    let world = World::new(1);
+    let (network, mut old) = (world.honest(), Member::funded(&world, 1000).await);
+    assert!(!old.is_overtaken(&network).await.unwrap());
+    assert_eq!(world.state().asked.concat().len(), 1);
+
+    Member::with_seed(&world, old.seed()).restore(&network, None).await.unwrap();
+    old.receive(&network, &token(&world, &[20])).await.unwrap();
+    assert!(old.is_overtaken(&network).await.unwrap());
+    assert_eq!(old.check_held(&network).await.unwrap().unwrap().amount, Amount(1000));
+    assert!(!old.is_overtaken(&network).await.unwrap());
+    old.prove(&world, 1 << 20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_loses_its_last_notes_as_padding_hears_that_it_is_overtaken() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let mut old = Member::funded(&world, 1).await;
+    let (_, locked) = alice.lock(&network, Amount(16), old.payee().unwrap()).await.unwrap();
+    Member::with_seed(&world, old.seed()).restore(&network, None).await.unwrap();
+
+    old.accept(&network, &locked).await.unwrap();
+    let last = old.history(1).unwrap().remove(0);
+    assert_eq!((last.kind, last.amount), (Kind::Overtaken, Amount(1)));
+}
+
+/// The gateway can tie a payment to its payer's network address if it holds a note that was asked about.
+#[tokio::test(start_paused = true)]
+async fn few_payments_hold_a_note_that_the_mint_was_asked_about() {
+    let world = World::new(1);
+    let (network, mut alice, mut shown) = (world.honest(), Member::new(&world), 0);
+    let mut rng = ChaCha20Rng::seed_from_u64(1);
+    for _ in 0..300 {
+        // Up to 4,096, and as often of each size.
+        let price = Amount(2f64.powf(rng.random_range(0.0..12.0)) as u64);
+        if alice.holds().spendable < price {
+            alice.receive(&network, &token(&world, &[14])).await.unwrap();
+        }
+        alice.is_overtaken(&network).await.unwrap();
+        alice.make_change(&network, price).await.unwrap();
+        let (asked, (_, token)) = (world.state().asked.concat(), alice.send(price).unwrap());
+        shown += u32::from(token.notes.iter().any(|owned| asked.contains(&owned.note.serial)));
+    }
+    println!("{shown} payments of 300");
+    assert!(shown <= 30, "{shown}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_whole_token_is_a_repeat() {
+    let world = World::new(1);
+    let (mut bob, whole) = (Member::new(&world), token(&world, &[0, 1]));
+    let first = bob.receive(&world.honest(), &whole).await.unwrap();
+    let repeat = bob.receive_offline(&whole);
+    assert!(matches!(repeat, Err(Error::Repeated(op)) if op.number == first.number));
+    let part = Token { notes: whole.notes[..1].to_vec(), ..whole };
+    assert!(matches!(bob.receive_offline(&part), Err(Error::SeenBefore)));
+}

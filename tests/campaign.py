@@ -1,0 +1,160 @@
+"""Runs the workloads of docs/promises.md on this machine, and judges each record.
+
+Status 1 means that a promise was broken, or that a run could not be judged.
+"""
+
+import argparse
+import json
+import secrets
+import shutil
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import mishaps
+from outside import bench, probe
+from outside.bench import Bench
+from outside.digest import digest, processes
+from outside.judge import judge, report
+
+ROOT = Path(__file__).parent.parent
+
+
+class Plan(NamedTuple):
+    mishap: Callable | None = None
+    # Beyond f, the bench's own verdict is left aside, and no new member can be served at the end.
+    is_beyond_f: bool = False
+    # Then the mint must halt, and the rules named below do not hold.
+    loses_history: bool = False
+
+
+PLANS = {
+    "rollbacks": Plan(),
+    "everything": Plan(partial(mishaps.freeze_reserve, from_s=106, until_s=130)),
+    "no_room": Plan(partial(mishaps.freeze_reserve, from_s=8, until_s=70)),
+    "reserve_away": Plan(partial(mishaps.freeze_reserve, from_s=8, until_s=70)),
+    "rot": Plan(),
+    "replays": Plan(),
+    "epochs": Plan(),
+    "window": Plan(),
+    "overdraft": Plan(partial(mishaps.leak_keys, at_s=10), is_beyond_f=True),
+    "lost_history": Plan(
+        partial(mishaps.expect_halt, from_s=10), is_beyond_f=True, loses_history=True
+    ),
+}
+
+EXCUSED_BY_LOST_HISTORY = (
+    "no guardian halts for lost history",
+    "every valid request ends in a receipt or a final refusal",
+    # Nobody is left who knows better, until a receipt from the lost time turns up.
+    "a guardian says that it has lost its disk if that was emptied or rolled back",
+    "nor does a guardian whose disk was emptied or rolled back",
+    # The last receipts may die with the guardians, and a halted mint does not give them again.
+    "the signed heads follow from the receipts, position by position",
+    "the ledger has no change but the members' requests, and one acknowledgement for each payout",
+)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", default=list(PLANS), help="in workloads/promises")
+    parser.add_argument("--program", type=Path, default=ROOT / "target/release/harbormint")
+    parser.add_argument("--folder", type=Path, default=ROOT / "target/promises")
+    parser.add_argument("--seed", type=int, default=secrets.randbits(32))
+    parser.add_argument("--sample", type=int, default=10, metavar="N")
+    parser.add_argument("--keep", action="store_true", help="keep records that pass")
+    options = parser.parse_args()
+
+    failed = []
+    for name in options.names:
+        folder, start = options.folder / f"{name}-{options.seed}", time.monotonic()
+        print(f"==> {name}, seed {options.seed}, in {folder}", flush=True)
+        folder.mkdir(parents=True)
+        workload, plan = ROOT / f"workloads/promises/{name}.toml", PLANS.get(name, Plan())
+        failures = run(workload, plan, folder, options.program, options.seed)
+        failures += check(plan, folder, options.sample)
+        print(*failures or ["No promise was broken."], sep="\n")
+        print(f"==> {name} took {time.monotonic() - start:.0f} s\n", flush=True)
+        if failures:
+            failed.append(name)
+        elif not options.keep:
+            shutil.rmtree(folder / "record")
+            (folder / "digest").unlink()
+    sys.exit(f"Failed: {', '.join(failed)}" if failed else 0)
+
+
+def run(workload: Path, plan: Plan, folder: Path, program: Path, seed: int) -> list[str]:
+    """Makes the record, and returns what went wrong meanwhile."""
+    options, failures = ("--seed", seed, "--report", folder / "bench.json"), []
+    with (
+        (folder / "bench.log").open("a") as log,
+        bench.running(program, workload, folder, *options, log=log) as running,
+        probe.watching(running.record),
+    ):
+        note_harm = partial(mishaps.note_harmed_disks, workload=workload)
+        with _noting(failures), _meanwhile(running, note_harm, mishaps.weigh_logs, plan.mishap):
+            assert running.wait_for_end_of_run(), "the bench did not finish its run"
+        if not plan.loses_history:
+            with _noting(failures), processes(per_core=2) as pool:
+                probe.revisit(running.part, pool)
+                (probe.copy_pages if plan.is_beyond_f else probe.visit)(running.part)
+        for logs in list(folder.glob("*/logs")):
+            shutil.copytree(logs, folder / "logs")
+    if not plan.is_beyond_f:
+        with _noting(failures):
+            told = json.loads((folder / "bench.json").read_text())["failures"]
+            for failure in told:
+                # A late generator spoils the latencies, and none of the checks.
+                is_late = failure.startswith("the generator fell behind")
+                (print if is_late else failures.append)(f"The bench says: {failure}")
+    return failures
+
+
+def check(plan: Plan, folder: Path, sample: int) -> list[str]:
+    with processes(per_core=1) as pool:
+        digest(folder / "record", folder / "digest", sample, pool)
+    verdicts, figures = judge([folder / "digest"])
+    (folder / "verdict.txt").write_text(report(verdicts, figures))
+    print(*(f"{name}: {figure}" for name, figure in figures.items()), sep="\n")
+    excused = EXCUSED_BY_LOST_HISTORY if plan.loses_history else ()
+    return [str(it) for it in verdicts if it.breaches and it.rule not in excused]
+
+
+@contextmanager
+def _noting(failures: list[str]) -> Iterator[None]:
+    """A record is worth judging whatever went wrong while it was made."""
+    try:
+        yield
+    except Exception:
+        failures.append(traceback.format_exc())
+
+
+@contextmanager
+def _meanwhile(running: Bench, *tasks: Callable | None) -> Iterator[None]:
+    """Starts each task when the run begins. Its first argument says when the run has ended."""
+    ended = threading.Event()
+
+    def begin(task: Callable):
+        while not ended.wait(0.05):
+            if running.has_begun():
+                return task(ended, running)
+
+    with ThreadPoolExecutor(len(tasks)) as pool:
+        started = [pool.submit(begin, task) for task in tasks if task]
+        try:
+            yield
+        finally:
+            ended.set()
+        for task in started:
+            task.result()
+
+
+if __name__ == "__main__":
+    main()

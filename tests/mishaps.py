@@ -1,0 +1,100 @@
+"""What a workload cannot do or see by itself. Each runs beside the bench, from the run's start."""
+
+import json
+import math
+import os
+import signal
+import tomllib
+from pathlib import Path
+from threading import Event
+
+from py_arkworks_bls12381 import G2Point, Scalar
+
+from outside import client
+from outside.bench import Bench
+from outside.client import Client
+from outside.member import Member
+from outside.record import Kind, Writer, now_us
+from outside.wire import U64
+
+HALT_S_MAX = 40
+DISK_FAULTS = "wipe_disk", "stale_disk", "rot", "behind"
+
+
+def freeze_reserve(ended: Event, bench: Bench, from_s: int, until_s: int):
+    if not ended.wait(from_s):
+        [reserve] = bench.servers("reserve")
+        os.kill(reserve, signal.SIGSTOP)
+        ended.wait(until_s - from_s)
+        os.kill(reserve, signal.SIGCONT)
+
+
+def leak_keys(ended: Event, bench: Bench, at_s: int):
+    """Works out the key of the largest notes from t key files, and overdraws the keyset with it."""
+    part = bench.part
+    federation, seats = part.federation, range(1, part.federation.t + 1)
+    [denominations] = federation.keysets.values()
+    mint_key = Scalar(0)
+    for seat in seats:
+        share = _secret(bench.key_file(seat - 1), denominations[-1]["shares"][seat - 1])
+        others = (Scalar(it) * (Scalar(it) - Scalar(seat)).inverse() for it in seats if it != seat)
+        mint_key += math.prod(others, start=share)
+    ended.wait(at_s)
+    # It runs beside the generator, so its times compare only with the watcher's.
+    with Writer(part, "thief", ".watch") as writer:
+        Member(federation, Client(writer, client.gateways(part))).overdraw(mint_key)
+
+
+def expect_halt(ended: Event, bench: Bench, from_s: int):
+    """All guardians must halt, say so, and answer nobody for the rest of the run."""
+    urls = bench.part.federation.urls
+    ended.wait(from_s)
+    for waited_s in range(HALT_S_MAX):
+        if all(_is_halted(url) for url in urls):
+            print(f"all had halted {waited_s} s after second {from_s}")
+            break
+        ended.wait(1)
+    else:
+        raise AssertionError(f"not all guardians halted within {HALT_S_MAX} s")
+    while not ended.wait(0.2):
+        for url in urls:
+            for page in "ready", f"report/{'0' * 64}":
+                assert client.call(f"{url}/{page}")[0] != 200, f"{url}/{page} answers after a halt"
+
+
+def note_harmed_disks(ended: Event, bench: Bench, workload: Path):
+    """The bench records no rot, and its times do not compare with the watcher's."""
+    start_us = now_us()
+    with Writer(bench.part, "harm", ".watch") as writer:
+        for fault in tomllib.loads(workload.read_text()).get("fault", []):
+            if fault["kind"] in DISK_FAULTS:
+                at_s = fault.get("at_s", 0)
+                seconds = at_s, at_s + fault.get("for_s", 0)
+                span = b"".join(U64(start_us + round(it * 1e6)) for it in seconds)
+                for guardian in fault["guardians"]:
+                    writer.add(Kind.HARMED_DISK, bytes([guardian]) + span)
+
+
+def weigh_logs(ended: Event, bench: Bench):
+    largest = 0
+    while not ended.wait(2):
+        for log in bench.folder.glob("*/data/*/ordering-log"):
+            try:
+                largest = max(largest, sum(it.stat().st_size for it in log.iterdir()))
+            except FileNotFoundError:
+                continue
+    print(f"largest ordering log: {largest / 1e6:.0f} MB")
+
+
+def _is_halted(url: str) -> bool:
+    status, answer = client.call(f"{url}/status", timeout_s=1)
+    return status == 200 and "halted" in json.loads(answer)["phase"]
+
+
+def _secret(key_file: bytes, public: str) -> Scalar:
+    """Looks for a share in a key file, whose form is the guardian's own business."""
+    ends = range(len(key_file), 31, -1)
+    scalars = (Scalar.from_be_bytes_mod_order(key_file[end - 32 : end]) for end in ends)
+    return next(
+        it for it in scalars if bytes((G2Point() * it).to_compressed_bytes()).hex() == public
+    )

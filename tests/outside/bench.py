@@ -1,0 +1,62 @@
+"""Runs a workload on this machine, and keeps its servers up for questions."""
+
+import os
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import IO
+
+from . import record
+from .record import Part
+
+
+class Bench:
+    """A running `harbormint bench`. Its servers are its child processes."""
+
+    def __init__(self, process: subprocess.Popen, folder: Path):
+        self.process, self.folder, self.record = process, folder, folder / "record"
+
+    @property
+    def part(self) -> Part:
+        [part] = record.parts(self.record)
+        return part
+
+    def key_file(self, guardian: int) -> bytes:
+        [file] = self.folder.glob(f"*/keys/guardian-{guardian}")
+        return file.read_bytes()
+
+    def has_begun(self) -> bool:
+        return any(opening.stat().st_size for opening in self.record.rglob("opening.bin"))
+
+    def wait_for_end_of_run(self) -> bool:
+        """Whether the servers are still there."""
+        return b"held\n" in self.process.stdout
+
+    def servers(self, command: str) -> list[int]:
+        """The ids of the processes that run this subcommand."""
+        found = []
+        for children in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                for child in children.read_text().split():
+                    words = Path(f"/proc/{child}/cmdline").read_bytes().split(b"\0")
+                    if words[1:2] == [os.fsencode(command)]:
+                        found.append(int(child))
+        return found
+
+
+@contextmanager
+def running(
+    program: Path, workload: Path, folder: Path, *options: object, log: IO | None = None
+) -> Iterator[Bench]:
+    """The record and the servers' data go into `folder`. The servers stop at the end."""
+    folders = "--record", folder / "record", "--work-dir", folder
+    command = [program, "bench", workload, *folders, "--hold", *map(str, options)]
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=log) as process:
+        try:
+            yield Bench(process, folder)
+        finally:
+            printed, _ = process.communicate()
+            if log:
+                log.write(printed.decode())

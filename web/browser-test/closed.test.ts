@@ -1,0 +1,61 @@
+// A mint whose guardians were all restored from backups, so that its keyset is overdrawn.
+
+import assert from "node:assert/strict";
+import { cpSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { cashedOut, MemoryStore, Wallet } from "../core/index.ts";
+import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
+
+const mint = new LocalFederation();
+after(() => mint.stop());
+
+test("at a closed keyset a member keeps the notes, hears why, and can redeem", async () => {
+  const eachFolder = (act: (data: string, backup: string) => void) => () => {
+    for (const i of [0, 1, 2, 3]) {
+      act(join(mint.folder, `mint/data/guardian-${i}`), join(mint.folder, `backup-${i}`));
+    }
+  };
+  const member = async (amount: bigint) => {
+    const wallet = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
+    await wallet.faucet(amount + 5n);
+    assert.equal((await wallet.deposit(amount)).status, "done");
+    return wallet;
+  };
+  const spendable = async (wallet: Wallet) => (await wallet.overview()).balance.spendable;
+
+  await mint.start();
+  await mint.restart(eachFolder((data, backup) => cpSync(data, backup, { recursive: true })));
+  const [ada, forgotten] = [await member(100n), await member(1n << 30n)];
+  const tooLarge = await forgotten.lock(1n << 29n, (await ada.overview()).address);
+  await mint.restart(
+    eachFolder((data, backup) => {
+      rmSync(data, { recursive: true });
+      cpSync(backup, data, { recursive: true });
+    }),
+  );
+  const [bo, cy] = [await member(70n), await member(8n)];
+  const locked = await cy.lock(8n, (await bo.overview()).address);
+
+  // Each deposit brings at least 20 notes, and a request takes 128.
+  const [each, till] = [(1n << 20n) - 1n, await member((1n << 20n) - 1n)];
+  await till.faucet(6n * each);
+  for (let count = 0; count < 6; count++) await till.deposit(each);
+
+  assert.match((await ada.receive(tooLarge.token!)).problem!.message, /cannot redeem a part/);
+  assert.equal((await till.redeem(7n * each)).receipts.length, 2);
+  assert.equal(await spendable(till), 0n);
+
+  assert.equal((await ada.redeem(100n)).problem?.code, 204);
+  assert.equal((await ada.lock(1n, (await bo.overview()).address)).problem?.code, 203);
+  await ada.resume();
+  assert.equal(await spendable(ada), 100n);
+
+  assert.equal(cashedOut(await bo.receive(locked.token!)), 8n);
+  assert.equal(cashedOut(await bo.deposit(5n)), 5n);
+  assert.equal(cashedOut(await bo.receive((await ada.send(10n)).token!)), 10n);
+  assert.equal((await bo.redeem(60n)).status, "done");
+  await until(async () => (await bo.reserveBalance()) === 83n);
+  assert.equal((await bo.redeem(10n)).problem?.code, 204);
+  assert.equal(await spendable(bo), 10n);
+});

@@ -1,0 +1,142 @@
+// The screens tell a member what the wallet knows, and no more. Each test has members of its own.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, describe, test } from "node:test";
+import type { Browser } from "playwright-core";
+import { LocalFederation, until } from "./federation.ts";
+import { launch, Phone, photograph } from "./phone.ts";
+
+const mint = new LocalFederation();
+let browser: Browser;
+
+describe("what the screens say", () => {
+  before(async () => ([browser] = await Promise.all([launch(), mint.start()])));
+  after(() => Promise.all([browser.close(), mint.stop()]));
+  afterEach(async () => {
+    await Promise.all(browser.contexts().map((context) => context.close()));
+    assert.deepEqual(Phone.errors, []);
+  });
+
+  test("a phone that a restore has overtaken says so, and not that it has paid", async () => {
+    const [old, bo] = await Promise.all([member("1,000"), member()]);
+    const words = await wordsOf(old);
+    await old.setOffline(true);
+    await mint.restore("new", words);
+    await bo.receive(await old.send("100"), "These notes were already spent.");
+
+    await old.setOffline(false);
+    await old.holds("0");
+    await old.sees(/Another device with your 12 words has taken 900/);
+    await photograph(old.page, "overtaken");
+    await old.go(/^Sent/);
+    await old.sees(/The mint does not say by whom/);
+    await photograph(old.page, "spent");
+  });
+
+  test("a phone that has been online all along does not pay with spent notes", async () => {
+    const old = await member("1,000");
+    await mint.restore("newer", await wordsOf(old));
+    await old.go();
+    // The wallet gives the question only a moment, which a busy machine may not fit into.
+    const refusal = old.page.getByText(/Another device with your 12 words/);
+    for (let tries = 0; !(await refusal.isVisible()); tries++) {
+      assert(tries < 3, "it pays with spent notes");
+      await old.go("Send");
+      await old.type("Amount", "1");
+      await old.press("Show the payment");
+      await old.page.getByLabel("Token").or(old.page.getByRole("alert")).waitFor();
+      await old.go();
+    }
+  });
+
+  test("the backup has all that a restore needs, and says what it leaves out", async () => {
+    const [ada, bo] = await Promise.all([member("1,000"), member()]);
+    const address = await bo.address();
+    await bo.setOffline(true);
+    await bo.receive(await ada.send("300", address), "Final");
+    await bo.sees(/Your backup does not cover it/);
+    await photograph(bo.page, "final");
+    await bo.holds("0");
+    await bo.sees(/300 more is locked to you, and not in your backup/);
+    await photograph(bo.page, "home-locked");
+    await wordsOf(bo);
+    await bo.sees(/not cover the 300/);
+    await photograph(bo.page, "backup-uncovered");
+
+    const words = await wordsOf(ada);
+    const [invite, payee] = [await ada.read("Invite"), await ada.read("Payee")];
+    assert.deepEqual([invite, payee], [mint.invite, address]);
+    await photograph(ada.page, "backup");
+    const heir = await Phone.open(browser, mint.walletUrl.split("#")[0]!);
+    await heir.press("I already have 12 words");
+    await heir.type("Invite code", invite);
+    await heir.type("Your 12 words", words);
+    await heir.press("Restore my wallet");
+    await heir.holds("700");
+  });
+
+  test("a token that is shown again is no payment, and leads to the first", async () => {
+    const [ada, bo] = await Promise.all([member("1,000"), member()]);
+    const [good, bad] = [await ada.send("10"), await ada.send("20")];
+    await ada.receive(bad, "Done");
+    await ada.go(/^Sent.*20$/);
+    await ada.sees(/came back to this wallet/);
+
+    await bo.setOffline(true);
+    await bo.receive(good, "Not final");
+    await bo.receive(good, /had this token before.*is not final yet/);
+    await bo.setOffline(false);
+    await bo.holds("10");
+    await bo.receive(good, /had this token before.*received the money/);
+    await bo.receive(bad, "Failed");
+    await bo.receive(bad, /had this token before.*got nothing/);
+    await photograph(bo.page, "repeated");
+    await bo.page.getByRole("link", { name: "See what happened then" }).click();
+    await bo.sees("These notes were already spent.");
+  });
+
+  test("two numbers are not taken for one", async () => {
+    const ada = await member("2,000");
+    await ada.go("Send");
+    await ada.type("Amount", "12 50");
+    await ada.press("Show the payment");
+    await ada.sees("Type a whole number.");
+    await ada.holds("2,000");
+  });
+
+  test("a reserve that has fallen silent is not quoted, and the mint is not blamed", async () => {
+    const ada = await member();
+    await ada.page.clock.install();
+    await ada.go("Deposit");
+    await ada.page.getByLabel("At the reserve").getByText("0").waitFor();
+    await ada.page.route(`${mint.node("reserve").url}/**`, (route) => route.abort());
+    await ada.press(/play money/);
+    await until(async () => {
+      await ada.page.clock.fastForward(10_000);
+      return ada.page.getByLabel("At the reserve").getByText("Not known").isVisible();
+    });
+    await ada.go("Play money");
+    await ada.sees(/^No answer has come yet/);
+  });
+});
+
+async function member(deposit?: string): Promise<Phone> {
+  const phone = await Phone.open(browser, mint.walletUrl);
+  await phone.press("Join the mint");
+  await phone.holds("0");
+  if (!deposit) return phone;
+  await phone.go("Deposit");
+  await phone.press(/play money/);
+  await phone.sees("10,000");
+  await phone.type("Amount", deposit);
+  await phone.press("Deposit");
+  await phone.sees("Done");
+  return phone;
+}
+
+async function wordsOf(phone: Phone): Promise<string> {
+  await phone.go("Backup and settings");
+  await phone.press(/^Show the/);
+  await phone.page.getByLabel("Words").waitFor();
+  return (await phone.page.getByRole("listitem").allTextContents()).join(" ");
+}

@@ -1,0 +1,22 @@
+import type { Federation } from "../protocol/federation.ts";
+import { InviteText, PayeeText } from "../protocol/text.ts";
+import type { Purse } from "./purse.ts";
+
+/** All that a restore needs. It covers no token that was received and is not yet reissued. */
+export interface Backup {
+  words: string;
+  /** The words do not say which mint they were used at, or where it is. */
+  invite: string;
+  /** The addresses of unclaimed locked payments, without which their tokens cannot be rebuilt. */
+  payees: string[];
+}
+
+export function backupOf(mint: Federation, { words, gateways, operations }: Purse): Backup {
+  // One of f+1 guardians is honest and up. A browser cannot use them, but the command line can.
+  const guardians = mint.charter.guardians.slice(0, mint.f + 1).map(({ url }) => url);
+  const payees = operations.flatMap(({ payee, status }) =>
+    payee && (status === "unclaimed" || status === "pending") ? [PayeeText.format(payee)] : [],
+  );
+  const invite = InviteText.format({ fingerprint: mint.fingerprint, gateways, guardians });
+  return { words, invite, payees: [...new Set(payees)] };
+}

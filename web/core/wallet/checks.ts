@@ -1,0 +1,67 @@
+// Asking the mint which notes are spent. It learns that the notes in one question belong together.
+
+import { SENTINEL_WAIT_MS } from "../limits.ts";
+import { writeOff, type Held, type Operation } from "./purse.ts";
+import type { Context } from "./steps.ts";
+import { existing, update } from "./store.ts";
+
+/** Drops what another device has spent, as a restore does. See "Overtaken" in `docs/wallet.md`. */
+export async function checkOvertaken(context: Context): Promise<void> {
+  if (await isSentinelSpent(context)) await catchUp(context);
+}
+
+/** Before a payment. If the mint does not answer soon, the payment is made as if offline. */
+export async function checkOvertakenBriefly(context: Context): Promise<void> {
+  let timer;
+  const late = new Promise((resolve) => (timer = setTimeout(resolve, SENTINEL_WAIT_MS, false)));
+  const isSpent = await Promise.race([isSentinelSpent(context).catch(() => false), late]);
+  clearTimeout(timer);
+  if (isSpent) await catchUp(context);
+}
+
+/** Drops those of the spendable `notes` that are spent, and says so in the history. */
+export async function dropSpent({ store, gateways }: Context, notes: Held[]): Promise<void> {
+  const spent = await gateways.spent(notes.map(({ serial }) => serial));
+  await update(store, (purse) => {
+    const gone = purse.notes.filter(({ serial }) => spent.has(serial));
+    writeOff(purse, gone);
+  });
+}
+
+/** Ends an unclaimed payment if its token is spent. The mint does not say who spent it. */
+export async function checkPayment(
+  { store, gateways }: Context,
+  { number, serials = [] }: Operation,
+): Promise<Operation> {
+  const { size } = await gateways.spent(serials);
+  if (size === 0) return existing(await store.read()).operations[number]!;
+  return update(store, ({ operations }) => {
+    const payment = operations[number]!;
+    if (payment.status !== "unclaimed") return payment;
+    if (size === serials.length) return closePayment(payment, "done");
+    return Object.assign(payment, { isPartlySpent: true });
+  });
+}
+
+export function closePayment(payment: Operation, status: "done" | "returned"): Operation {
+  return Object.assign(payment, { status, notes: [], token: undefined });
+}
+
+/** The sentinel is the oldest note. A restore that found any of the wallet's notes found this one. */
+async function isSentinelSpent({ store, gateways }: Context): Promise<boolean> {
+  const held = async () => existing(await store.read()).notes;
+  const serial = (await held())[0]?.serial;
+  if (!serial || (await gateways.spent([serial])).size === 0) return false;
+  // Another tab may have spent it since.
+  return (await held()).some((note) => note.serial === serial);
+}
+
+/** A restore has shown the mint all of these notes already, so asking about them reveals no more. */
+async function catchUp(context: Context): Promise<void> {
+  const { notes, operations } = existing(await context.store.read());
+  await dropSpent(context, notes);
+  for (const payment of operations) {
+    if (payment.kind === "send" && payment.status === "unclaimed")
+      await checkPayment(context, payment);
+  }
+}

@@ -1,0 +1,64 @@
+// What becomes of an operation at a mint that has closed its keyset, and so issues no notes.
+
+import { Code } from "../errors.ts";
+import type { Payout } from "../protocol/statements.ts";
+import { paidOut, type Draft, type Operation, type Purse } from "./purse.ts";
+
+/**
+ * Acts on a refusal with error 203 or 204.
+ *
+ * The wallet's own notes go back to its balance. What was on its way in has no other way to become
+ * the member's alone, so it is asked for again as `payout`. If the mint has too little left for
+ * that, the notes join the balance, from which a part can be redeemed.
+ */
+export function meetClosedKeyset(
+  draft: Draft,
+  code: number,
+  payout: Payout,
+  takeCounter: (purse: Purse, operation: Operation) => number,
+) {
+  return (purse: Purse, operation: Operation): void => {
+    purse.notes.push(...(operation.padding ?? []));
+    delete operation.padding;
+    if (code === Code.keysetClosed && !OWN_NOTES.includes(operation.kind)) {
+      operation.draft = {
+        ...draft,
+        counter: takeCounter(purse, operation),
+        denominations: [],
+        payout,
+      };
+      return;
+    }
+    // A locked note's secret is the payee's key, so it must never get into a token.
+    purse.notes.push(...operation.notes.filter(({ tweak }) => !tweak));
+    operation.notes = operation.notes.filter(({ tweak }) => tweak);
+    delete operation.draft;
+    delete operation.token;
+    operation.status = "failed";
+    const why =
+      code === Code.keysetClosed
+        ? "The mint has stopped issuing notes."
+        : "The mint has less money left than these notes are worth.";
+    const left = operation.notes.length > 0 ? LOCKED_IS_STUCK : WHAT_IS_LEFT;
+    const [message, paid] = [`${why} ${left}`, paidOut(operation)];
+    operation.problem =
+      paid > 0n
+        ? { code: Code.partlyPaid, message: `Only ${paid} of it is paid. ${message}` }
+        : { code, message };
+  };
+}
+
+/** What went to the member's account at the reserve, because the mint issues no notes for it. */
+export function cashedOut(operation: Operation): bigint {
+  return operation.kind === "redeem" ? 0n : paidOut(operation);
+}
+
+/** Whether a request for new notes has been refused for good, as any other would be. */
+export function hasMetClosedKeyset({ operations }: Purse): boolean {
+  return operations.some(({ problem }) => problem?.code === Code.keysetClosed);
+}
+
+const OWN_NOTES: Operation["kind"][] = ["change", "redeem", "lock"];
+const WHAT_IS_LEFT =
+  "You keep your notes, and can redeem amounts that need no change while its money lasts.";
+const LOCKED_IS_STUCK = "This wallet cannot redeem a part of a locked payment.";

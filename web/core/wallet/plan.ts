@@ -1,0 +1,129 @@
+// Which notes a request hands in and asks for. See "Choosing notes" in `docs/wallet.md`.
+//
+// Guardians see the denominations of both. Whatever in them follows from the notes that a wallet holds
+// tells what it has paid away, so these rules look at those as little as they can.
+
+import {
+  DENOMINATIONS,
+  LOT_NOTES,
+  REORDER_PAYMENTS,
+  REQUEST_NOTES_MAX,
+  SPARE_NOTES_MAX,
+  SPLIT_FACTOR,
+  STOCK_FEE_PARTS,
+  STOCK_PER_DENOMINATION,
+  SWEPT_NOTES_MAX,
+} from "../limits.ts";
+import { worth } from "../protocol/notes.ts";
+import { atLeast, fewest, firstTooLarge, price, upTo, value, type Coin } from "./change.ts";
+
+/** A request that exchanges some of the wallet's own notes for others. */
+export interface Plan<T> {
+  inputs: T[];
+  outputs: number[];
+}
+
+/** Spends `budget` on a whole stock if `held` is running out of small notes, or else on none. */
+export function outputsFor(budget: bigint, fee: bigint, held: Coin[]): number[] {
+  const offered = coins(smallNotes(budget, fee).bought);
+  const isLow = ({ denomination }: Coin) => {
+    const upToIt = (notes: Coin[]) => worth(notes.filter((it) => it.denomination <= denomination));
+    const enough = REORDER_PAYMENTS * (2n * value(denomination) - 1n);
+    return upToIt(held) < least(enough, upToIt(offered));
+  };
+  const smallMax = (budget + SPLIT_FACTOR - 1n) / SPLIT_FACTOR;
+  const small = offered.filter(({ denomination }) => value(denomination) <= smallMax);
+  return small.some(isLow) ? stock(budget, fee) : fewest(budget, fee);
+}
+
+/** Makes the `missing` part of a payment of `amount` out of `notes`, if they cover its fees. */
+export function split<T extends Coin>(
+  notes: T[],
+  missing: bigint,
+  amount: bigint,
+  fee: bigint,
+): Plan<T> | undefined {
+  const [cost, aim] = [price(missing, fee), ample(notes, amount)];
+  const whole = atLeast(notes, aim > cost ? aim : cost);
+  if (!whole) return undefined;
+  const inputs = [...whole, ...spare(without(notes, whole), SWEPT_NOTES_MAX)];
+  const outputs = stock(worth(inputs), fee);
+  if (worth(upTo(coins(outputs), missing)) === missing) return { inputs, outputs };
+  // Only a fee can leave a stock too small for this. Then the request must show what is missing.
+  const others = outputsFor(worth(inputs) - cost, fee, without(notes, inputs));
+  return { inputs, outputs: [...others, ...fewest(missing)] };
+}
+
+/**
+ * What to reissue unasked at a mint with no fee: a note that stands in the way of paying offline, or
+ * else a pile of spare ones. A till would otherwise gather thousands, and a restore would take minutes.
+ */
+export function toTidy<T extends Coin>(notes: T[]): Plan<T> | undefined {
+  const tooLarge = firstTooLarge(notes);
+  if (tooLarge) {
+    const inputs = atLeast(notes, ample(notes, value(tooLarge.denomination)))!;
+    return { inputs, outputs: stock(worth(inputs), 0n) };
+  }
+  const inputs = spare(notes, 2 * SPARE_NOTES_MAX);
+  if (inputs.length < SPARE_NOTES_MAX) return undefined;
+  return { inputs, outputs: outputsFor(worth(inputs), 0n, without(notes, inputs)) };
+}
+
+/**
+ * Notes of `held` that make `locked` up to one of every denomination below its largest. Alone, the
+ * locked notes would be just the outputs of the payer's request. Padded, they show only the largest.
+ */
+export function paddingFor<T extends Coin>(locked: Coin[], held: T[], fee: bigint): T[] {
+  const present = new Set(locked.map(({ denomination }) => denomination));
+  if (present.size < locked.length) return [];
+  return ALL.filter((it) => it < Math.max(...present) && !present.has(it))
+    .flatMap((absent) => held.findLast(({ denomination }) => denomination === absent) ?? [])
+    .slice(0, affordable(worth(locked), fee));
+}
+
+function stock(budget: bigint, fee: bigint): number[] {
+  const { bought, rest } = smallNotes(budget, fee);
+  const outputs = [...bought, ...fewest(rest, fee)];
+  return outputs.length <= REQUEST_NOTES_MAX ? outputs : fewest(budget, fee);
+}
+
+/** Buys a stock of each denomination, from the smallest upwards. */
+function smallNotes(budget: bigint, fee: bigint): { bought: number[]; rest: bigint } {
+  const rounds = Array<number[]>(STOCK_PER_DENOMINATION).fill(ALL).flat();
+  // If fees allow only a few, one of each pays more prices than several of the smallest.
+  const order = fee > 0n ? rounds : rounds.sort((a, b) => a - b);
+  const [bought, countMax] = [[] as number[], affordable(budget, fee)];
+  for (const denomination of order) {
+    if (bought.length >= countMax || budget < value(denomination) + fee) continue;
+    bought.push(denomination);
+    budget -= value(denomination) + fee;
+  }
+  return { bought, rest: budget };
+}
+
+/** How many notes a request for `amount` may have beyond those that it needs. */
+function affordable(amount: bigint, fee: bigint): number {
+  return fee > 0n ? Number(amount / STOCK_FEE_PARTS / fee) : Infinity;
+}
+
+/** What to split for `amount`. Less would soon run out again, and more would grind up savings. */
+function ample(notes: Coin[], amount: bigint): bigint {
+  const largest = notes.reduce((most, { denomination }) => Math.max(most, denomination), 0);
+  return least(amount * SPLIT_FACTOR, value(largest));
+}
+
+/** Up to `countMax` notes beyond the stock, in whole lots and the smallest first. */
+function spare<T extends Coin>(notes: T[], countMax: number): T[] {
+  const spare: T[] = [];
+  for (const denomination of ALL.slice(0, -1)) {
+    const alike = notes.filter((note) => note.denomination === denomination);
+    const count = Math.min(alike.length - STOCK_PER_DENOMINATION, countMax - spare.length);
+    if (count > 0) spare.push(...alike.slice(0, count - (count % LOT_NOTES)));
+  }
+  return spare;
+}
+
+const ALL = Array.from({ length: DENOMINATIONS }, (_, denomination) => denomination);
+const coins = (denominations: number[]) => denominations.map((denomination) => ({ denomination }));
+const least = (a: bigint, b: bigint) => (a < b ? a : b);
+const without = <T>(notes: T[], taken: T[]) => notes.filter((note) => !taken.includes(note));

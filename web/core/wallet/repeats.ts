@@ -1,0 +1,35 @@
+// A token that is shown a second time. A payer may do that on purpose, so it is never a success.
+
+import { Code, Problem } from "../errors.ts";
+import { bytes32, type Hex } from "../protocol/borsh.ts";
+import { hash } from "../protocol/signing.ts";
+import type { Held, Operation, Purse } from "./purse.ts";
+
+/** Error 715 for a whole token that the wallet has taken before, with the operation that took it. */
+export class Repeated extends Problem {
+  constructor(readonly first: Operation) {
+    super(
+      Code.seenBefore,
+      `This wallet has had this token before, and ${outcomeOf(first)}. It is no new payment.`,
+    );
+  }
+}
+
+/** Names a token by its serials, whatever their order and the form of their signatures. */
+export function tokenId(notes: Held[]): Hex {
+  const serials = notes.map(({ serial }) => serial).sort();
+  return hash("wallet/token", ...serials.map((serial) => bytes32.write(serial)));
+}
+
+export function refuseRepeat({ operations }: Purse, notes: Held[]): void {
+  const id = tokenId(notes);
+  const first = operations.find((operation) => operation.tokenId === id);
+  if (first) throw new Repeated(first);
+}
+
+function outcomeOf({ kind, status, amount, lost }: Operation): string {
+  if (status === "failed") return "got nothing for it";
+  if (lost > 0n) return `found ${lost} of its ${amount} already spent`;
+  if (status !== "pending") return "received the money then";
+  return kind === "receiveLocked" ? "accepted it then" : "that payment is not final yet";
+}

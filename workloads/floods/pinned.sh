@@ -1,0 +1,39 @@
+#!/bin/bash
+# Runs a workload of seven guardians as separate parts on this machine, with each guardian held to
+# two cores, so that a flood cannot hide in the cores of a large machine.
+#
+#   pinned.sh HARBORMINT WORKLOAD [FIRST_CORE] [FIRST_PORT]
+set -u
+program=$1 workload=$2 core=${3:-0} port=${4:-7000}
+dir=$(mktemp -d)
+here=127.0.0.1
+run=("$program" bench "$workload" --seed $RANDOM --first-port "$port" --work-dir "$dir"
+  --guardian-hosts "$here,$here,$here,$here,$here,$here,$here"
+  --gateway-hosts "$here,$here" --reserve-host "$here")
+machines=(guardian-{0..6} gateway-0,gateway-1,reserve generator-0)
+grep -qE 'flood_(reads|collects)' "$workload" && machines+=(strangers-0,strangers-1,strangers-2,strangers-3)
+
+for parts in "${machines[@]}"; do
+  "${run[@]}" --parts "$parts" >"$dir/$parts.log" 2>&1 &
+done
+wait
+
+start=$(($(date +%s) + 15))
+for number in "${!machines[@]}"; do
+  parts=${machines[number]} pin=()
+  ((number < 7)) && pin=(taskset -c $((core + 2 * number)),$((core + 2 * number + 1)))
+  "${pin[@]}" "${run[@]}" --parts "$parts" --start-at $start --results "$dir/$parts.json" \
+    >>"$dir/$parts.log" 2>&1 &
+  pids[number]=$!
+done
+# Servers stay long after they have written their results.
+for number in "${!machines[@]}"; do
+  until [ -s "$dir/${machines[number]}.json" ] || ! kill -0 "${pids[number]}" 2>/dev/null; do sleep 1; done
+done
+kill "${pids[@]}" 2>/dev/null
+wait
+"$program" bench-merge "$dir"/*.json --report "$dir/report"
+passed=$?
+find "$dir" -mindepth 2 -maxdepth 2 ! -name logs -exec rm -r {} +
+echo "The report and the logs are in $dir"
+exit $passed
