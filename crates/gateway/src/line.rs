@@ -41,8 +41,11 @@ impl Line {
     }
 
     pub async fn call(&self, head: Request<()>, body: Bytes) -> Result<Response, Failure> {
-        let (response, mut sending) = self.ready().await?.send_request(head, false)?;
-        sending.send_data(body, true)?;
+        let (response, mut sending) = self.ready().await?.send_request(head, body.is_empty())?;
+        if !body.is_empty() {
+            // A gateway may have answered from the head alone. Any real failure shows below.
+            _ = sending.send_data(body, true);
+        }
         let (head, mut chunks) = response.await?.into_parts();
         let mut body = Vec::new();
         while let Some(chunk) = chunks.data().await.transpose()? {

@@ -109,6 +109,31 @@ fn every_call_works_in_both_versions_of_http() {
     });
 }
 
+/// The gateway answers these from their heads alone, perhaps before the caller has ended its call.
+#[test]
+fn an_answer_that_overtakes_its_call_is_not_lost() {
+    run(async |scene| {
+        let gateway = Gateway::multiplexed(&url(scene.address)).unwrap();
+        let runtime = tokio::runtime::Handle::current();
+        let calls = || {
+            // On Linux this is for one thread, which then makes way for any that it wakes.
+            rustix::process::setpriority_process(None, 19).unwrap();
+            let call = |_| {
+                let began = std::time::Instant::now();
+                while began.elapsed() < Duration::from_millis(5) {}
+                runtime.block_on(gateway.ready()).err()
+            };
+            (0..30).filter_map(call).collect()
+        };
+        let count = std::thread::available_parallelism().unwrap().get();
+        let errors: Vec<Error> = std::thread::scope(|scope| {
+            let callers: Vec<_> = (0..count).map(|_| scope.spawn(calls)).collect();
+            callers.into_iter().flat_map::<Vec<_>, _>(|caller| caller.join().unwrap()).collect()
+        });
+        assert!(errors.is_empty(), "{} calls failed: {}", errors.len(), errors[0]);
+    });
+}
+
 #[test]
 fn bad_input_gets_its_number() {
     run(async |Scene { gateway, .. }| {
