@@ -13,8 +13,12 @@ for (const liar of Object.keys(LIARS)) {
   test(`twenty ${liar} gateways do not hide an honest one, which is then asked first`, async (t) => {
     t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
     const urls = [...Array<string>(20).fill(liar), "honest"];
-    assert.equal((await askedBy(t, urls)).at(-1), "honest");
-    assert.deepEqual(await askedBy(t, urls), ["honest"]);
+    const first = await call(t, urls);
+    assert.equal(first.answer, "honest");
+    assert.equal(first.asked.filter((url) => url === "honest").length, 1);
+    assert.deepEqual(first.askedAfterAnswer, []);
+    const second = await call(t, urls);
+    assert.deepEqual(second, { answer: "honest", asked: ["honest"], askedAfterAnswer: [] });
   });
 }
 
@@ -28,15 +32,20 @@ test("a redemption is told of a backlog of payouts once no gateway is left to as
   assert.equal(await redeem(["full", "honest"]), "paid");
 });
 
-/** The gateways that one call is sent to, in simulated time. */
-async function askedBy(t: TestContext, urls: string[]): Promise<string[]> {
+/** One call in simulated time: its answer, and whom it asked before and after it had that. */
+async function call(t: TestContext, urls: string[]) {
   const asked: string[] = [];
-  const fetch = async (url: unknown) => (
-    asked.push(String(url)),
-    LIARS[String(url)]?.() ?? new Response()
-  );
+  const askedAfterAnswer: string[] = [];
+  let answer: string | undefined;
+  const fetch = async (url: unknown) => {
+    (answer === undefined ? asked : askedAfterAnswer).push(String(url));
+    return LIARS[String(url)]?.() ?? new Response(String(url));
+  };
   const connection = { fetch, patienceMs: PATIENCE_MS, isOffline: () => false };
-  void ask(connection, urls, { path: "", verify: utf8 }).catch(() => {});
+  ask(connection, urls, { path: "", verify: utf8 }).then(
+    (text) => (answer = text),
+    () => {},
+  );
   for (let ms = 0; ms <= PATIENCE_MS; ms += 50) t.mock.timers.tick((await turn(), 50));
-  return asked;
+  return { answer, asked, askedAfterAnswer };
 }
