@@ -36,8 +36,8 @@ def setUpModule():
     scratch = Path(unittest.enterModuleContext(tempfile.TemporaryDirectory()))
     original = scratch / "record"
     workload = ROOT / "workloads/promises/quick.toml"
-    # The bench's own verdict is left aside. It also judges speed, and the machine may be busy.
-    with bench.running(PROGRAM, workload, scratch, "--seed", 1) as running:
+    options = "--seed", 1, "--excuse-lag", "--report", scratch / "report.json"
+    with bench.running(PROGRAM, workload, scratch, *options) as running:
         with probe.watching(original):
             assert running.wait_for_end_of_run(), "the bench did not finish its run"
         part = running.part
@@ -63,6 +63,10 @@ def check(folder: Path, one_in: int) -> list[Verdict]:
 
 
 class RealRecord(unittest.TestCase):
+    def test_the_bench_passes_its_own_run(self):
+        report = json.loads((scratch / "report.json").read_text())
+        self.assertEqual((report["passed"], report["failures"]), (True, []))
+
     def test_every_promise_is_put_to_the_test_and_kept(self):
         verdicts = check(original, EVERY_SIGNATURE)
         self.assertEqual([str(it) for it in verdicts if it.breaches], [])

@@ -7,6 +7,7 @@
 
 mod mutants;
 mod outside;
+mod steps;
 mod web;
 
 use std::{
@@ -14,8 +15,9 @@ use std::{
     path::{Path, PathBuf},
     process::{Command, ExitCode, Stdio},
     thread,
-    time::Instant,
 };
+
+use crate::steps::{endless_step, quiet_step, step};
 
 const CARGO_DENY_VERSION: &str = "0.22.3";
 const USAGE: &str = "usage: cargo xtask test | lint | simulate [--seeds A..B] [--ordeal NAME] \
@@ -53,21 +55,40 @@ fn lint() -> Outcome {
 }
 
 fn test() -> Outcome {
+    let target = program().with_file_name("");
+    fs::create_dir_all(&target).map_err(|error| format!("{}: {error}", target.display()))?;
+    for (_, path) in notes() {
+        fs::write(&path, "").map_err(|error| format!("{}: {error}", path.display()))?;
+    }
+    let outcome = build_and_test();
+    let [skipped, known_bugs] =
+        notes().map(|(_, path)| fs::read_to_string(path).unwrap_or_default());
+    eprint!("{skipped}{known_bugs}");
+    eprintln!("Tests of open bugs, which are expected to fail: {}", known_bugs.lines().count());
+    outcome
+}
+
+fn build_and_test() -> Outcome {
     let tests = "test --workspace --locked --no-fail-fast";
     require_faketime()?;
     beside(web::prepare, || beside(lint, || step("building", cargo(tests).arg("--no-run"))))?;
     let against_the_program = || web::test_in_browser().and(outside::test());
-    // Tests that cannot run on this machine say so here.
-    let skipped = program().with_file_name("skipped-tests.txt");
-    fs::write(&skipped, "").map_err(|error| format!("{}: {error}", skipped.display()))?;
-    let outcome = beside(against_the_program, || {
-        step("tests", cargo(tests).env("HARBORMINT_SKIPPED_FILE", &skipped))?;
+    beside(against_the_program, || {
         // The tests have built it. `cargo run` would do so again, with fewer features.
         let simulator = program().with_file_name("simulate");
-        step("simulation", command(simulator).args(["--seeds", "0..200"]))
-    });
-    eprint!("{}", fs::read_to_string(&skipped).unwrap_or_default());
-    outcome
+        step("tests", cargo(tests).envs(notes()))
+            .and(step("simulation", command(simulator).args(["--seeds", "0..200"])))
+    })
+}
+
+/// The files in which tests say that they cannot run on this machine, or that they show an open
+/// bug, each with the variable that names it.
+fn notes() -> [(&'static str, PathBuf); 2] {
+    [
+        ("HARBORMINT_SKIPPED_FILE", "skipped-tests.txt"),
+        ("HARBORMINT_KNOWN_BUGS_FILE", "known-bugs.txt"),
+    ]
+    .map(|(variable, name)| (variable, program().with_file_name(name)))
 }
 
 /// Does both at once, and both to their end.
@@ -80,7 +101,7 @@ fn beside(background: fn() -> Outcome, foreground: impl FnOnce() -> Outcome) -> 
 /// Built as the tests are: it keeps their assertions, and survives a guardian's panic.
 fn simulate(arguments: impl IntoIterator<Item = String>) -> Outcome {
     let mut simulator = cargo("run --locked --package harbormint-testkit --bin simulate --");
-    step("simulation", simulator.args(arguments))
+    endless_step("simulation", simulator.args(arguments))
 }
 
 /// Runs every test in a module named `fuzz`, one at a time and each on all the threads.
@@ -99,7 +120,7 @@ fn fuzz(arguments: &[String]) -> Outcome {
             _ => return Err(USAGE.into()),
         };
     }
-    step("fuzzing", &mut tests)
+    endless_step("fuzzing", &mut tests)
 }
 
 fn require_component(subcommand: &str, component: &str) -> Outcome {
@@ -148,23 +169,6 @@ fn with_tools(command: &mut Command) -> &mut Command {
 
 fn tools() -> PathBuf {
     root().join("target/tools")
-}
-
-fn step(name: &str, command: &mut Command) -> Outcome {
-    eprintln!("==> {name}");
-    let start = Instant::now();
-    let status = command.status().map_err(|error| format!("{name}: cannot start: {error}"))?;
-    eprintln!("==> {name} took {} s", start.elapsed().as_secs());
-    status.success().then_some(()).ok_or_else(|| format!("{name} failed"))
-}
-
-/// For a step that runs beside another: it prints only when it has ended.
-fn quiet_step(name: &str, command: &mut Command) -> Outcome {
-    let start = Instant::now();
-    let output = command.output().map_err(|error| format!("{name}: cannot start: {error}"))?;
-    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    eprintln!("==> {name}\n{printed}==> {name} took {} s", start.elapsed().as_secs());
-    output.status.success().then_some(()).ok_or_else(|| format!("{name} failed"))
 }
 
 fn runs(tool: &mut Command) -> bool {

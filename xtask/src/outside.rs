@@ -1,13 +1,13 @@
 //! The outside checker's tests, which are in Python. See `tests/README.md`.
 
-use crate::{Outcome, command, program, quiet_step, root};
+use crate::{Outcome, command, notes, program, quiet_step, root};
 
 /// Installs its libraries under the target folder, and has it check a small run.
 pub fn test() -> Outcome {
     let (environment, tests) = (root().join("target/python"), root().join("tests"));
     let python = |arguments: &str| {
         let mut python = command(environment.join("bin/python"));
-        python.arg("-B").args(arguments.split(' ')).current_dir(&tests);
+        python.arg("-B").args(arguments.split(' ')).current_dir(&tests).envs(notes());
         python
     };
     if !environment.join("bin/pip").exists() {

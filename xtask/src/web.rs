@@ -2,7 +2,7 @@
 
 use std::{env, process::Command};
 
-use crate::{Outcome, command, install, program, quiet_step, root, runs};
+use crate::{Outcome, command, install, notes, program, quiet_step, root, runs};
 
 /// Installs what is missing, and checks all that needs no federation.
 pub fn prepare() -> Outcome {
@@ -30,6 +30,6 @@ fn require_chromium() -> Outcome {
 
 fn npm(arguments: &str) -> Command {
     let mut npm = command("npm");
-    npm.args(arguments.split(' ')).current_dir(root().join("web"));
+    npm.args(arguments.split(' ')).current_dir(root().join("web")).envs(notes());
     npm
 }

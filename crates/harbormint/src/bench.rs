@@ -37,7 +37,7 @@ pub struct Command {
     find_max: bool,
 
     #[command(flatten)]
-    files: Files,
+    reporting: Reporting,
 
     /// Keep all that clients sent and got back, for `verify-history`.
     #[arg(long, value_name = "FOLDER")]
@@ -72,11 +72,11 @@ pub struct Merge {
     results: Vec<PathBuf>,
 
     #[command(flatten)]
-    files: Files,
+    reporting: Reporting,
 }
 
 #[derive(clap::Args)]
-struct Files {
+struct Reporting {
     /// Write the figures as JSON.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -84,6 +84,10 @@ struct Files {
     /// Write a page with rate and latency over time.
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
+
+    /// Do not fail because requests were sent late. For runs that show behaviour and not speed.
+    #[arg(long)]
+    excuse_lag: bool,
 }
 
 #[derive(clap::Args)]
@@ -140,14 +144,14 @@ impl Command {
             return self.find_max(&workload);
         }
         let report = self.play_alone(workload)?;
-        self.files.conclude(&report)
+        self.reporting.conclude(&report)
     }
 
     fn play_alone(&self, workload: Workload) -> Result<Report> {
         let hosts = Hosts::loopback(workload.guardians, LOCAL_GATEWAYS);
         let mut report = Report::default();
         self.prepare(workload, hosts, Ports::any()?)?.play(None, |results| {
-            report = Report::of(&results);
+            report = self.reporting.report(&results);
             if self.hold {
                 show("held");
                 io::copy(&mut io::stdin(), &mut io::sink())?;
@@ -173,7 +177,7 @@ impl Command {
             Ok(passed)
         })?;
         let highest = highest.context("no rate passes")?;
-        self.files.conclude(&best)?;
+        self.reporting.conclude(&best)?;
         show(format_args!(
             "\nThe highest rate is {highest} a second. Above it: {}",
             limit.join("; ")
@@ -232,11 +236,19 @@ impl Merge {
     pub fn run(self) -> Result<()> {
         let all = self.results.iter().map(|path| Results::read(path));
         let merged = all.reduce(|all, more| all?.merge(more?)).context("no results were given")?;
-        self.files.conclude(&Report::of(&merged?))
+        self.reporting.conclude(&self.reporting.report(&merged?))
     }
 }
 
-impl Files {
+impl Reporting {
+    fn report(&self, results: &Results) -> Report {
+        let mut report = Report::of(results);
+        if self.excuse_lag {
+            report.excuse_lag();
+        }
+        report
+    }
+
     fn conclude(&self, report: &Report) -> Result<()> {
         show(format_args!("\n{}", report.to_string().trim_end()));
         let write = |path: &Path, contents: String| {

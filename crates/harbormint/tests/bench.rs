@@ -307,6 +307,9 @@ impl Drop for Running {
 fn harbormint(folder: &TempDir, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_harbormint"));
     command.args(arguments.split_whitespace()).current_dir(folder);
+    if arguments.starts_with("bench") {
+        command.arg("--excuse-lag");
+    }
     command
 }
 

@@ -1,7 +1,7 @@
 //! Whole ceremonies over the peer network.
 
 use std::collections::BTreeSet;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
 use commonware_macros::select;
@@ -14,6 +14,7 @@ use harbormint_runtime as runtime;
 use harbormint_transport::keys::{self, PeerKey};
 use harbormint_transport::peers;
 use rand_core::Rng;
+use socket2::{Domain, Socket, Type};
 use tracing::Level;
 
 use super::{can_issue, configs};
@@ -109,8 +110,15 @@ fn errors(endings: Vec<Ending>) -> Vec<String> {
 
 #[test]
 fn seven_guardians_make_their_keys_over_real_sockets() {
-    let listeners: Vec<_> = (0..7).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
-    let configs = configs(listeners.into_iter().map(|free| free.local_addr().unwrap().port()));
+    // Bound but not listening, these keep their ports for the guardians and from everybody else.
+    let held = [(); 7].map(|()| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.set_reuse_address(true).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+        socket
+    });
+    let port = |socket: &Socket| socket.local_addr().unwrap().as_socket().unwrap().port();
+    let configs = configs(held.iter().map(port));
     let guardian = |config: Config| {
         let take_part = |context| async move {
             let listen = config.listen;

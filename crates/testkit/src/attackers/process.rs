@@ -6,17 +6,18 @@
 use std::{
     convert::Infallible,
     fs, io,
-    net::{Ipv4Addr, TcpListener},
+    net::Ipv4Addr,
     path::{Path, PathBuf},
     thread,
     time::{Duration, SystemTime},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use harbormint_guardian::Config;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Attack, Deeds, Orders, Switches, flood_redemptions::SENT, run};
+use crate::local::ports::hold;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DEEDS_EXTENSION: &str = "deeds";
@@ -30,10 +31,9 @@ pub fn serve(config: Config, orders: PathBuf) -> Result<Infallible> {
     switches.obey(read(&orders)?);
     let follower = switches.clone();
     thread::spawn(move || follow(&follower, &orders).expect("the cheat's files stay usable"));
-    Ok(config.serve_with(async |_, context, setup| {
-        let free = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).and_then(|port| port.local_addr());
-        run(context, setup, switches, free.expect("a port is free")).await
-    })?)
+    let held = hold((Ipv4Addr::LOCALHOST, 0).into())?;
+    let private = held.local_addr()?.as_socket().context("the socket has no port")?;
+    Ok(config.serve_with(async |_, context, setup| run(context, setup, switches, private).await)?)
 }
 
 /// Replaces the file of orders.

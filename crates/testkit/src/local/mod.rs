@@ -6,7 +6,7 @@
 mod faketime;
 mod founding;
 mod layout;
-mod ports;
+pub(crate) mod ports;
 mod process;
 
 use std::{

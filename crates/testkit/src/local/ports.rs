@@ -1,12 +1,14 @@
 //! Ports that stay ours while the processes that listen on them come and go.
 
 use std::{
+    io,
     net::{Ipv4Addr, SocketAddr, TcpListener},
     sync::Arc,
 };
 
 use anyhow::{Context, Result};
 use harbormint_protocol::{Charter, GuardianId, limits::GUARDIANS_MAX};
+use socket2::{Domain, Socket, Type};
 
 /// A block of ports, on the loopback interface unless it is [`Ports::public`].
 ///
@@ -22,8 +24,9 @@ pub struct Ports {
 /// How many gateways a block has room for.
 pub const GATEWAYS_MAX: usize = 16;
 
-/// Blocks lie below 32768, where the kernel starts to pick ports for outgoing connections.
-const BLOCKS: std::ops::Range<u16> = 80..255;
+/// Blocks lie below 24000. From there on are the scripts that choose their ports and take no lock,
+/// and from 32768 those that the kernel picks for outgoing connections.
+const BLOCKS: std::ops::Range<u16> = 80..187;
 const BLOCK_PORTS: u16 = 128;
 
 const RESERVE_OFFSET: usize = 1;
@@ -40,7 +43,7 @@ impl Ports {
         let blocks = BLOCKS.cycle().skip(skip).take(BLOCKS.len());
         let mut locked = blocks.filter_map(|block| Self::at(block * BLOCK_PORTS).ok());
         locked
-            .find(|ports| (1..BLOCK_PORTS.into()).all(|i| TcpListener::bind(ports.nth(i)).is_ok()))
+            .find(|ports| (1..BLOCK_PORTS.into()).all(|i| hold(ports.nth(i)).is_ok()))
             .context("no block of ports is free")
     }
 
@@ -106,5 +109,30 @@ impl Ports {
 
     fn nth(&self, offset: usize) -> SocketAddr {
         (self.interface, self.first + offset as u16).into()
+    }
+}
+
+/// Binds `address` without listening, which fails if somebody listens there.
+///
+/// While the socket is open the kernel gives its port to nobody, yet a server that asks for that
+/// port gets it. A listener would be in the server's way even after it was dropped, for as long as
+/// a child process that another thread is starting has a copy of it.
+pub fn hold(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_that_is_held_is_free_for_its_server_and_then_seen_to_be_taken() {
+        let held = hold((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        let address = held.local_addr().unwrap().as_socket().unwrap();
+        let _server = TcpListener::bind(address).unwrap();
+        assert!(hold(address).is_err());
     }
 }

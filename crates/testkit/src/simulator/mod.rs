@@ -17,6 +17,7 @@ mod run;
 pub mod runtime;
 mod scenario;
 mod sweep;
+mod time_limit;
 
 use std::{
     panic::{self, AssertUnwindSafe},
@@ -56,6 +57,7 @@ pub struct Report {
 /// Simulates `seed` on this thread. With `print`, all log lines up to that level are shown.
 pub fn simulate(ordeal: Ordeal, seed: u64, print: Option<Level>) -> Report {
     hush_simulated_panics();
+    let _limit = time_limit::start(ordeal, seed);
     let scenario = ordeal.draw(seed);
     let dealt = scenario.keys();
     let mark = harbormint_ledger::Books::new(dealt.federation.id()).mark();

@@ -51,6 +51,21 @@ fn parts_add_up_and_unmeasured_phases_stay_out() {
 }
 
 #[test]
+fn a_late_generator_fails_a_run_and_excusing_it_excuses_nothing_else() {
+    let late = |expect| {
+        let mut results = run(expect, |_| Some(0.1));
+        (0..100).for_each(|_| results.clients.tally.lag.end(0.3));
+        results
+    };
+    fails_with(&late(""), "the generator fell behind");
+    for (expect, passes) in [("p99_ms = 101", true), ("p99_ms = 99", false)] {
+        let mut report = Report::of(&late(expect));
+        report.excuse_lag();
+        assert_eq!(report.passed, passes, "{:?}", report.failures);
+    }
+}
+
+#[test]
 fn a_lost_request_is_infinitely_slow() {
     let lossy = |at_s: f64| (!(5.0..5.11).contains(&at_s)).then_some(0.1);
     fails_with(&run("p99_ms = 1e9", lossy), "p99_ms is infinite");

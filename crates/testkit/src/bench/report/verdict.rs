@@ -3,10 +3,18 @@
 use super::{Report, table::figure};
 use crate::bench::{Results, limits::GENERATOR_LAG_P99_MS_MAX};
 
+const FELL_BEHIND: &str = "the generator fell behind";
+
 impl Report {
     /// Whether the load was not the workload's, because the generator could not keep up.
     pub fn generator_fell_behind(&self) -> bool {
         self.generator_lag_p99_ms.is_some_and(|lag| lag > GENERATOR_LAG_P99_MS_MAX)
+    }
+
+    /// For a run that shows behaviour and not speed. All its other failures stand.
+    pub fn excuse_lag(&mut self) {
+        self.failures.retain(|failure| !failure.starts_with(FELL_BEHIND));
+        self.passed = self.failures.is_empty();
     }
 }
 
@@ -17,7 +25,7 @@ pub fn failures(results: &Results, report: &Report) -> Vec<String> {
     failures.extend(results.absent.iter().map(|part| format!("there are no results of {part}")));
     if report.generator_fell_behind() {
         let lag = figure(report.generator_lag_p99_ms, 0);
-        failures.push(format!("the generator fell behind: it sent 1% over {lag} ms late"));
+        failures.push(format!("{FELL_BEHIND}: it sent 1% over {lag} ms late"));
     }
     for (index, fault) in results.setup.workload.faults.iter().enumerate() {
         let sent = results.servers.floods.get(&index).map_or(0, |traffic| traffic.sent);
