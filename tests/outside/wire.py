@@ -12,7 +12,7 @@ DENOMINATIONS = 40
 CONFLICTS = range(201, 205)
 
 # The size of what follows each case of a notice.
-NOTICE_BYTES = 33, 36, 32, 32, 1, 1, 32
+NOTICE_BYTES = 33, 36, 32, 32, 1, 1, 32, 33
 NO_ROOM = 6
 
 
@@ -306,7 +306,7 @@ class Reader:
         return self.certificate(self.refusal if self.flag() else self.acceptance)
 
     def notices(self) -> list[tuple[int, bytes]]:
-        return self.many(lambda: (case := self.case(7), self.take(NOTICE_BYTES[case])))
+        return self.many(lambda: (case := self.case(8), self.take(NOTICE_BYTES[case])))
 
     def heading(self) -> Heading:
         raw = self.take(64)

@@ -30,6 +30,7 @@ impl<T> Caller<T> {
 
     /// Why there is no use in waiting any longer, if there is none.
     pub fn lost_hope(&mut self, world: &World) -> Option<Error> {
+        world.metrics.callers_seen.inc();
         let why = if self.result.is_closed() {
             "the caller has left"
         } else if world.now >= *self.deadline.get_or_insert(world.now + world.timeout) {

@@ -15,7 +15,7 @@ use crate::{
     caller::{Caller, dismiss, tell_all},
     errand::Errand,
     evidence::Said,
-    limits::{CROSS_CHECK_DELAY, RENEWAL_INTERVAL, REPEAT_INTERVAL},
+    limits::{CROSS_CHECK_DELAY, CROWD_CALLERS, RENEWAL_INTERVAL, REPEAT_INTERVAL},
     pace::since,
     price,
     sessions::Set,
@@ -29,6 +29,8 @@ pub struct Exchange {
     summary: Arc<Summary>,
     errands: Vec<Errand>,
     collectors: Vec<Caller<Answer>>,
+    /// While it is crowded: each guardian's latest notice of each kind, until the next sweep.
+    unread: Vec<(GuardianId, Notice)>,
     tally: Tally,
     stage: Stage,
     /// When each guardian is next asked for the outcome, if it has not answered by then.
@@ -62,6 +64,7 @@ impl Exchange {
             summary: Arc::new(summary),
             errands: Vec::new(),
             collectors: Vec::new(),
+            unread: Vec::new(),
             tally: Tally::default(),
             stage: Stage::Asking,
             ask_at: vec![world.now; world.federation.n()],
@@ -74,6 +77,11 @@ impl Exchange {
 
     pub fn is_answered(&self) -> bool {
         matches!(self.stage, Stage::Answered(_))
+    }
+
+    /// See [`CROWD_CALLERS`].
+    pub fn is_crowded(&self) -> bool {
+        self.errands.len() + self.collectors.len() > CROWD_CALLERS
     }
 
     pub fn add_errand(&mut self, errand: Errand) {
@@ -89,6 +97,9 @@ impl Exchange {
     pub fn advance(&mut self, world: &mut World) -> bool {
         if let Stage::Answered(at) = self.stage {
             return self.linger(at, world);
+        }
+        for (guardian, notice) in mem::take(&mut self.unread) {
+            self.heed(guardian, notice, world);
         }
         dismiss(&mut self.errands, |errand| errand.failure(world), |errand| errand.caller);
         dismiss(&mut self.collectors, |caller| caller.lost_hope(world), |caller| caller);
@@ -140,6 +151,7 @@ impl Exchange {
     /// A session has ended, and the guardian's memory of our questions with it.
     pub fn lost_session(&mut self, guardian: GuardianId, now: SystemTime) {
         self.ask_at[guardian.index()] = now;
+        self.unread.retain(|(from, _)| *from != guardian);
         for errand in &mut self.errands {
             errand.dropped_by(guardian);
         }
@@ -179,6 +191,15 @@ impl Exchange {
     }
 
     pub fn notice(&mut self, guardian: GuardianId, notice: Notice, world: &mut World) {
+        if !self.is_crowded() {
+            return self.heed(guardian, notice, world);
+        }
+        let kind = mem::discriminant(&notice);
+        self.unread.retain(|(from, old)| *from != guardian || mem::discriminant(old) != kind);
+        self.unread.push((guardian, notice));
+    }
+
+    fn heed(&mut self, guardian: GuardianId, notice: Notice, world: &mut World) {
         let mut was_holder = false;
         let mut delay = REPEAT_INTERVAL;
         match notice {

@@ -55,7 +55,7 @@ impl Exchanges {
         self.update(id, world, |exchange, _| join(exchange));
     }
 
-    /// Changes an exchange, if there is one, and does what follows from that.
+    /// Changes an exchange, if there is one, and does what follows from that or has the next sweep do it.
     pub fn update(
         &mut self,
         id: RequestId,
@@ -64,7 +64,9 @@ impl Exchanges {
     ) {
         if let Entry::Occupied(mut entry) = self.0.entry(id) {
             change(&mut entry.get_mut().exchange, world);
-            if !entry.get_mut().advance(world) {
+            if entry.get().exchange.is_crowded() {
+                entry.get_mut().due = AT_ONCE;
+            } else if !entry.get_mut().advance(world) {
                 entry.remove();
             }
         }

@@ -18,6 +18,10 @@ pub const SWEEP_ALL_MAX: usize = 128;
 /// and at each of the others this often, in case its caller has left.
 pub const SWEEP_INTERVAL_MAX: Duration = ms(400);
 
+/// A request or a read with more callers than this moves on only in a sweep. Otherwise each cheap
+/// notice about it, and each new caller, would cost a look at them all.
+pub const CROWD_CALLERS: usize = 8;
+
 /// Events that the switchboard takes in before it looks at the clock and at its backlogs.
 pub const EVENTS_PER_TURN_MAX: usize = 256;
 
@@ -46,6 +50,10 @@ pub const SILENCE_TIMEOUT: Duration = ms(20_000);
 
 /// Queries that are put into frames at one go.
 pub const WRITE_QUERIES_MAX: usize = 256;
+
+/// A session is replaced when its guardian leaves this much unread. All that a gateway lets wait
+/// to be collected takes 77 MB.
+pub const UNSENT_BYTES_MAX: usize = 128 << 20;
 
 /// The least time between two frames to one guardian, unless that many queries are waiting.
 pub const WRITE_GAP: Duration = ms(2);
@@ -172,6 +180,9 @@ pub const HEAD_BYTES_MAX: usize = 28 << 10;
 
 /// Serials and tags of recently accepted requests, against which reads are held.
 pub const RECEIPT_KEYS_MAX: usize = 65_536;
+
+/// The encoded length of those requests and their receipts. A copy of an old one can be padded.
+pub const RECEIPT_BYTES_MAX: usize = 48 << 20;
 
 /// When to try a redemption again that found no room. A reserve that works frees it in about this.
 pub const PAYOUTS_RETRY_AFTER: Duration = Duration::from_secs(1);

@@ -20,7 +20,8 @@ use crate::{
     event::Event,
     limits::{
         PING_INTERVAL, READY_INTERVAL, READY_SILENCE_MAX, REDIAL_DELAY_MAX, REDIAL_DELAY_MIN,
-        SILENCE_TIMEOUT, UNASKED_BUDGET, UNREAD_FRAMES_MAX, WRITE_GAP, WRITE_QUERIES_MAX,
+        SILENCE_TIMEOUT, UNASKED_BUDGET, UNREAD_FRAMES_MAX, UNSENT_BYTES_MAX, WRITE_GAP,
+        WRITE_QUERIES_MAX,
     },
     price,
     sessions::Set,
@@ -49,9 +50,21 @@ pub enum News {
 
 /// The switchboard's end of a session. Dropping it hangs up.
 pub struct Session {
-    /// Each with the price of its answer.
-    pub queries: mpsc::Sender<(Query, Duration)>,
+    queries: mpsc::Sender<Unsent>,
+    unsent_bytes: Arc<Semaphore>,
     _hang_up: oneshot::Sender<Infallible>,
+}
+
+/// A query, the price of its answer, and its part of the bytes that may wait.
+type Unsent = (Query, Duration, OwnedSemaphorePermit);
+
+impl Session {
+    /// Queues a query whose `answer` has this price. `None` if the guardian is too far behind.
+    pub fn send(&self, query: Query, answer: Duration) -> Option<()> {
+        let bytes = borsh::object_length(&query).ok()?.try_into().ok()?;
+        let bytes = self.unsent_bytes.clone().try_acquire_many_owned(bytes).ok()?;
+        self.queries.try_send((query, answer, bytes)).ok()
+    }
 }
 
 /// Why a session ended.
@@ -119,7 +132,8 @@ impl Link {
     ) -> End {
         let (queries, queue) = mpsc::channel(self.queries_max);
         let (hang_up, hung_up) = oneshot::channel();
-        self.report(News::Connected(Session { queries, _hang_up: hang_up }));
+        let unsent_bytes = Arc::new(Semaphore::new(UNSENT_BYTES_MAX));
+        self.report(News::Connected(Session { queries, unsent_bytes, _hang_up: hang_up }));
         let Err(end) = select! {
             _ = hung_up => Err(End::Clogged),
             end = self.write(context, sender, queue, allowance) => end,
@@ -132,7 +146,7 @@ impl Link {
         &self,
         context: &impl Runtime,
         mut sender: Sender<impl Sink>,
-        mut queue: mpsc::Receiver<(Query, Duration)>,
+        mut queue: mpsc::Receiver<Unsent>,
         allowance: &Allowance,
     ) -> Result<Infallible, End> {
         let (mut queries, mut queued) = (Vec::new(), Vec::new());
@@ -159,8 +173,8 @@ impl Link {
                     if count == 0 {
                         return Err(End::Clogged);
                     }
-                    allowance.earn(queued.iter().map(|(_, answer)| answer).sum());
-                    queries.extend(queued.drain(..).map(|(query, _)| query));
+                    allowance.earn(queued.iter().map(|(_, answer, _)| answer).sum());
+                    queries.extend(queued.drain(..).map(|(query, ..)| query));
                 },
             }
             let mut frames = Vec::new();
@@ -247,5 +261,24 @@ fn pack(queries: &[Query], frames: &mut Vec<Vec<u8>>) {
         pack(right, frames);
     } else {
         debug!(bytes = frame.len(), "a proof is too large to send");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_protocol::{Serial, limits::READ_ITEMS_MAX};
+
+    use super::*;
+
+    #[test]
+    fn what_waits_for_a_guardian_that_does_not_read_is_bounded_in_bytes() {
+        let ((queries, mut queue), _hang_up) = (mpsc::channel(1_000), oneshot::channel().0);
+        let session = Session { queries, unsent_bytes: Semaphore::new(100 << 10).into(), _hang_up };
+        let serials = vec![Serial([0; 32]); READ_ITEMS_MAX];
+        let read = Query::Check { nonce: Nonce([0; 32]), serials };
+        let fill = || std::iter::from_fn(|| session.send(read.clone(), Duration::ZERO)).count();
+        assert_eq!(fill(), 12);
+        drop(queue.try_recv());
+        assert_eq!(fill(), 1);
     }
 }

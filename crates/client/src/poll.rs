@@ -11,7 +11,7 @@ use crate::{
     Error,
     caller::{Caller, dismiss, tell_all},
     evidence::{Said, outvoted},
-    limits::{RENEWAL_INTERVAL, REREAD_DELAY_MAX, REREAD_DELAY_MIN},
+    limits::{CROWD_CALLERS, RENEWAL_INTERVAL, REREAD_DELAY_MAX, REREAD_DELAY_MIN},
     pace::since,
     readings,
     sessions::Set,
@@ -70,6 +70,11 @@ impl Poll {
 
     pub fn is_answered(&self) -> bool {
         self.answered_at.is_some()
+    }
+
+    /// See [`CROWD_CALLERS`].
+    pub fn is_crowded(&self) -> bool {
+        self.callers.len() > CROWD_CALLERS
     }
 
     pub fn add_caller(&mut self, caller: Caller<Vec<Attested>>) {

@@ -53,6 +53,8 @@ struct Handle {
     submits: Arc<Semaphore>,
     /// Apart from the others, because asking for what does not exist is free and takes longest.
     collects: Arc<Semaphore>,
+    /// Apart too, because they all wait while the reserve is down.
+    deposits: Arc<Semaphore>,
     other_calls: Arc<Semaphore>,
     connected: watch::Receiver<usize>,
     ready: watch::Receiver<Set>,
@@ -76,6 +78,7 @@ impl Quorum {
             calls_max,
             submits: Arc::new(Semaphore::new(calls_max)),
             collects: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
+            deposits: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
             other_calls: Arc::new(Semaphore::new(calls_max.div_ceil(4))),
             connected,
             ready,
@@ -145,13 +148,13 @@ impl Quorum {
     async fn read(&self, items: usize, query: Query) -> Result<Readings, Error> {
         match items {
             0 => Ok(Readings(Vec::new())),
-            1..=READ_ITEMS_MAX => self.poll(query).await.map(Readings),
+            1..=READ_ITEMS_MAX => self.poll(&self.0.other_calls, query).await.map(Readings),
             _ => Err(Rejection::TooManyItems.into()),
         }
     }
 
-    async fn poll(&self, query: Query) -> Result<Vec<Attested>, Error> {
-        self.call(&self.0.other_calls, |caller| Call::Poll { query, caller }).await
+    async fn poll(&self, slots: &Arc<Semaphore>, query: Query) -> Result<Vec<Attested>, Error> {
+        self.call(slots, |caller| Call::Poll { query, caller }).await
     }
 
     async fn call<T>(
@@ -194,7 +197,7 @@ impl Mint for Quorum {
     }
 
     async fn attest_deposit(&self, transfer: TransferId) -> Result<Certificate<Deposit>, Error> {
-        let agreed = self.poll(Query::AttestDeposit(transfer)).await?;
+        let agreed = self.poll(&self.0.deposits, Query::AttestDeposit(transfer)).await?;
         let Statement::Deposited(deposit) = agreed[0].statement else {
             unreachable!("a poll is settled only by statements that answer it")
         };

@@ -9,12 +9,13 @@ use harbormint_protocol::{
     Attested, Proof, Receipt, Request, Serial, ShownReceipt, Statement, Tag,
 };
 
-use crate::limits::RECEIPT_KEYS_MAX;
+use crate::limits::{RECEIPT_BYTES_MAX, RECEIPT_KEYS_MAX};
 
 #[derive(Default)]
 pub struct Receipts {
     oldest_first: VecDeque<Arc<Kept>>,
     keys: usize,
+    bytes: usize,
     /// Of the oldest `indexed`. The others wait for a read, since most requests never meet one.
     /// It is never iterated, so its order is never seen.
     by_key: HashMap<Key, Arc<Kept>>,
@@ -27,6 +28,7 @@ pub struct Receipts {
 struct Kept {
     request: Arc<Request>,
     receipt: Receipt,
+    bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -41,15 +43,21 @@ impl Receipts {
     }
 
     pub fn insert(&mut self, request: &Arc<Request>, receipt: &Receipt) {
-        let kept = Arc::new(Kept { request: request.clone(), receipt: receipt.clone() });
+        let bytes = borsh::object_length(&(request, receipt)).expect("they were decoded");
+        let kept = Arc::new(Kept { request: request.clone(), receipt: receipt.clone(), bytes });
         if self.furthest.as_ref().is_none_or(|it| it.receipt.fact.position < receipt.fact.position)
         {
             self.furthest = Some(kept.clone());
         }
         self.keys += kept.keys().count();
+        self.bytes += bytes;
         self.oldest_first.push_back(kept);
-        while let Some(oldest) = self.oldest_first.pop_front_if(|_| self.keys > RECEIPT_KEYS_MAX) {
+        while let Some(oldest) = self
+            .oldest_first
+            .pop_front_if(|_| self.keys > RECEIPT_KEYS_MAX || self.bytes > RECEIPT_BYTES_MAX)
+        {
             self.keys -= oldest.keys().count();
+            self.bytes -= oldest.bytes;
             if self.indexed > 0 {
                 self.indexed -= 1;
                 for key in oldest.keys() {
@@ -64,7 +72,7 @@ impl Receipts {
 
     /// The receipt that a ledger which has lost history is likeliest to lack.
     pub fn furthest(&self) -> Option<ShownReceipt> {
-        let Some(Kept { request, receipt }) = self.furthest.as_deref() else {
+        let Some(Kept { request, receipt, .. }) = self.furthest.as_deref() else {
             return self.given.clone();
         };
         Some(ShownReceipt { receipt: receipt.clone(), summary: Some(request.summary()) })
@@ -98,5 +106,34 @@ impl Kept {
     fn keys(&self) -> impl Iterator<Item = Key> {
         let serials = self.request.inputs.notes().iter().map(|note| Key::Serial(note.serial));
         serials.chain([Key::Tag(self.request.terms.tag)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_crypto::ed25519::{PublicKey, Signature};
+    use harbormint_protocol::{limits::REQUEST_BYTES_MAX, *};
+
+    use super::*;
+
+    /// A request's id leaves out a deposit's attestations, so any copy of an old one is answered.
+    #[test]
+    fn padded_copies_of_an_old_request_are_kept_only_up_to_a_size() {
+        let (position, signature) = (Position(1), Signature([0; 64]));
+        let mark = Mark { position, head: Digest([0; 32]) };
+        let header = Header { guardian: GuardianId(0), mark };
+        let junk = vec![Attestation { header, path: Vec::new(), signature }; 880];
+        let (transfer, claim) = (TransferId([0; 32]), PublicKey([0; 32]));
+        let deposit = Certificate::new(Deposit { transfer, amount: Amount(1), claim }, junk);
+        let (tag, keyset) = (Tag([0; 32]), KeysetId([0; 8]));
+        let terms = Terms { tag, keyset, outputs: Vec::new(), payout: None };
+        let padded =
+            Arc::new(Request { inputs: Inputs::Deposit(deposit), terms, witnesses: vec![] });
+        let fact = Acceptance { id: RequestId([0; 32]), position, payout: None };
+
+        let (mut receipts, receipt) = (Receipts::default(), Receipt::new(fact, Vec::new()));
+        (0..5_000).for_each(|_| receipts.insert(&padded, &receipt));
+        let kept = Arc::strong_count(&padded) * REQUEST_BYTES_MAX;
+        assert!((RECEIPT_BYTES_MAX..2 * RECEIPT_BYTES_MAX).contains(&kept), "{kept}");
     }
 }

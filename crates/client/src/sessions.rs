@@ -44,8 +44,7 @@ impl Sessions {
     /// [`Self::send`], for a query that does not show the price of its `answer`.
     pub fn send_expecting(&mut self, guardian: GuardianId, answer: Duration, query: Query) {
         let state = &self.states[guardian.index()];
-        if matches!(state, State::Connected(session) if session.queries.try_send((query, answer)).is_err())
-        {
+        if matches!(state, State::Connected(session) if session.send(query, answer).is_none()) {
             self.set(guardian, State::Dialling);
         }
     }

@@ -10,7 +10,7 @@ use commonware_macros::select;
 use commonware_runtime::telemetry::metrics::GaugeExt;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Attested, Digest, Federation, GuardianId, Notice, Proof, Query, Rejection, RequestId,
+    Attested, Digest, Federation, GuardianId, Notice, Proof, Query, Rejection, RequestId, Topic,
 };
 use tokio::sync::{mpsc, watch};
 use tracing::debug;
@@ -277,6 +277,7 @@ impl<E: Runtime> Switchboard<E> {
             Notice::Rejected { id, .. }
             | Notice::Busy { id, .. }
             | Notice::Known(id)
+            | Notice::AskAgain(Topic::Request(id))
             | Notice::NoPayoutRoom(id) => {
                 self.exchanges.update(id, &mut self.world, |exchange, world| {
                     exchange.notice(guardian, notice, world)
@@ -287,6 +288,8 @@ impl<E: Runtime> Switchboard<E> {
                 self.update_poll(key, |poll, world| poll.deny(guardian, world));
             }
             Notice::Unreadable(rejection) => debug!(%guardian, %rejection, "query not understood"),
+            // Polls are renewed in any case, and to hurry would add to the guardian's load.
+            Notice::AskAgain(Topic::Read(_) | Topic::Deposit(_)) => {}
             // The link has noted it.
             Notice::Ready(_) => {}
         }
@@ -331,7 +334,7 @@ impl<E: Runtime> Switchboard<E> {
     fn update_poll(&mut self, key: Digest, change: impl FnOnce(&mut Poll, &mut World)) {
         if let Entry::Occupied(mut entry) = self.polls.entry(key) {
             change(entry.get_mut(), &mut self.world);
-            if !entry.get_mut().advance(&mut self.world) {
+            if !entry.get().is_crowded() && !entry.get_mut().advance(&mut self.world) {
                 entry.remove();
             }
         }

@@ -14,7 +14,8 @@ pub const SPARE_DESCRIPTORS: usize = 128;
 /// The time in which a member must send a body.
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// All calls that are not yet answered and all answers that have not been read, together.
+/// All calls that are not yet answered and all answers that have not been read, together. The
+/// connections' buffers get as much again.
 pub const HELD_BYTES_MAX: usize = 256 << 20;
 
 /// Each guardian's time that members may stake on requests. Accepted ones give theirs back, so
@@ -22,8 +23,7 @@ pub const HELD_BYTES_MAX: usize = 256 << 20;
 pub const REQUESTS_BUDGET: Size =
     Size { per_second: Duration::from_millis(250), burst: Duration::from_secs(2) };
 
-/// Each guardian's time that members may spend on collecting, and again on all other questions. The
-/// burst is a large restore.
+/// Each guardian's time that members may spend on each kind of question. The burst is a large restore.
 pub const QUESTIONS_BUDGET: Size =
     Size { per_second: Duration::from_millis(500), burst: Duration::from_secs(2) };
 
@@ -31,8 +31,8 @@ pub const QUESTIONS_BUDGET: Size =
 /// for something that does not exist, which costs the guardians nothing.
 pub const QUESTION_WORK_MAX: Duration = Duration::from_millis(400);
 
-/// Questions that may wait for the guardians. The client has 4,096 slots, and is slow to free one
-/// whose caller has left.
+/// Questions of one kind that may wait for the guardians. The client has 4,096 slots, and is slow to
+/// free one whose caller has left.
 pub const QUESTIONS_WAITING_MAX: usize = 3_072;
 
 /// How long a call waits for its turn, and a request that was let in for busy guardians. It

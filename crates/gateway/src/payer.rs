@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use harbormint_client::{Answer, Error, Issued, Runtime};
+use harbormint_client::{Answer, Error, Runtime};
 use harbormint_protocol::{Request, price};
 use harbormint_transport::{
     Guest, Room,
@@ -30,9 +30,18 @@ pub struct Budgets {
     /// The gateway's own cores, and not the guardians'.
     screen: Budget,
     requests: Budget,
-    collects: Budget,
-    questions: Budget,
-    unanswered: Room,
+    /// For each [`Kind`], with the room for those that stay unanswered.
+    questions: [(Budget, Room); 3],
+}
+
+/// The kinds of question. They bring nothing new to the ledger, and none holds up another.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    /// For the shares of a request, again.
+    Collect,
+    /// For the reserve's word, which may be long in coming.
+    Deposit,
+    Other,
 }
 
 /// One member's connection.
@@ -44,9 +53,7 @@ pub struct Payer {
     screen: Allowance,
     /// Apart, so that a flood of one kind holds up no other.
     requests: Allowance,
-    collects: Allowance,
-    questions: Allowance,
-    unanswered: Room,
+    questions: [(Allowance, Room); 3],
 }
 
 impl Budgets {
@@ -55,46 +62,44 @@ impl Budgets {
         Self {
             screen: Budget::start(context.child("screen"), Size { per_second, burst: per_second }),
             requests: Budget::start(context.child("requests"), REQUESTS_BUDGET),
-            collects: Budget::start(context.child("collects"), QUESTIONS_BUDGET),
-            questions: Budget::start(context.child("questions"), QUESTIONS_BUDGET),
-            unanswered: Room::new(QUESTIONS_WAITING_MAX),
+            questions: ["collects", "deposits", "questions"].map(|name| {
+                let budget = Budget::start(context.child(name), QUESTIONS_BUDGET);
+                (budget, Room::new(QUESTIONS_WAITING_MAX))
+            }),
         }
     }
 
     pub fn payer(&self, address: SocketAddr, http: &Allowance) -> Payer {
-        let [screen, requests, collects, questions] =
-            [&self.screen, &self.requests, &self.collects, &self.questions]
-                .map(|it| it.allowance(address.ip()));
-        let unanswered = self.unanswered.clone();
-        Payer {
-            address: address.ip(),
-            http: http.clone(),
-            screen,
-            requests,
-            collects,
-            questions,
-            unanswered,
-        }
+        let address = address.ip();
+        let [screen, requests] = [&self.screen, &self.requests].map(|it| it.allowance(address));
+        let questions = self.questions.clone().map(|(it, room)| (it.allowance(address), room));
+        Payer { address, http: http.clone(), screen, requests, questions }
     }
 }
 
 impl Payer {
-    /// Pays for a question, which brings nothing new to the ledger, and has it asked.
+    /// Pays for a question, and has it asked.
+    ///
+    /// A guardian answers all of a gateway's questions in one line. So the payment runs until the
+    /// answer comes, and a flood waits here, where members are told apart.
     pub async fn ask<T>(
         &self,
+        kind: Kind,
         price: Duration,
         question: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        self.attend(pay(&self.questions, price).await?, question).await
-    }
-
-    /// Pays for making the shares of a request again, and has them collected.
-    pub async fn collect(
-        &self,
-        price: Duration,
-        collect: impl Future<Output = Result<Issued, Error>>,
-    ) -> Result<Issued, Error> {
-        self.attend(pay(&self.collects, price).await?, collect).await
+        let (allowance, unanswered) = &self.questions[kind as usize];
+        let (payment, mut question) = (pay(allowance, price).await?, pin!(question));
+        if let Ok(answer) = timeout(QUESTION_WORK_MAX, &mut question).await {
+            return answer;
+        }
+        drop(payment);
+        let guest = Guest::new(self.address);
+        let _place = unanswered.take(&guest, 1);
+        tokio::select! {
+            answer = question => answer,
+            () = guest.evicted() => Err(BUSY),
+        }
     }
 
     /// Stakes what it takes to find that `request` is forged, and has it verified.
@@ -131,8 +136,9 @@ impl Payer {
             Ok(Answer::Issued(issued)) if rewarded.is_first(issued.receipt.fact.position.0) => {
                 screened.into_iter().chain([stake]).for_each(Stake::refund);
                 let reward = price::reward(request);
-                [&self.http, &self.screen, &self.requests, &self.collects, &self.questions]
-                    .iter()
+                [&self.http, &self.screen, &self.requests]
+                    .into_iter()
+                    .chain(self.questions.iter().map(|(allowance, _)| allowance))
                     .for_each(|it| it.earn(reward));
             }
             // The member is not to blame for these.
@@ -142,28 +148,6 @@ impl Payer {
             Ok(_) | Err(Error::Rejected(_)) => {}
         }
         answer
-    }
-
-    /// Waits for the answer to a question that has been paid for.
-    ///
-    /// A guardian answers all of a gateway's questions in one line. So the payment runs until the
-    /// answer comes, and a flood waits here, where members are told apart.
-    async fn attend<T>(
-        &self,
-        payment: Payment,
-        question: impl Future<Output = Result<T, Error>>,
-    ) -> Result<T, Error> {
-        let mut question = pin!(question);
-        if let Ok(answer) = timeout(QUESTION_WORK_MAX, &mut question).await {
-            return answer;
-        }
-        drop(payment);
-        let guest = Guest::new(self.address);
-        let _place = self.unanswered.take(&guest, 1);
-        tokio::select! {
-            answer = question => answer,
-            () = guest.evicted() => Err(BUSY),
-        }
     }
 }
 
@@ -201,7 +185,7 @@ mod tests {
         deterministic::Runner::default().start(async |context| {
             let budgets = Budgets::start(context.child("all"), NonZeroUsize::MIN);
             let address = SocketAddr::from(([10, 0, 0, 1], 1));
-            let payer = budgets.payer(address, &budgets.questions.allowance(address.ip()));
+            let payer = budgets.payer(address, &budgets.requests.allowance(address.ip()));
             [&payer.screen, &payer.requests].iter().for_each(|it| it.earn(EARNED));
 
             let (tag, keyset) = (Tag([0; 32]), KeysetId([0; 8]));

@@ -38,7 +38,7 @@ use crate::{
     Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
     backlog::Backlog,
     limits::{self, BODY_TIMEOUT},
-    payer::Payer,
+    payer::{Kind, Payer},
     rate::Limiter,
     screen::Screen,
 };
@@ -167,24 +167,26 @@ impl Desk {
                 quorum.admit(attempt)?;
                 let summary: Summary = parse(body)?;
                 let price = price::PAGE + price::shares(&summary.terms);
-                encoded(payer.collect(price, quorum.collect(summary)).await)
+                encoded(payer.ask(Kind::Collect, price, quorum.collect(summary)).await)
             }
             Endpoint::Check => {
                 let (nonce, serials): (_, Vec<_>) = parse(body)?;
                 let price = price_of_reading(serials.len())?;
-                encoded(payer.ask(price, quorum.check(nonce, serials)).await)
+                encoded(payer.ask(Kind::Other, price, quorum.check(nonce, serials)).await)
             }
             Endpoint::Find => {
                 let (nonce, tags): (_, Vec<_>) = parse(body)?;
                 let price = price_of_reading(tags.len())?;
-                encoded(payer.ask(price, quorum.find(nonce, tags)).await)
+                encoded(payer.ask(Kind::Other, price, quorum.find(nonce, tags)).await)
             }
             Endpoint::AttestDeposit => {
-                encoded(payer.ask(price::DEPOSIT, quorum.attest_deposit(parse(body)?)).await)
+                let attest = quorum.attest_deposit(parse(body)?);
+                encoded(payer.ask(Kind::Deposit, price::DEPOSIT, attest).await)
             }
             Endpoint::Accuse => {
                 let price = price::PROOF + harbormint_transport::price::bytes(body.len());
-                encoded(payer.ask(price, async { quorum.accuse(parse(body)?).await }).await)
+                let accuse = async { quorum.accuse(parse(body)?).await };
+                encoded(payer.ask(Kind::Other, price, accuse).await)
             }
         }
     }

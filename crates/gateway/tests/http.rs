@@ -235,6 +235,25 @@ fn a_flood_of_questions_waits_at_the_gateway_while_the_guardians_are_slow() {
 }
 
 #[test]
+fn deposits_that_wait_for_the_reserve_keep_no_read_from_its_turn() {
+    run(async |scene| {
+        (0..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::LacksReserve));
+        let gateway = Gateway::multiplexed(&url(scene.address)).unwrap();
+        // One connection, as from a proxy: its calls of one kind take their turns in order.
+        let deposits = (0..=u8::MAX).map(|it| gateway.attest_deposit(TransferId([it; 32])));
+        let read = async {
+            until(async || !scene.fakes.asked(|_| true).is_empty()).await;
+            sleep(Duration::from_millis(100)).await;
+            gateway.check(Nonce([0; 32]), vec![request(0).inputs.notes()[0].serial]).await
+        };
+        tokio::select! {
+            _ = join_all(deposits) => panic!("the reserve has answered"),
+            read = read => _ = read.unwrap(),
+        }
+    });
+}
+
+#[test]
 fn the_hint_picks_the_first_guardian_and_a_senseless_one_is_ignored() {
     for hint in [5, 200] {
         run(async |Scene { gateway, fakes, .. }| {

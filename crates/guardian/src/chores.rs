@@ -1,10 +1,13 @@
 //! Slow work that a session asks for. It is done beside the session's reading, once it is paid for.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use futures::{StreamExt, stream};
 use harbormint_ledger::Accepted;
-use harbormint_protocol::{Notice, Output, Statement, TransferId, price};
+use harbormint_protocol::{Notice, Output, Statement, Topic, TransferId, price};
 use harbormint_reserve::Reserve;
 use harbormint_transport::Place;
 use tokio::sync::mpsc;
@@ -13,7 +16,7 @@ use crate::{
     Runtime,
     guardian::Guardian,
     intake::{self, Keyed},
-    limits::{CHORES_QUEUED_MAX, CHORES_RUNNING_MAX, RESERVE_TIMEOUT},
+    limits::{CHORES_QUEUED_MAX, CHORES_RUNNING_MAX, DEPOSIT_WAIT_MAX, RESERVE_TIMEOUT},
     metrics::Stage,
     read::{self, Read},
     reply::Outbox,
@@ -30,6 +33,9 @@ pub(crate) enum Chore {
     /// A read that needs so many.
     Read(Read, u32),
 }
+
+/// A transfer that is to be attested, and since when.
+pub(crate) type Asked = (TransferId, SystemTime);
 
 /// One session's work of one kind, waiting to be done.
 pub(crate) struct Queue<T> {
@@ -68,10 +74,10 @@ impl Queue<Chore> {
     }
 }
 
-impl Queue<TransferId> {
-    /// If there is no room, the client asks again.
-    pub fn offer(&self, transfer: TransferId) {
-        self.push(transfer, 0);
+impl Queue<Asked> {
+    /// Returns whether there was room.
+    pub fn offer(&self, asked: Asked) -> bool {
+        self.push(asked, 0)
     }
 }
 
@@ -125,16 +131,23 @@ pub(crate) async fn attest_deposits<E: Runtime>(
     guardian: &Guardian<E>,
     reserve: &impl Reserve,
     outbox: &Outbox,
-    transfers: Queued<TransferId>,
+    transfers: Queued<Asked>,
 ) {
-    let each = |transfer| async move {
+    let each = |(transfer, since)| async move {
+        // Or what piled up while the reserve hung would hold up new deposits long after.
+        if guardian.context.current() > since + DEPOSIT_WAIT_MAX {
+            return outbox.ask_again(Topic::Deposit(transfer));
+        }
         let _payment = outbox.resources().deposits.pay(price::DEPOSIT).await;
         let (_call, reserve) = (guardian.reserve_calls.acquire().await, reserve.clone());
         let ask = async move { reserve.deposit(transfer).await };
         match guardian.context.timeout(RESERVE_TIMEOUT, ask).await {
             Ok(Ok(Some(deposit))) => outbox.state(vec![Statement::Deposited(deposit)]),
             Ok(Ok(None)) => outbox.notify(Notice::NoSuchDeposit(transfer)),
-            Ok(Err(_)) | Err(_) => tracing::debug!(%transfer, "the reserve did not answer"),
+            Ok(Err(_)) | Err(_) => {
+                tracing::debug!(%transfer, "the reserve did not answer");
+                outbox.ask_again(Topic::Deposit(transfer));
+            }
         }
     };
     transfers.for_each(outbox, each).await;

@@ -46,6 +46,8 @@ pub const CHORES_QUEUED_MAX: usize = 2 * FRAME_QUERIES_MAX;
 pub const CHORES_RUNNING_MAX: usize = 16;
 /// Deposits that are looked up at once, each over a connection to the reserve.
 pub const RESERVE_CALLS_MAX: usize = 32;
+/// A question about a deposit is dropped when it has waited this long. Its client has asked again.
+pub const DEPOSIT_WAIT_MAX: Duration = Duration::from_secs(10);
 /// How long the reserve has to answer.
 pub const RESERVE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long after its start a guardian waits for the reserve's latest payouts before it serves, and
@@ -97,7 +99,7 @@ pub const PASSPHRASE_CHARS_MIN: usize = 16;
 
 /// Requests watched in each of two generations. A flood ages the older one out early.
 pub const WATCHES_MAX: usize = 500_000;
-/// Sessions that watch one request. Others can still ask once it is decided.
+/// Sessions that watch one request. Others are told to ask again.
 pub const WATCHERS_MAX: usize = 32;
 
 // Admission.
@@ -162,6 +164,8 @@ pub const SIGN_JOBS_MAX: usize = 1536;
 pub const PAYOUT_INTERVAL: Duration = Duration::from_millis(100);
 /// While deliveries bring no acknowledgement, that interval doubles up to this.
 pub const PAYOUT_INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// A delivery that is not answered in time is followed by a smaller one, down to this many payouts.
+pub const DELIVERY_PAYOUTS_MIN: usize = 128;
 /// How long an acknowledgement may take to be ordered before the payout is delivered again.
 pub const PAYOUT_ORDERING_PATIENCE: Duration = Duration::from_secs(5);
 

@@ -5,7 +5,7 @@
 
 use harbormint_ledger::View;
 use harbormint_protocol::{
-    LedgerKey, Nonce, Notice, Position, Reading, Rejection, Serial, Statement, Tag,
+    LedgerKey, Nonce, Notice, Position, Reading, Rejection, Serial, Statement, Tag, Topic,
     limits::READ_ITEMS_MAX,
 };
 
@@ -17,7 +17,7 @@ pub(crate) enum Read {
     Find(Nonce, Vec<Tag>),
 }
 
-/// Answers at once if memory is enough. A read that finds its queue full is asked again.
+/// Answers at once if memory is enough.
 pub(crate) async fn answer<E: Runtime>(guardian: &Guardian<E>, session: &Session, read: Read) {
     let outbox = &session.outbox;
     outbox.room().await;
@@ -28,7 +28,12 @@ pub(crate) async fn answer<E: Runtime>(guardian: &Guardian<E>, session: &Session
     let glance = guardian.glance(&keys, |books| books.mark().position).await;
     match glance.pages(keys) {
         0 => outbox.state(vec![read.statement(&glance.view, glance.books)]),
-        pages => _ = session.chores.offer(Chore::Read(read, pages)),
+        pages => {
+            let topic = read.topic();
+            if !session.chores.offer(Chore::Read(read, pages)) {
+                outbox.ask_again(topic);
+            }
+        }
     }
 }
 
@@ -47,6 +52,11 @@ impl Read {
     /// What it takes in memory.
     pub fn bytes(&self) -> usize {
         self.len() * size_of::<Serial>()
+    }
+
+    fn topic(&self) -> Topic {
+        let (Self::Check(nonce, _) | Self::Find(nonce, _)) = self;
+        Topic::Read(*nonce)
     }
 
     fn len(&self) -> usize {

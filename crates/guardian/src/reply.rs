@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use commonware_runtime::SinkOf;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Notice, Reply, RequestId, Statement, encode, limits::BULLETIN_STATEMENTS_MAX,
+    Notice, Reply, RequestId, Statement, Topic, encode, limits::BULLETIN_STATEMENTS_MAX,
 };
 use harbormint_transport::{Place, price, session::Sender};
 use tokio::sync::Notify;
@@ -73,6 +73,10 @@ impl Outbox {
 
     pub fn busy(&self, id: RequestId) {
         self.notify(Notice::Busy { id, retry_after_ms: RETRY_AFTER_MS });
+    }
+
+    pub fn ask_again(&self, topic: Topic) {
+        self.notify(Notice::AskAgain(topic));
     }
 
     pub fn is_open(&self) -> bool {
@@ -170,6 +174,14 @@ impl Queue {
 impl PartialEq for Outbox {
     fn eq(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+#[cfg(test)]
+impl Replies {
+    /// Whether the client is to ask again about `topic`.
+    pub fn holds(&self, topic: Topic) -> bool {
+        self.0.queue.lock().iter().any(|queue| queue.notices.contains(&Notice::AskAgain(topic)))
     }
 }
 

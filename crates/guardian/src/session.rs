@@ -10,7 +10,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use harbormint_protocol::{
-    Notice, Query, Rejection, TransferId, decode,
+    Notice, Query, Rejection, Topic, decode,
     limits::{FRAME_BYTES_MAX, FRAME_QUERIES_MAX},
     price,
 };
@@ -41,7 +41,7 @@ pub(crate) struct Session {
     pub outbox: Outbox,
     pub admit: admit::Queue,
     pub chores: chores::Queue<Chore>,
-    deposits: chores::Queue<TransferId>,
+    deposits: chores::Queue<chores::Asked>,
 }
 
 /// A query that is paid for, and the memory that is counted for its frame.
@@ -254,7 +254,11 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
             Query::Find { nonce, tags } => {
                 read::answer(guardian, session, Read::Find(nonce, tags)).await
             }
-            Query::AttestDeposit(transfer) => session.deposits.offer(transfer),
+            Query::AttestDeposit(transfer) => {
+                if !session.deposits.offer((transfer, guardian.context.current())) {
+                    session.outbox.ask_again(Topic::Deposit(transfer));
+                }
+            }
             // In its place, so that the answer to a later read shows that the proof has been heard.
             Query::Accuse(proof) => {
                 let _payment = session.outbox.resources().answers.pay(price::PROOF).await;

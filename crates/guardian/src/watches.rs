@@ -6,7 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use harbormint_protocol::{RequestId, limits::WATCH_LIFE_MS};
+use harbormint_protocol::{RequestId, Topic, limits::WATCH_LIFE_MS};
 use harbormint_transport::fair::Stake;
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
     reply::Outbox,
 };
 
-/// Two generations, so that forgetting costs nothing. They are never iterated.
+/// Two generations, so that forgetting costs nothing. Their order shows only in notices that a flood causes.
 pub(crate) struct Watches {
     young: HashMap<RequestId, Watch>,
     old: HashMap<RequestId, Watch>,
@@ -29,6 +29,13 @@ pub(crate) struct Watch {
     admitted: Option<Box<(SystemTime, Stake)>>,
 }
 
+/// A generation that has been forgotten. Dropping it takes long, so keep it until the lock is free.
+pub(crate) struct Expired {
+    watches: HashMap<RequestId, Watch>,
+    /// A flood has pushed it out before its time.
+    is_early: bool,
+}
+
 const LIFE: Duration = Duration::from_millis(WATCH_LIFE_MS);
 
 impl Watches {
@@ -37,19 +44,26 @@ impl Watches {
     }
 
     /// Begins a new generation if it is time to, and returns the watches that have expired.
-    pub fn age(&mut self, now: SystemTime) -> Option<HashMap<RequestId, Watch>> {
-        (self.young.len() >= WATCHES_MAX || now >= self.young_since + LIFE).then(|| {
+    pub fn age(&mut self, now: SystemTime) -> Option<Expired> {
+        let is_early = now < self.young_since + LIFE;
+        (self.young.len() >= WATCHES_MAX || !is_early).then(|| {
             self.young_since = now;
-            mem::replace(&mut self.old, mem::take(&mut self.young))
+            Expired { watches: mem::replace(&mut self.old, mem::take(&mut self.young)), is_early }
         })
     }
 
+    /// A session for which there is no place is told so.
     pub fn add(&mut self, id: RequestId, watcher: &Outbox) {
         let watch =
             self.young.entry(id).or_insert_with(|| self.old.remove(&id).unwrap_or_default());
         watch.watchers.retain(Outbox::is_open);
-        if watch.watchers.len() < WATCHERS_MAX && !watch.watchers.contains(watcher) {
+        if watch.watchers.contains(watcher) {
+            return;
+        }
+        if watch.watchers.len() < WATCHERS_MAX {
             watch.watchers.push(watcher.clone());
+        } else {
+            watcher.ask_again(Topic::Request(id));
         }
     }
 
@@ -106,6 +120,16 @@ impl Watch {
     }
 }
 
+impl Drop for Expired {
+    fn drop(&mut self) {
+        if self.is_early {
+            for (id, watch) in &self.watches {
+                watch.watchers.iter().for_each(|it| it.ask_again(Topic::Request(*id)));
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -141,6 +165,22 @@ mod tests {
         watches.add(id, &outbox);
         assert!(watches.take(id).watchers == [outbox]);
         assert!(watches.take(id).watchers.is_empty());
+    }
+
+    #[test]
+    fn a_session_is_told_when_its_watch_finds_no_place_or_is_pushed_out() {
+        let (mut watches, id) = (Watches::new(START), RequestId([1; 32]));
+        let sessions = [(); WATCHERS_MAX + 1].map(|()| Outbox::new(Resources::plenty()));
+        let told = || sessions.iter().filter(|(_, it)| it.holds(Topic::Request(id))).count();
+        sessions.iter().for_each(|(outbox, _)| watches.add(id, outbox));
+        assert_eq!(told(), 1);
+
+        let (flood, _) = Outbox::new(Resources::plenty());
+        for number in 0..=2 * WATCHES_MAX {
+            watches.age(START);
+            watches.add(RequestId(harbormint_protocol::hash("id", &number).0), &flood);
+        }
+        assert_eq!((watches.contains(id), told()), (false, sessions.len()));
     }
 
     #[test]

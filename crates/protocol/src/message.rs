@@ -96,4 +96,17 @@ pub enum Notice {
     /// The guardian has no room for this redemption until earlier payouts are made. Another guardian
     /// may have, and this one is as fit as ever for other requests.
     NoPayoutRoom(RequestId),
+    /// The guardian had no room to keep this question. A request that came with it is still taken up.
+    AskAgain(Topic),
+}
+
+/// What a query is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Topic {
+    /// The outcome of a request.
+    Request(RequestId),
+    /// A check or a find.
+    Read(Nonce),
+    /// Whether a transfer is a deposit.
+    Deposit(TransferId),
 }

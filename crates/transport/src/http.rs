@@ -2,6 +2,7 @@
 
 use std::{
     convert::Infallible,
+    future::pending,
     io,
     net::SocketAddr,
     sync::{
@@ -20,7 +21,11 @@ use axum::{
 };
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
-use futures::TryStreamExt;
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    channel::mpsc,
+    future::{self, Either},
+};
 use hyper::{
     body::Incoming,
     service::{Service, service_fn},
@@ -31,7 +36,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
     time::{Instant, sleep},
@@ -42,9 +47,10 @@ use crate::{
     Guest, Place, Room,
     fair::{Allowance, Budget, Size},
     limits::{
-        ACCEPT_RETRY_DELAY, CALL_BYTES, CLOSING_MAX, HEAD_BYTES_MAX, HEADER_BYTES, IDLE_TIMEOUT,
-        LISTEN_BACKLOG, STREAMS_MAX, TLS_HANDSHAKE_BYTES, WINDOW_BYTES,
+        ACCEPT_RETRY_DELAY, CLOSING_MAX, HEAD_BYTES_MAX, IDLE_TIMEOUT, LISTEN_BACKLOG, PIECE_BYTES,
+        STREAMS_MAX, TLS_BYTES, TLS_HANDSHAKE_BYTES, WINDOW_BYTES,
     },
+    memory::{Memory, Rooms},
     metered::Metered,
     pages::Pages,
     price,
@@ -56,7 +62,8 @@ use crate::{
 pub struct Capacity {
     /// Open connections.
     pub connections: usize,
-    /// Calls that are not yet answered, and answers that have not been read.
+    /// Calls that are not yet answered, and answers that have not been read. The connections' own
+    /// buffers get as much again.
     pub bytes: usize,
     /// The time that they may take each second, beyond what they have earned. See [`fair`](crate::fair).
     pub time_per_second: Duration,
@@ -107,7 +114,7 @@ async fn accept<T: Clone + Send + Sync + 'static>(
     budget: &Budget,
     greet: impl Fn(SocketAddr, &Allowance) -> T,
 ) -> Infallible {
-    let (seats, memory) = (Room::new(capacity.connections), Room::new(capacity.bytes));
+    let (seats, rooms) = (Room::new(capacity.connections), Rooms::new(capacity.bytes));
     let sockets = Arc::new(Semaphore::new(capacity.connections + CLOSING_MAX));
     let pages = Arc::new(Pages::default());
     loop {
@@ -116,9 +123,10 @@ async fn accept<T: Clone + Send + Sync + 'static>(
             Ok((stream, address)) => {
                 let (guest, allowance) = (Guest::new(address.ip()), budget.allowance(address.ip()));
                 let greeting = greet(address, &allowance);
-                let (seat, memory) = (Mutex::new(seats.take(&guest, 1)), memory.clone());
+                let (seat, memory) =
+                    (Mutex::new(seats.take(&guest, 1)), Arc::new(rooms.enter(guest)));
                 let (pages, calls) = (pages.clone(), Arc::default());
-                let connection = Connection { guest, allowance, seat, memory, pages, calls };
+                let connection = Connection { allowance, seat, memory, pages, calls };
                 let conversation = connection.attend(stream, tls.clone(), router.clone(), greeting);
                 tokio::spawn(async move {
                     conversation.await;
@@ -134,11 +142,10 @@ async fn accept<T: Clone + Send + Sync + 'static>(
 }
 
 struct Connection {
-    guest: Guest,
     allowance: Allowance,
     /// Renewed by each call.
     seat: Mutex<Place>,
-    memory: Room,
+    memory: Arc<Memory>,
     pages: Arc<Pages>,
     calls: Arc<Calls>,
 }
@@ -153,43 +160,46 @@ impl Connection {
     ) {
         // Failing to set this option only makes a connection slower.
         let _ = stream.set_nodelay(true);
-        let stream = Metered::new(stream, self.allowance.clone());
+        let stream = Metered::new(stream, self.allowance.clone(), self.memory.clone());
         let served = async {
-            let Some(tls) = tls else { return self.converse(stream, router, greeting).await };
+            let Some(tls) = tls else { return self.converse(stream, 0, router, greeting).await };
             // It is large, and would take up room in every plain connection too.
             Box::pin(async {
                 drop(self.allowance.pay(price::HANDSHAKE).await);
-                let handshake = self.memory.take(&self.guest, TLS_HANDSHAKE_BYTES);
+                let handshake = self.memory.buffer(TLS_HANDSHAKE_BYTES);
                 let stream = tls.accept(stream).await?;
                 drop(handshake);
-                self.converse(stream, router, greeting).await
+                self.converse(stream, TLS_BYTES, router, greeting).await
             })
             .await
         };
         tokio::select! {
+            biased;
+            () = self.memory.guest.evicted() => {}
             served = served => served.unwrap_or_else(|error| debug!(%error, "a connection failed")),
             () = self.calls.idle() => {}
-            () = self.guest.evicted() => {}
         }
     }
 
     async fn converse<T: Clone + Send + Sync + 'static>(
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        stream_bytes: usize,
         router: Router,
         greeting: T,
     ) -> Result<(), BoxError> {
+        let mut stream = BufReader::with_capacity(b"PRI".len(), stream);
+        self.memory.open(stream.fill_buf().await?, stream_bytes);
         let router = TowerToHyperService::new(router);
         let service = service_fn(|mut request: Request<Incoming>| {
             self.seat.lock().renew();
             request.extensions_mut().insert(greeting.clone());
+            let (request, take_in) = self.arriving(request);
             let page =
                 request.method().is_safe().then(|| (self.pages.clone(), request.uri().clone()));
-            let (request, place) = self.arriving(request);
             let (under_way, response) = (self.calls.begin(), router.call(request));
-            let (memory, guest) = (self.memory.clone(), self.guest.clone());
-            let allowance = self.allowance.clone();
-            async move {
+            let (memory, allowance) = (self.memory.clone(), self.allowance.clone());
+            let answer = async move {
                 // No handler runs until its future is polled.
                 drop(allowance.pay(price::MESSAGE).await);
                 let prepaid = page.as_ref().map_or(0, |(pages, uri)| pages.length(uri.path()));
@@ -197,12 +207,15 @@ impl Connection {
                     drop(allowance.pay(price::bytes(prepaid)).await);
                 }
                 let (_under_way, Ok(response)) = (under_way, response.await);
-                drop(place);
-                let (response, length) = leaving(response, &memory, &guest).await?;
+                let (response, length) = leaving(response, &memory).await?;
                 allowance.charge(price::bytes(length.saturating_sub(prepaid)));
                 page.inspect(|(pages, uri)| pages.note(uri.path(), length));
                 Ok::<_, axum::Error>(response)
-            }
+            };
+            future::select(Box::pin(take_in), Box::pin(answer)).map(|ended| match ended {
+                Either::Left((never, _)) => match never {},
+                Either::Right((answer, _)) => answer,
+            })
         });
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(HEAD_BYTES_MAX);
@@ -213,39 +226,54 @@ impl Connection {
         http.serve_connection(TokioIo::new(stream), service).await
     }
 
-    /// Counts a call's memory as the bytes come, so announcing takes nothing. The place is to be kept
-    /// until the call is answered, since its handler may wait with all that it has read.
-    fn arriving(&self, request: Request<Incoming>) -> (Request, Arc<Place>) {
-        let headers = request.headers().values().map(|value| HEADER_BYTES + value.len());
-        let place = Arc::new(self.memory.take(&self.guest, CALL_BYTES + headers.sum::<usize>()));
-        let (allowance, growing) = (self.allowance.clone(), place.clone());
-        let request = request.map(|body| {
-            let chunks = Body::new(body).into_data_stream();
-            Body::from_stream(chunks.and_then(move |chunk| {
-                growing.grow(chunk.len());
-                let allowance = allowance.clone();
-                async move {
-                    drop(allowance.pay(price::CHUNK).await);
-                    Ok(chunk)
+    /// Counts a call's memory as the bytes come, so announcing takes nothing.
+    ///
+    /// The future takes in the body, also while the call waits, since the library would keep it
+    /// uncounted. It is to be polled until the call is answered, and holds the call's place.
+    fn arriving(
+        &self,
+        request: Request<Incoming>,
+    ) -> (Request, impl Future<Output = Infallible> + use<>) {
+        // All that is kept is copied: a part of the library's buffer would keep the whole.
+        let (mut head, body) = request.into_parts();
+        let uri = head.uri.to_string();
+        let place = self.memory.call(&head, uri.len());
+        head.uri = uri.parse().unwrap_or_default();
+
+        let (pieces, taken_in) = mpsc::unbounded();
+        let take_in = async move {
+            let mut body = Body::new(body).into_data_stream();
+            while let Some(piece) = body.next().await {
+                let piece = piece.map(|piece| Bytes::copy_from_slice(&piece));
+                place.grow(PIECE_BYTES + piece.as_ref().map_or(0, Bytes::len));
+                let is_broken = piece.is_err();
+                if pieces.unbounded_send(piece).is_err() || is_broken {
+                    break;
                 }
-            }))
-        });
-        (request, place)
+            }
+            drop((body, pieces));
+            pending().await
+        };
+        let allowance = self.allowance.clone();
+        let body = Body::from_stream(taken_in.and_then(move |piece| {
+            let allowance = allowance.clone();
+            async move {
+                drop(allowance.pay(price::CHUNK).await);
+                Ok(piece)
+            }
+        }));
+        (Request::from_parts(head, body), take_in)
     }
 }
 
 /// Counts an answer until it has been written. Also returns the length of what was made for it,
 /// which `HEAD` does not send.
-async fn leaving(
-    response: Response,
-    memory: &Room,
-    guest: &Guest,
-) -> Result<(Response, usize), axum::Error> {
+async fn leaving(response: Response, memory: &Memory) -> Result<(Response, usize), axum::Error> {
     let (head, body) = response.into_parts();
     let bytes = to_bytes(body, usize::MAX).await?;
     let announced = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
     let length = announced.unwrap_or(bytes.len());
-    let _place = memory.take(guest, CALL_BYTES + bytes.len());
+    let _place = memory.hold(bytes.len());
     Ok((Response::from_parts(head, Bytes::from_owner(Unread { bytes, _place }).into()), length))
 }
 

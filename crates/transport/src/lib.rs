@@ -19,6 +19,7 @@ pub mod http;
 pub mod keys;
 mod knock;
 mod limits;
+mod memory;
 mod metered;
 mod pages;
 pub mod peers;

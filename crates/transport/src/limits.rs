@@ -84,6 +84,9 @@ pub const REWARDS_REMEMBERED: usize = 1 << 18;
 /// The unfinished work that a budget has paid for is one part in this many of what it gives in a second.
 pub const RUNNING_PARTS: u32 = 10;
 
+/// A room is overfull while evicted guests still hold over one part in this many of it.
+pub const LEAVING_PARTS: usize = 8;
+
 // HTTP.
 
 /// Connections that may wait to be accepted.
@@ -122,8 +125,25 @@ pub const PAGE_BYTES_MIN: usize = 4 << 10;
 /// for so many paths. Only the reserve has more, and it prices them itself.
 pub const PAGES_MAX: usize = 64;
 
-/// What a header is taken to cost, apart from its value.
-pub const HEADER_BYTES: usize = 128;
+/// What a header or a piece of a body is taken to cost, apart from its bytes.
+pub const PIECE_BYTES: usize = 128;
+
+/// What an HTTP/1.1 connection's buffers count as.
+pub const HTTP1_BYTES: usize = 16 << 10;
+
+/// The same for a new HTTP/2 connection, with a head that is half decoded.
+pub const HTTP2_BYTES: usize = 64 << 10;
+
+/// Its tables grow with use and never shrink. So it also counts all that it has read, this much for
+/// each call,
+pub const WEAR_BYTES_PER_CALL: usize = 1 << 10;
+
+/// and this much at most: the tables for [`STREAMS_MAX`] calls, and the buffers that remembered
+/// headers point into.
+pub const WEAR_BYTES_MAX: usize = 2 << 20;
+
+/// What TLS adds to a connection's buffers.
+pub const TLS_BYTES: usize = 16 << 10;
 
 /// What a TLS handshake counts as while it lasts: the largest message that rustls will gather.
 pub const TLS_HANDSHAKE_BYTES: usize = 64 << 10;

@@ -6,6 +6,7 @@
 use std::{
     io::{self, IoSlice},
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -19,6 +20,7 @@ use tokio::{
 use crate::{
     fair::Allowance,
     limits::{READ_BYTES_MIN, READ_BYTES_PREPAID},
+    memory::Memory,
     price,
 };
 
@@ -26,30 +28,45 @@ pub(crate) struct Metered {
     /// Its limit is what has been paid for and not yet read.
     stream: Take<TcpStream>,
     allowance: Allowance,
+    memory: Arc<Memory>,
     /// A task of its own, since HTTP may stop reading for as long as its client likes, and a payment
     /// that nobody takes up would count as running all that time.
-    paying: JoinSet<()>,
+    waiting: JoinSet<()>,
 }
 
 impl Metered {
-    pub fn new(stream: TcpStream, allowance: Allowance) -> Self {
-        Self { stream: stream.take(0), allowance, paying: JoinSet::new() }
+    pub fn new(stream: TcpStream, allowance: Allowance, memory: Arc<Memory>) -> Self {
+        Self { stream: stream.take(0), allowance, memory, waiting: JoinSet::new() }
     }
 
-    fn poll_pay(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        if self.paying.is_empty() {
-            let (allowance, price) = (self.allowance.clone(), price::bytes(READ_BYTES_PREPAID));
-            if allowance.pay_leaving(price, Duration::ZERO).is_some() {
+    /// Ready when there is something paid for, and memory for what it may bring.
+    ///
+    /// It is never ready at once after a payment. So HTTP hands on all that the last one bought.
+    fn poll_turn(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        loop {
+            ready!(self.waiting.poll_join_next(cx));
+            if self.stream.limit() == 0 {
+                self.stream.set_limit(READ_BYTES_PREPAID as u64);
+                let price = price::bytes(READ_BYTES_PREPAID);
+                if self.allowance.pay_leaving(price, Duration::ZERO).is_some() {
+                    cx.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
+                let (allowance, memory) = (self.allowance.clone(), self.memory.clone());
+                self.waiting.spawn(async move {
+                    // It runs while it waits for memory or a thread. So frames that cost more than
+                    // their price still queue at the budget, which is fair, and not for the threads.
+                    let _payment = allowance.pay(price).await;
+                    memory.cleared().await;
+                    yield_now().await;
+                });
+            } else if self.memory.is_overfull() {
+                let memory = self.memory.clone();
+                self.waiting.spawn(async move { memory.cleared().await });
+            } else {
                 return Poll::Ready(());
             }
-            self.paying.spawn(async move {
-                // It runs while it waits for a thread. So frames that cost more than their price
-                // still queue at the budget, which is fair, and not for the threads.
-                let _payment = allowance.pay(price).await;
-                yield_now().await;
-            });
         }
-        self.paying.poll_join_next(cx).map(drop)
     }
 
     fn socket(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
@@ -64,14 +81,12 @@ impl AsyncRead for Metered {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        if this.stream.limit() == 0 {
-            ready!(this.poll_pay(cx));
-            this.stream.set_limit(READ_BYTES_PREPAID as u64);
-        }
+        ready!(this.poll_turn(cx));
         let stream = &mut this.stream;
-        let left_at_most = stream.limit().saturating_sub(READ_BYTES_MIN as u64);
+        let before = stream.limit();
         ready!(Pin::new(&mut *stream).poll_read(cx, buffer))?;
-        stream.set_limit(stream.limit().min(left_at_most));
+        this.memory.wear((before - stream.limit()) as usize);
+        stream.set_limit(stream.limit().min(before.saturating_sub(READ_BYTES_MIN as u64)));
         Poll::Ready(Ok(()))
     }
 }

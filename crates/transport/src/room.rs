@@ -3,6 +3,9 @@
 //! To refuse newcomers when it is full would hand it to whoever came first and stays. So a place
 //! is taken from the source that holds the most, and it is the one that has been held the longest.
 //! An honest client's places are short-lived.
+//!
+//! A place that is taken away is free only once its holder has noticed. Whoever lets in more should
+//! wait while the room is [overfull](Room::is_overfull), or a burst outruns the evictions.
 
 use std::{
     cmp::Reverse,
@@ -14,7 +17,7 @@ use std::{
 use commonware_utils::sync::Mutex;
 use tokio::sync::Notify;
 
-use crate::source::Source;
+use crate::{limits::LEAVING_PARTS, source::Source};
 
 /// A budget. Clones share it.
 #[derive(Clone)]
@@ -39,6 +42,10 @@ struct Places {
     holdings: BTreeMap<Source, Holding>,
     /// The last is the next to lose a place.
     ranking: BTreeSet<(Rank, Source)>,
+    /// The sizes of the places that have been taken away and are not yet dropped, and their sum.
+    leaving: BTreeMap<u64, usize>,
+    leaving_sum: usize,
+    cleared: Arc<Notify>,
 }
 
 /// One source's places.
@@ -66,6 +73,23 @@ impl Room {
             number: self.0.lock().add(guest.clone(), size),
         }
     }
+
+    /// Whether much is still held by guests that have been evicted.
+    pub fn is_overfull(&self) -> bool {
+        self.0.lock().is_overfull()
+    }
+
+    /// Returns once it is not [overfull](Self::is_overfull).
+    pub async fn cleared(&self) {
+        let cleared = self.0.lock().cleared.clone();
+        loop {
+            let notified = cleared.notified();
+            if !self.is_overfull() {
+                return;
+            }
+            notified.await;
+        }
+    }
 }
 
 impl Guest {
@@ -89,6 +113,11 @@ impl Place {
     /// Makes the place larger, and no younger.
     pub fn grow(&self, more: usize) {
         let mut places = self.room.0.lock();
+        if let Some(size) = places.leaving.get_mut(&self.number) {
+            *size += more;
+            places.leaving_sum += more;
+            return;
+        }
         places.change(self.source, |holding| {
             if let Some((_, size)) = holding.taken.get_mut(&self.number) {
                 *size += more;
@@ -109,7 +138,11 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.room.0.lock().remove(self.source, self.number);
+        let mut places = self.room.0.lock();
+        match places.leaving.remove(&self.number) {
+            Some(size) => places.has_left(size),
+            None => _ = places.remove(self.source, self.number),
+        }
     }
 }
 
@@ -134,9 +167,23 @@ impl Places {
     fn make_room(&mut self) {
         while self.used > self.capacity
             && let Some(&((_, Reverse(oldest)), source)) = self.ranking.last()
-            && let Some((guest, _)) = self.remove(source, oldest)
+            && let Some((guest, size)) = self.remove(source, oldest)
         {
+            self.leaving.insert(oldest, size);
+            self.leaving_sum += size;
             guest.1.notify_one();
+        }
+    }
+
+    fn is_overfull(&self) -> bool {
+        self.leaving_sum > self.capacity / LEAVING_PARTS
+    }
+
+    fn has_left(&mut self, size: usize) {
+        let was_overfull = self.is_overfull();
+        self.leaving_sum -= size;
+        if was_overfull && !self.is_overfull() {
+            self.cleared.notify_waiters();
         }
     }
 
@@ -182,6 +229,21 @@ mod tests {
         assert_eq!(evicted(), [false, false, true, false]);
         let _newcomer = room.take(&guest(4), 3);
         assert_eq!(evicted(), [true, false, false, false]);
+    }
+
+    #[test]
+    fn a_room_is_overfull_until_the_evicted_have_left() {
+        let room = Room::new(80);
+        let (first, second) = (room.take(&guest(1), 10), room.take(&guest(1), 70));
+        let _third = room.take(&guest(2), 10);
+        assert!(!room.is_overfull());
+        first.grow(1);
+        let mut cleared = room.cleared().boxed();
+        assert!(room.is_overfull() && (&mut cleared).now_or_never().is_none());
+        drop(second);
+        assert!(room.is_overfull());
+        drop(first);
+        assert!(cleared.now_or_never().is_some());
     }
 
     #[test]

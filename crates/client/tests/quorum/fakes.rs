@@ -58,6 +58,12 @@ pub enum Conduct {
     AlwaysReady,
     /// Sends 100 KB of notices that nobody asked for with each block.
     Babbles,
+    /// Sends 300 of this notice with each block.
+    Repeats(Notice),
+    /// Has no place for a watch.
+    KeepsNoWatch,
+    /// Never hears from the reserve.
+    LacksReserve,
 }
 
 pub struct State {
@@ -206,6 +212,7 @@ impl State {
                 let items = tags.into_iter().map(record).collect();
                 self.say(me, Statement::Found(Reading { nonce, position, items }));
             }
+            Query::AttestDeposit(_) if conduct == Conduct::LacksReserve => {}
             Query::AttestDeposit(id) if id != DEPOSIT.transfer => {
                 self.notify(me, Notice::NoSuchDeposit(id));
             }
@@ -292,6 +299,9 @@ impl State {
             if self.conduct[me] == Conduct::Babbles {
                 (0..3_000).for_each(|_| self.notify(me, Notice::Known(RequestId([0; 32]))));
             }
+            if let Conduct::Repeats(notice) = self.conduct[me] {
+                (0..300).for_each(|_| self.notify(me, notice));
+            }
             self.flush(me);
         }
     }
@@ -311,6 +321,9 @@ impl State {
     }
 
     fn watch(&mut self, me: usize, id: RequestId) {
+        if self.conduct[me] == Conduct::KeepsNoWatch {
+            return self.notify(me, Notice::AskAgain(Topic::Request(id)));
+        }
         self.sessions[me].iter_mut().for_each(|session| _ = session.watches.insert(id));
     }
 

@@ -21,7 +21,10 @@ pub(crate) use room::PayoutRoom;
 use crate::{
     Error, Phase, Runtime,
     guardian::Guardian,
-    limits::{PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX, PAYOUT_ORDERING_PATIENCE, RESERVE_TIMEOUT},
+    limits::{
+        DELIVERY_PAYOUTS_MIN, PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX, PAYOUT_ORDERING_PATIENCE,
+        RESERVE_TIMEOUT,
+    },
     spread::Admitted,
 };
 
@@ -35,10 +38,10 @@ pub(crate) async fn run<E: Runtime>(
     reserve: impl Reserve,
 ) -> Result<Infallible, Error> {
     let (mut unordered, mut pause) = (Unordered::default(), PAYOUT_INTERVAL);
-    let mut was_reachable = true;
+    let (mut was_reachable, mut size) = (true, DELIVERY_PAYOUTS_MAX);
     loop {
         guardian.context.sleep(pause).await;
-        let due = due(&guardian, &mut unordered).await;
+        let due = due(&guardian, &mut unordered, size).await;
         if due.is_empty() {
             pause = PAYOUT_INTERVAL;
             continue;
@@ -46,8 +49,17 @@ pub(crate) async fn run<E: Runtime>(
 
         let (reserve, bulletins) = (reserve.clone(), endorse(&guardian, &due));
         let delivery = async move { reserve.endorse(bulletins).await };
-        let paid =
-            guardian.context.timeout(RESERVE_TIMEOUT, delivery).await.ok().and_then(Result::ok);
+        let (began, is_behind) = (guardian.context.current(), due.len() == size);
+        let answer = guardian.context.timeout(RESERVE_TIMEOUT, delivery).await;
+        // A narrow link never carries a full delivery in time.
+        match answer {
+            Err(_) => size = (due.len() / 4).max(DELIVERY_PAYOUTS_MIN),
+            Ok(Ok(_)) if guardian.context.current() < began + RESERVE_TIMEOUT / 2 => {
+                size = (size * 2).min(DELIVERY_PAYOUTS_MAX);
+            }
+            Ok(_) => {}
+        }
+        let paid = answer.ok().and_then(Result::ok);
         if was_reachable && paid.is_none() {
             tracing::warn!("the reserve does not answer: payouts wait until it does");
         }
@@ -59,7 +71,6 @@ pub(crate) async fn run<E: Runtime>(
         {
             guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
             unordered.0.push_back((last.position, guardian.context.current()));
-            let is_behind = due.len() == DELIVERY_PAYOUTS_MAX;
             pause = if is_behind { Duration::ZERO } else { PAYOUT_INTERVAL };
         } else {
             pause = (pause * 2).clamp(PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX);
@@ -67,8 +78,12 @@ pub(crate) async fn run<E: Runtime>(
     }
 }
 
-/// The oldest payouts for which this guardian has no acknowledgement.
-async fn due<E: Runtime>(guardian: &Guardian<E>, unordered: &mut Unordered) -> Vec<Acceptance> {
+/// The oldest `size` payouts for which this guardian has no acknowledgement.
+async fn due<E: Runtime>(
+    guardian: &Guardian<E>,
+    unordered: &mut Unordered,
+    size: usize,
+) -> Vec<Acceptance> {
     let is_idle = guardian.monitor.read(|status| status.phase != Phase::Live || status.unpaid == 0);
     if is_idle || !guardian.lost_history.may_pay() {
         return Vec::new();
@@ -77,7 +92,7 @@ async fn due<E: Runtime>(guardian: &Guardian<E>, unordered: &mut Unordered) -> V
     let unpaid = state.books.unpaid();
     let Some(oldest) = unpaid.oldest() else { return Vec::new() };
     let acknowledged = unordered.reach(oldest.position, guardian.context.current());
-    unpaid.after(acknowledged).take(DELIVERY_PAYOUTS_MAX).copied().collect()
+    unpaid.after(acknowledged).take(size).copied().collect()
 }
 
 fn endorse<E: Runtime>(guardian: &Guardian<E>, due: &[Acceptance]) -> Vec<Bulletin> {

@@ -8,6 +8,7 @@
 mod audit;
 mod backups;
 mod bad_input;
+mod bursts;
 mod crashes;
 mod crowds;
 mod dashboard;
@@ -29,3 +30,4 @@ mod siege;
 mod strangers;
 mod theft;
 mod versions;
+mod waiting;

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -19,6 +19,7 @@ use harbormint_protocol::{
     Paid, Payout, Receipt, Request, Serial, Tag, Terms, TransferId, encode,
 };
 use harbormint_reserve::{Accounts, Error, LocalReserve, Reserve, Transfer};
+use harbormint_testkit::simulator::runtime::Context;
 use harbormint_transport::keys;
 
 use crate::world::{World, simulate_one_epoch};
@@ -27,11 +28,13 @@ const CHEAT: u8 = 3;
 const CHEATS_ACCOUNT: Account = Account([3; 32]);
 const MEMBERS_ACCOUNT: Account = Account([4; 32]);
 
-/// A reserve that answers at once, unless it is down.
+/// A reserve that answers at once, unless it is down or far away.
 #[derive(Clone)]
 pub struct SwitchedReserve {
     pub local: LocalReserve,
     is_down: Arc<AtomicBool>,
+    /// With this clock, a delivery takes 4 s, and 25 ms more for each payout.
+    slow_link: Arc<OnceLock<Context>>,
 }
 
 #[test]
@@ -46,14 +49,14 @@ fn a_cheat_fills_only_its_own_room_and_every_accepted_redemption_is_paid() {
         let honest = redemption(world, MEMBERS_ACCOUNT);
         let answer = world.client.submit_via(honest, Route::Any).await;
         assert!(matches!(answer, Ok(Answer::Issued(_))), "{answer:?}");
-        assert_eq!(world.status(0).unpaid, 7_000 + 1);
+        assert_eq!(world.status(0).unpaid, 5_250 + 1);
         world.pay_promptly(1).await;
 
         reserve.is_down.store(false, Relaxed);
         world.sleep(Duration::from_secs(2)).await;
         assert_eq!(reserve.local.balance(MEMBERS_ACCOUNT).await, Ok(Amount(1)));
-        assert_eq!(reserve.local.balance(CHEATS_ACCOUNT).await, Ok(Amount(7_000)));
-        assert_eq!((world.status(0).unpaid, world.status(0).redeemed), (0, 7_001));
+        assert_eq!(reserve.local.balance(CHEATS_ACCOUNT).await, Ok(Amount(5_250)));
+        assert_eq!((world.status(0).unpaid, world.status(0).redeemed), (0, 5_251));
     });
 }
 
@@ -79,6 +82,25 @@ fn a_client_gets_half_of_each_guardians_room_and_is_then_told_that_payouts_wait(
         assert_eq!(accepted.into_iter().filter(|it| *it).count(), half);
         // An alert goes by this label.
         assert!(world.requests("no_payout_room") >= 10);
+    });
+}
+
+/// No delivery of all 600 would be answered in time.
+#[test]
+fn a_backlog_is_paid_through_a_slow_and_narrow_link_to_the_reserve() {
+    simulate_one_epoch(4, async |world| {
+        let reserve = world.setups[0].reserve.clone();
+        back(world, Denomination::new(14).unwrap()).await;
+        reserve.is_down.store(true, Relaxed);
+        flood_lane(world, 2, 300);
+        world.sleep(Duration::from_secs(4)).await;
+        assert_eq!(world.status(0).unpaid, 600);
+
+        assert!(reserve.slow_link.set(world.stranger().await).is_ok());
+        reserve.is_down.store(false, Relaxed);
+        world.sleep(Duration::from_secs(90)).await;
+        assert_eq!(reserve.local.balance(CHEATS_ACCOUNT).await, Ok(Amount(600)));
+        assert_eq!(world.status(0).unpaid, 0);
     });
 }
 
@@ -137,7 +159,7 @@ fn flood_lane(world: &mut World, batches: usize, batch_len: usize) {
 
 impl SwitchedReserve {
     pub fn new(local: LocalReserve) -> Self {
-        Self { local, is_down: Arc::default() }
+        Self { local, is_down: Arc::default(), slow_link: Arc::default() }
     }
 
     fn reach(&self) -> Result<&LocalReserve, Error> {
@@ -152,6 +174,10 @@ impl Reserve for SwitchedReserve {
     }
 
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {
+        if let Some(clock) = self.slow_link.get() {
+            let payouts: usize = bulletins.iter().map(|it| it.statements.len()).sum();
+            clock.sleep(Duration::from_millis(4_000 + 25 * payouts as u64)).await;
+        }
         self.reach()?.endorse(bulletins).await
     }
 

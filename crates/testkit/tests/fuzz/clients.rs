@@ -62,6 +62,7 @@ fn replies() {
         Notice::Known(id),
         Notice::Ready(true),
         Notice::NoPayoutRoom(id),
+        Notice::AskAgain(harbormint_protocol::Topic::Request(id)),
         Notice::NoSuchDeposit(deposit().transfer),
         Notice::Unreadable(Rejection::Malformed),
     ]);

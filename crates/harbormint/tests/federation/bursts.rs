@@ -1,0 +1,83 @@
+//! In HTTP/2 a few bytes make a call, and one byte a header. A burst of them fills no server.
+
+use std::{net::SocketAddr, time::Duration};
+
+use futures::future::join_all;
+use harbormint_protocol::GuardianId;
+use tokio::{
+    io::AsyncWriteExt,
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    crowds::{alone, peak_memory_mb},
+    harness::{guardian, with_federation},
+};
+
+/// Twice what a guardian's pages may take for calls and for connections.
+const GROWTH_MB_MAX: u64 = 2 * (64 + 64);
+
+#[test]
+fn a_burst_of_calls_neither_fills_a_guardian_nor_stops_its_votes() {
+    burst(|number| head(number, 100));
+}
+
+/// The library keeps such a head to itself until it ends.
+#[test]
+fn nor_do_calls_that_leave_their_connections_large_and_heads_that_never_end() {
+    burst(|number| match number {
+        ..999 => frame(HEADERS, END_STREAM | END_HEADERS, number, b"\x82\x86\x84"),
+        _ => frame(HEADERS, 0, number, &[&b"\x82\x86\x84\x40\x01a\x00"[..], &[0xbe; 480]].concat()),
+    });
+}
+
+const HEADERS: u8 = 1;
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+
+/// A thousand connections each send a thousand calls at once, to a guardian that the mint needs.
+fn burst(call: impl Fn(u32) -> Vec<u8>) {
+    let _alone = alone();
+    let calls: Vec<_> = (0..1_000).flat_map(call).collect();
+    with_federation(4, async |local, member| {
+        local.kill(guardian(3)).unwrap();
+        let mut notes = member.deposit(&[0]).await;
+        let before = peak_memory_mb(local, guardian(0));
+        let mut crowd = Vec::new();
+        for _ in 0..1_000 {
+            crowd.push(open(local.ports().guardian(GuardianId(0))[2]).await);
+        }
+        sleep(Duration::from_secs(1)).await;
+        // The guardian may hang up, or stop reading.
+        let send = join_all(crowd.iter_mut().map(|stream| stream.write_all(&calls)));
+        _ = timeout(Duration::from_secs(2), send).await;
+        for _ in 0..10 {
+            notes = member.reissue(&notes).await;
+            sleep(Duration::from_millis(300)).await;
+        }
+        let grown_mb = peak_memory_mb(local, guardian(0)) - before;
+        eprintln!("the burst took {grown_mb} MB");
+        assert!(grown_mb < GROWTH_MB_MAX, "the burst took {grown_mb} MB");
+    });
+}
+
+async fn open(port: SocketAddr) -> TcpStream {
+    let mut stream = TcpStream::connect(port).await.unwrap();
+    _ = stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await;
+    stream
+}
+
+/// `HEAD /metrics` with so many headers. The first call spells them out, and the others refer to it.
+fn head(number: u32, headers: usize) -> Vec<u8> {
+    let head = match number {
+        0 => b"\x42\x04HEAD\x86\x44\x08/metrics\x40\x01a\x00".to_vec(),
+        _ => [&b"\xc0\x86\xbf"[..], &vec![0xbe; headers]].concat(),
+    };
+    frame(HEADERS, END_STREAM | END_HEADERS, number, &head)
+}
+
+fn frame(kind: u8, flags: u8, call: u32, payload: &[u8]) -> Vec<u8> {
+    let (len, stream) = ((payload.len() as u32).to_be_bytes(), (2 * call + 1).to_be_bytes());
+    [&len[1..], &[kind, flags], &stream, payload].concat()
+}

@@ -1,0 +1,95 @@
+//! Counts what HTTP connections hold in memory.
+//!
+//! In HTTP/2, ten bytes make a call and one byte a header, and the library decodes all that it can
+//! read before it shows us any. So a connection is read a little at a time, what that brought is
+//! counted, and nobody is read while the evicted have yet to make way.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use axum::http::request::Parts;
+use commonware_utils::sync::Mutex;
+
+use crate::{
+    Guest, Place, Room,
+    limits::{
+        CALL_BYTES, HTTP1_BYTES, HTTP2_BYTES, PIECE_BYTES, WEAR_BYTES_MAX, WEAR_BYTES_PER_CALL,
+    },
+};
+
+/// One server's memory. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Rooms {
+    calls: Room,
+    /// Apart, so that a flood of calls does not turn out a connection that has made none yet.
+    buffers: Room,
+}
+
+/// One connection's part.
+pub(crate) struct Memory {
+    pub guest: Guest,
+    rooms: Rooms,
+    /// Renewed by each call.
+    buffers: Mutex<Option<Place>>,
+    /// How much more its buffers can grow.
+    wear_left: AtomicUsize,
+}
+
+impl Rooms {
+    /// So many `bytes` for calls and answers, and as many for the connections' buffers.
+    pub fn new(bytes: usize) -> Self {
+        Self { calls: Room::new(bytes), buffers: Room::new(bytes) }
+    }
+
+    pub fn enter(&self, guest: Guest) -> Memory {
+        let (buffers, wear_left) = Default::default();
+        Memory { guest, rooms: self.clone(), buffers, wear_left }
+    }
+}
+
+impl Memory {
+    /// Counts buffers that the connection has for as long as the place is kept.
+    pub fn buffer(&self, bytes: usize) -> Place {
+        self.rooms.buffers.take(&self.guest, bytes)
+    }
+
+    /// Counts the buffers of a connection whose first bytes are `opening`, and so much `besides`.
+    pub fn open(&self, opening: &[u8], besides: usize) {
+        let is_http2 = b"PRI * HTTP/2.0".starts_with(opening);
+        let (bytes, wear) = if is_http2 { (HTTP2_BYTES, WEAR_BYTES_MAX) } else { (HTTP1_BYTES, 0) };
+        *self.buffers.lock() = Some(self.buffer(bytes + besides));
+        self.wear_left.store(wear, Relaxed);
+    }
+
+    /// Counts what the buffers may have grown by.
+    pub fn wear(&self, bytes: usize) {
+        let left = self.wear_left.update(Relaxed, Relaxed, |left| left.saturating_sub(bytes));
+        if left > 0 {
+            self.buffers.lock().iter().for_each(|place| place.grow(bytes.min(left)));
+        }
+    }
+
+    /// Counts a call that has come with this `head`.
+    pub fn call(&self, head: &Parts, uri_bytes: usize) -> Place {
+        self.buffers.lock().iter_mut().for_each(Place::renew);
+        self.wear(WEAR_BYTES_PER_CALL);
+        let headers = head
+            .headers
+            .iter()
+            .map(|(name, value)| PIECE_BYTES + name.as_str().len() + value.len());
+        self.hold(head.method.as_str().len() + uri_bytes + headers.sum::<usize>())
+    }
+
+    /// Counts a call or an answer of this length.
+    pub fn hold(&self, bytes: usize) -> Place {
+        self.rooms.calls.take(&self.guest, CALL_BYTES + bytes)
+    }
+
+    pub fn is_overfull(&self) -> bool {
+        self.rooms.calls.is_overfull() || self.rooms.buffers.is_overfull()
+    }
+
+    pub async fn cleared(&self) {
+        self.rooms.calls.cleared().await;
+        self.rooms.buffers.cleared().await;
+    }
+}
