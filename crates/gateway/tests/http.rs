@@ -248,7 +248,7 @@ fn deposits_that_wait_for_the_reserve_keep_no_read_from_its_turn() {
         };
         tokio::select! {
             _ = join_all(deposits) => panic!("the reserve has answered"),
-            read = read => _ = read.unwrap(),
+            read = read => drop(read.unwrap()),
         }
     });
 }

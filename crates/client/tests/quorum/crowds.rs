@@ -79,7 +79,7 @@ fn deposits_that_wait_for_the_reserve_leave_room_for_reads() {
             let attest = |number| scene.quorum.attest_deposit(TransferId([number; 32]));
             select! {
                 _ = join_all((0..24).map(attest)) => panic!("the reserve has answered"),
-                read = scene.quorum.check(Nonce([0; 32]), vec![Serial([0; 32])]) => _ = read.unwrap(),
+                read = scene.quorum.check(Nonce([0; 32]), vec![Serial([0; 32])]) => drop(read.unwrap()),
             }
         },
     );
