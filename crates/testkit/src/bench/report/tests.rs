@@ -51,10 +51,13 @@ fn parts_add_up_and_unmeasured_phases_stay_out() {
 }
 
 #[test]
-fn a_late_generator_fails_a_run_and_excusing_it_excuses_nothing_else() {
+fn excusing_a_late_generator_excuses_nothing_else() {
     let late = |expect| {
         let mut results = run(expect, |_| Some(0.1));
-        (0..100).for_each(|_| results.clients.tally.lag.end(0.3));
+        for _ in 0..21 {
+            results.clients.tally.lag.begin();
+            results.clients.tally.lag.end(0.2);
+        }
         results
     };
     fails_with(&late(""), "the generator fell behind");
