@@ -17,6 +17,7 @@ pub fn identity(folder: &Path) -> io::Result<SigningKey> {
     if !folder.join(KEY_FILE).exists() {
         write_key(folder, &SigningKey::random(&mut rand::rng()))?;
     }
+    sync_names(folder)?;
     read_key(folder)
 }
 
@@ -35,7 +36,9 @@ pub(crate) fn open(folder: &Path, identity: SigningKey) -> io::Result<(Book, Fil
     let in_use = |_| io::Error::other(format!("another reserve is using {}", folder.display()));
     lock.try_lock().map_err(in_use)?;
     let connection = Connection::open(folder.join("reserve.sqlite")).map_err(io::Error::other)?;
-    Ok((Book::open(connection, identity)?, lock))
+    let book = Book::open(connection, identity)?;
+    sync_names(folder)?;
+    Ok((book, lock))
 }
 
 const KEY_FILE: &str = "identity.key";
@@ -58,13 +61,46 @@ fn write_key(folder: &Path, key: &SigningKey) -> io::Result<()> {
     file.as_file().sync_all()?;
     match file.persist_noclobber(folder.join(KEY_FILE)) {
         Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => Err(failed.error),
-        _ => File::open(folder)?.sync_all(),
+        _ => sync_names(folder),
+    }
+}
+
+/// Syncs the names in `folder`, and its own. A run that was killed may have made them.
+fn sync_names(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()?;
+    match File::open(folder.join("..")) {
+        // Then it was not this user who made the folder.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+        parent => parent?.sync_all(),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use harbormint_protocol::Amount;
+
     use super::*;
+
+    /// SQLite syncs the database itself whenever it writes there. Its log is what a kill can leave
+    /// unsynced, so here the power cut takes the log.
+    #[test]
+    fn what_a_killed_run_left_in_the_log_survives_a_power_cut_after_the_next_start() {
+        let [killed, restarted, cut] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let [killed, restarted, cut] = [&killed, &restarted, &cut].map(|it| it.path());
+        let copy = |from: &Path, to: &Path, name| fs::copy(from.join(name), to.join(name)).unwrap();
+        let (key, connect) = (identity(killed).unwrap(), |it: &Path| {
+            Connection::open(it.join("reserve.sqlite")).unwrap()
+        });
+        let _running = open(killed, key.clone()).unwrap();
+        connect(killed).execute("UPDATE reserve SET supply = 7", ()).unwrap();
+        copy(killed, restarted, "reserve.sqlite");
+        copy(killed, restarted, "reserve.sqlite-wal");
+
+        let _answering = open(restarted, key.clone()).unwrap();
+        copy(restarted, cut, "reserve.sqlite");
+        let tables = crate::tables::Tables::new(connect(cut), &key.public()).unwrap();
+        assert_eq!(tables.supply().unwrap(), Amount(7));
+    }
 
     #[test]
     fn a_database_of_another_version_is_refused_untouched() {

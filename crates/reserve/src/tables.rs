@@ -4,7 +4,8 @@ use borsh::BorshDeserialize;
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Account, Amount, Federation, FederationId, Receipt, decode, encode};
 use rusqlite::{
-    Connection, OptionalExtension, Params, Result, Row, types::FromSqlError as Damaged,
+    Connection, Error::SqliteFailure, OptionalExtension, Params, Result, Row, ffi,
+    types::FromSqlError as Damaged,
 };
 
 use crate::{
@@ -79,7 +80,18 @@ impl Tables {
         connection.pragma_update(None, "user_version", VERSION)?;
         connection.execute_batch(SCHEMA)?;
         connection.execute("INSERT OR IGNORE INTO reserve VALUES (1, ?, 0)", [identity.0])?;
-        Ok(Self(connection))
+        let tables = Self(connection);
+        tables.sync()?;
+        Ok(tables)
+    }
+
+    /// Syncs what a killed run has written. SQLite reads that from the page cache as if it had been
+    /// committed, and an answer that writes nothing syncs nothing.
+    fn sync(&self) -> Result<()> {
+        let is_busy = self.0.query_row("PRAGMA wal_checkpoint(FULL)", (), |row| row.get(0))?;
+        let why = || "another program has a transaction open in the reserve's database".into();
+        let busy = || SqliteFailure(ffi::Error::new(ffi::SQLITE_BUSY), Some(why()));
+        if is_busy { Err(busy()) } else { Ok(()) }
     }
 
     pub fn begin(&self) -> Result<()> {
