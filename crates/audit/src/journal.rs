@@ -20,12 +20,14 @@ pub struct Journal {
     pub payouts: Vec<(Position, u128)>,
     /// Went out with no redemption behind it.
     pub unordered: u128,
+    /// Is missing from the balance that the reserve signs, with no movement to show for it.
+    pub vanished: u128,
     pub deposit_ids: BTreeSet<TransferId>,
     pub payout_ids: BTreeSet<RequestId>,
 }
 
 impl Journal {
-    /// Reads at least as far as the journal went when this was called.
+    /// Reads as far as the journal went when this was called.
     pub async fn read_on(
         &mut self,
         federation: &Federation,
@@ -33,19 +35,18 @@ impl Journal {
     ) -> Result<(), Error> {
         // A page carries no nonce, so it may be a recording. This length cannot be.
         let end = reserve.journal_length().await?;
-        if end < self.length {
-            return Err(self.unsound("it has become shorter"));
-        }
-        while self.length < end {
-            let movements = reserve.journal(self.length).await?.movements;
-            if movements.is_empty() {
-                return Err(self.unsound("it ends too soon"));
-            }
-            for movement in &movements {
-                self.post(federation, movement).map_err(|flaw| self.unsound(flaw))?;
-                self.length += 1;
-            }
-        }
+        self.read_to(end, federation, reserve).await
+    }
+
+    /// Reads on to the moment of a fresh balance, and holds that against the movements.
+    pub async fn close(
+        &mut self,
+        federation: &Federation,
+        reserve: &HttpReserve,
+    ) -> Result<(), Error> {
+        let (balance, end) = reserve.current_balance(federation.account()).await?;
+        self.read_to(end, federation, reserve).await?;
+        self.vanished += self.balance().saturating_sub(balance.0.into());
         Ok(())
     }
 
@@ -55,10 +56,37 @@ impl Journal {
         self.unordered += unknown.map(|(_, amount)| amount).sum::<u128>();
     }
 
+    /// The furthest position that has been paid for.
+    pub fn paid_to(&self) -> Position {
+        self.payouts.iter().map(|(position, _)| *position).max().unwrap_or_default()
+    }
+
     /// What the account holds.
     pub fn balance(&self) -> u128 {
         let paid: u128 = self.payouts.iter().map(|(_, amount)| amount).sum();
-        (self.deposits + self.strays).saturating_sub(paid + self.unordered)
+        (self.deposits + self.strays).saturating_sub(paid + self.unordered + self.vanished)
+    }
+
+    async fn read_to(
+        &mut self,
+        end: u64,
+        federation: &Federation,
+        reserve: &HttpReserve,
+    ) -> Result<(), Error> {
+        if end < self.length {
+            return Err(self.unsound("it has become shorter"));
+        }
+        while self.length < end {
+            let movements = reserve.journal(self.length).await?.movements;
+            if movements.is_empty() {
+                return Err(self.unsound("it ends too soon"));
+            }
+            for (movement, _) in movements.iter().zip(self.length..end) {
+                self.post(federation, movement).map_err(|flaw| self.unsound(flaw))?;
+                self.length += 1;
+            }
+        }
+        Ok(())
     }
 
     fn post(&mut self, federation: &Federation, movement: &Movement) -> Result<(), &'static str> {

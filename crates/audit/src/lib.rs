@@ -11,10 +11,15 @@ mod reckoning;
 use std::time::Duration;
 
 use harbormint_guardian::Totals;
-use harbormint_protocol::{Federation, GuardianId};
+use harbormint_protocol::{Federation, GuardianId, Position};
 use harbormint_reserve::HttpReserve;
+use tokio::time::sleep;
 
-use crate::{guardians::Answer, journal::Journal};
+use crate::{
+    guardians::Answer,
+    journal::Journal,
+    limits::{ROUND_INTERVAL, ROUNDS_MAX},
+};
 pub use reckoning::Reckoning;
 
 /// What an audit found.
@@ -53,6 +58,8 @@ pub struct CheckpointFindings {
 pub enum Error {
     #[error("too few guardians gave an answer that can be believed: {}", .0.join("; "))]
     TooFewGuardians(Vec<String>),
+    #[error("too few guardians have reached position {0}, for which the reserve has paid")]
+    Behind(Position),
     #[error("cannot read the reserve's journal: {0}")]
     Reserve(#[from] harbormint_reserve::Error),
     #[error("the reserve's journal is unsound at movement {number}: {flaw}")]
@@ -71,11 +78,8 @@ pub async fn audit(
     // they had credited when they answered must be in the journal afterwards.
     let mut journal = Journal::default();
     journal.read_on(federation, reserve).await?;
-    let answers = guardians::ask(federation, timeout).await?;
-    // Any t guardians include an honest signer of each receipt, who is past its position.
-    let ledger_end = answers.iter().map(|answer| answer.totals.position).max();
-    journal.disown_payouts_after(ledger_end.expect("t guardians answered"));
-    journal.read_on(federation, reserve).await?;
+    let answers = ask_until_level(federation, &mut journal, timeout).await?;
+    journal.close(federation, reserve).await?;
 
     let certified = answers.iter().filter_map(|answer| answer.certified.as_ref());
     let checkpoint = certified.max_by_key(|it| it.checkpoint.epoch).map(|it| CheckpointFindings {
@@ -106,6 +110,36 @@ impl Findings {
     }
 }
 
+/// At least t answers from guardians that are past every payout that stands in `journal`.
+///
+/// Books from before a payout take it on trust, so they cannot show that it was a theft.
+async fn ask_until_level(
+    federation: &Federation,
+    journal: &mut Journal,
+    timeout: Duration,
+) -> Result<Vec<Answer>, Error> {
+    for _ in 0..ROUNDS_MAX {
+        let mut answers = guardians::ask(federation, timeout).await?;
+        let positions = answers.iter().map(|answer| answer.totals.position).collect();
+        journal.disown_payouts_after(ledger_end(positions, federation.f()));
+        let paid_to = journal.paid_to();
+        answers.retain(|answer| answer.totals.position >= paid_to);
+        if answers.len() >= federation.t() {
+            return Ok(answers);
+        }
+        sleep(ROUND_INTERVAL).await;
+    }
+    Err(Error::Behind(journal.paid_to()))
+}
+
+/// No true receipt from before these reports lies further, whatever f of them claim.
+///
+/// Only f guardians have not signed a receipt, and only f of its signers may deny it.
+fn ledger_end(mut positions: Vec<Position>, f: usize) -> Position {
+    positions.sort_unstable();
+    positions[2 * f]
+}
+
 /// Picks one of more than 2f reports, so that f liars can neither hide a shortfall nor invent one.
 fn believed(mut reports: Vec<(GuardianId, Reckoning)>, f: usize) -> (GuardianId, Reckoning) {
     assert!(reports.len() > 2 * f, "t guardians answered");
@@ -117,9 +151,15 @@ fn believed(mut reports: Vec<(GuardianId, Reckoning)>, f: usize) -> (GuardianId,
 
 #[cfg(test)]
 mod tests {
-    use harbormint_protocol::Position;
-
     use super::*;
+
+    #[test]
+    fn f_liars_move_the_end_of_the_ledger_neither_past_a_theft_nor_before_a_receipt() {
+        let end = |claims: &[u64]| ledger_end(claims.iter().copied().map(Position).collect(), 2).0;
+        assert_eq!(end(&[u64::MAX, 9, 9, u64::MAX, 9, 9, 9]), 9);
+        assert_eq!(end(&[0, 0, 4, 4, 9, 9, 9]), 9, "two deny it, and two have not signed it");
+        assert_eq!(end(&[0, 0, 4, 4, 9]), 9);
+    }
 
     #[test]
     fn f_liars_can_neither_hide_a_shortfall_nor_invent_one() {

@@ -10,3 +10,8 @@ pub const REPORT_BYTES_MAX: usize = 1 << 10;
 
 /// A certified checkpoint. It is large only while payouts wait: this holds half a million.
 pub const CHECKPOINT_BYTES_MAX: usize = 64 << 20;
+
+/// How often the guardians are asked while too few have reached the reserve's last payout.
+pub const ROUNDS_MAX: usize = 10;
+/// The pause between those rounds.
+pub const ROUND_INTERVAL: Duration = Duration::from_secs(1);

@@ -23,6 +23,8 @@ pub struct Reckoning {
     pub never_deposited: u128,
     /// What the reserve has paid out beyond the ledger's redemptions. It should be 0.
     pub never_redeemed: u128,
+    /// What the balance lacks of all that came in and did not go out. It should be 0.
+    pub vanished: u128,
     /// The mint's balance at the reserve.
     pub held: u128,
 }
@@ -40,6 +42,7 @@ impl Reckoning {
             paid_since,
             never_deposited: totals.deposited.saturating_sub(journal.deposits),
             never_redeemed: paid.saturating_sub(totals.redeemed) + journal.unordered,
+            vanished: journal.vanished,
             held: journal.balance(),
         }
     }

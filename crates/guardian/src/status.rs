@@ -15,7 +15,7 @@ use harbormint_protocol::{Federation, GuardianId, KeysetId, Mark, Position};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Conviction, Readiness, metrics::Metrics};
+use crate::{Conviction, Readiness, lost_history::roll_call::RollCall, metrics::Metrics};
 
 /// A window on a running guardian.
 #[derive(Clone)]
@@ -24,6 +24,8 @@ pub struct Monitor {
     convictions: Arc<Mutex<Vec<Conviction>>>,
     /// The newest certified checkpoint on its disk, encoded.
     pub(crate) certified: Arc<Mutex<Option<Bytes>>>,
+    /// The guardian puts it to its peers for as long as it is here.
+    pub(crate) roll_call: Arc<Mutex<Option<RollCall>>>,
     instruments: Arc<Mutex<Option<Instruments>>>,
 }
 
@@ -139,6 +141,7 @@ impl Monitor {
             status: Arc::new(Mutex::new(status)),
             convictions: Arc::default(),
             certified: Arc::default(),
+            roll_call: Arc::default(),
             instruments: Arc::default(),
         }
     }

@@ -100,6 +100,7 @@ fn tabulate(it: &Reckoning) {
         ("  fees taken, and owed to nobody", it.totals.fees),
         ("! credited, but never deposited", it.never_deposited),
         ("! paid out, but never redeemed", it.never_redeemed),
+        ("! gone from the account, with no movement", it.vanished),
     ];
     for (label, amount) in usual.into_iter().chain(unusual.into_iter().filter(|row| row.1 > 0)) {
         println!("  {label:<44} {amount:>20}");

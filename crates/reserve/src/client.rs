@@ -44,11 +44,11 @@ impl HttpReserve {
         Ok(self.signed_balance(Account(rand::random())).await?.length)
     }
 
-    /// As [`Accounts::balance`], and no older than this call.
-    pub async fn current_balance(&self, account: Account) -> Result<Amount, Error> {
+    /// A balance that is no older than this call, and how many movements the journal then had.
+    pub async fn current_balance(&self, account: Account) -> Result<(Amount, u64), Error> {
         let length = self.journal_length().await?;
         let balance = self.signed_balance(account).await?;
-        (balance.length >= length).then_some(balance.amount).ok_or_else(forged)
+        (balance.length >= length).then_some((balance.amount, balance.length)).ok_or_else(forged)
     }
 
     async fn signed_balance(&self, account: Account) -> Result<Balance, Error> {

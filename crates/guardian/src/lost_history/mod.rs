@@ -14,6 +14,7 @@
 mod inquiry;
 pub(crate) mod peers;
 pub(crate) mod reserve;
+pub(crate) mod roll_call;
 
 use std::sync::Arc;
 

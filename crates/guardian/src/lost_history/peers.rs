@@ -1,4 +1,5 @@
 //! Asks the other guardians about a receipt that is ahead, answers them, and passes on a proof.
+//! The dashboard's roll call goes the same way.
 //!
 //! All is sent at one steady pace, so nobody can cause more traffic by showing more receipts.
 
@@ -20,9 +21,9 @@ use crate::{
     limits::{NEWS_INTERVAL, SHOWN_BYTES_MAX},
 };
 
-/// What a peer may send on the channel. An honest one sends two messages in each interval.
+/// What a peer may send on the channel. An honest one sends four messages in each interval.
 pub(crate) const TARIFF: Tariff = Tariff {
-    quota: Quota::per_second(NZU32!(12)).allow_burst(NZU32!(4)),
+    quota: Quota::per_second(NZU32!(24)).allow_burst(NZU32!(8)),
     message_bytes_max: SHOWN_BYTES_MAX,
     queue_bytes_max: 8 * SHOWN_BYTES_MAX,
     price: Tariff::FREE,
@@ -65,6 +66,7 @@ pub(crate) async fn run<E: Runtime>(
                     Some(proof) => inquirer.uphold(proof).await?,
                     None => inquirer.inquire(&mut rng).await,
                 }
+                inquirer.call_the_roll();
                 tick.set(guardian.context.sleep(NEWS_INTERVAL));
             },
             received = receiver.recv() => {
@@ -105,7 +107,19 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
             rng.fill_bytes(&mut nonce.0);
             self.inquiry = Some((shown.clone(), Inquiry::new(shown.position(), nonce)));
         }
-        let Some(nonce) = self.inquiry.as_ref().map(|(_, inquiry)| inquiry.nonce) else { return };
+        if let Some((_, inquiry)) = &self.inquiry {
+            self.ask(inquiry.nonce);
+        }
+    }
+
+    fn call_the_roll(&mut self) {
+        let nonce = self.guardian.monitor.roll_call.lock().as_ref().map(|call| call.nonce);
+        if let Some(nonce) = nonce {
+            self.ask(nonce);
+        }
+    }
+
+    fn ask(&mut self, nonce: Nonce) {
         self.send(Recipients::All, &Message::Ask(nonce));
         if let Some(position) = self.testimony() {
             self.count(self.guardian.me.index(), nonce, position);
@@ -130,6 +144,9 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
     }
 
     fn count(&mut self, guardian: usize, nonce: Nonce, position: Position) {
+        if let Some(call) = &mut *self.guardian.monitor.roll_call.lock() {
+            call.hear(guardian, nonce, position);
+        }
         let t = self.guardian.federation.t();
         let proven = self.inquiry.take_if(|(_, inquiry)| {
             inquiry.hear(guardian, nonce, position);

@@ -9,11 +9,11 @@ use std::{
 };
 
 use axum::{Router, extract, http::Uri, routing::get};
-use harbormint_guardian::Certified;
-use harbormint_guardian::secrets::read_keys;
+use harbormint_guardian::{Certified, Report, Totals, secrets::read_keys};
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Reserve};
 use harbormint_testkit::local::{Local, Node};
+use rusqlite::Connection;
 use tokio::net::TcpListener;
 
 use crate::harness::{Member, PROGRAM, guardian, payout, with_federation, with_rules};
@@ -232,5 +232,46 @@ fn a_replayed_journal_neither_hides_a_theft_nor_invents_a_shortfall() {
         audit(&replayed, 3, "it ends too soon").await;
         member.deposit(&[10]).await;
         audit(&replayed, 3, "it ends too soon").await;
+    });
+}
+
+#[test]
+fn money_that_left_the_account_without_a_movement_is_found() {
+    with_federation(4, async |local, member| {
+        member.deposit(&[9]).await;
+        local.kill(Node::Reserve).unwrap();
+        let book = Connection::open(local.layout().data(Node::Reserve).join("reserve.sqlite"));
+        let empty = "UPDATE balances SET amount = 12 WHERE account = ?";
+        assert_eq!(book.unwrap().execute(empty, [local.federation().account().0]), Ok(1));
+        local.start_all().unwrap();
+        let said = audit(&invite(local), 1, "shortfall of 500.").await;
+        assert!(said.contains("gone from the account"), "{said}");
+    });
+}
+
+#[test]
+fn one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future() {
+    with_federation(4, async |local, member| {
+        member.deposit(&[9]).await;
+        rob(local, &member, Position(u64::MAX), 512).await;
+
+        // Guardian 3 reports the true totals, and a position that it has not reached.
+        let (_, keys) = read_keys(&local.layout().keys(guardian(3)), None).unwrap();
+        let totals = Totals::from(&local.settled_status().unwrap());
+        let totals = Totals { position: Position(u64::MAX), ..totals };
+        let (federation, identity) = (member.federation.clone(), keys.identity);
+        let report = async move |extract::Path(nonce): extract::Path<Nonce>| {
+            encode(&Report::sign(&identity, &federation, nonce, totals, 0))
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut charter = local.federation().charter().clone();
+        charter.guardians[3].url = format!("http://{}", listener.local_addr().unwrap());
+        let router = Router::new().route("/report/{nonce}", get(report));
+        let invite = serve_file(local, charter, listener, router);
+        audit(&invite, 1, "shortfall of 512.").await;
+
+        // Now it could be the one honest signer of a true receipt, with the other two behind or lying.
+        local.kill(guardian(0)).unwrap();
+        audit(&invite, 3, "too few guardians have reached position").await;
     });
 }

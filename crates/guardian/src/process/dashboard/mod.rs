@@ -39,7 +39,7 @@ pub(super) fn start(context: Context, setup: &Setup<HttpReserve>, door: Door) ->
     let recorder = Arc::new(Recorder::new(context.child("health"), setup));
     let (sampler, asker, reserve) = (recorder.clone(), recorder.clone(), setup.reserve.clone());
     context.child("traffic").spawn(|_| async move { sampler.follow_traffic().await });
-    context.child("reserve").spawn(|_| async move { asker.follow_reserve(reserve).await });
+    context.child("reserve").spawn(|rng| async move { asker.follow_reserve(reserve, rng).await });
 
     let file = |kind: &'static str, text: &'static str| {
         get(async move || ([(CONTENT_TYPE, format!("{kind}; charset=utf-8"))], text))

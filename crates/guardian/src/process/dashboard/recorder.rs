@@ -8,9 +8,10 @@ use commonware_runtime::{
 };
 use commonware_utils::sync::Mutex;
 use harbormint_ordering::Heard;
-use harbormint_protocol::{Digest, Federation, GuardianId};
+use harbormint_protocol::{Digest, Federation, GuardianId, Nonce};
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime::Context;
+use rand_core::Rng;
 
 use super::{
     Backing, Verdict,
@@ -19,6 +20,7 @@ use super::{
 use crate::{
     Conviction, Monitor, Phase, Setup, Status,
     limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, SAMPLE_INTERVAL, SAMPLES_MAX},
+    lost_history::roll_call::RollCall,
     metrics::show,
 };
 
@@ -37,8 +39,20 @@ pub(super) struct Recorder {
 #[derive(Clone, Copy)]
 struct Reading {
     asked_at: SystemTime,
+    /// All that the books had credited by then.
+    deposited: u128,
     balance: u64,
     verdict: Verdict,
+}
+
+impl Reading {
+    fn judged_by(self, later: &Status) -> Self {
+        Self { verdict: Verdict::new(self.deposited, self.balance, later), ..self }
+    }
+
+    fn covers(self, later: &Status) -> bool {
+        matches!(self.judged_by(later).verdict, Verdict::Backed(_))
+    }
 }
 
 struct Gauges {
@@ -140,41 +154,66 @@ impl Recorder {
         }
     }
 
-    pub async fn follow_reserve(&self, reserve: HttpReserve) {
+    pub async fn follow_reserve(&self, reserve: HttpReserve, mut rng: impl Rng) {
+        // A reading that seemed too low. It is judged once the books are known to have every payout
+        // from before it, which takes as long as this guardian's links take.
+        let mut suspect = None;
         loop {
             let (asked_at, deposited) = (self.context.current(), self.monitor.status().deposited);
             let balance = reserve.current_balance(self.federation.account()).await.ok();
             show(&self.gauges.reserve_up, u8::from(balance.is_some()));
+            let verdict = Verdict::Unknown;
             let unjudged =
-                balance.map(|it| Reading { asked_at, balance: it.0, verdict: Verdict::Unknown });
+                balance.map(|(it, _)| Reading { asked_at, deposited, balance: it.0, verdict });
             if unjudged.is_none() || self.backing().is_none() {
                 *self.reading.lock() = unjudged;
             }
+            if suspect.is_none() && unjudged.is_some_and(|it| !it.covers(&self.monitor.status())) {
+                let mut nonce = Nonce([0; 32]);
+                rng.fill_bytes(&mut nonce.0);
+                *self.monitor.roll_call.lock() = Some(RollCall::new(nonce));
+                suspect = unjudged;
+            }
 
             self.context.sleep(BALANCE_INTERVAL).await;
-            let Some(mut reading) = unjudged else { continue };
+            let Some(newest) = unjudged else { continue };
             let later = self.monitor.status();
-            if self.is_current(&later) {
-                reading.verdict = Verdict::new(deposited, reading.balance, &later);
+            let judged = if newest.covers(&later) {
+                suspect = None;
+                self.is_current(&later).then_some(newest)
+            } else {
+                suspect.take_if(|_| self.has_every_payout(&later))
+            };
+            if suspect.is_none() {
+                *self.monitor.roll_call.lock() = None;
             }
-            match reading.verdict {
-                Verdict::Backed(_) => show(&self.gauges.shortfall, 0),
-                Verdict::Short(by) => show(&self.gauges.shortfall, by.min(i64::MAX as u128)),
-                Verdict::Doubtful | Verdict::Unknown => {}
-            }
-            show(&self.gauges.doubtful, u8::from(reading.verdict == Verdict::Doubtful));
-            *self.reading.lock() = Some(reading);
+            self.publish(judged.map_or(newest, |reading| reading.judged_by(&later)));
         }
     }
 
+    fn publish(&self, reading: Reading) {
+        match reading.verdict {
+            Verdict::Backed(_) => show(&self.gauges.shortfall, 0),
+            Verdict::Short(by) => show(&self.gauges.shortfall, by.min(i64::MAX as u128)),
+            Verdict::Doubtful | Verdict::Unknown => {}
+        }
+        show(&self.gauges.doubtful, u8::from(reading.verdict == Verdict::Doubtful));
+        *self.reading.lock() = Some(reading);
+    }
+
+    fn has_every_payout(&self, status: &Status) -> bool {
+        let call = self.monitor.roll_call.lock();
+        call.as_ref().is_some_and(|it| it.is_reached_by(status.mark.position, self.federation.t()))
+    }
+
     fn backing(&self) -> Option<Backing> {
-        let Reading { asked_at, balance, verdict } = (*self.reading.lock())?;
+        let Reading { asked_at, balance, verdict, .. } = (*self.reading.lock())?;
         let age = self.context.current().duration_since(asked_at).ok()?;
         let backing = Backing { balance, verdict, age_ms: age.as_millis() as u64 };
         (age <= BALANCE_AGE_MAX).then_some(backing)
     }
 
-    /// Books that are behind, or cut off, lack redemptions that the reserve has paid.
+    /// Books that are behind, or cut off, lack deposits that the reserve should hold.
     fn is_current(&self, status: &Status) -> bool {
         self.guardians(status)[self.me.index()].state == PeerState::Up
     }

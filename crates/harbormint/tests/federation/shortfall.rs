@@ -1,0 +1,90 @@
+//! The alarm for a reserve that holds too little, at a guardian whose links are bad.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use harbormint_guardian::{
+    Phase,
+    dashboard::{OVERVIEW_PATH, Overview, Verdict},
+};
+use harbormint_protocol::*;
+use harbormint_reserve::Reserve;
+use harbormint_testkit::local::Local;
+use tokio::time::sleep;
+
+use crate::{
+    audit::rob,
+    harness::{Member, guardian, issued, payout, with_federation},
+    link::link,
+    shell::wait_until,
+};
+
+#[test]
+fn a_guardian_with_slow_links_calls_a_reserve_short_only_when_it_is() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[0; 256]).await;
+        reroute(local, Duration::from_secs(3), Arc::default()).await;
+        for note in notes.chunks(1).take(60) {
+            redeem(&member, note).await;
+            sleep(Duration::from_millis(200)).await;
+            let Overview { backing, headline, .. } = overview(local);
+            assert!(!matches!(backing.map(|it| it.verdict), Some(Verdict::Short(_))), "{headline}");
+        }
+        rob(local, &member, Position(1), 70).await;
+        wait_until(|| shortfall(local) == 70);
+    });
+}
+
+#[test]
+fn a_guardian_that_is_cut_off_does_not_keep_a_false_shortfall() {
+    with_federation(4, async |local, member| {
+        let (notes, is_cut) = (member.deposit(&[0; 9]).await, Arc::new(AtomicBool::new(false)));
+        reroute(local, Duration::ZERO, is_cut.clone()).await;
+        // The cuts fall shortly before a reading of the balance, while the peers still seem up.
+        for (note, quarter) in notes.chunks(1).zip([7, 6, 5]) {
+            wait_until(|| {
+                overview(local).backing.is_some_and(|it| it.age_ms % 2000 / 250 == quarter)
+            });
+            is_cut.store(true, Relaxed);
+            redeem(&member, note).await;
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(shortfall(local), 0);
+            is_cut.store(false, Relaxed);
+            local.settled_status().unwrap();
+        }
+    });
+}
+
+/// Redeems a note of 1 as a wallet does, which takes the receipt to the reserve itself.
+async fn redeem(member: &Member, note: &[OwnedNote]) {
+    let request = member.draft(&[]).paying(payout(1)).spend(note);
+    let receipt = issued(member.submit_to(GuardianId(1), &request).await).unwrap().receipt;
+    assert_eq!(member.reserve.present(receipt).await, Ok(true));
+}
+
+fn overview(local: &Local) -> Overview {
+    serde_json::from_str(&local.get(guardian(0), OVERVIEW_PATH).unwrap()).unwrap()
+}
+
+/// The gauge behind the alert `ReserveShort`.
+fn shortfall(local: &Local) -> u64 {
+    let metrics = local.get(guardian(0), "/metrics").unwrap();
+    let gauge = metrics.lines().find_map(|it| it.strip_prefix("harbormint_health_shortfall "));
+    gauge.unwrap().parse().unwrap()
+}
+
+/// Leads all of guardian 0's links to its peers through a [`link`]. It is the one that dials.
+async fn reroute(local: &mut Local, delay: Duration, is_cut: Arc<AtomicBool>) {
+    let mut peers = Vec::new();
+    for id in local.federation().guardian_ids() {
+        peers.push(link(local.ports().guardian(id)[0], delay, is_cut.clone()).await.to_string());
+    }
+    local.command_line(guardian(0)).extend(["--peers".into(), peers.join(",").into()]);
+    local.restart(guardian(0)).unwrap();
+    wait_until(|| local.status(guardian(0)).is_ok_and(|it| it.phase == Phase::Live));
+}
