@@ -45,6 +45,11 @@ pub fn rename(from: &Path, to: &Path) -> Result<()> {
     fs::rename(from, to).and_then(|()| sync_folder(to)).with_context(|| cannot("create", to))
 }
 
+/// Makes sure of a file that is already there. A run that was killed may not have synced its name.
+pub fn sync_name(path: &Path) -> Result<()> {
+    sync_folder(path).with_context(|| cannot("sync", path))
+}
+
 /// Fails unless something could be created at `path`.
 pub fn check_writable(path: &Path) -> Result<()> {
     let inside = if path.is_dir() { &path.join("probe") } else { path };

@@ -19,7 +19,10 @@ mod verify_history;
 mod wallet;
 mod web_wallet;
 
-use std::process::ExitCode;
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -60,7 +63,8 @@ enum Command {
 fn main() -> ExitCode {
     allocator::keep_freed_memory();
     run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        // `eprintln!` would panic if the log cannot be written.
+        _ = writeln!(io::stderr(), "error: {error:#}");
         ExitCode::FAILURE
     })
 }

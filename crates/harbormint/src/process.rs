@@ -19,6 +19,8 @@ pub fn prepare(tethered: bool) {
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
+        // It would say so with `eprintln!`, which panics when the log cannot be written.
+        .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal())
         .init();
 

@@ -17,6 +17,26 @@ pub(crate) fn parse(address: &str) -> Result<Ingress, Error> {
     numeric.or_else(named).ok_or_else(|| Error::Address(address.to_owned()))
 }
 
+/// Fails unless guardians could dial `address`.
+pub fn check(address: &str) -> Result<(), Error> {
+    let is_dialable = match parse(address)? {
+        Ingress::Socket(socket) => !socket.ip().is_unspecified() && !socket.ip().is_multicast(),
+        // No top-level domain is a number, so this is a mistyped IPv4 address.
+        Ingress::Dns { host, .. } => {
+            host.as_str().rsplit('.').next().is_some_and(|top| top.parse::<u64>().is_err())
+        }
+    };
+    is_dialable.then_some(()).ok_or_else(|| Error::Address(address.to_owned()))
+}
+
+/// Whether clients could call paths under `url`.
+pub fn is_base_url(url: &str) -> bool {
+    let is_base = |it: reqwest::Url| it.query().is_none() && it.fragment().is_none();
+    ["http://", "https://"].iter().any(|scheme| url.starts_with(scheme))
+        && !url.contains(char::is_whitespace)
+        && url.parse().is_ok_and(is_base)
+}
+
 /// Where to listen in order to be reached at `public`, which is `host:port` or a URL with a port.
 pub fn every_interface(public: &str) -> Option<SocketAddr> {
     let (host, port) = public.trim_end_matches('/').rsplit_once(':')?;

@@ -6,7 +6,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use harbormint_guardian::secrets::{self, Passphrase};
 use harbormint_protocol::{
@@ -29,7 +29,7 @@ pub struct Founder {
     #[arg(long, value_name = "NAME", requires = "codes")]
     mint: Option<String>,
 
-    /// `harbormint reserve --print-identity` prints the key. All must give the same.
+    /// `harbormint reserve --data FOLDER --print-identity` prints the key. All must give the same.
     #[arg(long, value_name = "KEY,URL", value_parser = parse_reserve, requires = "codes")]
     reserve: Option<ReserveInfo>,
 
@@ -68,7 +68,10 @@ impl Founder {
     /// The key file gets its name last. Until then no guardian can have voted with these keys, so
     /// it is safe to make a first data folder. After that it never is, and this refuses to.
     pub fn run(self) -> Result<()> {
-        ensure!(!self.keys.exists(), "{} exists: its ceremony is over", self.keys.display());
+        if self.keys.exists() {
+            files::sync_name(&self.keys)?;
+            bail!("{} exists: its ceremony is over", self.keys.display());
+        }
         let passphrase = self.identity.passphrase()?;
         if self.finished.is_none() {
             self.hold(passphrase.as_ref())?;
@@ -153,5 +156,5 @@ impl Founder {
 fn parse_reserve(text: &str) -> Result<ReserveInfo> {
     let (key, url) = text.split_once(',').context("expected KEY,URL")?;
     let identity = key.parse().context("a key is 64 hexadecimal digits")?;
-    Ok(ReserveInfo { identity, url: url.into() })
+    Ok(ReserveInfo { identity, url: roster::parse_url(url)? })
 }

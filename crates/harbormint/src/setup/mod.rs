@@ -37,7 +37,7 @@ pub enum Command {
     /// Step 3: print the invite code with which members join.
     Invite {
         /// A gateway for members to use. May be repeated.
-        #[arg(long = "gateway", value_name = "URL")]
+        #[arg(long = "gateway", value_name = "URL", value_parser = roster::parse_url)]
         gateways: Vec<String>,
 
         #[command(flatten)]
@@ -100,6 +100,7 @@ impl Identity {
     fn make_or_read(&self) -> Result<SigningKey> {
         let passphrase = self.passphrase()?;
         if self.path.exists() {
+            files::sync_name(&self.path)?;
             return self.read(passphrase.as_ref());
         }
         let key = SigningKey::random(&mut rand::rng());

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, fmt, net::Ipv6Addr, str::FromStr};
 use anyhow::{Context, Error, Result, ensure};
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Guardian, GuardianCode};
+use harbormint_transport::address;
 
 /// A host, and the first of a guardian's three ports.
 #[derive(Clone, Debug)]
@@ -41,6 +42,12 @@ pub fn parse_name(name: &str) -> Result<String> {
     Ok(name.into())
 }
 
+/// The URL of a gateway or of the reserve.
+pub fn parse_url(url: &str) -> Result<String> {
+    ensure!(address::is_base_url(url), "expected a URL such as https://mint.example.org");
+    Ok(url.into())
+}
+
 impl Site {
     pub fn guardian(&self, name: &str, identity: PublicKey) -> Guardian {
         let Self { host, port } = self;
@@ -68,7 +75,9 @@ impl FromStr for Site {
         };
         ensure!(is_host && !host.is_empty(), "expected a name, an IPv4 address or [an IPv6 one]");
         ensure!((1..=u16::MAX - 2).contains(&port), "there is no room for three ports");
-        Ok(Self { host: host.into(), port })
+        let site = Self { host: host.into(), port };
+        address::check(&site.to_string())?;
+        Ok(site)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The commands, used as their help and the README say.
 
-use std::{fs, net::TcpStream};
+use std::{fs, net::TcpStream, os::unix::fs::symlink};
 
 use harbormint_testkit::local::Ports;
 use rustix::process::{Pid, Signal, kill_process};
@@ -78,5 +78,48 @@ fn federations_of_other_sizes_work_with_f_guardians_dead() {
             (0..f).for_each(|number| local.kill(guardian(number)).unwrap());
             member.reissue(&member.deposit(&[0, 1]).await).await;
         });
+    }
+}
+
+#[test]
+fn a_log_that_cannot_be_written_stops_no_server() {
+    with_federation(4, async |local, member| {
+        for node in local.nodes() {
+            local.kill(node).unwrap();
+            fs::remove_file(local.layout().log(node)).unwrap();
+            symlink("/dev/full", local.layout().log(node)).unwrap();
+        }
+        local.start_all().unwrap();
+        member.reissue(&member.deposit(&[0]).await).await;
+        local.check_running().unwrap();
+    });
+}
+
+#[test]
+fn setup_refuses_addresses_that_cannot_work() {
+    let shell = Shell::new();
+    for address in ["new.harbor.example.", "a..b", "a-", "0.0.0.0", "10.0.0.256", "10.0.1"] {
+        let said = shell.reject(&format!("setup code --name Quay --address {address}"));
+        assert!(said.contains("invalid value"), "{said}");
+    }
+    for url in ["reserve.example:7410", "ftp://a", "http://", "http://a?b", "http://a:70000"] {
+        let run = format!("setup run --mint A --reserve {},{url}", "00".repeat(32));
+        for command in [run, format!("setup invite --gateway {url}")] {
+            assert!(shell.reject(&command).contains("expected a URL"), "{command}");
+        }
+    }
+    for address in ["quay.example", "localhost:9", "10.0.0.1", "[::1]:7400"] {
+        shell.succeed(&format!("setup code --name Quay --address {address}"));
+    }
+}
+
+#[test]
+fn the_guide_says_what_to_do_about_each_alert() {
+    let guide = include_str!("../../../../docs/operating.md");
+    let rules = include_str!("../../../../deploy/alerts.yml").lines();
+    for alert in rules.filter_map(|line| line.trim().strip_prefix("- alert: ")) {
+        let name = format!("`{alert}`");
+        let explains = |row: &str| row.split('|').nth(1).is_some_and(|it| it.contains(&name));
+        assert!(guide.lines().any(explains), "{alert}");
     }
 }

@@ -41,6 +41,13 @@ impl Shell {
         String::from_utf8(output.stderr).unwrap()
     }
 
+    /// What is said of a command line that is not even tried.
+    pub fn reject(&self, line: &str) -> String {
+        let output = self.command(line).output().unwrap();
+        assert_eq!(output.status.code(), Some(2), "{line}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
     /// What a command prints on its way to exit status 1.
     pub fn refuse(&self, line: &str) -> String {
         let output = self.command(line).output().unwrap();
