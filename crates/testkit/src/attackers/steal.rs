@@ -3,18 +3,26 @@
 //! A copy with other outputs or another payout would be theft. One with a damaged witness has the
 //! member's own id, so a guardian that held it against the id would block the member for good.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use harbormint_crypto::bls::Blinding;
-use harbormint_protocol::{Account, Entry, Payout, Query, Request, Statement, encode};
+use harbormint_protocol::{Account, Entry, Payout, Query, Request, Statement, Tag, encode};
 
 use super::rig::{Attacker, Cheat, Letter, Smuggler};
 
 /// Copies in one batch. The largest requests just fit.
 const LOOT_MAX: usize = 16;
 
+/// Copies of one request. Two thieves would copy each other's copies for ever, and faster than
+/// simulated time can pass. A member who asks again does so far less often.
+const COPIES_MAX: usize = 256;
+
+/// Requests whose copies are counted, before the count begins anew.
+const COUNTED_MAX: usize = 1 << 16;
+
 #[derive(Default)]
 pub struct Steal {
+    copies: BTreeMap<Tag, usize>,
     /// Copies of what has passed in other lanes since the last tick.
     loot: Vec<Arc<Request>>,
     smuggler: Smuggler,
@@ -59,7 +67,15 @@ impl Attacker for Steal {
 
 impl Steal {
     /// Hands the copies to every guardian as a client would, and puts them in its own lane too.
-    fn fence(&mut self, cheat: &mut Cheat, loot: Vec<Arc<Request>>) {
+    fn fence(&mut self, cheat: &mut Cheat, mut loot: Vec<Arc<Request>>) {
+        if self.copies.len() > COUNTED_MAX {
+            self.copies.clear();
+        }
+        loot.retain(|copy| {
+            let copies = self.copies.entry(copy.terms.tag).or_default();
+            *copies += 1;
+            *copies <= COPIES_MAX
+        });
         if !loot.is_empty() {
             loot.iter().for_each(|copy| cheat.ask(&Query::Submit(copy.clone())));
             let entries: Vec<_> = loot.into_iter().map(Entry::Request).collect();

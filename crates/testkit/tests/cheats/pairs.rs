@@ -47,6 +47,18 @@ fn two_stale_readers() {
     trial([(1, StaleReads), (2, StaleReads)]);
 }
 
+/// Each takes the other's copies for members' requests.
+#[test]
+fn two_thieves_do_not_copy_each_other_for_ever() {
+    simulate(7, async |world| {
+        [1, 2].into_iter().for_each(|thief| world.cheat(thief, Steal, 1.0));
+        world.pay_promptly(4).await;
+        let copies: u64 = world.deeds(1, Steal).values().sum();
+        assert!((1..10_000).contains(&copies), "{copies} copies");
+        world.assert_convicted(&[1, 2]).await;
+    });
+}
+
 #[test]
 fn two_equivocators() {
     trial([(1, Equivocate), (2, Equivocate)]);
