@@ -47,7 +47,6 @@ An entry tells what was true when it was written, and its figures are of the cod
 **Speed**
 
 - [measuring](measuring.md): how the benchmark keeps us from fooling ourselves.
-- [honest-bench](honest-bench.md): far gateways, TLS and capped links in the benchmark.
 - [earlier-runs](earlier-runs.md): what earlier versions measured, back to the first.
 - [ifma](ifma.md): curve arithmetic on eight points at once.
 - [pairings](pairings.md): the fixed cost of a batch.

@@ -11,7 +11,7 @@ use harbormint_protocol::{
     decode, encode,
 };
 use harbormint_transport::{read_body, tls, version::VERSION};
-use reqwest::{Client, ClientBuilder, RequestBuilder, redirect};
+use reqwest::{Client, RequestBuilder, redirect};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -45,14 +45,14 @@ pub struct Response {
 impl Gateway {
     /// Uses HTTP/1.1, with a connection for each call under way. `url` is like `https://host:port`.
     pub fn new(url: &str) -> Result<Self, Error> {
-        Self::pooled(url, tls::client_for([url]))
-    }
-
-    /// [`Self::new`], believing only `authority` in place of the system's. It is a certificate in PEM.
-    pub fn trusting(url: &str, authority: &str) -> Result<Self, Error> {
-        let authority = reqwest::Certificate::from_pem(authority.as_bytes());
-        let authority = authority.map_err(|error| unreachable(error.into()))?;
-        Self::pooled(url, tls::client_for([url]).tls_certs_only([authority]))
+        let pool = tls::client_for([url])
+            .http1_only()
+            .redirect(redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(POOL_TIMEOUT)
+            .build()
+            .map_err(|error| unreachable(error.into()))?;
+        Ok(Self(Way::Http1 { pool, url: url.trim_end_matches('/').into() }))
     }
 
     /// Uses HTTP/2 without TLS, with one connection for up to 1,024 calls under way.
@@ -95,17 +95,6 @@ impl Gateway {
     /// Succeeds if the gateway has sessions with t guardians.
     pub async fn ready(&self) -> Result<(), Error> {
         self.get("/ready").await?.success().map(drop)
-    }
-
-    fn pooled(url: &str, client: ClientBuilder) -> Result<Self, Error> {
-        let pool = client
-            .http1_only()
-            .redirect(redirect::Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(POOL_TIMEOUT)
-            .build()
-            .map_err(|error| unreachable(error.into()))?;
-        Ok(Self(Way::Http1 { pool, url: url.trim_end_matches('/').into() }))
     }
 
     async fn get(&self, path: &'static str) -> Result<Response, Error> {

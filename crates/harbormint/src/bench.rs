@@ -51,8 +51,7 @@ pub struct Command {
     #[arg(long, value_name = "FOLDER")]
     work_dir: Option<PathBuf>,
 
-    /// How many connections each generator keeps to the gateways, or with TLS how many pools of
-    /// them [default: enough for its rate].
+    /// How many connections each generator keeps to the gateways [default: enough for its rate].
     #[arg(long, value_name = "COUNT")]
     connections: Option<usize>,
 
@@ -122,7 +121,7 @@ struct Machines {
     #[arg(long, value_name = "FILE", requires = "parts")]
     results: Option<PathBuf>,
 
-    /// Do not add the workload's round trips and caps, because the network has its own.
+    /// Do not add the workload's delay between guardians, because the network has its own.
     #[arg(long, requires = "parts")]
     real_network: bool,
 

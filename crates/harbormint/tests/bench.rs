@@ -118,8 +118,7 @@ fn a_clock_step_that_nobody_saw_fails_the_run() {
 #[test]
 fn parts_that_share_no_folder_make_one_run() {
     let (folder, ports) = (TempDir::new().unwrap(), Ports::any().unwrap());
-    let far = "jitter_ms = 2, gateway_round_trip_ms = 200, tls = true, link_mbit_s = 20";
-    fs::write(folder.path().join("small.toml"), SMALL.replace("jitter_ms = 2", far)).unwrap();
+    fs::write(folder.path().join("small.toml"), SMALL).unwrap();
     let machines = [
         "guardian-0,guardian-1,gateway-0",
         "guardian-2,guardian-3,gateway-1,reserve",
@@ -161,50 +160,9 @@ fn parts_that_share_no_folder_make_one_run() {
     let (_, closed_pipe) = io::pipe().unwrap();
     let merge = "bench-merge 0.json 1.json 2.json 3.json --report report.json";
     succeeds(harbormint(&folder, merge).stdout(closed_pipe));
-    assert!(report(&folder)["p50_ms"].as_f64() > Some(220.0));
-    assert!(report(&folder)["guardian_bytes_per_request"]["3"]["sent"].as_f64() > Some(0.0));
+    assert!(report(&folder)["p50_ms"].as_f64() > Some(20.0));
     assert!(report(&folder)["history"].as_str().unwrap().contains("kept    the guardians' totals"));
     succeeds(&mut harbormint(&folder, "verify-history record"));
-}
-
-#[test]
-fn far_gateways_and_racers_wait_for_their_round_trip() {
-    let far = "network = { gateway_round_trip_ms = 400 }";
-    let (_, report) = run_plain("reissue = 1", far);
-    assert!(report["p50_ms"].as_f64() > Some(400.0), "{report}");
-    let (_, report) = run_plain("race = 1", far);
-    assert!(report["timeline"][1]["answer_p99_ms"].as_f64() > Some(400.0), "{report}");
-}
-
-#[test]
-fn with_tls_members_call_gateways_by_https() {
-    let (folder, _) =
-        run_plain("reissue = 4, check = 1, malformed = 1", "network = { tls = true }");
-    let events = History::open(&folder.path().join("record")).unwrap().events().unwrap();
-    let urls = events.iter().filter_map(|(_, event)| match event {
-        Event::Call { url, .. } => Some(url),
-        _ => None,
-    });
-    assert!(urls.clone().count() > 0 && urls.clone().all(|url| url.starts_with("https://")));
-}
-
-/// Without the cap, either flood is over 100 Mbit/s. The bytes are the receivers' own count, in
-/// which no proxy has a part.
-#[test]
-fn a_guardian_sends_and_receives_no_more_than_its_link_carries() {
-    let received_mbit_s = |flood: &str, receivers: &[&str]| {
-        let more =
-            format!("network = {{ link_mbit_s = 6 }}\nfault = [{{ guardians = [3], {flood} }}]");
-        let (_, report) = run_plain("reissue = 1", &more);
-        let bytes = |it: &&str| report["guardian_bytes_per_request"][it]["received"].as_f64();
-        let bytes: f64 = receivers.iter().map(bytes).sum::<Option<_>>().unwrap();
-        bytes * report["requests_per_s"].as_f64().unwrap() * 8e-6
-    };
-    let from_strangers = received_mbit_s("kind = 'flood_reads', share = 0.004", &["3"]);
-    assert!(from_strangers > 0.0 && from_strangers < 9.0, "{from_strangers} Mbit/s");
-    // This includes the little that the honest three send each other.
-    let from_the_cheat = received_mbit_s("kind = 'flood', share = 0.05", &["0", "1", "2"]);
-    assert!(from_the_cheat < 12.0, "{from_the_cheat} Mbit/s");
 }
 
 #[test]
@@ -282,16 +240,6 @@ fn plain(mix: &str, more: &str) -> String {
         "name = 'plain'\nguardians = 4\nphase = [{{ seconds = 3, rate = 10 }}]\n\
          shape = [{{ inputs = 2, outputs = 3 }}]\nmix = {{ {mix} }}\n{more}"
     )
-}
-
-/// The folder with the record of a [`plain`] run that passed, and its report.
-fn run_plain(mix: &str, more: &str) -> (TempDir, Value) {
-    let folder = TempDir::new().unwrap();
-    fs::write(folder.path().join("plain.toml"), plain(mix, more)).unwrap();
-    let arguments = "bench plain.toml --work-dir work --report report.json --record record";
-    succeeds(&mut harbormint(&folder, arguments));
-    let report = report(&folder);
-    (folder, report)
 }
 
 /// Killed when dropped.

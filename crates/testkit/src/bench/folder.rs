@@ -53,11 +53,6 @@ impl Folder {
         redemptions_file(&self.layout().orders(Node::Guardian(cheat)))
     }
 
-    /// A gateway's TLS certificate and key.
-    pub fn certificate(&self, gateway: usize) -> PathBuf {
-        self.0.join(format!("gateway-{gateway}.pem"))
-    }
-
     pub fn record(&self) -> PathBuf {
         self.0.join("record")
     }

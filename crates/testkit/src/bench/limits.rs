@@ -44,9 +44,6 @@ pub const MEMBER_THREADS_MAX: usize = 8;
 /// There is one for each this many requests a second, and at least two. Idle ones cost wake-ups.
 pub const RATE_PER_MEMBER_THREAD: f64 = 2_500.0;
 
-/// The same with TLS, where a stall makes every request open a connection.
-pub const RATE_PER_MEMBER_THREAD_TLS: f64 = 800.0;
-
 /// A connection to a gateway carries 1,024 calls at once. With one for each this many requests a
 /// second, no call waits for a connection unless the mint stalls for five seconds.
 pub const RATE_PER_CONNECTION: f64 = 200.0;
@@ -128,9 +125,6 @@ pub const WORST_SECOND_WITHIN_S: f64 = 10.0;
 /// By how much latency may rise before it counts as a slowdown at all.
 pub const SLOWDOWN_GRACE_MS: f64 = 10.0;
 
-/// Connections that may wait for a proxy to accept them.
-pub const LINK_BACKLOG: u32 = 1_024;
-
 /// What a proxy holds in one direction of one connection,
 pub const LINK_BYTES_MAX: usize = 32 << 20;
 
@@ -139,30 +133,6 @@ pub const LINK_READS_MAX: usize = 1 << 16;
 
 /// of at most this size.
 pub const LINK_READ_BYTES: usize = 256 << 10;
-
-/// A capped link queues what it can send in this time, and one more piece for each connection.
-pub const CAP_QUEUE: Duration = Duration::from_millis(100);
-
-/// A piece is what it sends in this time, and at least a packet.
-pub const CAP_PIECE: Duration = Duration::from_micros(500);
-
-/// Its proxies' sockets hold what it sends in a real round trip, which is taken to be this on loopback,
-pub const CAP_LOOPBACK_ROUND_TRIP: Duration = Duration::from_millis(1);
-
-/// and this between machines.
-pub const CAP_MACHINES_ROUND_TRIP: Duration = Duration::from_millis(10);
-
-/// They hold at least this many packets.
-pub const CAP_WINDOW_PACKETS_MIN: usize = 8;
-
-/// The slowest capped link, on which a packet takes about as long as [`CAP_QUEUE`].
-pub const CAP_MBIT_S_MIN: f64 = 0.1;
-
-/// What a packet of 1,500 bytes carries,
-pub const PACKET_PAYLOAD_BYTES: usize = 1_448;
-
-/// and what IPv4 and TCP with timestamps take of it.
-pub const PACKET_HEADER_BYTES: usize = 52;
 
 /// Sessions that strangers keep open to each guardian that they flood.
 pub const FLOOD_SESSIONS: usize = 2_000;
@@ -173,7 +143,7 @@ pub const STRANGERS: u8 = 4;
 /// Threads for all strangers on a machine that also plays other parts.
 pub const STRANGER_THREADS_SHARED: usize = 4;
 
-/// Descriptors that strangers and members leave to the other parts of their process.
+/// Descriptors that strangers leave to the other parts of their process.
 pub const DESCRIPTORS_SPARED: usize = 2_048;
 
 /// What a stranger's socket holds unsent. Left to itself the kernel would give them gigabytes.

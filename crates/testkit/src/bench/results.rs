@@ -76,10 +76,6 @@ pub struct Usage {
     pub cpu_s: f64,
     /// Of that, what a guardian's own metrics put down to each stage.
     pub stage_cpu_s: BTreeMap<String, f64>,
-    /// What a guardian sent to peers and clients in measured phases,
-    pub sent_bytes: f64,
-    /// and what it received from them.
-    pub received_bytes: f64,
     /// The most that it ever held.
     pub rss_mb: f64,
     /// The most that it had when a measured stretch began or ended. Nearly all are connections.
@@ -170,20 +166,6 @@ impl ClientResults {
         self.history = self.history.take().into_iter().chain(other.history).reduce(Verdict::merge);
         self.notes_respent += other.notes_respent;
         self.flood_payouts.extend(other.flood_payouts);
-    }
-}
-
-impl Usage {
-    pub fn none(part: Part) -> Self {
-        Self {
-            part,
-            cpu_s: 0.0,
-            stage_cpu_s: BTreeMap::new(),
-            sent_bytes: 0.0,
-            received_bytes: 0.0,
-            rss_mb: 0.0,
-            open_files: 0,
-        }
     }
 }
 

@@ -3,16 +3,12 @@
 use std::{collections::BTreeSet, fmt, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
-use harbormint_gateway::Gateway;
 use harbormint_protocol::{Dealt, GuardianId};
-use harbormint_transport::descriptors_max;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 
 use super::{
     Seed, Workload,
-    authority::Authority,
-    limits::{DESCRIPTORS_SPARED, DRAIN_S, HEALING_S, STRANGERS},
+    limits::{DRAIN_S, HEALING_S, STRANGERS},
 };
 use crate::local::{GATEWAYS_MAX, Node, Ports};
 
@@ -54,7 +50,7 @@ pub struct Machine {
     pub work_dir: PathBuf,
     /// Where to keep the record, if it is to be kept.
     pub record: Option<PathBuf>,
-    /// Whether the network brings its own round trips and caps, so that none are emulated.
+    /// Whether the network brings its own delay, so that `[network]` is not imitated.
     pub real_network: bool,
     /// Whether something other than the workload may cause faults.
     pub outside_faults: bool,
@@ -97,23 +93,6 @@ impl Setup {
     /// By when the mint must answer again, and every guardian be back.
     pub(super) fn healed_s(&self) -> f64 {
         self.drained_s() + HEALING_S.max(self.workload.expect.rejoin_s.unwrap_or(0.0))
-    }
-
-    /// A new client for the gateway at `url`. With TLS it is the one that wallets use.
-    pub(super) fn gateway_client(&self, url: &str) -> Result<Gateway> {
-        Ok(match self.workload.network.tls {
-            true => Gateway::trusting(url, &Authority::new(self.seed)?.certificate())?,
-            false => Gateway::multiplexed(url)?,
-        })
-    }
-
-    /// How many sockets each of `parts`' crowds may open: the strangers, and with TLS each generator.
-    pub(super) fn sockets_each(&self, parts: &BTreeSet<Part>) -> usize {
-        let generators = parts.iter().filter_map(Part::generator);
-        let crowds = generators.filter(|_| self.workload.network.tls).count()
-            + usize::from(parts.iter().any(|part| part.strangers().is_some()));
-        let spare = descriptors_max().saturating_sub(DESCRIPTORS_SPARED);
-        spare.min(Semaphore::MAX_PERMITS) / crowds.max(1)
     }
 
     pub(super) fn check(&self, Machine { hosts, parts, .. }: &Machine) -> Result<()> {
@@ -168,9 +147,9 @@ impl Hosts {
 }
 
 impl Machine {
-    pub(super) fn gateway_url(&self, setup: &Setup, number: usize) -> String {
-        let scheme = if setup.workload.network.tls { "https" } else { "http" };
-        format!("{scheme}://{}:{}", self.hosts.gateways[number], self.ports.gateway(number).port())
+    pub(super) fn gateway_urls(&self) -> Vec<String> {
+        let url = |(number, host)| format!("http://{host}:{}", self.ports.gateway(number).port());
+        self.hosts.gateways.iter().enumerate().map(url).collect()
     }
 }
 

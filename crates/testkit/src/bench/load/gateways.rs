@@ -25,15 +25,10 @@ impl Gateways {
     pub fn new(setup: &Setup, machine: &Machine, diary: &Diary) -> Result<Self> {
         let rate = setup.workload.peak_rate() / f64::from(setup.generators);
         let all = machine.connections.unwrap_or((rate / RATE_PER_CONNECTION) as usize);
-        let gateways = machine.hosts.gateways.len();
-        let each = all.div_ceil(gateways).max(1);
-        // A pool may dial for a call that then gets an older connection, so each call counts twice.
-        let calls_max = (setup.sockets_each(&machine.parts) / (2 * each * gateways)).max(1);
-        let connect = |number| {
-            let url = machine.gateway_url(setup, number);
-            (0..each).map(|_| Wire::new(setup, &url, calls_max, diary.clone())).collect()
-        };
-        let connections = (0..gateways).map(connect).collect::<Result<_>>()?;
+        let each = all.div_ceil(machine.hosts.gateways.len()).max(1);
+        let connect = |url: String| (0..each).map(|_| Wire::new(&url, diary.clone())).collect();
+        let connections =
+            machine.gateway_urls().into_iter().map(connect).collect::<Result<_, _>>()?;
         Ok(Self { connections, turn: AtomicUsize::new(0) })
     }
 

@@ -38,10 +38,7 @@ use super::{
     Machine, Part, Setup,
     clock::Clock,
     folder::Folder,
-    limits::{
-        JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL, RATE_PER_MEMBER_THREAD,
-        RATE_PER_MEMBER_THREAD_TLS, SEND_TICK,
-    },
+    limits::{JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL, RATE_PER_MEMBER_THREAD, SEND_TICK},
     prepare::{self, Outputs, tape},
     progress::{Progress, say},
     results::ClientResults,
@@ -89,11 +86,8 @@ impl<'a> Generator<'a> {
 
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let rate = setup.workload.peak_rate() / f64::from(setup.generators);
-        let rate_each = match setup.workload.network.tls {
-            true => RATE_PER_MEMBER_THREAD_TLS,
-            false => RATE_PER_MEMBER_THREAD,
-        };
-        let threads = ((rate / rate_each).ceil() as usize).clamp(2, MEMBER_THREADS_MAX);
+        let threads =
+            ((rate / RATE_PER_MEMBER_THREAD).ceil() as usize).clamp(2, MEMBER_THREADS_MAX);
         let threads = threads.min(thread::available_parallelism()?.get());
         Ok(Self {
             around,

@@ -53,7 +53,6 @@ pub struct Report {
     pub guardian_cpu_us_per_request: Option<f64>,
     pub stage_cpu_us_per_request: BTreeMap<String, f64>,
     pub guardian_rss_mb: Option<f64>,
-    guardian_bytes_per_request: BTreeMap<GuardianId, Bytes>,
     pub gateway_cpu_us_per_request: Option<f64>,
     pub gateway_open_files: Option<f64>,
     pub generator_lag_p99_ms: Option<f64>,
@@ -66,13 +65,6 @@ pub struct Report {
     flood_payouts: BTreeMap<GuardianId, u64>,
     deeds: BTreeMap<GuardianId, Deeds>,
     timeline: Vec<Moment>,
-}
-
-/// One guardian's traffic with peers and clients.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-struct Bytes {
-    sent: f64,
-    received: f64,
 }
 
 /// A flood as it happened.
@@ -107,8 +99,7 @@ impl Report {
         let seconds: f64 = workload.measured().iter().map(|span| span.end - span.start).sum();
         let per_s = |count: u64| ratio(count as f64, seconds);
         let requests: u64 = tally.kinds.values().map(|count| count.sent).sum();
-        let per_request = |total: f64| ratio(total, requests as f64);
-        let us_per_request = |cpu_s: f64| per_request(cpu_s * 1e6);
+        let us_per_request = |cpu_s: f64| ratio(cpu_s * 1e6, requests as f64);
 
         let Count { sent, answered, excused } = honest(&tally.kinds);
         let loaded = workload.measured_under_load().into_iter();
@@ -120,10 +111,6 @@ impl Report {
         let busiest = guardians().max_by(|a, b| a.cpu_s.total_cmp(&b.cpu_s));
         let stages = busiest.iter().flat_map(|usage| &usage.stage_cpu_s);
         let blames = blame_s(results);
-        let bytes_per_request = |usage: &Usage| {
-            let [sent, received] = [usage.sent_bytes, usage.received_bytes].map(per_request);
-            Some((usage.part.guardian()?, Bytes { sent: sent?, received: received? }))
-        };
         let rejoins = || servers.rejoins.iter();
         let rejoin_s = |r: &Rejoin| r.rejoined_s.map_or(NEVER, |back| back - r.restarted_s);
 
@@ -157,7 +144,6 @@ impl Report {
                 .filter_map(|(stage, cpu_s)| Some((stage.clone(), us_per_request(*cpu_s)?)))
                 .collect(),
             guardian_rss_mb: worst(guardians().map(|usage| usage.rss_mb)),
-            guardian_bytes_per_request: guardians().filter_map(bytes_per_request).collect(),
             gateway_cpu_us_per_request: (gateways().map(|usage| usage.cpu_s))
                 .reduce(|a, b| a + b)
                 .and_then(us_per_request),

@@ -4,7 +4,7 @@ use std::fmt;
 
 use harbormint_protocol::GuardianId;
 
-use super::{Bytes, Count, Flood, NEVER, Report, honest, ratio};
+use super::{Count, Flood, NEVER, Report, honest, ratio};
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -56,13 +56,6 @@ impl fmt::Display for Report {
         row("spent after the run", Some(self.notes_respent as f64), 0, "new notes")?;
         writeln!(f, "  {:<26}{:>12}", "wrong answers", self.wrong_answers)?;
         writeln!(f, "  {:<26}{:>12}", "liars", list(&self.liars))?;
-
-        if !self.guardian_bytes_per_request.is_empty() {
-            writeln!(f, "\n  {:<26}{:>12}{:>12}", "bytes for a request", "sent", "received")?;
-        }
-        for (guardian, Bytes { sent, received }) in &self.guardian_bytes_per_request {
-            writeln!(f, "    guardian-{:<15}{sent:>12.0}{received:>12.0}", guardian.0)?;
-        }
 
         writeln!(f, "\n  {:<14}{:>12}{:>12}{:>12}", "", "sent", "answered", "try later")?;
         for (kind, count) in &self.kinds {

@@ -115,8 +115,6 @@ fn a_burst_is_judged_by_what_is_served_how_soon_the_rest_is_told_and_the_recover
     assert_eq!(Report::of(&with(met, 17.0)).failures, [""; 0]);
     fails_with(&with("burst_served = 0.51", 17.0), "burst_served is 0.50");
     fails_with(&with("burst_refusal_p99_ms = 49", 17.0), "burst_refusal_p99_ms is 50");
-    assert!(Report::of(&with("burst_answer_p99_ms = 405", 17.0)).passed);
-    fails_with(&with("burst_answer_p99_ms = 399", 17.0), "burst_answer_p99_ms is 40");
     fails_with(&with(met, 17.1), "recovery_s is 3");
     fails_with(&with("recovery_s = 99", 20.0), "recovery_s is infinite");
 }
@@ -238,34 +236,4 @@ fn a_rejoin_is_held_to_its_worst_second_until_ten_seconds_after_going_live() {
         fails_with(&with_spike(second, 0.27), "rejoin_worst_second is 1.3");
     }
     assert!(Report::of(&with_spike(18.0, 1.0)).passed);
-}
-
-#[test]
-fn the_busiest_guardian_the_largest_one_and_all_gateways_are_held_to_their_limits() {
-    let with = |expect| {
-        let mut results = run(expect, |_| Some(0.1));
-        let usage = |part, cpu_s, rss_mb| Usage {
-            cpu_s,
-            rss_mb,
-            sent_bytes: 2e6,
-            received_bytes: 3e6,
-            ..Usage::none(part)
-        };
-        results.servers.usage = vec![
-            usage(Part::Guardian(GuardianId(0)), 0.125, 900.0),
-            usage(Part::Guardian(GuardianId(1)), 0.25, 800.0),
-            usage(Part::Gateway(0), 0.5, 2000.0),
-            usage(Part::Gateway(1), 0.25, 2000.0),
-        ];
-        results
-    };
-    let met = "guardian_cpu_us_per_request = 250\ngateway_cpu_us_per_request = 750\n\
-               guardian_rss_mb = 900";
-    let report = Report::of(&with(met));
-    assert_eq!(report.failures, [""; 0]);
-    let bytes = Vec::from_iter(report.guardian_bytes_per_request.into_values());
-    assert_eq!(bytes, [Bytes { sent: 2000.0, received: 3000.0 }; 2]);
-    fails_with(&with("guardian_cpu_us_per_request = 249"), "guardian_cpu_us_per_request is 250");
-    fails_with(&with("gateway_cpu_us_per_request = 749"), "gateway_cpu_us_per_request is 750");
-    fails_with(&with("guardian_rss_mb = 899"), "guardian_rss_mb is 900");
 }

@@ -1,6 +1,6 @@
 //! What a process has used, by the kernel's account in `/proc` and by its own metrics.
 
-use std::fs;
+use std::{collections::BTreeMap, fs};
 
 use crate::bench::{Part, results::Usage};
 
@@ -8,32 +8,28 @@ use crate::bench::{Part, results::Usage};
 pub struct Meter {
     usage: Usage,
     /// The last reading of the process that runs now.
-    last: Usage,
+    cpu_s: f64,
+    stage_cpu_s: BTreeMap<String, f64>,
 }
 
 impl Meter {
     pub fn new(part: Part) -> Self {
-        Self { usage: Usage::none(part), last: Usage::none(part) }
+        let usage =
+            Usage { part, cpu_s: 0.0, stage_cpu_s: BTreeMap::new(), rss_mb: 0.0, open_files: 0 };
+        Self { usage, cpu_s: 0.0, stage_cpu_s: BTreeMap::new() }
     }
 
-    /// Takes a reading. The CPU time and bytes since the last one are kept only if it `counts`.
+    /// Takes a reading. The CPU time since the last one is kept only if it `counts`.
     pub fn read(&mut self, pid: u32, metrics: Option<&str>, counts: bool) {
         let advance = |last: &mut f64, now: f64| {
             let used = now - std::mem::replace(last, now);
             if counts { used } else { 0.0 }
         };
         if let Some(cpu_s) = cpu_s(pid) {
-            self.usage.cpu_s += advance(&mut self.last.cpu_s, cpu_s);
+            self.usage.cpu_s += advance(&mut self.cpu_s, cpu_s);
         }
-        let metrics = metrics.unwrap_or_default();
-        if let Some(bytes) = counter(metrics, "runtime_outbound_bandwidth_total") {
-            self.usage.sent_bytes += advance(&mut self.last.sent_bytes, bytes);
-        }
-        if let Some(bytes) = counter(metrics, "runtime_inbound_bandwidth_total") {
-            self.usage.received_bytes += advance(&mut self.last.received_bytes, bytes);
-        }
-        for (stage, cpu_s) in metrics.lines().filter_map(stage_cpu_s) {
-            let used = advance(self.last.stage_cpu_s.entry(stage.into()).or_default(), cpu_s);
+        for (stage, cpu_s) in metrics.unwrap_or_default().lines().filter_map(stage_cpu_s) {
+            let used = advance(self.stage_cpu_s.entry(stage.into()).or_default(), cpu_s);
             *self.usage.stage_cpu_s.entry(stage.into()).or_default() += used;
         }
         self.usage.rss_mb = self.usage.rss_mb.max(peak_rss_mb(pid).unwrap_or(0.0));
@@ -43,7 +39,7 @@ impl Meter {
 
     /// The next reading is of a new process.
     pub fn restart(&mut self) {
-        self.last = Usage::none(self.usage.part);
+        (self.cpu_s, self.stage_cpu_s) = Default::default();
     }
 
     pub fn usage(&self) -> Usage {
@@ -65,10 +61,6 @@ fn peak_rss_mb(pid: u32) -> Option<f64> {
     Some(kib.trim().parse::<f64>().ok()? * 1024.0 / 1e6)
 }
 
-fn counter(metrics: &str, name: &str) -> Option<f64> {
-    metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
-}
-
 /// Reads a line like `harbormint_stage_cpu_seconds_total{stage="sign"} 1.5`.
 fn stage_cpu_s(line: &str) -> Option<(&str, f64)> {
     let (name, rest) = line.split_once("{stage=\"")?;
@@ -83,13 +75,7 @@ mod tests {
     #[test]
     fn only_what_is_used_while_it_counts_is_kept() {
         let (mut meter, pid) = (Meter::new(Part::Reserve), std::process::id());
-        let metrics = |count| {
-            format!(
-                "stage_cpu_seconds_total{{stage=\"sign\"}} {count}\n\
-                 runtime_outbound_bandwidth_total {count}0\n\
-                 runtime_inbound_bandwidth_total {count}00\n"
-            )
-        };
+        let metrics = |cpu_s| format!("stage_cpu_seconds_total{{stage=\"sign\"}} {cpu_s}\n");
         let spin = || {
             let before = cpu_s(pid).unwrap();
             while cpu_s(pid).unwrap() == before {}
@@ -103,6 +89,5 @@ mod tests {
         meter.restart();
         meter.read(pid, Some(&metrics(1)), true);
         assert_eq!(meter.usage().stage_cpu_s["sign"], 3.0);
-        assert_eq!((meter.usage().sent_bytes, meter.usage().received_bytes), (30.0, 300.0));
     }
 }

@@ -7,20 +7,21 @@ mod links;
 mod meter;
 mod processes;
 mod rot;
-mod wiring;
 
 use std::{collections::BTreeSet, thread, time::Instant};
 
 use anyhow::{Context, Result, ensure};
-use harbormint_gateway::Gateway;
 use harbormint_protocol::{Amount, GuardianId};
 use harbormint_reserve::{Accounts, HttpReserve};
-use tokio::runtime::Runtime;
+use tokio::{net::TcpListener, runtime::Runtime};
 
-use self::{floods::Floods, links::Links, processes::Processes};
+use self::{
+    floods::Floods,
+    links::{End, Links},
+    processes::Processes,
+};
 use super::{
     Machine, Part, Setup,
-    authority::Authority,
     clock::Clock,
     folder::Folder,
     limits::{CLOSING_S, FAULT_TICK, HEALING_S, LEAD_IN, POLL_INTERVAL, STARTUP_S},
@@ -28,14 +29,13 @@ use super::{
     progress::say,
     results::ServerResults,
     watch::Watch,
-    workload::Network,
+    workload::{FaultKind, Network},
 };
 use crate::local::{Local, Node, Ports};
 
 /// Dropping this kills the processes.
 pub struct Servers<'a> {
     setup: &'a Setup,
-    machine: &'a Machine,
     folder: &'a Folder,
     watch: Watch,
     processes: Processes,
@@ -52,7 +52,7 @@ pub struct Servers<'a> {
     ///
     /// Each has one thread. Threads that share their work wake each other for every packet.
     runtimes: Vec<Runtime>,
-    /// Where guardians listen when a proxy has taken their place.
+    /// Where guardians listen for clients when a proxy has taken their place.
     spare_ports: Ports,
 }
 
@@ -60,12 +60,11 @@ impl<'a> Servers<'a> {
     /// Starts this machine's processes, but for guardians that are behind. Waits for none.
     pub fn start(
         setup: &'a Setup,
-        machine: &'a Machine,
+        Machine { parts, real_network, .. }: &Machine,
         folder: &'a Folder,
         watch: Watch,
         local: Local,
     ) -> Result<Self> {
-        let Machine { parts, real_network, .. } = machine;
         let network = if *real_network { Network::default() } else { setup.workload.network };
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(1).thread_name("links").enable_all();
@@ -73,12 +72,11 @@ impl<'a> Servers<'a> {
         let runtimes = (0..guardians.div_ceil(3).max(2)).map(|_| runtime.build());
         let mut servers = Self {
             setup,
-            machine,
             folder,
             watch,
             floods: Floods::new(setup, parts, local.federation())?,
             processes: Processes::new(local, parts),
-            links: Links::new(network, parts.iter().filter_map(Part::guardian)),
+            links: Links::new(network),
             active: BTreeSet::new(),
             confirmed_steps: BTreeSet::new(),
             joined_s: 0.0,
@@ -86,9 +84,17 @@ impl<'a> Servers<'a> {
             runtimes: runtimes.collect::<Result<_, _>>()?,
             spare_ports: Ports::any()?,
         };
+        let faults = &setup.workload.faults;
+        let cuts = faults.iter().any(|fault| fault.kind == FaultKind::Partition);
+        let slows = setup.workload.slows_clients();
         for guardian in parts.iter().filter_map(Part::guardian) {
             servers.prepare_clock(guardian)?;
-            servers.wire(guardian, network)?;
+            if network != Network::default() || cuts || slows {
+                servers.proxy_peers(guardian)?;
+            }
+            if slows {
+                servers.proxy_clients(guardian)?;
+            }
             if setup.workload.faults.iter().any(|it| it.kind.is_dishonest() && it.may_hit(guardian))
             {
                 servers.processes.local.corrupt(guardian);
@@ -102,11 +108,6 @@ impl<'a> Servers<'a> {
                     .local
                     .command_line(node)
                     .extend(["--threads".into(), (&threads).into()]);
-            }
-            if let Node::Gateway(number) = node
-                && setup.workload.network.tls
-            {
-                servers.certify(number)?;
             }
             if !matches!(node, Node::Guardian(id) if setup.workload.missed_by(id).is_some()) {
                 servers.processes.start(node)?;
@@ -135,17 +136,13 @@ impl<'a> Servers<'a> {
     /// Waits until the whole federation serves. It must all be on this machine.
     pub fn wait_until_ready(&mut self) -> Result<()> {
         let began = Instant::now();
-        let urls = (0..self.machine.hosts.gateways.len())
-            .map(|number| self.machine.gateway_url(self.setup, number));
-        let gateways =
-            urls.map(|url| self.setup.gateway_client(&url)).collect::<Result<Vec<_>>>()?;
-        let is_ready = |gateway: &Gateway| self.runtimes[0].block_on(gateway.ready()).is_ok();
-        while !(self.watch.is_ready(&self.setup.workload) && gateways.iter().all(is_ready)) {
+        while !self.watch.is_ready(&self.setup.workload) {
             self.processes.local.check_running()?;
-            ensure!(began.elapsed().as_secs_f64() < STARTUP_S, "the servers did not get ready");
+            ensure!(began.elapsed().as_secs_f64() < STARTUP_S, "the guardians did not get ready");
             thread::sleep(POLL_INTERVAL);
         }
-        Ok(())
+        let gateways = self.processes.nodes().into_iter().filter(|n| matches!(n, Node::Gateway(_)));
+        gateways.into_iter().try_for_each(|node| self.processes.local.wait_until_ready(node))
     }
 
     /// Follows the run until its faults have ended and this machine's guardians are back.
@@ -235,13 +232,41 @@ impl<'a> Servers<'a> {
         }
     }
 
-    /// Has a gateway serve TLS, with a certificate that the generators trust.
-    fn certify(&mut self, gateway: usize) -> Result<()> {
-        let file = self.folder.certificate(gateway);
-        Authority::new(self.setup.seed)?.issue(&self.machine.hosts.gateways[gateway], &file)?;
-        let flags = ["--tls-certificate".into(), (&file).into(), "--tls-key".into(), file.into()];
-        self.processes.local.command_line(Node::Gateway(gateway)).extend(flags);
+    /// Has `guardian` dial each of its peers through a proxy on its own machine.
+    fn proxy_peers(&mut self, guardian: GuardianId) -> Result<()> {
+        let roster = self.processes.local.federation().charter().guardians.clone();
+        let mut proxies = Vec::new();
+        for (peer, entry) in (0..).map(GuardianId).zip(roster) {
+            let listener = self.runtime(peer).block_on(TcpListener::bind("127.0.0.1:0"))?;
+            proxies.push(listener.local_addr()?.to_string());
+            self.proxy(listener, Some(guardian), peer, entry.peer_address);
+        }
+        let flag = ["--peers".into(), proxies.join(",").into()];
+        self.processes.local.command_line(Node::Guardian(guardian)).extend(flag);
         Ok(())
+    }
+
+    /// Puts a proxy where clients expect `guardian`.
+    fn proxy_clients(&mut self, guardian: GuardianId) -> Result<()> {
+        let public = self.processes.local.ports().guardian(guardian)[1];
+        let hidden = self.spare_ports.guardian(guardian)[1].to_string();
+        for argument in self.processes.local.command_line(Node::Guardian(guardian)) {
+            if *argument == *public.to_string() {
+                *argument = hidden.clone().into();
+            }
+        }
+        let listener = self.runtime(guardian).block_on(TcpListener::bind(public))?;
+        self.proxy(listener, None, guardian, hidden);
+        Ok(())
+    }
+
+    fn proxy(&self, listener: TcpListener, dialer: End, target: GuardianId, address: String) {
+        let proxy = self.links.clone().proxy(listener, dialer, Some(target), address);
+        self.runtime(target).spawn(proxy);
+    }
+
+    fn runtime(&self, target: GuardianId) -> &Runtime {
+        &self.runtimes[target.index() % self.runtimes.len()]
     }
 }
 

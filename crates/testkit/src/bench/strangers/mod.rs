@@ -20,6 +20,7 @@ use commonware_runtime::Supervisor;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{Federation, GuardianId};
 use harbormint_runtime::{self as runtime, without_disk};
+use harbormint_transport::descriptors_max;
 use tokio::{
     runtime::Handle,
     sync::{Semaphore, oneshot},
@@ -29,7 +30,7 @@ use tokio::{
 use self::session::Stranger;
 use super::{
     Part, Setup,
-    limits::{FLOOD_RAMP, FLOOD_SESSIONS, STRANGER_THREADS_SHARED, STRANGERS},
+    limits::{DESCRIPTORS_SPARED, FLOOD_RAMP, FLOOD_SESSIONS, STRANGER_THREADS_SHARED, STRANGERS},
     prepare::Known,
     progress::say,
     results::Traffic,
@@ -72,9 +73,9 @@ impl Strangers {
         let (context, threads) = started.recv().context("the strangers did not start")?;
 
         // A proxy in front of a guardian takes two more descriptors for each session.
-        let is_proxied = setup.workload.hinders_clients(setup.workload.network);
+        let is_proxied = setup.workload.slows_clients();
         let each = if is_proxied && !is_alone { 3 } else { 1 };
-        let sockets = setup.sockets_each(parts) / each;
+        let sockets = descriptors_max().saturating_sub(DESCRIPTORS_SPARED) / each;
         let known = Known::new(setup, federation);
         Ok(Self {
             numbers,

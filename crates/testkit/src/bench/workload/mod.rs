@@ -19,7 +19,7 @@ pub use expect::Expect;
 pub use fault::{Fault, FaultKind, Role, Victims};
 pub use mix::Kind;
 
-use super::limits::{CAP_MBIT_S_MIN, FLOOD_PRELOADED_MIN, RATE_MAX, RUN_SECONDS_MAX};
+use super::limits::{FLOOD_PRELOADED_MIN, RATE_MAX, RUN_SECONDS_MAX};
 
 /// A workload. One that came from [`Workload::read`] or from `parse` has been checked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,15 +90,12 @@ pub struct Skew {
     pub hot_notes: f64,
 }
 
-/// What lies between members, gateways and guardians.
+/// The links between guardians.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Network {
     pub round_trip_ms: f64,
     pub jitter_ms: f64,
-    pub gateway_round_trip_ms: f64,
-    pub link_mbit_s: Option<f64>,
-    pub tls: bool,
 }
 
 impl Workload {
@@ -187,20 +184,9 @@ impl Workload {
         self.faults.iter().any(|fault| fault.kind.is_by_strangers())
     }
 
-    /// Whether `network` or a fault ever holds up what guardians send each other.
-    pub(crate) fn hinders_peers(&self, network: Network) -> bool {
-        network.round_trip_ms + network.jitter_ms > 0.0
-            || self.faults.iter().any(|fault| fault.kind == FaultKind::Partition)
-            || self.hinders_all(network)
-    }
-
-    /// Whether `network` or a fault ever holds up what passes between guardians and clients.
-    pub(crate) fn hinders_clients(&self, network: Network) -> bool {
-        network.gateway_round_trip_ms > 0.0 || self.hinders_all(network)
-    }
-
-    fn hinders_all(&self, network: Network) -> bool {
-        network.link_mbit_s.is_some() || self.faults.iter().any(|fault| fault.delay_ms.is_some())
+    /// Whether any fault holds up what guardians send their clients.
+    pub(crate) fn slows_clients(&self) -> bool {
+        self.faults.iter().any(|fault| fault.delay_ms.is_some())
     }
 
     fn check(&self) -> Result<()> {
@@ -231,11 +217,7 @@ impl Workload {
         let Skew { members, denominations, guardians, hot_notes } = self.skew;
         check_numbers("[skew]", [members, denominations, guardians, hot_notes])?;
         check_numbers("[race]", [self.race.within_ms])?;
-        let Network { round_trip_ms, jitter_ms, gateway_round_trip_ms, link_mbit_s, .. } =
-            self.network;
-        let mbit_s = link_mbit_s.unwrap_or(CAP_MBIT_S_MIN);
-        check_numbers("[network]", [round_trip_ms, jitter_ms, gateway_round_trip_ms, mbit_s])?;
-        ensure!(mbit_s >= CAP_MBIT_S_MIN, "`link_mbit_s` must be at least {CAP_MBIT_S_MIN}");
+        check_numbers("[network]", [self.network.round_trip_ms, self.network.jitter_ms])?;
         for (number, fault) in (1..).zip(&self.faults) {
             fault.check(self).with_context(|| format!("in fault number {number}"))?;
         }
@@ -343,10 +325,7 @@ pub(crate) mod tests {
             ("race = -1", "[mix]"),
             ("[skew]\nmember = 1", "member"),
             ("[expect]\np99 = 1", "p99"),
-            ("[expect]\nguardian_rss_mb = -1", "[expect]"),
-            ("[expect]\nburst_answer_p99_ms = 1", "`burst`"),
-            ("[network]\nlink_mbit_s = 0", "link_mbit_s"),
-            ("[network]\ngateway_round_trip_ms = -1", "[network]"),
+            ("[expect]\nburst_served = 1", "`burst`"),
             ("[expect]\nliars = [4]", "no guardian 4"),
             ("[[shape]]\ninputs = 0\noutputs = 1", "inputs"),
             ("[[phase]]\nseconds = 1\nrate = nan", "[[phase]]"),

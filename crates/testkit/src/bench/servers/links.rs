@@ -1,0 +1,225 @@
+//! TCP proxies that delay and cut what guardians send, so that no guardian needs a switch for it.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use harbormint_protocol::GuardianId;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpSocket, TcpStream, lookup_host,
+        tcp::{ReadHalf, WriteHalf},
+    },
+    sync::{Semaphore, mpsc, watch},
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::bench::{
+    limits::{LINK_BYTES_MAX, LINK_READ_BYTES, LINK_READS_MAX, POLL_INTERVAL},
+    workload::Network,
+};
+
+/// The state of every link. Clones share it.
+#[derive(Clone)]
+pub struct Links {
+    network: Network,
+    /// By the number of the fault that caused them.
+    troubles: Arc<watch::Sender<BTreeMap<usize, Trouble>>>,
+}
+
+/// What a fault does to the links.
+pub enum Trouble {
+    /// These guardians reach each other and clients, but no other guardian.
+    Partition(Vec<GuardianId>),
+    /// All that these guardians send takes this much longer.
+    Slow(Vec<GuardianId>, Duration),
+}
+
+/// One end of a link: a guardian, or `None` for a client.
+pub type End = Option<GuardianId>;
+
+impl Links {
+    pub fn new(network: Network) -> Self {
+        Self { network, troubles: Arc::default() }
+    }
+
+    pub fn begin(&self, fault: usize, trouble: Trouble) {
+        self.troubles.send_modify(|troubles| drop(troubles.insert(fault, trouble)));
+    }
+
+    pub fn end(&self, fault: usize) {
+        self.troubles.send_modify(|troubles| drop(troubles.remove(&fault)));
+    }
+
+    /// Carries the connections that `dialer` makes to `listener` on to `target`, which is at
+    /// `address`. Dropping the future closes them all.
+    pub async fn proxy(self, listener: TcpListener, dialer: End, target: End, address: String) {
+        let mut connections = JoinSet::new();
+        loop {
+            let Ok((near, _)) = listener.accept().await else {
+                sleep(POLL_INTERVAL).await;
+                continue;
+            };
+            connections.spawn(self.clone().connect(near, dialer, target, address.clone()));
+            while connections.try_join_next().is_some() {}
+        }
+    }
+
+    async fn connect(
+        self,
+        mut near: TcpStream,
+        dialer: End,
+        target: End,
+        address: String,
+    ) -> io::Result<()> {
+        let mut far = dial(near.peer_addr()?.ip(), &address).await?;
+        near.set_nodelay(true)?;
+        far.set_nodelay(true)?;
+        let ((near_in, near_out), (far_in, far_out)) = (near.split(), far.split());
+        let there = self.carry(near_in, far_out, dialer, target);
+        let back = self.carry(far_in, near_out, target, dialer);
+        tokio::try_join!(there, back).map(drop)
+    }
+
+    /// Like TCP itself, a cut link loses nothing and keeps the order: it holds the bytes, and then
+    /// the sender, until it heals or an end gives up.
+    async fn carry(
+        &self,
+        mut input: ReadHalf<'_>,
+        mut output: WriteHalf<'_>,
+        from: End,
+        to: End,
+    ) -> io::Result<()> {
+        // What clients send is never delayed, and thousands of them may send without end.
+        let room = &Semaphore::new(if from.is_some() { LINK_BYTES_MAX } else { LINK_READ_BYTES });
+        let (sender, mut in_flight) = mpsc::channel(LINK_READS_MAX);
+        let receive = async move {
+            let mut buffer = vec![0; LINK_READ_BYTES];
+            // A reset ends the stream as a close does: what was sent before it still arrives.
+            while let Ok(len @ 1..) = input.read(&mut buffer).await {
+                let due = Instant::now() + self.delay(from, to);
+                let space = room.acquire_many(len as u32).await.map_err(io::Error::other)?;
+                let sent = sender.send((due, Bytes::copy_from_slice(&buffer[..len]), space)).await;
+                sent.map_err(|_| io::ErrorKind::BrokenPipe)?;
+            }
+            Ok(())
+        };
+        let deliver = async {
+            let mut troubles = self.troubles.subscribe();
+            while let Some((due, bytes, _space)) = in_flight.recv().await {
+                if due > Instant::now() {
+                    sleep_until(due).await;
+                }
+                let healed = troubles.wait_for(|all| !all.values().any(|t| t.cuts(from, to)));
+                healed.await.map(drop).map_err(io::Error::other)?;
+                output.write_all(&bytes).await?;
+            }
+            output.shutdown().await
+        };
+        tokio::try_join!(receive, deliver).map(drop)
+    }
+
+    fn delay(&self, from: End, to: End) -> Duration {
+        let Network { round_trip_ms, jitter_ms } = self.network;
+        let between_guardians = from.is_some() && to.is_some();
+        let round_trip_ms =
+            if between_guardians { round_trip_ms + rand::random::<f64>() * jitter_ms } else { 0.0 };
+        let slowness: Duration = self.troubles.borrow().values().map(|t| t.delay(from)).sum();
+        Duration::from_secs_f64(round_trip_ms / 2000.0) + slowness
+    }
+}
+
+/// Calls a guardian on this machine from a loopback address that stands for `caller`, so that the
+/// guardian can tell strangers from gateways as it could without the proxy.
+async fn dial(caller: IpAddr, address: &str) -> io::Result<TcpStream> {
+    // The servers of a run listen on IPv4 alone.
+    let guardian = lookup_host(address).await?.find(SocketAddr::is_ipv4);
+    let guardian = guardian.ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = TcpSocket::new_v4()?;
+    if let IpAddr::V4(caller) = caller
+        && guardian.ip().is_loopback()
+    {
+        let [_, b, c, d] = caller.octets();
+        socket.bind((Ipv4Addr::new(127, b, c, d), 0).into())?;
+    }
+    socket.connect(guardian).await
+}
+
+impl Trouble {
+    fn cuts(&self, from: End, to: End) -> bool {
+        let (Self::Partition(side), Some(from), Some(to)) = (self, from, to) else { return false };
+        side.contains(&from) != side.contains(&to)
+    }
+
+    fn delay(&self, from: End) -> Duration {
+        match (self, from) {
+            (Self::Slow(slow, delay), Some(from)) if slow.contains(&from) => *delay,
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const A: GuardianId = GuardianId(0);
+    const B: GuardianId = GuardianId(1);
+
+    /// Both ends of a connection from `dialer` to guardian B.
+    async fn connection(links: &Links, dialer: End) -> (TcpStream, TcpStream) {
+        let target = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let near = TcpStream::connect(proxy.local_addr().unwrap()).await.unwrap();
+        let address = target.local_addr().unwrap().to_string();
+        tokio::spawn(links.clone().proxy(proxy, dialer, Some(B), address));
+        (near, target.accept().await.unwrap().0)
+    }
+
+    async fn transit_ms(from: &mut TcpStream, to: &mut TcpStream) -> u128 {
+        let sent = Instant::now();
+        from.write_u8(7).await.unwrap();
+        assert_eq!(to.read_u8().await.unwrap(), 7);
+        sent.elapsed().as_millis()
+    }
+
+    #[tokio::test]
+    async fn delays_add_up_and_a_slow_guardian_is_slow_to_clients_too() {
+        let links = Links::new(Network { round_trip_ms: 80.0, jitter_ms: 5.0 });
+        let (mut a, mut b) = connection(&links, Some(A)).await;
+        let (mut client, mut served) = connection(&links, None).await;
+        assert!(transit_ms(&mut a, &mut b).await >= 40);
+        links.begin(0, Trouble::Slow(vec![B], Duration::from_millis(100)));
+        assert!(transit_ms(&mut b, &mut a).await >= 140);
+        assert!(transit_ms(&mut served, &mut client).await >= 100);
+        assert_eq!(links.delay(None, Some(B)), Duration::ZERO);
+    }
+
+    #[tokio::test]
+    async fn a_partition_holds_bytes_between_guardians_until_it_heals() {
+        let links = Links::new(Network::default());
+        let (mut a, mut b) = connection(&links, Some(A)).await;
+        let (mut client, mut served) = connection(&links, None).await;
+        links.begin(0, Trouble::Partition(vec![A, B]));
+        transit_ms(&mut a, &mut b).await;
+        links.begin(1, Trouble::Partition(vec![B]));
+        transit_ms(&mut served, &mut client).await;
+
+        a.write_all(b"held").await.unwrap();
+        drop(a);
+        assert!(timeout(Duration::from_millis(200), b.read_u8()).await.is_err());
+        links.end(1);
+        let mut arrived = Vec::new();
+        b.read_to_end(&mut arrived).await.unwrap();
+        assert_eq!(arrived, b"held");
+    }
+}
