@@ -2,11 +2,13 @@
 //! `cargo xtask simulate`: the deterministic simulator. See its `--help`.
 //! `cargo xtask fuzz`: 10 million hostile inputs for each decoder. The tests try 20,000.
 //! `cargo xtask mutants`: plants bugs in the code that decides money. Its tests must notice each.
+//! `cargo xtask probe` and `storm`: faults on real processes of a release build.
 //!
 //! It has no dependencies, so that it starts at once on a clean clone.
 
 mod mutants;
 mod outside;
+mod probe;
 mod web;
 
 use std::{
@@ -20,6 +22,7 @@ use std::{
 const CARGO_DENY_VERSION: &str = "0.22.3";
 const USAGE: &str = "usage: cargo xtask test | lint | simulate [--seeds A..B] [--ordeal NAME] \
                      | fuzz [--inputs N] [--threads N] [--seed N] \
+                     | probe [SEED] [NAME...] | storm [FIRST_SEED] [COUNT] \
                      | mutants [OPTIONS OF CARGO-MUTANTS]";
 
 fn main() -> ExitCode {
@@ -29,6 +32,8 @@ fn main() -> ExitCode {
         Some("simulate") => simulate(env::args().skip(2)),
         Some("fuzz") => fuzz(&env::args().skip(2).collect::<Vec<_>>()),
         Some("mutants") => mutants::run(env::args().skip(2)),
+        Some("probe") => probe::probe(env::args().skip(2)),
+        Some("storm") => probe::storm(env::args().skip(2)),
         _ => Err(USAGE.into()),
     };
     if let Err(message) = outcome {
