@@ -276,7 +276,8 @@ def judge(x, curves=10**9):
                 n.to_bytes(16, "little", signed=True)
                 for n in (deposited, redeemed, held, outstanding)
             )
-            and signed(mint.ids[g], H("report", mint.id, nonce, raw[:80]), raw[80:]),
+            and raw[72:80] == u64(0)
+            and signed(mint.ids[g], H("report", mint.id, nonce, raw[:88]), raw[88:]),
             g,
         )
 
@@ -354,7 +355,7 @@ def judge(x, curves=10**9):
             name,
             code,
         )
-        if code not in (want, 301, 302):
+        if code not in (want, 301, 302, 303):
             ok.notes.append(f"{name}: error {code}, where the docs suggest {want}")
 
     audit, retried, replayed = float("inf") if x.halted else e["audit"][0][0], set(), set()
@@ -412,36 +413,17 @@ def judge(x, curves=10**9):
         acks,
         len(owed),
     )
-
-    # Gaps in the order are payouts that were acknowledged: search for which.
-    def explain(head, p, end, unpaid, budget):
-        while p <= end and p in at:
-            head, unpaid, p = (
+    for p in range(1, 0 if x.halted else max(heads, default=0) + 1):
+        if p in at:
+            head, unpaid = (
                 H("head", head, b"\0", at[p]),
                 unpaid + [at[p]] * bool(x.requests[at[p]].payout),
-                p + 1,
             )
-        if p > end:
-            return unpaid if head == heads[end] else None
-        for i, id in enumerate(unpaid):
-            if next(budget) > 1000:
-                return None
-            if (
-                left := explain(
-                    H("head", head, b"\1", id), p + 1, end, unpaid[:i] + unpaid[i + 1 :], budget
-                )
-            ) is not None:
-                return left
-
-    for start, end in itertools.pairwise([] if x.halted else [0] + sorted(heads.keys() - {0})):
-        left = explain(head, start + 1, end, unpaid, itertools.count())
-        if left is not None or all(p in at for p in range(start + 1, end + 1)):
-            ok(5, "a signed head is the hash of the receipted order", left is not None, end)
-        else:
-            ok.notes.append(
-                "a head not recomputed: the search for its acknowledged payouts gave up"
-            )
-        head, unpaid = heads[end], left or []
+        else:  # a gap in the order acknowledges the oldest payout
+            head, unpaid = H("head", head, b"\1", *unpaid[:1]), unpaid[1:]
+        if p in heads:
+            ok(5, "a signed head is the hash of the receipted order", head == heads[p], p)
+            head = heads[p]
 
     def floor(pairs):  # the highest position known before a time
         pairs = sorted(pairs)
