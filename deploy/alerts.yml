@@ -104,7 +104,7 @@ groups:
         expr: harbormint_health_unpaid > 10000
         for: 2m
         labels: { severity: page }
-        annotations: { summary: "{{ $value }} payouts wait. One gateway may bring 14,000, and all together 28,000." }
+        annotations: { summary: "{{ $value }} payouts wait. One gateway may bring 10,500, and all together 21,000." }
 
       - alert: RedemptionsTurnedAway
         expr: rate(harbormint_requests_total{fate="no_payout_room"}[5m]) > 0

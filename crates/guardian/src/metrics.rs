@@ -66,7 +66,7 @@ pub(crate) struct Queued(raw::Gauge);
 impl Metrics {
     pub fn new(context: &impl commonware_runtime::Metrics) -> Self {
         let buckets = || raw::Histogram::new((0..17).map(|i| 0.000_25 * f64::from(1 << i)));
-        Self {
+        let metrics = Self {
             seconds: context.register(
                 "stage_seconds",
                 "Time that a batch spent in a stage, waiting included",
@@ -90,7 +90,12 @@ impl Metrics {
             closed_keysets: context.gauge("closed_keysets", "Keysets that an overdraft has closed"),
             void_batches: context.counter("void_batches", "Malformed batches in finalized blocks"),
             order_waits: Mutex::default(),
+        };
+        // An alert on a rate would miss the first burst of a series that began with it.
+        for fate in ["turned_away", "no_payout_room", "deferred"] {
+            metrics.count(fate, 0);
         }
+        metrics
     }
 
     /// Runs `work`, and charges this thread's processor time to `stage`.

@@ -138,9 +138,12 @@ pub const HTTP2_BYTES: usize = 64 << 10;
 /// each call,
 pub const WEAR_BYTES_PER_CALL: usize = 1 << 10;
 
-/// and this much at most: the tables for [`STREAMS_MAX`] calls, and the buffers that remembered
-/// headers point into.
-pub const WEAR_BYTES_MAX: usize = 2 << 20;
+/// and this much at most. That is over half of what the tables for [`STREAMS_MAX`] calls can take,
+/// with the buffers that remembered headers point into.
+pub const WEAR_BYTES_MAX: usize = 1_280 << 10;
+
+/// Sources whose connections' buffers count as no more than this make way by age alone.
+pub const MODEST_BYTES: usize = 256 << 10;
 
 /// What TLS adds to a connection's buffers.
 pub const TLS_BYTES: usize = 16 << 10;

@@ -12,7 +12,8 @@ use commonware_utils::sync::Mutex;
 use crate::{
     Guest, Place, Room,
     limits::{
-        CALL_BYTES, HTTP1_BYTES, HTTP2_BYTES, PIECE_BYTES, WEAR_BYTES_MAX, WEAR_BYTES_PER_CALL,
+        CALL_BYTES, HTTP1_BYTES, HTTP2_BYTES, MODEST_BYTES, PIECE_BYTES, WEAR_BYTES_MAX,
+        WEAR_BYTES_PER_CALL,
     },
 };
 
@@ -37,7 +38,7 @@ pub(crate) struct Memory {
 impl Rooms {
     /// So many `bytes` for calls and answers, and as many for the connections' buffers.
     pub fn new(bytes: usize) -> Self {
-        Self { calls: Room::new(bytes), buffers: Room::new(bytes) }
+        Self { calls: Room::new(bytes), buffers: Room::with_modest(bytes, MODEST_BYTES) }
     }
 
     pub fn enter(&self, guest: Guest) -> Memory {

@@ -37,6 +37,7 @@ pub struct Place {
 #[derive(Default)]
 struct Places {
     capacity: usize,
+    modest: usize,
     used: usize,
     next_number: u64,
     holdings: BTreeMap<Source, Holding>,
@@ -62,7 +63,15 @@ type Rank = (usize, Reverse<u64>);
 impl Room {
     /// An empty room.
     pub fn new(capacity: usize) -> Self {
-        Self(Arc::new(Mutex::new(Places { capacity, ..Places::default() })))
+        Self::with_modest(capacity, 0)
+    }
+
+    /// An empty room in which all sources that hold no more than `modest` rank alike.
+    ///
+    /// For a room that honest guests fill and then idle in. A newcomer who needs a little more than
+    /// each of them would otherwise be the one to go.
+    pub fn with_modest(capacity: usize, modest: usize) -> Self {
+        Self(Arc::new(Mutex::new(Places { capacity, modest, ..Places::default() })))
     }
 
     /// Gives `guest` a place of this size, at the cost of other places if need be.
@@ -190,13 +199,13 @@ impl Places {
     /// Changes a source's holding, and keeps the sum and the ranking true of it.
     fn change<T>(&mut self, source: Source, change: impl FnOnce(&mut Holding) -> T) -> T {
         let holding = self.holdings.entry(source).or_default();
-        if let Some(rank) = holding.rank() {
+        if let Some(rank) = holding.rank(self.modest) {
             self.ranking.remove(&(rank, source));
         }
         self.used -= holding.used;
         let result = change(holding);
         self.used += holding.used;
-        match holding.rank() {
+        match holding.rank(self.modest) {
             Some(rank) => _ = self.ranking.insert((rank, source)),
             None => _ = self.holdings.remove(&source),
         }
@@ -205,8 +214,8 @@ impl Places {
 }
 
 impl Holding {
-    fn rank(&self) -> Option<Rank> {
-        Some((self.used, Reverse(*self.taken.keys().next()?)))
+    fn rank(&self, modest: usize) -> Option<Rank> {
+        Some((self.used.max(modest), Reverse(*self.taken.keys().next()?)))
     }
 }
 
@@ -229,6 +238,17 @@ mod tests {
         assert_eq!(evicted(), [false, false, true, false]);
         let _newcomer = room.take(&guest(4), 3);
         assert_eq!(evicted(), [true, false, false, false]);
+    }
+
+    #[test]
+    fn among_the_modest_the_oldest_makes_way_even_for_a_larger_newcomer() {
+        let (room, guests) = (Room::with_modest(6, 4), [1, 2, 3, 4].map(guest));
+        let evicted = || guests.each_ref().map(|guest| guest.evicted().now_or_never().is_some());
+        let held =
+            [(0, 2), (1, 2), (2, 1), (3, 3)].map(|(who, size)| room.take(&guests[who], size));
+        assert_eq!(evicted(), [true, false, false, false]);
+        held[3].grow(2);
+        assert_eq!(evicted(), [false, false, false, true]);
     }
 
     #[test]

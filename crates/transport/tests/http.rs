@@ -106,3 +106,52 @@ async fn long_pages_are_made_only_as_fast_as_they_are_paid_for() {
         assert!(f64::from(made) <= paid_for + 1.0, "{method}: {made} pages");
     }
 }
+
+async fn connect_from(host: u8, address: SocketAddr) -> TcpStream {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+    socket.connect(address).await.unwrap()
+}
+
+/// Each call of 12 bytes leaves 64 KiB unread, and they come to 25 times the room.
+#[tokio::test]
+async fn unread_answers_do_not_turn_out_a_slow_member_from_elsewhere() {
+    let router = Router::new().fallback(async |_: Bytes| vec![0; 64 << 10]);
+    let address = serve(router, 1 << 20, Duration::from_secs(10));
+    let mut member = connect_from(1, address).await;
+    member.write_all(b"POST / HTTP/1.1\r\ncontent-length: 2\r\n\r\n.").await.unwrap();
+
+    let no_window = frame(4, &[0, 4, 0, 0, 0, 0]);
+    let mut frames = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), no_window].concat();
+    frames.extend((0..100).flat_map(|it| [0, 0, 3, 1, 5, 0, 0, 0, 2 * it + 1, 0x82, 0x86, 0x84]));
+    for _ in 0..4 {
+        let mut stranger = connect_from(2, address).await;
+        stranger.write_all(&frames).await.unwrap();
+        _ = stranger.read_to_end(&mut Vec::new()).await;
+    }
+    let mut answer = [0; 12];
+    member.write_all(b".").await.unwrap();
+    member.read_exact(&mut answer).await.unwrap();
+    assert_eq!(&answer, b"HTTP/1.1 200");
+}
+
+/// Their buffers fill the room, and the newcomer's are larger than any one of theirs.
+#[tokio::test]
+async fn idle_connections_from_many_addresses_make_way_for_a_newcomer() {
+    let address = serve(Router::new(), 1 << 20, Duration::from_secs(1));
+    let mut idle = Vec::new();
+    for host in 2..80 {
+        let mut stream = connect_from(host, address).await;
+        stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        stream.read_u8().await.unwrap();
+        idle.push(stream);
+    }
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    let (mut newcomer, mut heard) = (connect_from(1, address).await, Vec::new());
+    newcomer.write_all(&[preface, frame(4, b""), frame(6, b"still in")].concat()).await.unwrap();
+    while !heard.ends_with(b"still in") {
+        heard.push(newcomer.read_u8().await.unwrap());
+    }
+    let closed = timeout(Duration::from_secs(20), idle[0].read_to_end(&mut heard)).await;
+    assert!(closed.is_ok(), "the oldest connection is still open");
+}

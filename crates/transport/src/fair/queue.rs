@@ -3,9 +3,14 @@
 //! A flow's *tag* is the virtual time at which it has had its share of what went before. The lowest
 //! tag is served next. So a flow that asks little is served almost at once, however much others ask.
 //!
-//! We depart from the paper twice. Virtual time also moves on with each service, since connections
-//! are free, and an endless supply of new ones would hold it still. And items are ranked by where
-//! they would finish, so that cheap ones pass a dear one while the budget saves for it.
+//! We depart from the paper in three ways.
+//!
+//! - Virtual time moves on with each service, since connections are free, and an endless supply of
+//!   new ones would hold it still. It leaps only to the lowest tag that waits, as in WF²Q+.
+//! - Items are ranked by where they would finish, so that cheap ones pass a dear one while the
+//!   budget saves for it.
+//! - Among sources, that rank is put back by a varying part of the item's price. Otherwise a crowd
+//!   that came together is due together, and whoever is just behind it waits for them all.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,8 +24,10 @@ use crate::source::Source;
 /// Items that wait, each with its price.
 pub(super) struct Queue<T> {
     sources: BTreeMap<Source, Line<T>>,
-    /// The sources that have items, by [`Line::finish`].
+    /// The sources that have items, by [`Line::rank`],
     due: BTreeSet<(u64, Source)>,
+    /// and by their tags.
+    tags: BTreeSet<(u64, Source)>,
     virtual_now: u64,
     /// The sum of all prices. No tag is above it.
     total: u64,
@@ -115,8 +122,8 @@ impl<T> Queue<T> {
     }
 
     pub fn pop(&mut self) -> Option<(T, Duration)> {
-        let (&(finish, source), sources) = (self.due.first()?, self.sources());
-        let tag = self.sources[&source].tag;
+        let (&(rank, source), sources) = (self.due.first()?, self.sources());
+        let (lowest_tag, _) = *self.tags.first()?;
         let (item, price) = self.change(source, |line| {
             let items = line.items.len() as u64;
             let ((finish, _), (item, price)) = line.items.pop_first().expect("it is due");
@@ -125,7 +132,7 @@ impl<T> Queue<T> {
             line.tag += line.weighted(price);
             (item, price)
         });
-        let moved_on = (self.virtual_now + nanoseconds(price) / sources).clamp(tag, finish);
+        let moved_on = (self.virtual_now + nanoseconds(price) / sources).clamp(lowest_tag, rank);
         self.virtual_now = self.virtual_now.max(moved_on);
         self.len -= 1;
         Some((item, price))
@@ -139,17 +146,23 @@ impl<T> Queue<T> {
         }
     }
 
-    /// Changes a source's line, and keeps `due` true of it.
+    /// Changes a source's line, and keeps `due` and `tags` true of it.
     fn change<R>(&mut self, source: Source, change: impl FnOnce(&mut Line<T>) -> R) -> R {
         self.forget_the_idle();
         let new = || Line { tag: 0, weight: 1, virtual_now: self.total, items: BTreeMap::new() };
         let line = self.sources.entry(source).or_insert_with(new);
-        match line.finish() {
-            Some(finish) => _ = self.due.remove(&(finish, source)),
+        match line.rank() {
+            Some(rank) => {
+                self.due.remove(&(rank, source));
+                self.tags.remove(&(line.tag, source));
+            }
             None => line.tag = line.tag.max(self.virtual_now),
         }
         let result = change(line);
-        self.due.extend(line.finish().map(|finish| (finish, source)));
+        if let Some(rank) = line.rank() {
+            self.due.insert((rank, source));
+            self.tags.insert((line.tag, source));
+        }
         result
     }
 
@@ -170,9 +183,13 @@ impl<T> Line<T> {
         self.items.values().next().map(|(_, price)| *price)
     }
 
-    /// What its tag will be once its next item is served.
-    fn finish(&self) -> Option<u64> {
-        Some(self.tag + self.weighted(self.next_price()?))
+    /// What its tag will be once its next item is served, and up to that item's price more.
+    fn rank(&self) -> Option<u64> {
+        let (&(_, number), &(_, price)) = self.items.first_key_value()?;
+        let price = self.weighted(price);
+        // Multiples of the golden ratio spread evenly.
+        let part = u128::from(number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        Some(self.tag + price + ((u128::from(price) * part) >> 64) as u64)
     }
 
     fn weighted(&self, price: Duration) -> u64 {
@@ -182,8 +199,8 @@ impl<T> Line<T> {
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        let (sources, due) = Default::default();
-        Self { sources, due, virtual_now: 0, total: 0, pushed: 0, len: 0, swept_len: 0 }
+        let (sources, due, tags) = Default::default();
+        Self { sources, due, tags, virtual_now: 0, total: 0, pushed: 0, len: 0, swept_len: 0 }
     }
 }
 
@@ -211,6 +228,53 @@ mod tests {
                 queue.pop().is_some_and(|(is_old, _)| is_old)
             });
             assert_eq!(served.count(), 2);
+        }
+    }
+
+    /// Each of the crowd has a dear item and then a cheap one, as a read and its reply are.
+    #[test]
+    fn a_crowd_that_came_together_is_never_served_in_one_block() {
+        let (mut queue, crowd) = (Queue::default(), Vec::from_iter((0..250).map(flow)));
+        let (gateway, dear, cheap) = (flow(250), 25 * PRICE, PRICE / 10);
+        (0..250).for_each(|number| _ = queue.push(&crowd[number], 1, dear, Some(number)));
+        let (mut served, mut in_a_row) = (0, 0);
+        queue.push(&gateway, 251, PRICE, None);
+        while served < 1_000 {
+            match queue.pop().expect("all come back") {
+                (Some(number), price) => {
+                    let is_dear = usize::from(price == dear);
+                    (served, in_a_row) = (served + is_dear, in_a_row + is_dear);
+                    queue.push(&crowd[number], 1, [dear, cheap][is_dear], Some(number));
+                }
+                (None, _) => {
+                    in_a_row = 0;
+                    queue.push(&gateway, 251, PRICE, None);
+                }
+            }
+            assert!(in_a_row <= 8, "the gateway waits for the whole crowd, after {served}");
+        }
+    }
+
+    #[test]
+    fn a_newcomers_cheap_items_pass_a_crowd_of_dear_ones_whenever_it_comes() {
+        let (mut queue, crowd) = (Queue::default(), Vec::from_iter((0..250).map(flow)));
+        let (dear, cheap) = (25 * PRICE, PRICE / 10);
+        (0..250).for_each(|number| _ = queue.push(&crowd[number], 1, dear, Some(number)));
+        for visit in 0..20 {
+            for _ in 0..100 {
+                let (Some(number), price) = queue.pop().expect("all come back") else { panic!() };
+                queue.push(
+                    &crowd[number],
+                    1,
+                    if price == dear { cheap } else { dear },
+                    Some(number),
+                );
+            }
+            let newcomer = flow(250 + visit);
+            for _ in 0..5 {
+                queue.push(&newcomer, 1, PRICE, None);
+                assert_eq!(queue.pop(), Some((None, PRICE)), "visit {visit}");
+            }
         }
     }
 
