@@ -52,6 +52,8 @@ struct Line<T> {
     tag: u64,
     /// How many sources it counts as. Its tag moves so much slower.
     weight: u64,
+    /// How far its last item was put back. It may come back so far behind the time, or it would lose that.
+    put_back: u64,
     /// The virtual time among its flows.
     virtual_now: u64,
     /// By their flow's tag once they are served, and then in the order of their coming.
@@ -130,6 +132,7 @@ impl<T> Queue<T> {
             let tag = finish - nanoseconds(price);
             line.virtual_now = tag.max(line.virtual_now + nanoseconds(price) / items);
             line.tag += line.weighted(price);
+            line.put_back = rank - line.tag;
             (item, price)
         });
         let moved_on = (self.virtual_now + nanoseconds(price) / sources).clamp(lowest_tag, rank);
@@ -149,14 +152,20 @@ impl<T> Queue<T> {
     /// Changes a source's line, and keeps `due` and `tags` true of it.
     fn change<R>(&mut self, source: Source, change: impl FnOnce(&mut Line<T>) -> R) -> R {
         self.forget_the_idle();
-        let new = || Line { tag: 0, weight: 1, virtual_now: self.total, items: BTreeMap::new() };
+        let new = || Line {
+            tag: 0,
+            weight: 1,
+            put_back: 0,
+            virtual_now: self.total,
+            items: BTreeMap::new(),
+        };
         let line = self.sources.entry(source).or_insert_with(new);
         match line.rank() {
             Some(rank) => {
                 self.due.remove(&(rank, source));
                 self.tags.remove(&(line.tag, source));
             }
-            None => line.tag = line.tag.max(self.virtual_now),
+            None => line.tag = line.tag.max(self.virtual_now.saturating_sub(line.put_back)),
         }
         let result = change(line);
         if let Some(rank) = line.rank() {
