@@ -148,9 +148,13 @@ async fn idle_connections_from_many_addresses_make_way_for_a_newcomer() {
     }
     let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
     let (mut newcomer, mut heard) = (connect_from(1, address).await, Vec::new());
-    newcomer.write_all(&[preface, frame(4, b""), frame(6, b"still in")].concat()).await.unwrap();
-    while !heard.ends_with(b"still in") {
-        heard.push(newcomer.read_u8().await.unwrap());
+    newcomer.write_all(&[preface, frame(4, b"")].concat()).await.unwrap();
+    for ping in [b"let in 1", b"let in 2", b"still in"] {
+        newcomer.write_all(&frame(6, ping)).await.unwrap();
+        while !heard.ends_with(ping) {
+            heard.push(newcomer.read_u8().await.unwrap());
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
     }
     let closed = timeout(Duration::from_secs(20), idle[0].read_to_end(&mut heard)).await;
     assert!(closed.is_ok(), "the oldest connection is still open");

@@ -196,14 +196,19 @@ impl<T> Line<T> {
     fn rank(&self) -> Option<u64> {
         let (&(_, number), &(_, price)) = self.items.first_key_value()?;
         let price = self.weighted(price);
-        // Multiples of the golden ratio spread evenly.
-        let part = u128::from(number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        Some(self.tag + price + ((u128::from(price) * part) >> 64) as u64)
+        Some(self.tag + price + scramble(number) % price.max(1))
     }
 
     fn weighted(&self, price: Duration) -> u64 {
         nanoseconds(price) / self.weight
     }
+}
+
+/// Looks random, and is the same in every run. It is SplitMix64's last step.
+fn scramble(number: u64) -> u64 {
+    let number = (number ^ (number >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let number = (number ^ (number >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    number ^ (number >> 31)
 }
 
 impl<T> Default for Queue<T> {

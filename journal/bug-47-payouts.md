@@ -1,0 +1,21 @@
+# Bug 47: one member, one cheat or a slow link stops the payouts
+
+**Mended,** for the most part by [the new payouts](payouts.md).
+
+**How it showed.** A member filled the reserve's piles with his own old attestations, which guardians never delivered. A cheat filled the one limit on unpaid payouts, and at that limit reissues were
+turned away too. Through a slow link, a backlog of 600 was never paid.
+
+**The cause.** Guardians delivered the lowest ids, and the reserve kept the lowest positions. The limit was one for all. Four calls shared one timeout.
+
+**The fix.** The new payouts go oldest first, in one call, and each lane and address has its own room. Two things remained.
+
+- That one call could hold 8,192 payouts, or 1.3 MB, and had 15 s. A narrow link never carried it, and the same went out again. Now a delivery that times out is followed by one a quarter as long, down to 128. A prompt answer doubles it.
+- One gateway could bring 14,000 unpaid payouts, where [the promise](../docs/promise-list.md) says about 10,000. The room is now 21,000, of which one address gets 10,500.
+
+**The tests.** cheats: `a_backlog_is_paid_through_a_slow_and_narrow_link_to_the_reserve`, which fails if deliveries do not shrink, and the rest of `payouts::`.
+reserve: `a_backlog_longer_than_the_piles_is_paid_while_cheats_flood`. The probe's `many_unpaid_payouts` accepted 10,500, turned away no reissue at the limit, and saw each paid once.
+
+**What it cost.** The ledger's rule has changed: a lane of seven holds 3,000 and not 4,000. So an outage of the reserve turns redemptions away a quarter sooner. At 10,000 a second through one
+gateway, up to 6,000 had been unpaid at a time. We did not run that again.
+
+**What is left.** The link must carry 128 payouts, or 21 KB, and their answer in 15 s. While the reserve is down, members behind one gateway share that gateway's room.
