@@ -7,7 +7,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use crate::{Outcome, cargo, command, install, require_faketime, root, step};
+use crate::{Outcome, cargo, command, endless_step, install, require_faketime, root, step};
 
 /// The programs that the scenes run, and the Debian packages that have them.
 const TOOLS: [(&str, &str); 5] = [
@@ -34,7 +34,7 @@ pub fn probe(arguments: impl IntoIterator<Item = String>) -> Outcome {
         }
         probe.arg(release_build()?);
     }
-    step("probe", probe.args(arguments))
+    endless_step("probe", probe.args(arguments))
 }
 
 /// `[FIRST_SEED] [COUNT]`: that many storms, by default twenty new ones.
@@ -45,7 +45,7 @@ pub fn storm(arguments: impl IntoIterator<Item = String>) -> Outcome {
     let program = release_build()?;
     let mut storms = command("python3");
     storms.args(["-B", "tests/storm.py"]).arg(program).args([first_seed, count]).arg(target());
-    step("storms", &mut storms)
+    endless_step("storms", &mut storms)
 }
 
 fn release_build() -> Outcome<PathBuf> {
