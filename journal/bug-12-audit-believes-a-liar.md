@@ -1,0 +1,26 @@
+# Bug 12: one false report hid a theft from the audit
+
+**Mended.**
+
+## How it showed
+
+Thieves dated their receipt in the future. Once one guardian reported that position, the audit said "owed 0, held 0. The mint is fully backed."
+
+## The cause
+
+It took the greatest position that anyone claimed for the end of the ledger, and books from before a payout take that payout on trust.
+
+## The fix
+
+At most 2f guardians can be short of a true receipt: f that did not sign it, and f that deny it. So a payout counts as theft if more are short of it.
+Otherwise only reports that are past every payout are used, and it takes t of them. The audit asks up to ten times, and then gives no verdict.
+
+Believing a position that f+1 have reached would not do. The report that is believed could still be from before the theft.
+
+## The test
+
+`one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future`, which fails on the program from before, and `f_liars_move_the_end_of_the_ledger_neither_past_a_theft_nor_before_a_receipt`.
+
+## What it cost
+
+With f guardians silent or lying, and another more than ten seconds behind the last payout, there is no verdict.
