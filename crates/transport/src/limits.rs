@@ -107,6 +107,10 @@ pub const HEAD_BYTES_MAX: usize = 16 << 10;
 /// What a connection pays for at a time, before it is read.
 pub const READ_BYTES_PREPAID: usize = 8 << 10;
 
+/// What the same price buys of HTTP/2, if it is not paid from earnings. Ten bytes of that make a
+/// call, which has been decoded and given a task before it can pay.
+pub const READ_BYTES_DENSE: usize = 1 << 10;
+
 /// A shorter read counts as this long, for its system call.
 pub const READ_BYTES_MIN: usize = 512;
 

@@ -4,7 +4,7 @@
 //! read before it shows us any. So a connection is read a little at a time, what that brought is
 //! counted, and nobody is read while the evicted have yet to make way.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use axum::http::request::Parts;
 use commonware_utils::sync::Mutex;
@@ -33,6 +33,7 @@ pub(crate) struct Memory {
     buffers: Mutex<Option<Place>>,
     /// How much more its buffers can grow.
     wear_left: AtomicUsize,
+    is_http1: AtomicBool,
 }
 
 impl Rooms {
@@ -42,8 +43,8 @@ impl Rooms {
     }
 
     pub fn enter(&self, guest: Guest) -> Memory {
-        let (buffers, wear_left) = Default::default();
-        Memory { guest, rooms: self.clone(), buffers, wear_left }
+        let (buffers, wear_left, is_http1) = Default::default();
+        Memory { guest, rooms: self.clone(), buffers, wear_left, is_http1 }
     }
 }
 
@@ -59,6 +60,12 @@ impl Memory {
         let (bytes, wear) = if is_http2 { (HTTP2_BYTES, WEAR_BYTES_MAX) } else { (HTTP1_BYTES, 0) };
         *self.buffers.lock() = Some(self.buffer(bytes + besides));
         self.wear_left.store(wear, Relaxed);
+        self.is_http1.store(!is_http2, Relaxed);
+    }
+
+    /// Whether the connection is known to speak HTTP/1.1, and so to make one call at a time.
+    pub fn is_http1(&self) -> bool {
+        self.is_http1.load(Relaxed)
     }
 
     /// Counts what the buffers may have grown by.

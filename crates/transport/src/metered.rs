@@ -19,7 +19,7 @@ use tokio::{
 
 use crate::{
     fair::Allowance,
-    limits::{READ_BYTES_MIN, READ_BYTES_PREPAID},
+    limits::{READ_BYTES_DENSE, READ_BYTES_MIN, READ_BYTES_PREPAID},
     memory::Memory,
     price,
 };
@@ -51,6 +51,9 @@ impl Metered {
                 if self.allowance.pay_leaving(price, Duration::ZERO).is_some() {
                     cx.waker().wake_by_ref();
                     return Poll::Pending;
+                }
+                if !self.memory.is_http1() {
+                    self.stream.set_limit(READ_BYTES_DENSE as u64);
                 }
                 let (allowance, memory) = (self.allowance.clone(), self.memory.clone());
                 self.waiting.spawn(async move {

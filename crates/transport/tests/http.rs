@@ -159,3 +159,36 @@ async fn idle_connections_from_many_addresses_make_way_for_a_newcomer() {
     let closed = timeout(Duration::from_secs(20), idle[0].read_to_end(&mut heard)).await;
     assert!(closed.is_ok(), "the oldest connection is still open");
 }
+
+/// Counts its clones, of which the server makes one for each call that it takes in.
+struct Counting(Arc<AtomicU32>);
+
+impl Clone for Counting {
+    fn clone(&self) -> Self {
+        self.0.fetch_add(1, Relaxed);
+        Self(self.0.clone())
+    }
+}
+
+#[tokio::test]
+async fn few_calls_are_taken_in_ahead_of_what_is_paid_for() {
+    let (listener, taken_in) = (http::listen(([127, 0, 0, 1], 0).into()).unwrap(), Arc::default());
+    let (address, count) = (listener.local_addr().unwrap(), Arc::<AtomicU32>::clone(&taken_in));
+    let (began, time_per_second) = (Instant::now(), price::MESSAGE * 25);
+    let capacity = Capacity { connections: 100, bytes: 1 << 30, time_per_second };
+    let greet = move |_, _: &_| Counting(count.clone());
+    tokio::spawn(http::serve(listener, Router::new(), capacity, greet));
+
+    let call =
+        |it: u32| [&[0, 0, 3, 1, 5], &(2 * it + 1).to_be_bytes()[..], b"\x82\x86\x84"].concat();
+    let mut frames = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), frame(4, b"")].concat();
+    frames.extend((0..1_000).flat_map(call));
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(&frames).await.unwrap();
+    while taken_in.load(Relaxed) == 0 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let (taken_in, paid_for) =
+        (taken_in.load(Relaxed), 25.0 * (1.0 + began.elapsed().as_secs_f64()));
+    assert!(f64::from(taken_in) < paid_for + 350.0, "{taken_in} calls");
+}
