@@ -172,6 +172,19 @@ impl Clone for Counting {
 
 #[tokio::test]
 async fn few_calls_are_taken_in_ahead_of_what_is_paid_for() {
+    assert_taken_in_unpaid_at_most(350).await;
+}
+
+/// One read's price covers the decoding of about 16.
+#[test]
+fn no_more_calls_are_taken_in_than_their_read_has_paid_for() {
+    harbormint_known_bug::may_fail(64, || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        runtime.unwrap().block_on(assert_taken_in_unpaid_at_most(16));
+    });
+}
+
+async fn assert_taken_in_unpaid_at_most(calls: u32) {
     let (listener, taken_in) = (http::listen(([127, 0, 0, 1], 0).into()).unwrap(), Arc::default());
     let (address, count) = (listener.local_addr().unwrap(), Arc::<AtomicU32>::clone(&taken_in));
     let (began, time_per_second) = (Instant::now(), price::MESSAGE * 25);
@@ -190,5 +203,5 @@ async fn few_calls_are_taken_in_ahead_of_what_is_paid_for() {
     }
     let (taken_in, paid_for) =
         (taken_in.load(Relaxed), 25.0 * (1.0 + began.elapsed().as_secs_f64()));
-    assert!(f64::from(taken_in) < paid_for + 350.0, "{taken_in} calls");
+    assert!(f64::from(taken_in) < paid_for + f64::from(calls), "{taken_in} calls");
 }

@@ -1,6 +1,6 @@
 //! Questions that wait hold up no others, and none is dropped without a word.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use harbormint_client::Mint;
 use harbormint_protocol::{limits::FRAME_QUERIES_MAX, *};
@@ -19,6 +19,9 @@ fn a_hung_reserve_holds_up_neither_collecting_nor_reads_nor_reissues() {
         let old = member.replacing(&notes).spend(&notes);
         member.accepted(&old).await;
         local.pause(Node::Reserve).unwrap();
+        while !is_stopped(local.pid(Node::Reserve).unwrap()) {
+            sleep(Duration::from_millis(10)).await;
+        }
         let mut waiting = JoinSet::new();
         for _ in 0..64 {
             let (gateway, transfer) = (member.gateway.clone(), TransferId(rand::random()));
@@ -30,7 +33,8 @@ fn a_hung_reserve_holds_up_neither_collecting_nor_reads_nor_reissues() {
         persist(|| member.gateway.collect(old.summary())).await.unwrap();
         persist(|| member.gateway.check(Nonce([0; 32]), vec![notes[0].note.serial])).await.unwrap();
         member.reissue(&others).await;
-        assert!(waiting.try_join_next().is_none(), "the deposits were meant to be waiting still");
+        let ended = waiting.try_join_next();
+        assert!(ended.is_none(), "the deposits were meant to be waiting still: {ended:?}");
 
         // More than a session's queue holds.
         let (mut line, transfer) = (member.line(GuardianId(0)).await, TransferId([1; 32]));
@@ -61,4 +65,11 @@ fn a_watch_is_kept_or_turned_away_however_many_others_watch() {
             assert_ne!(line.hear().await, Heard::HangUp);
         }
     });
+}
+
+/// On a busy machine, some threads run on for a moment after the signal.
+fn is_stopped(pid: impl std::fmt::Display) -> bool {
+    fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().all(|thread| {
+        fs::read_to_string(thread.path().join("status")).is_ok_and(|it| it.contains("(stopped)"))
+    })
 }
