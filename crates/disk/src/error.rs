@@ -22,6 +22,12 @@ pub enum Error {
     Layout { file: String },
     #[error("{file} is damaged: {cause}")]
     Damaged { file: String, cause: String },
+    #[error(
+        "cannot read {file} ({cause}): nothing has been deleted, so start the guardian again. If \
+         the file stays unreadable while the mint is serving, the disk is failing: keep this data \
+         folder, and start with an empty one on a sound disk"
+    )]
+    Unreadable { file: String, cause: String },
     #[error("cannot use {file} (is the disk failing, or full?): {cause}")]
     Failed { file: String, cause: String },
     #[error(
@@ -37,6 +43,10 @@ impl Error {
     /// The version in a header is under the header's checksum, so a flipped bit there is damage.
     pub fn is_damage(cause: &RuntimeError) -> bool {
         matches!(cause, RuntimeError::BlobCorrupt(..) | RuntimeError::InvalidChecksum)
+    }
+
+    pub(crate) fn unreadable(file: impl Into<String>, cause: impl Display) -> Self {
+        Self::Unreadable { file: file.into(), cause: cause.to_string() }
     }
 
     pub(crate) fn failed(file: impl Into<String>, cause: impl Display) -> Self {

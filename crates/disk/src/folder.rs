@@ -48,20 +48,6 @@ impl Folder {
         Ok(())
     }
 
-    /// The sorted names of a partition's files, in a folder that the runtime will not list because
-    /// it holds other things too. `None` if the system will not list it either.
-    pub(crate) fn names_among_others(&self, partition: Partition<'_>) -> Option<Vec<Vec<u8>>> {
-        let entries = match fs::read_dir(self.0.as_ref()?.join(partition.name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Some(Vec::new()),
-            entries => entries.ok()?,
-        };
-        let files = entries.flatten().filter(|it| it.file_type().is_ok_and(|kind| kind.is_file()));
-        let mut names: Vec<_> =
-            files.filter_map(|file| hex::decode(file.file_name().to_str()?).ok()).collect();
-        names.sort_unstable();
-        Some(names)
-    }
-
     /// The length and hash of all of `file`, its header included.
     pub(crate) fn hash(&self, file: &str) -> Result<(u64, blake3::Hash), Error> {
         self.at_path(file, |path| {
@@ -88,11 +74,11 @@ impl Folder {
     /// not be opened yet. And it takes a header of a later layout for damage. But a header names
     /// its layout twice, by a letter and by a number, and no flipped bit changes both.
     fn has_header(&self, file: String) -> Result<bool, Error> {
-        if self.0.is_none() {
-            return Ok(true);
-        }
+        let Some(root) = &self.0 else { return Ok(true) };
         let mut header = Vec::new();
-        self.at_path(&file, |path| File::open(path)?.take(HEADER_BYTES).read_to_end(&mut header))?;
+        File::open(root.join(&file))
+            .and_then(|opened| opened.take(HEADER_BYTES).read_to_end(&mut header))
+            .map_err(|cause| Error::unreadable(&file, cause))?;
         match header[..] {
             [b'C', b'W', b'I', letter, 0, 2..=255, ..] if letter != b'K' => {
                 Err(Error::Layout { file })

@@ -6,7 +6,7 @@
 //! | it is | how that shows | what follows |
 //! |---|---|---|
 //! | of another version | a sound header names one | [`Error::Version`] stops the guardian |
-//! | unreadable for now | the system gives an error | [`Error::Failed`] stops the guardian |
+//! | unreadable for now | the system gives an error | [`Error::Unreadable`] stops the guardian |
 //! | damaged | bytes are read, and fail a checksum | it goes to the [`Quarantine`], and is replaced |
 //! | unfinished | it was never fsynced, so nothing relied on it | it is dropped |
 

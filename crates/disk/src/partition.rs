@@ -20,17 +20,19 @@ pub struct Partition<'a> {
 impl Partition<'static> {
     /// An empty file whose name says which federation the folder belongs to.
     pub const OWNER: Self = Self { name: "federation", version: 1 };
+    /// An empty file whose name is the identity of the guardian that has run on the folder.
+    pub const GUARDIAN: Self = Self { name: "guardian", version: 1 };
     /// The newest certified checkpoints.
     pub const CHECKPOINTS: Self = Self { name: "checkpoints", version: 1 };
     /// The spent set and the records.
-    pub const SEGMENTS: Self = Self { name: "segments", version: 1 };
+    pub const SEGMENTS: Self = Self { name: "segments", version: 2 };
     /// Proofs against cheats.
     pub const PROOFS: Self = Self { name: "proofs", version: 1 };
     /// A receipt that the ledger has lost.
     pub const HALT: Self = Self { name: "halt", version: 1 };
     /// Recent batches and blocks.
     pub const LOG: Self = Self { name: "ordering-log", version: 1 };
-    /// How far the log has been fsynced.
+    /// How far the log and the vote journal have been fsynced.
     pub const WATERMARK: Self = Self { name: "ordering-synced", version: 1 };
     /// The consensus engine's journal.
     pub const VOTES: Self = Self { name: "ordering-votes", version: 1 };
@@ -42,6 +44,7 @@ impl Partition<'static> {
     /// All that a data folder holds, apart from the quarantine.
     pub const ALL: &[Self] = &[
         Self::OWNER,
+        Self::GUARDIAN,
         Self::CHECKPOINTS,
         Self::SEGMENTS,
         Self::PROOFS,
@@ -59,7 +62,7 @@ impl Partition<'_> {
     pub async fn names(self, disk: &impl Storage) -> Result<Vec<Vec<u8>>, Error> {
         let mut names = match disk.scan(self.name).await {
             Err(RuntimeError::PartitionMissing(_)) => Vec::new(),
-            names => names.map_err(|cause| Error::failed(self.name, cause))?,
+            names => names.map_err(|cause| Error::unreadable(self.name, cause))?,
         };
         names.sort_unstable();
         Ok(names)
@@ -68,7 +71,10 @@ impl Partition<'_> {
     /// A file and its length. One that does not exist is made.
     pub async fn open<E: Storage>(self, disk: &E, name: &[u8]) -> Result<(E::Blob, u64), Error> {
         let opened = disk.open_versioned(self.name, name, self.versions()).await;
-        opened.map(|(blob, len, _)| (blob, len)).map_err(|cause| self.error(name, cause))
+        opened.map(|(blob, len, _)| (blob, len)).map_err(|cause| match cause {
+            RuntimeError::ReadFailed => self.read_error(name, cause),
+            _ => self.error(name, cause),
+        })
     }
 
     /// Reads `len` bytes of the open file `name`.
@@ -80,7 +86,7 @@ impl Partition<'_> {
         len: usize,
     ) -> Result<Bytes, Error> {
         let read = blob.read_at(offset, len, ReadOptions::default()).await;
-        Ok(read.map_err(|cause| self.error(name, cause))?.coalesce().freeze().into())
+        Ok(read.map_err(|cause| self.read_error(name, cause))?.coalesce().freeze().into())
     }
 
     /// Deletes a file, if it exists.
@@ -107,6 +113,14 @@ impl Partition<'_> {
             }
             _ if Error::is_damage(&cause) => Error::Damaged { file, cause: cause.to_string() },
             _ => Error::failed(file, cause),
+        }
+    }
+
+    /// The same for an error in reading it, of which a full disk is never the cause.
+    pub fn read_error(self, name: &[u8], cause: RuntimeError) -> Error {
+        match self.error(name, cause) {
+            Error::Failed { file, cause } => Error::Unreadable { file, cause },
+            error => error,
         }
     }
 

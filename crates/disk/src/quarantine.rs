@@ -99,8 +99,11 @@ impl Quarantine {
         for name in &names {
             self.copy_closed(disk, partition, name).await?;
         }
-        let removed = disk.remove(partition.name, None).await;
-        removed.map_err(|cause| Error::failed(partition.name, cause))
+        // One by one, since the folder may hold other things too.
+        for name in &names {
+            partition.remove(disk, name).await?;
+        }
+        Ok(())
     }
 
     /// Keeps a copy of an open file of `len` bytes, which the caller may then cut or replace.
@@ -120,10 +123,7 @@ impl Quarantine {
         let mut entries = Vec::new();
         for &partition in Partition::ALL {
             let aside = Partition { name: &aside(partition), ..partition };
-            let copies = match aside.names(disk).await {
-                Ok(names) => names,
-                Err(error) => self.folder.names_among_others(aside).ok_or(error)?,
-            };
+            let copies = aside.names(disk).await?;
             let parts = copies.iter().filter_map(|copy| copy.split_last_chunk());
             entries.extend(parts.map(|(name, &suffix)| Entry {
                 partition,
@@ -132,6 +132,22 @@ impl Quarantine {
             }));
         }
         Ok(entries)
+    }
+
+    /// Opens the copies of the file `name`, with their lengths. One that will not open is left out.
+    pub async fn open_copies<E: Storage>(
+        &self,
+        disk: &E,
+        partition: Partition<'_>,
+        name: &[u8],
+    ) -> Result<Vec<(E::Blob, u64)>, Error> {
+        let (copies, mut opened) = (Partition { name: &aside(partition), ..partition }, Vec::new());
+        for copy in copies.names(disk).await? {
+            if copy.strip_prefix(name).is_some_and(|suffix| suffix.len() == SUFFIX_BYTES) {
+                opened.extend(copies.open(disk, &copy).await.ok());
+            }
+        }
+        Ok(opened)
     }
 
     /// Deletes the largest of `replaced` until the quarantine is at most half full. The caller

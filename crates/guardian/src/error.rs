@@ -16,6 +16,16 @@ pub enum Error {
     ForeignKeys,
     #[error("the data folder belongs to another federation")]
     ForeignFolder,
+    #[error(
+        "{0} says that this data folder is another guardian's. It has not been changed: give it \
+         back, and start this guardian with an empty one"
+    )]
+    AnothersFolder(String),
+    #[error(
+        "another process is using the data folder {0}, and has locked `.hold` in it: stop that one \
+         first, and never run two guardians with one key file"
+    )]
+    FolderInUse(PathBuf),
     #[error("cannot listen on {0}: {1}")]
     Listen(std::net::SocketAddr, String),
     #[error(transparent)]
@@ -38,6 +48,12 @@ pub enum Error {
          data folder as evidence, and start with an empty one"
     )]
     Diverged(u64),
+    #[error(
+        "the checkpoint that the others have certified for epoch {0} lacks part of this guardian's \
+         ledger. This data folder may be the last copy of that part: keep it, do not start with an \
+         empty one, and call the other operators about lost history"
+    )]
+    LostByOthers(u64),
     #[error("a part of the guardian has stopped")]
     Stopped,
 }

@@ -2,13 +2,13 @@
 
 use commonware_runtime::Storage;
 use harbormint_disk::{Folder, Partition};
-use harbormint_protocol::{Federation, hash};
+use harbormint_protocol::{Federation, GuardianKeys, encode, hash};
 
 use crate::{Certified, Error, Runtime, checkpoint::shelf};
 
 /// Makes the data folder of a guardian that has never voted. `opening` is for benchmarks.
 ///
-/// Only the ceremony may call this. A guardian whose folder was lost starts with an empty one.
+/// Only for a mint that has never been open. A guardian whose folder was lost starts with an empty one.
 pub async fn initialize_folder<E: Runtime>(
     context: E,
     federation: &Federation,
@@ -34,5 +34,19 @@ pub(crate) async fn claim(
         return Err(Error::ForeignFolder);
     }
     folder.quarantine().open_or_replace(disk, Partition::OWNER, &name).await?;
+    Ok(())
+}
+
+/// Marks the folder as this guardian's, unless another has run on it. The votes in it are that one's.
+pub(crate) async fn occupy(
+    disk: &impl Storage,
+    folder: &Folder,
+    keys: &GuardianKeys,
+) -> Result<(), Error> {
+    let (partition, name) = (Partition::GUARDIAN, encode(&keys.identity.public()));
+    if let Some(other) = partition.names(disk).await?.iter().find(|other| **other != name) {
+        return Err(Error::AnothersFolder(partition.path(other)));
+    }
+    folder.quarantine().open_or_replace(disk, partition, &name).await?;
     Ok(())
 }

@@ -184,6 +184,8 @@ pub const WINDOW_BYTES_MIN: u64 = 64 << 20;
 pub const SIGNED_CHECKPOINTS_MAX: usize = 32;
 /// Endorsements that are remembered, for a guardian that reaches their epochs late.
 pub const ENDORSEMENTS_REMEMBERED_MAX: usize = 256;
+/// How long a start waits for the process before it to let go of the data folder.
+pub const FOLDER_LOCK_PATIENCE: Duration = Duration::from_secs(5);
 /// How often the quarantine is counted, and room is made in it.
 pub const QUARANTINE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -211,6 +213,8 @@ pub const JUMP_PATIENCE: Duration = Duration::from_secs(2);
 pub const JUMP_EPOCHS_MIN: u64 = 4;
 /// How long peers get to send a checkpoint, before the blocks get as long. It doubles each time.
 pub const OFFER_PATIENCE: Duration = Duration::from_secs(3);
+/// A fetch of its files is given up when no byte has come for this many times as long.
+pub const FETCH_OFFER_PATIENCES: u32 = 4;
 /// How long a fetch goes on once a newer checkpoint is known. It doubles each time that it runs out.
 pub const SUPERSEDED_PATIENCE: Duration = Duration::from_secs(1);
 /// A block this far below what is final gets no shares unasked. Under load that is about a second.

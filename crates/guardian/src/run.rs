@@ -124,6 +124,7 @@ pub async fn run_on<E: Runtime>(
     // Before anything that may take long, since the network is up.
     let channels = channels.guard(&context, &roster);
     folder::claim(&context, &setup.folder, &federation).await?;
+    folder::occupy(&context, &setup.folder, &keys).await?;
     let quarantine = setup.folder.quarantine();
     let listener = context.bind(setup.listen_clients).await;
     let listener =
@@ -201,7 +202,7 @@ pub async fn run_on<E: Runtime>(
     let scrub = files.clone().scrub(NZU64!(SCRUB_BYTES_PER_S));
     context.child("scrub").spawn(|_| scrub);
     first_failure([
-        spawn(&context, "follow", follow::run(catch_up, events, ordering.status(), go_live)),
+        spawn(&context, "follow", follow::run(catch_up, events, ordering.clone(), go_live)),
         spawn(&context, "notary", notary),
         spawn(&context, "readiness", readiness::run(guardian.clone(), ordering.clone(), gauges)),
         spawn(&context, "repair", catch_up::repair(files.clone(), fetcher)),

@@ -21,6 +21,11 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_slice(&read(path)?).with_context(|| cannot("use", path))
 }
 
+/// Whether a folder is missing, or holds no more than a new file system does.
+pub fn is_empty(folder: &Path) -> bool {
+    fs::read_dir(folder).into_iter().flatten().flatten().all(|it| it.file_name() == "lost+found")
+}
+
 /// Creates a file that only its owner can read. It never replaces one: that could destroy a key.
 pub fn create_secret(path: &Path, contents: &[u8]) -> Result<()> {
     let create = || {

@@ -1,7 +1,7 @@
 //! Why ordering stopped, or would not start.
 
 use commonware_runtime::Error as RuntimeError;
-use harbormint_disk::Error as FileError;
+use harbormint_disk::{Error as FileError, Partition};
 
 /// Ordering cannot go on. The guardian should stop and show this to its operator.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -9,7 +9,7 @@ pub enum Error {
     /// The configuration makes no sense.
     #[error("ordering is misconfigured: {0}")]
     Config(&'static str),
-    /// A read, write or fsync failed.
+    /// A write or an fsync failed.
     #[error("ordering could not use its disk (is it full?): {0}")]
     Disk(String),
     /// Something that was fsynced no longer reads back.
@@ -37,11 +37,13 @@ impl Error {
     }
 
     /// Tells bad contents, which cost this guardian its vote for a while, from a failing system.
-    pub(crate) fn reading(what: &str, cause: RuntimeError) -> Self {
-        if FileError::is_damage(&cause) {
-            return Self::damaged(what, cause);
+    pub(crate) fn reading(partition: Partition, cause: RuntimeError) -> Self {
+        if let RuntimeError::Io(error) = &cause
+            && let Some(named) = error.get_ref().and_then(|it| it.downcast_ref::<FileError>())
+        {
+            return named.clone().into();
         }
-        Self::disk(format_args!("{what}: {cause}"))
+        partition.read_error(&[], cause).into()
     }
 
     pub(crate) fn damaged(what: &str, cause: impl std::fmt::Display) -> Self {

@@ -14,6 +14,7 @@ pub struct Handle<C> {
     pub(crate) wishes: watch::Sender<Wishes>,
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) heard: watch::Receiver<Vec<Option<Heard>>>,
+    pub(crate) recalled_height: u64,
 }
 
 impl<C> Handle<C> {
@@ -55,6 +56,11 @@ impl<C> Handle<C> {
         self.wishes.send_if_modified(|wishes| std::mem::replace(&mut wishes.ready, ready) != ready);
     }
 
+    /// The height up to which [`Events`] replays this guardian's own log, with no peer's help.
+    pub fn recalled_height(&self) -> u64 {
+        self.recalled_height
+    }
+
     /// What ordering is doing, now and as it changes.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.clone()
@@ -71,7 +77,7 @@ impl<C> Handle<C> {
 pub struct Status {
     /// Whether this guardian votes.
     pub role: Role,
-    /// Whether it has had to recover since this start.
+    /// Whether it has had to recover, or to replace its log, since this start.
     pub lost_disk: bool,
     /// The guardian that proposes blocks now, as far as we know.
     pub leader: Option<u8>,

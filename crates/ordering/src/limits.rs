@@ -69,6 +69,10 @@ pub(crate) const MAILBOX_MESSAGES_MAX: usize = 256;
 
 /// The log starts a new file after this much, and deletes whole files.
 pub(crate) const SECTION_BYTES: u64 = if cfg!(test) { 32 << 10 } else { 32 << 20 };
+/// What the vote journal checksums and writes as one,
+pub(crate) const JOURNAL_PAGE_BYTES: usize = 4096;
+/// and how much of that the checksums take.
+pub(crate) const JOURNAL_PAGE_FOOTER_BYTES: usize = 12;
 /// What may wait for the disk before catching up pauses.
 pub(crate) const UNSYNCED_BYTES_MAX: u64 = 64 << 20;
 /// Committed batches kept in memory for a stalled reader. The rest are read back from the log.

@@ -4,10 +4,12 @@
 //! It knows nothing of the mint.
 
 mod clock;
+mod disk;
 mod overlay;
 mod runner;
 
 pub use clock::{Monotonic, MonotonicClock, Uptime, monotonic};
 pub use commonware_runtime::tokio::Config;
+pub use disk::Disk;
 pub use overlay::Overlay;
 pub use runner::{Context, Runner, without_disk};

@@ -6,12 +6,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use commonware_runtime::{Runner as _, tokio};
+use commonware_runtime::{Runner as _, Supervisor as _, tokio};
 
-use crate::{Config, Monotonic, Uptime, monotonic};
+use crate::{Config, Disk, MonotonicClock, Overlay, Uptime, monotonic};
 
 /// What a task of the real runtime is given.
-pub type Context = Monotonic<tokio::Context>;
+pub type Context = Overlay<tokio::Context, MonotonicClock<tokio::Context>, Disk>;
 
 /// Starts the real runtime. Clippy forbids the use of commonware's own, which runs on wall time.
 pub struct Runner(Config);
@@ -28,7 +28,11 @@ impl commonware_runtime::Runner for Runner {
 
     #[expect(clippy::disallowed_types, reason = "its clock is replaced here")]
     fn start<W: FnOnce(Context) -> F, F: Future>(self, work: W) -> F::Output {
-        tokio::Runner::new(self.0).start(|context| work(monotonic(context)))
+        let root = self.0.storage_directory().clone();
+        tokio::Runner::new(self.0).start(|context| {
+            let disk = Disk { inner: context.child("disk"), root };
+            work(monotonic(context).with_disk(disk))
+        })
     }
 }
 

@@ -11,12 +11,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use commonware_runtime::{Blob, ReadOptions};
+use commonware_runtime::{Blob, ReadOptions, WriteOptions};
 use commonware_utils::sync::Mutex;
-use harbormint_disk::{Error as FileError, Partition, Quarantine};
+use harbormint_disk::{Partition, Quarantine};
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
+use crate::descriptor::{Descriptor, OpenFiles};
 use crate::limits::{CHUNK_BYTES, FILE_BYTES_MAX, PAGE_BYTES, SCAN_BYTES};
+use crate::remnant::Remnant;
 use crate::segment::{self, Outline, ReadError, Segment};
 use crate::{Error, Hash, Key, Manifest, Runtime, SegmentRef, page};
 
@@ -31,7 +33,8 @@ struct Folder<E: Runtime> {
     context: E,
     partition: Partition<'static>,
     quarantine: Quarantine,
-    files: Mutex<BTreeMap<Hash, Arc<File<E::Blob>>>>,
+    open_files: Arc<OpenFiles<E>>,
+    files: Mutex<BTreeMap<Hash, Arc<File<E>>>>,
     /// Files written here that the caller of [`Files::retain`] may not know yet, oldest first.
     unclaimed: Mutex<Vec<Hash>>,
     /// Files that were here at the start, and that nobody has named or written since.
@@ -42,22 +45,24 @@ struct Folder<E: Runtime> {
 }
 
 /// One name in the folder. Holding it keeps [`Files::retain`] from removing the file.
-pub(crate) struct File<B> {
+pub(crate) struct File<E: Runtime> {
     hash: Hash,
     /// Held while the file is checked, written or removed, and never while waiting for a peer.
-    disk: Arc<AsyncMutex<Disk<B>>>,
+    disk: Arc<AsyncMutex<Disk<E>>>,
     /// Set once the file has matched its hash. Later damage leaves its other pages usable.
-    segment: Mutex<Option<Arc<Segment<B>>>>,
+    segment: Mutex<Option<Arc<Segment<E>>>>,
+    /// Set while it does not match its hash, if the hashes of its chunks are known.
+    remnant: Mutex<Option<Arc<Remnant<E>>>>,
     /// Whether what lies under this name is known to have been complete once.
     was_whole: AtomicBool,
     /// Held by the one fetch that is getting the file.
     pub fetching: Arc<AsyncMutex<()>>,
 }
 
-enum Disk<B> {
+enum Disk<E: Runtime> {
     Absent,
     Unopened,
-    Open { blob: Arc<B>, len: u64 },
+    Opened(Arc<Descriptor<E>>),
 }
 
 impl<E: Runtime> Files<E> {
@@ -86,6 +91,7 @@ impl<E: Runtime> Files<E> {
         let hashes: BTreeSet<_> = names.into_iter().flat_map(Hash::try_from).collect();
         let files = hashes.iter().map(|&hash| (hash, File::new(hash, Disk::Unopened))).collect();
         Ok(Self(Arc::new(Folder {
+            open_files: OpenFiles::new(context.child("open"), partition),
             context,
             partition,
             quarantine,
@@ -178,7 +184,7 @@ impl<E: Runtime> Files<E> {
                 if Arc::strong_count(file) == 1
                     && let Ok(disk) = file.disk.clone().try_lock_owned()
                 {
-                    // The blob stays open in `disk`, so this frees only memory.
+                    // This frees only memory.
                     *file.segment.lock() = None;
                     doomed.push((file.clone(), disk));
                 }
@@ -220,32 +226,48 @@ impl<E: Runtime> Files<E> {
     }
 
     /// The file of this name, whether or not it exists yet.
-    pub(crate) fn file(&self, hash: Hash) -> Arc<File<E::Blob>> {
+    pub(crate) fn file(&self, hash: Hash) -> Arc<File<E>> {
         self.0.files.lock().entry(hash).or_insert_with(|| File::new(hash, Disk::Absent)).clone()
     }
 
     /// Every file that has matched its hash.
-    pub(crate) fn segments(&self) -> Vec<Arc<Segment<E::Blob>>> {
+    pub(crate) fn segments(&self) -> Vec<Arc<Segment<E>>> {
         self.0.files.lock().values().filter_map(|file| file.segment()).collect()
     }
 
+    /// Reports the files in use that are no longer in the folder. One that is still open is then
+    /// repaired from its own bytes.
+    pub(crate) async fn miss_deleted(&self) {
+        let in_use = self.segments();
+        let Ok(names) = self.0.partition.names(&self.0.context).await else { return };
+        for segment in in_use {
+            let hash = segment.reference.hash;
+            let now = self.0.files.lock().get(&hash).and_then(|file| file.segment());
+            if names.binary_search_by(|name| name[..].cmp(&hash)).is_err()
+                && now.is_some_and(|now| Arc::ptr_eq(&now, &segment))
+            {
+                self.report_damage(segment.reference);
+            }
+        }
+    }
+
     /// Whether the file has matched its hash, and no damage was found since.
-    pub(crate) fn is_sound(&self, file: &File<E::Blob>) -> bool {
+    pub(crate) fn is_sound(&self, file: &File<E>) -> bool {
         file.segment().is_some_and(|segment| !self.0.damaged.borrow().contains(&segment.reference))
     }
 
     /// A file to donate. One that nobody has read since the start, such as an older tail, is
     /// checked now, but only once: a peer must not be able to keep us hashing.
-    pub(crate) async fn offer(&self, hash: &Hash) -> Option<Arc<Segment<E::Blob>>> {
+    pub(crate) async fn offer(&self, hash: &Hash) -> Option<Arc<File<E>>> {
         let file = self.0.files.lock().get(hash)?.clone();
         if file.disk.try_lock().is_ok_and(|disk| matches!(*disk, Disk::Unopened)) {
             self.recheck(&file).await.ok()?;
         }
-        file.segment()
+        Some(file)
     }
 
     /// [`Self::check`], off the async threads.
-    pub(crate) async fn recheck(&self, file: &Arc<File<E::Blob>>) -> Result<bool, Error> {
+    pub(crate) async fn recheck(&self, file: &Arc<File<E>>) -> Result<bool, Error> {
         let file = file.clone();
         self.offload(|files| async move { files.check(&file, |_| ()).await }).await
     }
@@ -254,7 +276,7 @@ impl<E: Runtime> Files<E> {
     /// blob and the numbers of the chunks that it lacks, or `None` if the file is sound by now.
     pub(crate) async fn salvage(
         &self,
-        file: &File<E::Blob>,
+        file: &File<E>,
         len: u64,
         chunk_hashes: &[Hash],
     ) -> Result<Option<(Arc<E::Blob>, Vec<usize>)>, Error> {
@@ -264,21 +286,21 @@ impl<E: Runtime> Files<E> {
         }
         // A removed blob stays readable while it is open.
         let old = self.open_blob(file, &mut disk).await?;
-        let new = self.create(file, &mut disk, len).await?;
+        // An earlier repair may have been cut short before it had taken over every good chunk.
+        let Folder { context, partition, quarantine, .. } = &*self.0;
+        let copies = quarantine.open_copies(context, *partition, &file.hash).await?;
+        let (descriptor, new) = self.create(file, &mut disk, len, chunk_hashes).await?;
+        let old = old.iter().map(|(_, blob, len)| (&**blob, *len));
+        let sources: Vec<_> = old.chain(copies.iter().map(|(blob, len)| (blob, *len))).collect();
         let mut lacking = Vec::new();
         for (number, hash) in chunk_hashes.iter().enumerate() {
-            let offset = (number * CHUNK_BYTES) as u64;
-            let end = len.min(offset + CHUNK_BYTES as u64);
-            if let Some((old, _)) = old.as_ref().filter(|(_, old_len)| *old_len >= end)
-                && let chunk =
-                    segment::read(old, offset, CHUNK_BYTES, len, ReadOptions::default()).await?
-                && segment::chunk_hash(&chunk) == *hash
-            {
-                segment::write_chunk(&new, number, chunk).await?;
-            } else {
-                lacking.push(number);
+            match segment::find_chunk(&sources, number, len, hash).await? {
+                Some(chunk) => segment::write_chunk(&new, number, chunk).await?,
+                None => lacking.push(number),
             }
         }
+        let chunk_hashes = chunk_hashes.to_vec();
+        *file.remnant.lock() = Some(Arc::new(Remnant { descriptor, len, chunk_hashes }));
         Ok(Some((new, lacking)))
     }
 
@@ -286,7 +308,7 @@ impl<E: Runtime> Files<E> {
     /// *before* that is known.
     pub(crate) async fn check(
         &self,
-        file: &File<E::Blob>,
+        file: &File<E>,
         visit: impl FnMut(&[u8]),
     ) -> Result<bool, Error> {
         self.check_locked(file, &mut *file.disk.lock().await, visit).await
@@ -303,13 +325,14 @@ impl<E: Runtime> Files<E> {
         // A sound copy must stay: a checkpoint may name it, and we may crash while replacing it.
         let mut disk = file.disk.lock().await;
         if !self.check_locked(&file, &mut disk, |_| ()).await? {
-            let blob = self.create(&file, &mut disk, reference.len).await?;
+            let hashes = outline.chunk_hashes();
+            let (descriptor, blob) = self.create(&file, &mut disk, reference.len, &hashes).await?;
             let bytes = Bytes::from(bytes);
             for (number, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
                 segment::write_chunk(&blob, number, bytes.slice_ref(chunk)).await?;
             }
             blob.sync().await?;
-            self.adopt(&file, Segment::new(blob, outline));
+            self.adopt(&file, Segment::new(descriptor, outline));
         }
         Ok(reference)
     }
@@ -321,8 +344,12 @@ impl<E: Runtime> Files<E> {
 
     /// Records why a file in use could not be read, and returns the error that tells of it.
     pub(crate) fn report(&self, reference: SegmentRef, error: ReadError) -> Error {
-        let ReadError::Failed(cause) = error else { return self.report_damage(reference) };
-        let error = Error::File(self.0.partition.error(&reference.hash, cause));
+        let cause = match error {
+            ReadError::Damage => return self.report_damage(reference),
+            ReadError::Removed => return Error::Damaged(vec![reference]),
+            ReadError::Failed(cause) => cause,
+        };
+        let error = Error::File(self.0.partition.read_error(&reference.hash, cause));
         self.0.failure.send_modify(|first| _ = first.get_or_insert(error.clone()));
         error
     }
@@ -341,7 +368,7 @@ impl<E: Runtime> Files<E> {
     }
 
     /// Keeps [`Files::retain`] from a file until it is told of this one or a later one.
-    fn spare(&self, hash: Hash) -> Arc<File<E::Blob>> {
+    fn spare(&self, hash: Hash) -> Arc<File<E>> {
         let file = self.file(hash);
         self.0.strays.lock().remove(&hash);
         let mut unclaimed = self.0.unclaimed.lock();
@@ -352,27 +379,39 @@ impl<E: Runtime> Files<E> {
 
     async fn check_locked(
         &self,
-        file: &File<E::Blob>,
-        disk: &mut Disk<E::Blob>,
+        file: &File<E>,
+        disk: &mut Disk<E>,
         mut visit: impl FnMut(&[u8]),
     ) -> Result<bool, Error> {
-        if let Some((blob, len)) = self.open_blob(file, disk).await? {
+        if let Some((descriptor, blob, stored_len)) = self.open_blob(file, disk).await? {
+            let (partition, len) = (self.0.partition, segment::pages_len(stored_len));
             let mut outline = Outline::default();
             for offset in (0..len).step_by(SCAN_BYTES) {
                 let pages = segment::read(&blob, offset, SCAN_BYTES, len, ReadOptions::default());
-                let pages =
-                    pages.await.map_err(|cause| self.0.partition.error(&file.hash, cause))?;
+                let pages = pages.await.map_err(|cause| partition.read_error(&file.hash, cause))?;
                 for page in pages.chunks(PAGE_BYTES) {
                     outline.extend(page);
                     visit(page);
                 }
             }
-            let segment = Segment::new(blob.clone(), outline);
+            let hashes =
+                partition.read(&file.hash, &*blob, len, (stored_len - len) as usize).await?;
+            let are_hashes_sound = segment::file_hash(&hashes) == file.hash;
+            let segment = Segment::new(descriptor.clone(), outline);
             if segment.reference.hash == file.hash {
+                if !are_hashes_sound {
+                    tracing::warn!(file = ?segment.reference, "mending a segment's chunk hashes");
+                    let hashes = segment.chunk_hashes.concat();
+                    blob.write_at(len, hashes, WriteOptions::default()).await?;
+                }
                 // A fetch may have written it and not synced. Otherwise this costs nothing.
                 blob.sync().await?;
                 self.adopt(file, segment);
                 return Ok(true);
+            }
+            if are_hashes_sound {
+                let chunk_hashes = hashes.as_chunks().0.to_vec();
+                *file.remnant.lock() = Some(Arc::new(Remnant { descriptor, len, chunk_hashes }));
             }
         }
         if let Some(segment) = file.segment() {
@@ -381,74 +420,83 @@ impl<E: Runtime> Files<E> {
         Ok(false)
     }
 
-    /// The blob and its length, unless it is missing or its header is damaged.
+    /// The open file and its length, unless it is missing or its header is damaged.
     async fn open_blob(
         &self,
-        file: &File<E::Blob>,
-        disk: &mut Disk<E::Blob>,
-    ) -> Result<Option<(Arc<E::Blob>, u64)>, Error> {
-        if let Disk::Unopened = disk {
-            match self.0.partition.open(&self.0.context, &file.hash).await {
-                Ok((blob, len)) => *disk = Disk::Open { blob: Arc::new(blob), len },
-                Err(FileError::Damaged { .. }) => {}
-                Err(error) => return Err(error.into()),
+        file: &File<E>,
+        disk: &mut Disk<E>,
+    ) -> Result<Option<(Arc<Descriptor<E>>, Arc<E::Blob>, u64)>, Error> {
+        let descriptor = match disk {
+            Disk::Absent => return Ok(None),
+            Disk::Unopened => self.0.open_files.descriptor(file.hash),
+            Disk::Opened(descriptor) => descriptor.clone(),
+        };
+        match descriptor.open().await {
+            Ok((blob, len)) => {
+                *disk = Disk::Opened(descriptor.clone());
+                Ok(Some((descriptor, blob, len)))
             }
+            Err(ReadError::Damage | ReadError::Removed) => Ok(None),
+            Err(ReadError::Failed(cause)) => Err(self.0.partition.error(&file.hash, cause).into()),
         }
-        Ok(match disk {
-            Disk::Open { blob, len } => Some((blob.clone(), *len)),
-            Disk::Absent | Disk::Unopened => None,
-        })
     }
 
-    /// Puts a blank blob in the file's place, to be filled with `len` bytes.
+    /// Puts a file in this one's place that has the chunk hashes, and `len` blank bytes before them.
     async fn create(
         &self,
-        file: &File<E::Blob>,
-        disk: &mut Disk<E::Blob>,
+        file: &File<E>,
+        disk: &mut Disk<E>,
         len: u64,
-    ) -> Result<Arc<E::Blob>, Error> {
+        chunk_hashes: &[Hash],
+    ) -> Result<(Arc<Descriptor<E>>, Arc<E::Blob>), Error> {
         if file.was_whole.load(Ordering::Relaxed) {
             self.set_aside(file, disk).await?;
         }
         self.remove(file, disk).await?;
         // A failed open may still leave a file behind.
         *disk = Disk::Unopened;
-        let blob = Arc::new(self.0.partition.open(&self.0.context, &file.hash).await?.0);
+        let opened = self.open_blob(file, disk).await?;
+        let (descriptor, blob, _) = opened.ok_or(commonware_runtime::Error::WriteFailed)?;
         // If a fetch is cut short, the next must find blank chunks, and not reads that fail.
-        blob.resize(len).await?;
-        *disk = Disk::Open { blob: blob.clone(), len };
-        Ok(blob)
+        let hashes = chunk_hashes.concat();
+        let stored_len = len + hashes.len() as u64;
+        blob.resize(stored_len).await?;
+        descriptor.set_len(stored_len).await;
+        blob.write_at(len, hashes, WriteOptions::default()).await?;
+        Ok((descriptor, blob))
     }
 
-    async fn set_aside(&self, file: &File<E::Blob>, disk: &mut Disk<E::Blob>) -> Result<(), Error> {
+    async fn set_aside(&self, file: &File<E>, disk: &mut Disk<E>) -> Result<(), Error> {
         let Folder { context, partition, quarantine, .. } = &*self.0;
-        match disk {
-            Disk::Absent => {}
-            Disk::Unopened => quarantine.take(context, *partition, &file.hash).await?,
-            Disk::Open { blob, len } => {
-                quarantine.keep_copy(context, *partition, &file.hash, (&**blob, *len)).await?;
-            }
+        if let Some((_, blob, len)) = self.open_blob(file, disk).await? {
+            quarantine.keep_copy(context, *partition, &file.hash, (&*blob, len)).await?;
+        } else if !matches!(disk, Disk::Absent) {
+            disk.retire().await;
+            quarantine.take(context, *partition, &file.hash).await?;
         }
         self.remove(file, disk).await
     }
 
-    async fn remove(&self, file: &File<E::Blob>, disk: &mut Disk<E::Blob>) -> Result<(), Error> {
+    async fn remove(&self, file: &File<E>, disk: &mut Disk<E>) -> Result<(), Error> {
         if !matches!(disk, Disk::Absent) {
+            disk.retire().await;
             self.0.partition.remove(&self.0.context, &file.hash).await?;
             *disk = Disk::Absent;
         }
+        *file.remnant.lock() = None;
         self.0.strays.lock().remove(&file.hash);
         file.was_whole.store(false, Ordering::Relaxed);
         Ok(())
     }
 
-    fn adopt(&self, file: &File<E::Blob>, segment: Segment<E::Blob>) {
+    fn adopt(&self, file: &File<E>, segment: Segment<E>) {
         *file.segment.lock() = Some(Arc::new(segment));
+        *file.remnant.lock() = None;
         file.was_whole.store(true, Ordering::Relaxed);
         self.clear_damage(file);
     }
 
-    fn clear_damage(&self, file: &File<E::Blob>) {
+    fn clear_damage(&self, file: &File<E>) {
         self.0.damaged.send_if_modified(|damaged| {
             damaged.extract_if(.., |reference| reference.hash == file.hash).count() > 0
         });
@@ -461,16 +509,35 @@ impl<E: Runtime> Clone for Files<E> {
     }
 }
 
-impl<B> File<B> {
-    pub fn segment(&self) -> Option<Arc<Segment<B>>> {
+impl<E: Runtime> Disk<E> {
+    async fn retire(&self) {
+        if let Self::Opened(descriptor) = self {
+            descriptor.retire().await;
+        }
+    }
+}
+
+impl<E: Runtime> File<E> {
+    /// The hashes of its chunks, if they are known.
+    pub fn chunk_hashes(&self) -> Option<Vec<Hash>> {
+        let of_segment = self.segment().map(|segment| segment.chunk_hashes.clone());
+        of_segment.or_else(|| Some(self.remnant()?.chunk_hashes.clone()))
+    }
+
+    pub fn remnant(&self) -> Option<Arc<Remnant<E>>> {
+        self.remnant.lock().clone()
+    }
+
+    pub fn segment(&self) -> Option<Arc<Segment<E>>> {
         self.segment.lock().clone()
     }
 
-    fn new(hash: Hash, disk: Disk<B>) -> Arc<Self> {
+    fn new(hash: Hash, disk: Disk<E>) -> Arc<Self> {
         Arc::new(Self {
             hash,
             disk: Arc::new(AsyncMutex::new(disk)),
             segment: Mutex::new(None),
+            remnant: Mutex::new(None),
             was_whole: AtomicBool::new(false),
             fetching: Arc::default(),
         })

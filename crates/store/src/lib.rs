@@ -10,11 +10,13 @@
 //! a crash repeats the inserts that came later. Files that are missing or damaged come from peers,
 //! by [`transfer`].
 
+mod descriptor;
 mod files;
 mod index;
 pub mod limits;
 mod manifest;
 mod page;
+mod remnant;
 mod scrub;
 mod segment;
 mod store;
@@ -44,8 +46,8 @@ pub enum Error {
     /// These files are missing or do not match their hashes. Fetch them and try again.
     #[error("segment files are missing or damaged: {0:?}")]
     Damaged(Vec<SegmentRef>),
-    /// [`Store::advance`] was given a manifest that lacks one of the store's segments.
-    #[error("the manifest does not extend the store's segments")]
+    /// [`Store::advance`] was given a manifest that lacks something that the store holds.
+    #[error("the manifest does not extend the store")]
     Diverged,
     /// A file is of another version, cannot be read, or cannot be moved aside.
     #[error(transparent)]

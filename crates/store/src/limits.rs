@@ -21,6 +21,19 @@ pub(crate) const LOADS_MAX: usize = 12;
 /// machine that wait is longer than the work on a chunk.
 pub(crate) const SCAN_BYTES: usize = 32 * CHUNK_BYTES;
 
+/// Files that are kept open, besides those that are being read or written. One that the scrub has
+/// read takes two descriptors.
+pub const OPEN_FILES_MAX: usize = 48;
+
+/// Files that are being opened at once.
+pub(crate) const REOPENS_MAX: usize = 4;
+
+/// How long to wait for another thread to close a file that is needed again,
+pub(crate) const CLOSE_WAIT: Duration = Duration::from_millis(2);
+
+/// and how often.
+pub(crate) const CLOSE_WAITS_MAX: u32 = 5000;
+
 /// Pages read at once by one look-up.
 pub(crate) const PAGE_READS_MAX: usize = 16;
 

@@ -1,6 +1,6 @@
 //! How entries lie in a file.
 //!
-//! A file is nothing but pages. Entries are sorted by key, and each page takes as many as fit:
+//! All that a file's hash covers is pages. Entries are sorted by key, and each page takes as many as fit:
 //!
 //! ```text
 //! page   = bare count (u16) | valued count (u16) | bare* | valued* | zeros

@@ -16,6 +16,7 @@ impl<E: Runtime> Files<E> {
         let pause = Duration::from_secs_f64(CHUNK_BYTES as f64 / bytes_per_s.get() as f64);
         loop {
             self.context().sleep(SCRUB_REST).await;
+            self.miss_deleted().await;
             // A pass is long, and must not keep removed files open.
             let segments: Vec<_> = self.segments().iter().map(Arc::downgrade).collect();
             for segment in segments.iter().filter_map(Weak::upgrade) {

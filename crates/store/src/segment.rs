@@ -6,25 +6,27 @@
 //! file hash  = BLAKE3 with FILE_CONTEXT (the hashes of its chunks)
 //! ```
 //!
-//! The tree is not stored. Opening a store reads every page anyway, to build the index.
+//! On disk the pages are followed by the chunk hashes, by which a [remnant](crate::remnant) is
+//! known. The page hashes are not stored: opening a store reads every page anyway, for the index.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use commonware_runtime::{Blob, Error as RuntimeError, ReadOptions, WriteOptions};
 
+use crate::descriptor::Descriptor;
 use crate::limits::{CHUNK_BYTES, PAGE_BYTES, UNSYNCED_CHUNKS_MAX};
-use crate::{Error, Hash, Key, SegmentRef, page};
+use crate::{Error, Hash, Key, Runtime, SegmentRef, page};
 
 const CHUNK_CONTEXT: &str = "harbormint 2027-01 segment chunk";
 const FILE_CONTEXT: &str = "harbormint 2027-01 segment file";
 const CHUNK_PAGES: usize = CHUNK_BYTES / PAGE_BYTES;
 
-/// An open file that matched its hash. Disks rot, so every read is verified again.
-pub(crate) struct Segment<B> {
+/// A file that matched its hash. Disks rot, so every read is verified again.
+pub(crate) struct Segment<E: Runtime> {
     pub reference: SegmentRef,
     pub chunk_hashes: Vec<Hash>,
-    blob: Arc<B>,
+    descriptor: Arc<Descriptor<E>>,
     outline: Outline,
 }
 
@@ -41,13 +43,26 @@ pub(crate) struct Outline {
 pub(crate) enum ReadError {
     /// They do not match their hash.
     Damage,
+    /// The file is being replaced, or is no longer needed.
+    Removed,
     /// The system would not read them, which says nothing about the file.
     Failed(RuntimeError),
 }
 
-impl<B: Blob> Segment<B> {
-    pub fn new(blob: Arc<B>, outline: Outline) -> Self {
-        Self { reference: outline.reference(), chunk_hashes: outline.chunk_hashes(), blob, outline }
+impl From<RuntimeError> for ReadError {
+    fn from(cause: RuntimeError) -> Self {
+        Self::Failed(cause)
+    }
+}
+
+impl<E: Runtime> Segment<E> {
+    pub fn new(descriptor: Arc<Descriptor<E>>, outline: Outline) -> Self {
+        Self {
+            reference: outline.reference(),
+            chunk_hashes: outline.chunk_hashes(),
+            descriptor,
+            outline,
+        }
     }
 
     /// Finds `key` with at most one read, however the keys are spread.
@@ -71,8 +86,8 @@ impl<B: Blob> Segment<B> {
         options: ReadOptions,
     ) -> Result<Bytes, ReadError> {
         let offset = (first * PAGE_BYTES) as u64;
-        let bytes = read(&self.blob, offset, most * PAGE_BYTES, self.reference.len, options).await;
-        let bytes = bytes.map_err(ReadError::Failed)?;
+        let bytes =
+            self.descriptor.read(offset, most * PAGE_BYTES, self.reference.len, options).await?;
         let mut pages = bytes.chunks(PAGE_BYTES).zip(&self.outline.page_hashes[first..]);
         if pages.all(|(page, hash)| blake3::hash(page) == *hash) {
             Ok(bytes)
@@ -102,7 +117,7 @@ impl Outline {
         SegmentRef { hash, len: self.len, entries: self.entries }
     }
 
-    fn chunk_hashes(&self) -> Vec<Hash> {
+    pub fn chunk_hashes(&self) -> Vec<Hash> {
         self.page_hashes.chunks(CHUNK_PAGES).map(join_pages).collect()
     }
 }
@@ -113,6 +128,12 @@ pub(crate) fn chunk_hash(chunk: &[u8]) -> Hash {
 
 pub(crate) fn file_hash(chunk_hashes: &[u8]) -> Hash {
     blake3::derive_key(FILE_CONTEXT, chunk_hashes)
+}
+
+/// How much of a file of `stored_len` bytes is pages.
+pub(crate) fn pages_len(stored_len: u64) -> u64 {
+    let hash_bytes = size_of::<Hash>() as u64;
+    stored_len.saturating_sub(hash_bytes * stored_len.div_ceil(CHUNK_BYTES as u64 + hash_bytes))
 }
 
 /// Reads `most` bytes at `offset`, or those before `end`. Nothing is verified.
@@ -126,6 +147,26 @@ pub(crate) async fn read(
     let len = (end - offset).min(most as u64) as usize;
     let buffers = blob.read_at(offset, len, options).await?;
     Ok(buffers.coalesce().freeze().into())
+}
+
+/// Chunk `number` of `len` bytes of pages, from the first of these files in which it is sound.
+pub(crate) async fn find_chunk(
+    sources: &[(&impl Blob, u64)],
+    number: usize,
+    len: u64,
+    hash: &Hash,
+) -> Result<Option<Bytes>, RuntimeError> {
+    let offset = (number * CHUNK_BYTES) as u64;
+    let end = len.min(offset + CHUNK_BYTES as u64);
+    for &(blob, stored_len) in sources {
+        if stored_len >= end
+            && let chunk = read(blob, offset, CHUNK_BYTES, len, ReadOptions::default()).await?
+            && chunk_hash(&chunk) == *hash
+        {
+            return Ok(Some(chunk));
+        }
+    }
+    Ok(None)
 }
 
 /// Writes chunk `number`, and now and then syncs. The caller syncs after the last.

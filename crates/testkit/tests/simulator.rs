@@ -42,6 +42,11 @@ fn checkpoints_are_certified_without_the_cheat_though_one_guardian_lags() {
 }
 
 #[test]
+fn members_are_served_though_the_guardian_that_they_need_cannot_jump() {
+    endure(Ordeal::LongUnsigned, 6..7, "attack: BadCheckpoints false_heading");
+}
+
+#[test]
 fn two_twins_and_a_partition_cannot_fork_the_ledger() {
     endure(Ordeal::SplitBrain, 0..2, "fault: SplitBrain");
 }

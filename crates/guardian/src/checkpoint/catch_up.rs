@@ -19,7 +19,7 @@ use super::{Certified, Checkpoint, notary::Desk, shelf::Shelf};
 use crate::{
     Error, Phase, Runtime,
     guardian::Guardian,
-    limits::{NEWS_INTERVAL, OFFER_PATIENCE, SUPERSEDED_PATIENCE},
+    limits::{FETCH_OFFER_PATIENCES, NEWS_INTERVAL, OFFER_PATIENCE, SUPERSEDED_PATIENCE},
 };
 
 pub(crate) struct CatchUp<E: Runtime, S: Sender> {
@@ -76,7 +76,8 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
                         () = self.guardian.context.sleep(offer_patience) => return Ok(None),
                     },
                 };
-                self.fetch(&certified.checkpoint).await.map(|()| Some(certified))
+                let is_here = self.fetch(&certified.checkpoint, offer_patience).await?;
+                Ok::<_, Error>(is_here.then_some(certified))
             };
             let certified = select! {
                 certified = fetch => certified?,
@@ -102,7 +103,8 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         Ok(Some(checkpoint))
     }
 
-    /// Returns false, and changes nothing, if a file is missing or damaged.
+    /// Returns false, and changes nothing, if a file is missing or damaged. Fails if the checkpoint
+    /// lacks anything that our ledger holds, which takes more than f lost disks.
     async fn install(&self, checkpoint: &Checkpoint) -> Result<bool, Error> {
         checkpoint.books.check()?;
         let mut state = self.guardian.state.write().await;
@@ -112,6 +114,9 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
                 tracing::warn!(?files, "files are missing or damaged, and will be fetched");
                 return Ok(false);
             }
+            Err(harbormint_store::Error::Diverged) => {
+                return Err(Error::LostByOthers(checkpoint.epoch));
+            }
             Err(error) => return Err(error.into()),
         }
         state.books = checkpoint.books.clone();
@@ -119,13 +124,24 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         Ok(true)
     }
 
-    async fn fetch(&self, checkpoint: &Checkpoint) -> Result<(), Error> {
+    /// Returns false if the files stop coming. The blocks may then still lead there.
+    async fn fetch(
+        &self,
+        checkpoint: &Checkpoint,
+        offer_patience: Duration,
+    ) -> Result<bool, Error> {
         let context = &self.guardian.context;
         let mut fetch = self.fetcher.fetch(&checkpoint.manifest.files());
         let (progress, since) = (fetch.progress(), context.current());
         let mut logged = SystemTime::UNIX_EPOCH;
+        let (mut done_bytes, mut last_news) = (0, since);
         loop {
             let now = context.current();
+            if progress.borrow().done_bytes > done_bytes {
+                (done_bytes, last_news) = (progress.borrow().done_bytes, now);
+            } else if now > last_news + offer_patience * FETCH_OFFER_PATIENCES {
+                return Ok(false);
+            }
             let phase = phase(*progress.borrow(), now.duration_since(since).unwrap_or_default());
             self.guardian.monitor.update(|status| status.phase = phase);
             if now > logged + Duration::from_secs(2) {
@@ -141,7 +157,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         let elapsed = elapsed.unwrap_or_default();
         tracing::info!(epoch = checkpoint.epoch, bytes = progress.total_bytes, ?elapsed, "fetched");
         self.guardian.monitor.update(|status| status.phase = phase(progress, elapsed));
-        Ok(())
+        Ok(true)
     }
 
     /// Returns once a later checkpoint has been known for `patience`, since the peers may have

@@ -6,7 +6,13 @@ pub mod dashboard;
 mod http;
 pub mod secrets;
 
-use std::{convert::Infallible, path::Path, sync::mpsc, thread};
+use std::{
+    convert::Infallible,
+    fs::{File, TryLockError},
+    path::Path,
+    sync::mpsc,
+    thread,
+};
 
 use commonware_macros::select;
 use commonware_runtime::{Runner, Spawner, Supervisor};
@@ -18,7 +24,11 @@ use tokio::signal::unix::{SignalKind, signal};
 
 pub use config::Config;
 
-use crate::{Certified, Error, Setup, connect, initialize_folder, run_on};
+use crate::{
+    Certified, Error, Setup, connect, initialize_folder,
+    limits::{FOLDER_LOCK_PATIENCE, FOLLOW_INTERVAL},
+    run_on,
+};
 
 /// Runs a guardian on this thread until something stops it.
 pub fn serve(config: Config) -> Result<Infallible, Error> {
@@ -51,6 +61,7 @@ impl Config {
     ) -> Result<Infallible, Error> {
         let (setup, listen_http) = self.load()?;
         let door = self.door()?;
+        wait_until_free(&self.data)?;
         let threads = setup.cores.get().div_ceil(2).clamp(2, 8);
         let front = start_front((threads / 2).max(2))?;
         runner(&self.data, threads).start(|context| async move {
@@ -70,6 +81,18 @@ impl Config {
             }
         })
     }
+}
+
+/// The runtime locks the data folder, and would wait for that without end.
+fn wait_until_free(data: &Path) -> Result<(), Error> {
+    let Ok(lock) = File::open(data.join(".hold")) else { return Ok(()) };
+    for _ in 0..FOLDER_LOCK_PATIENCE.div_duration_f32(FOLLOW_INTERVAL) as u32 {
+        if !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
+            return Ok(());
+        }
+        thread::sleep(FOLLOW_INTERVAL);
+    }
+    Err(Error::FolderInUse(data.to_owned()))
 }
 
 /// A runtime for strangers, which lasts as long as the process.

@@ -106,8 +106,7 @@ impl Founder {
         for path in [&self.keys, &self.file.federation, &self.data] {
             files::check_writable(path)?;
         }
-        let is_empty = fs::read_dir(&self.data).map_or(true, |mut all| all.next().is_none());
-        ensure!(is_empty, "{} is not empty", self.data.display());
+        ensure!(files::is_empty(&self.data), "{} is not empty", self.data.display());
 
         let (charter, identity) = (self.charter()?, self.identity.read(passphrase)?);
         let me = charter.find(&identity.public()).context("this guardian's own code is missing")?;

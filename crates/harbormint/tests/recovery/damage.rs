@@ -12,6 +12,7 @@ use crate::{
 };
 
 const FOUND: &str = "a segment file is damaged";
+const REFILLED: &str = "its blocks will be fetched again";
 const DISTRUSTED: &str = "this disk is empty or old";
 
 #[test]
@@ -120,7 +121,7 @@ fn rotten_checkpoints_are_fetched_again() {
 }
 
 #[test]
-fn a_damaged_ordering_log_counts_as_a_lost_disk() {
+fn a_damaged_ordering_log_is_fetched_again_and_a_missing_one_counts_as_a_lost_disk() {
     let sections = |data: &Path| {
         let mut files = folder::files(&data.join("ordering-log"));
         files.retain(|file| fs::metadata(file).unwrap().len() > HEADER_BYTES);
@@ -128,10 +129,8 @@ fn a_damaged_ordering_log_counts_as_a_lost_disk() {
     };
     play(4, SHORT_EPOCHS, |stage| {
         // In the last section, rot must not pass for the torn end that a crash leaves.
-        assert_distrusted(stage, |data| {
-            folder::rot(&sections(data).pop().unwrap(), HEADER_BYTES, 1)
-        });
-        assert_distrusted(stage, |data| folder::rot(&sections(data)[0], 0, 1));
+        assert_refilled(stage, |data| folder::rot(&sections(data).pop().unwrap(), HEADER_BYTES, 1));
+        assert_refilled(stage, |data| folder::rot(&sections(data)[0], 0, 1));
         assert_distrusted(stage, |data| fs::remove_dir_all(data.join("ordering-log")).unwrap());
     });
 }
@@ -148,6 +147,15 @@ fn a_damaged_record_of_votes_counts_as_a_lost_disk() {
         assert_distrusted(stage, |data| rot_all(data, "ordering-votes", 0));
         assert_distrusted(stage, |data| rot_all(data, "ordering-standing", 0));
     });
+}
+
+/// The damage is noticed, and costs no vote.
+fn assert_refilled(stage: &mut Stage, harm: impl FnOnce(&Path)) {
+    let count = |stage: &Stage| [REFILLED, DISTRUSTED].map(|it| stage.log(3).matches(it).count());
+    let [refilled, distrusted] = count(stage);
+    harm_while_down(stage, harm);
+    assert_eq!(count(stage), [refilled + 1, distrusted]);
+    assert!(stage.status(3).unwrap().lost_disk);
 }
 
 fn assert_distrusted(stage: &mut Stage, harm: impl FnOnce(&Path)) {

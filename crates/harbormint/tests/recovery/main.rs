@@ -7,11 +7,14 @@
 mod absence;
 mod damage;
 mod folder;
+mod last_copy;
 mod members;
+mod open_files;
 mod quarantine;
 mod rollback;
 mod room;
 mod stage;
+mod strays;
 mod upgrade;
 mod window;
 mod witness;

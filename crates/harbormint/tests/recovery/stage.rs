@@ -88,6 +88,17 @@ impl Stage {
         self.local.start(node(guardian)).unwrap();
     }
 
+    /// Starts a guardian that is to stop by itself, and returns the last line of its log.
+    pub fn last_words(&mut self, guardian: u8) -> String {
+        let since = Instant::now();
+        self.launch(guardian);
+        while self.local.take_ended() != [node(guardian)] {
+            assert!(since.elapsed() < PATIENCE, "guardian {guardian} did not stop");
+            thread::sleep(Duration::from_millis(20));
+        }
+        self.log(guardian).lines().last().unwrap().into()
+    }
+
     pub fn kill(&mut self, guardians: &[u8]) {
         guardians.iter().for_each(|&guardian| self.local.kill(node(guardian)).unwrap());
     }

@@ -41,6 +41,11 @@ impl Log {
         sections::create_first(storage).await
     }
 
+    /// Whether it has no section at all.
+    pub async fn is_missing(storage: &impl Storage) -> Result<bool, Error> {
+        Ok(Partition::LOG.names(storage).await?.is_empty())
+    }
+
     /// Shows `visit` every record in order, and cuts off a torn tail. Anything else that is wrong
     /// is [`Error::Damaged`].
     pub async fn open<E: Storage + Spawner>(

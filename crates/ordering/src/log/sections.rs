@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use commonware_runtime::{Blob, IoBuf, ReadOptions, Storage, WriteOptions};
+use commonware_runtime::{Blob, IoBuf, Storage, WriteOptions};
 use commonware_utils::sync::Mutex;
 use futures::future::try_join;
 use harbormint_disk::{Partition, Quarantine};
@@ -32,7 +32,7 @@ impl<B: Blob> Reader<B> {
     /// `None` if it has been pruned.
     pub async fn batch(&self, location: Location) -> Result<Option<SignedBatch>, Error> {
         let Some((start, blob)) = self.section(location.offset) else { return Ok(None) };
-        let bytes = read(&blob, location.offset - start, location.length.into()).await?;
+        let bytes = read(start, &*blob, location.offset - start, location.length.into()).await?;
         let batch = Frame::parse(location.offset, &bytes).and_then(Frame::into_batch);
         batch.map(Some).ok_or_else(|| damaged(location.offset))
     }
@@ -93,7 +93,7 @@ impl<B: Blob> Writer<B> {
                 return Err(damaged(writer.end));
             }
             let (blob, size) = writer.open_section(storage).await?;
-            let mut bytes = read(&blob, 0, size).await?;
+            let mut bytes = read(start, &*blob, 0, size).await?;
             while let Some(frame) = Frame::parse(writer.end, &bytes)
                 && frame.payload_is_intact()
             {
@@ -116,6 +116,7 @@ impl<B: Blob> Writer<B> {
                 }
                 // After a mere kill we have just read writes that were never fsynced.
                 blob.sync().await.map_err(Error::disk)?;
+                writer.watermark.set(writer.end).await?;
             }
         }
         Ok(writer)
@@ -155,8 +156,9 @@ impl<B: Blob> Writer<B> {
             }
             if !write.chunks.is_empty() {
                 self.write(storage, write.chunks).await?;
-                synced.send_replace(self.end);
+                // Nothing relies on a write until rot in it can be told from a tear.
                 self.watermark.set(self.end).await?;
+                synced.send_replace(self.end);
             }
             if write.prune_below > 0 {
                 self.pruned_below = self.pruned_below.max(write.prune_below);
@@ -208,10 +210,10 @@ async fn section_starts(storage: &impl Storage) -> Result<Vec<u64>, Error> {
     Ok(starts)
 }
 
-async fn read(blob: &impl Blob, offset: u64, length: u64) -> Result<Bytes, Error> {
+/// Reads from the section that begins at `start`.
+async fn read(start: u64, blob: &impl Blob, offset: u64, length: u64) -> Result<Bytes, Error> {
     let length = usize::try_from(length).map_err(Error::disk)?;
-    let buffers = blob.read_at(offset, length, ReadOptions::default()).await;
-    Ok(buffers.map_err(Error::disk)?.coalesce().freeze().into())
+    Ok(PARTITION.read(&start.to_be_bytes(), blob, offset, length).await?)
 }
 
 fn damaged(offset: u64) -> Error {

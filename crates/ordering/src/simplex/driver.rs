@@ -287,6 +287,9 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             Role::Recovering => self.review_recovery().await?,
             Role::Voting => None,
         };
+        if self.replica.fresh_height().is_some_and(|it| it <= self.replica.delivered_height()) {
+            self.standing.log_is_refilled().await?;
+        }
         // By now a quorum is connected, and will get the batch.
         if self.standing.role() != Role::Probing {
             self.replica.announce_lane(now);
@@ -400,7 +403,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let role = self.standing.role();
         let status = Status {
             role,
-            lost_disk: role == Role::Recovering || self.status.borrow().lost_disk,
+            lost_disk: self.standing.has_lost_files() || self.status.borrow().lost_disk,
             leader: (role != Role::Probing).then(|| self.leader()),
             delivered_height: self.replica.delivered_height(),
             finalized_height: self.replica.finalized_height(),

@@ -1,15 +1,13 @@
 //! Runs Simplex, once this guardian may vote. Until then, only watches for finalizations.
 
-use std::{num::NonZeroUsize, time::Duration};
+use std::time::Duration;
 
 use commonware_codec::Decode as _;
 use commonware_consensus::{
     Viewable as _,
     simplex::{
-        self, Floor, ForwardPolicy, SkipPolicy,
-        elector::RoundRobin,
-        scheme::ed25519::Scheme,
-        types::{Artifact, Certificate},
+        self, Floor, ForwardPolicy, SkipPolicy, elector::RoundRobin, scheme::ed25519::Scheme,
+        types::Certificate,
     },
     types::{Epoch, TermLength, ViewDelta},
 };
@@ -17,10 +15,8 @@ use commonware_cryptography::{Sha256, blake3, certificate::Verifier as _, ed2551
 use commonware_macros::select;
 use commonware_p2p::{Message, Receiver as _, Sender};
 use commonware_parallel::Sequential;
-use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
-use commonware_storage::journal::{Error as JournalError, segmented::variable as journal};
-use commonware_utils::{NZU16, NZU32, NZUsize, NonZeroDuration};
-use harbormint_disk::{Partition, Quarantine};
+use commonware_utils::{NZU32, NZUsize, NonZeroDuration};
+use harbormint_disk::Partition;
 use harbormint_transport::policer::Inbox;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng as _;
@@ -30,18 +26,16 @@ use super::{
     GENESIS,
     bridge::{Absentees, Bridge},
     clock::Retimed,
-    inspected::{OnCut, inspected},
+    journal::{BUFFER_BYTES, page_cache},
     lookout::{FALSE_FINALIZATION, Lookout},
     slowed::Slowed,
-    votes::{Finalization, Vote},
+    votes::Finalization,
     witness::Witnessed,
 };
 use crate::{
     Error, Runtime,
     limits::{OPTIMISTIC_VIEWS, TERM_VIEWS, VIEW_TIMEOUTS},
 };
-
-const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
 
 pub(super) struct Engine<S> {
     pub scheme: Scheme,
@@ -126,48 +120,4 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
             }
         }
     }
-}
-
-/// Reads the engine's journal: our recent votes, and the last finalization.
-pub(super) async fn read_journal(
-    context: impl Runtime,
-    scheme: &Scheme,
-    quarantine: &Quarantine,
-) -> Result<(Vec<Vote>, Option<Finalization>), Error> {
-    let context = inspected(context, Partition::VOTES, OnCut::KeepCopy(quarantine.clone()));
-    let config = journal::Config {
-        partition: Partition::VOTES.name.into(),
-        compression: None,
-        codec_config: scheme.certificate_codec_config(),
-        page_cache: page_cache(),
-        write_buffer: BUFFER_BYTES,
-    };
-    let journal = journal::Journal::init(context, config).await.map_err(unreadable)?;
-    let replay = journal.replay(0, 0, BUFFER_BYTES, ReadOptions::default()).await;
-    let mut replay = replay.map_err(unreadable)?;
-    let (mut votes, mut last) = (Vec::new(), None);
-    while let Some(entry) = replay.next().await {
-        match entry.map_err(unreadable)?.3 {
-            Artifact::Notarize(vote) => votes.push(Vote::Notarize(vote)),
-            Artifact::Nullify(vote) => votes.push(Vote::Nullify(vote)),
-            Artifact::Finalize(vote) => votes.push(Vote::Finalize(vote)),
-            Artifact::Finalization(finalization) => last = Some(finalization),
-            _ => {}
-        }
-    }
-    // After a mere kill we may have read what was never fsynced, and we are about to rely on it.
-    replay.finish().map_err(Error::disk)?.sync_all().await.map_err(Error::disk)?;
-    Ok((votes, last))
-}
-
-fn unreadable(cause: JournalError) -> Error {
-    let what = "the vote journal";
-    match cause {
-        JournalError::Runtime(cause) => Error::reading(what, cause),
-        _ => Error::damaged(what, cause),
-    }
-}
-
-fn page_cache() -> CacheRef {
-    CacheRef::new(NZU16!(4084), NZUsize!(64))
 }

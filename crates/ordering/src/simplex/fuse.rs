@@ -3,15 +3,27 @@
 //! Simplex panics when it cannot use its journal. So it is never told: the call hangs, no vote
 //! that depends on it leaves, and ordering stops with the cause.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, WriteOptions};
 use tokio::sync::mpsc;
+
+use super::vote_watermark::{VoteWatermark, length_after};
 
 /// Reports the first failure.
 #[derive(Clone)]
 pub(super) struct Fuse(mpsc::Sender<Error>);
 
-/// A file whose reads and changes succeed or never return.
-pub(super) struct Fused<B>(pub B, pub Fuse);
+/// A section of the journal whose reads and changes succeed or never return. Its fsyncs are noted
+/// in the watermark.
+pub(super) struct Fused<B> {
+    pub blob: B,
+    pub fuse: Fuse,
+    pub view: u64,
+    pub watermark: VoteWatermark<B>,
+    /// How far its entries have been written since it was opened.
+    pub length: AtomicU64,
+}
 
 impl Fuse {
     /// Also returns a task that ends when the fuse blows.
@@ -19,7 +31,7 @@ impl Fuse {
         let (report, mut reported) = mpsc::channel(1);
         let blown = async move {
             match reported.recv().await {
-                Some(cause) => Err(crate::Error::disk(cause)),
+                Some(cause) => Err(crate::Error::disk(format_args!("the vote journal: {cause}"))),
                 // The engine has ended, and its own task says why.
                 None => std::future::pending().await,
             }
@@ -42,7 +54,7 @@ impl<B: Blob> Blob for Fused<B> {
         buffers: impl Into<IoBufsMut> + Send,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.1.pass(self.0.read_at_buf(offset, length, buffers, options).await).await
+        self.fuse.pass(self.blob.read_at_buf(offset, length, buffers, options).await).await
     }
 
     async fn read_at(
@@ -51,7 +63,7 @@ impl<B: Blob> Blob for Fused<B> {
         length: usize,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.1.pass(self.0.read_at(offset, length, options).await).await
+        self.fuse.pass(self.blob.read_at(offset, length, options).await).await
     }
 
     async fn write_at(
@@ -60,15 +72,24 @@ impl<B: Blob> Blob for Fused<B> {
         buffers: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        self.1.pass(self.0.write_at(offset, buffers, options).await).await
+        let pages = buffers.into().coalesce();
+        let length = length_after(offset, pages.as_ref()).unwrap_or_default();
+        self.fuse.pass(self.blob.write_at(offset, pages, options).await).await?;
+        self.length.fetch_max(length, Ordering::Relaxed);
+        if options.contains(WriteOptions::SYNC) {
+            self.fuse.pass(self.watermark.set(self.view, length).await).await?;
+        }
+        Ok(())
     }
 
     async fn resize(&self, length: u64) -> Result<(), Error> {
-        self.1.pass(self.0.resize(length).await).await
+        self.fuse.pass(self.blob.resize(length).await).await
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        self.1.pass(self.0.sync().await).await
+        let length = self.length.load(Ordering::Relaxed);
+        self.fuse.pass(self.blob.sync().await).await?;
+        self.fuse.pass(self.watermark.set(self.view, length).await).await
     }
 
     /// The engine waits for each sync at once, so nothing is lost by finishing it here.

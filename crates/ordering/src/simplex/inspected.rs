@@ -19,8 +19,8 @@ use commonware_runtime::{
 use harbormint_disk::{Partition, Quarantine};
 use harbormint_runtime::Overlay;
 
-/// What the journal checksums and writes as one.
-const PAGE_BYTES: usize = 4096;
+use crate::limits::JOURNAL_PAGE_BYTES as PAGE_BYTES;
+
 /// What a disk writes whole or not at all.
 const SECTOR_BYTES: usize = 512;
 
@@ -62,6 +62,16 @@ pub(super) fn inspected<E: Supervisor + Storage>(
 }
 
 impl<E: Storage> InspectedBlob<E> {
+    /// The library passes on a failed read without saying of which file.
+    fn name_in(&self, cause: Error) -> Error {
+        match cause {
+            Error::Io(_) | Error::ReadFailed => {
+                io::Error::other(self.rules.partition.read_error(&self.name, cause)).into()
+            }
+            _ => cause,
+        }
+    }
+
     async fn before_cut(&self, old: u64, len: u64) -> Result<(), Error> {
         let Rules { disk, partition, on_cut } = &*self.rules;
         let quarantine = match on_cut {
@@ -98,7 +108,8 @@ impl<E: Storage> Blob for InspectedBlob<E> {
         buffers: impl Into<IoBufsMut> + Send,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.inner.read_at_buf(offset, length, buffers, options).await
+        let read = self.inner.read_at_buf(offset, length, buffers, options).await;
+        read.map_err(|cause| self.name_in(cause))
     }
 
     async fn read_at(
@@ -107,7 +118,7 @@ impl<E: Storage> Blob for InspectedBlob<E> {
         length: usize,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.inner.read_at(offset, length, options).await
+        self.inner.read_at(offset, length, options).await.map_err(|cause| self.name_in(cause))
     }
 
     async fn write_at(

@@ -13,6 +13,7 @@ use harbormint_runtime::Overlay;
 use super::{
     clock::Dial,
     fuse::{Fuse, Fused},
+    vote_watermark::{VoteWatermark, view_of},
 };
 use crate::Runtime;
 
@@ -23,13 +24,19 @@ pub(super) struct DialledClock<E> {
     pub dial: Arc<Dial<E>>,
 }
 
-pub(super) struct FusedDisk<E> {
+pub(super) struct FusedDisk<E: Storage> {
     inner: E,
     fuse: Fuse,
+    watermark: VoteWatermark<E::Blob>,
 }
 
-pub(super) fn slowed<E: Runtime>(context: E, dial: Arc<Dial<E>>, fuse: Fuse) -> Slowed<E> {
-    let disk = FusedDisk { inner: context.child("disk"), fuse };
+pub(super) fn slowed<E: Runtime>(
+    context: E,
+    dial: Arc<Dial<E>>,
+    fuse: Fuse,
+    watermark: VoteWatermark<E::Blob>,
+) -> Slowed<E> {
+    let disk = FusedDisk { inner: context.child("disk"), fuse, watermark };
     Overlay::new(context).with_clock(DialledClock { dial }).with_disk(disk)
 }
 
@@ -68,10 +75,15 @@ impl<E: Storage> Storage for FusedDisk<E> {
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         let opened = self.inner.open_versioned(partition, name, Partition::VOTES.versions()).await;
         let (blob, length, version) = self.fuse.pass(opened).await?;
-        Ok((Fused(blob, self.fuse.clone()), length, version))
+        let (fuse, watermark) = (self.fuse.clone(), self.watermark.clone());
+        let view = view_of(name).expect("the journal has been read once already");
+        Ok((Fused { blob, fuse, view, watermark, length: 0.into() }, length, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        if let Some(view) = name.and_then(view_of) {
+            self.watermark.forget(view).await;
+        }
         match self.inner.remove(partition, name).await {
             missing @ Err(Error::BlobMissing(..) | Error::PartitionMissing(_)) => missing,
             removed => self.fuse.pass(removed).await,

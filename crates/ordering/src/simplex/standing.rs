@@ -7,6 +7,9 @@
 //! A disk that has lost only what no answering peer heard of cannot be told from a whole one. So
 //! clients do not depend on any of this: see [`Status::fresh_height`](crate::Status::fresh_height).
 //!
+//! A log that has rotted costs no vote, since the votes are in a journal of their own. It is
+//! fetched again, and until then the peers' proof that it was longer is no news.
+//!
 //! # Why the wait is long enough
 //!
 //! The lane's name has a nonce drawn at this boot. Let a finalization in view `v` be for a block
@@ -32,8 +35,9 @@ use harbormint_disk::{Partition, Quarantine};
 use tracing::{info, warn};
 
 use super::{
-    engine::read_journal,
     inspected::{Inspected, OnCut, inspected},
+    journal::Journal,
+    vote_watermark::VoteWatermark,
     votes::{Finalization, Vote, voter},
 };
 use crate::{
@@ -59,8 +63,10 @@ pub(super) async fn initialize(
 }
 
 pub(super) struct Standing<E: Runtime> {
+    disk: E,
     scheme: Scheme,
     store: Option<Store<E>>,
+    mark: Mark,
     stage: Stage,
 }
 
@@ -73,6 +79,10 @@ enum Mark {
         floor: Option<Vec<u8>>,
     },
     Recovering,
+    /// Like `Intact`, but the log was damaged, and the new one may still be shorter.
+    Refilling {
+        floor: Option<Vec<u8>>,
+    },
 }
 
 enum Stage {
@@ -115,12 +125,12 @@ pub(super) struct Fresh {
 pub(super) struct Permit(pub Option<Finalization>);
 
 impl<E: Runtime> Standing<E> {
-    /// Also returns the last finalization on the disk.
+    /// Also returns the last finalization on the disk, and the watermark for the engine to keep.
     pub async fn open(
         mut context: E,
-        scheme: Scheme,
+        (scheme, me): (Scheme, u8),
         quarantine: &Quarantine,
-    ) -> Result<(Self, Option<Finalization>), Error> {
+    ) -> Result<(Self, Option<Finalization>, VoteWatermark<E::Blob>), Error> {
         let store = match open_store(context.child("mark")).await {
             // A folder without a mark is taken for lost.
             Err(Error::Damaged(what)) => {
@@ -131,43 +141,73 @@ impl<E: Runtime> Standing<E> {
             store => store?,
         };
         let mark = store.get(&KEY).and_then(|bytes| borsh::from_slice(bytes).ok());
-        let journal = read_journal(context.child("journal"), &scheme, quarantine).await;
-        let mut standing = Self { scheme, store: Some(store), stage: Stage::Recovering(None) };
-        let (votes, last) = match journal {
+        let (disk, mark) = (context.child("disk"), mark.unwrap_or(Mark::Recovering));
+        let (watermark, synced) = VoteWatermark::open(&context, quarantine).await?;
+        let journal = Journal::read(context.child("journal"), (&scheme, me), quarantine).await;
+        let stage = Stage::Recovering(None);
+        let mut standing = Self { disk, scheme, store: Some(store), mark, stage };
+        let marked = match &standing.mark {
+            Mark::Intact { floor } | Mark::Refilling { floor } => {
+                floor.clone().map_or(Some(None), |bytes| standing.decode(bytes).map(Some))
+            }
+            Mark::Recovering => None,
+        };
+        let floor_of = |journal: &Journal| {
+            marked.iter().flatten().chain(&journal.last).max_by_key(|it| it.view()).cloned()
+        };
+        let view_of = |floor: &Option<Finalization>| floor.as_ref().map_or(0, |it| it.view().get());
+        let journal =
+            journal.and_then(|it| it.check(&synced, view_of(&floor_of(&it))).map(|()| it));
+        let journal = match journal {
+            Ok(journal) if marked.is_some() => {
+                let floor = floor_of(&journal);
+                standing.stage = Stage::Probing(Box::new(Probe {
+                    nonce: context.next_u64(),
+                    finalized_view: view_of(&floor),
+                    floor,
+                    height: 0,
+                    votes: journal.votes.clone(),
+                    answered: Vec::new(),
+                    forgot: false,
+                    deadline: None,
+                }));
+                journal
+            }
+            Ok(journal) => standing.begin_recovery().await.map(|()| journal)?,
             Err(Error::Damaged(what)) => {
                 standing.distrust(&what).await?;
                 quarantine.take_all(&context, Partition::VOTES).await?;
-                return Ok((standing, None));
+                Journal::default()
             }
-            journal => journal?,
+            Err(error) => return Err(error),
         };
-        let floor = match mark {
-            Some(Mark::Intact { floor: None }) => Some(None),
-            Some(Mark::Intact { floor: Some(bytes) }) => standing.decode(bytes).map(Some),
-            Some(Mark::Recovering) | None => None,
-        };
-        let Some(floor) = floor else {
-            standing.begin_recovery().await?;
-            return Ok((standing, last));
-        };
-        let views = last.iter().chain(&floor).map(|known| known.view().get());
-        standing.stage = Stage::Probing(Box::new(Probe {
-            nonce: context.next_u64(),
-            finalized_view: views.max().unwrap_or(0),
-            floor,
-            height: 0,
-            votes,
-            answered: Vec::new(),
-            forgot: false,
-            deadline: None,
-        }));
-        Ok((standing, last))
+        watermark.reset(journal.lengths).await?;
+        Ok((standing, journal.last, watermark))
     }
 
-    /// Takes the disk for lost because `what` is damaged. Only after this may that be moved aside.
-    pub async fn distrust(&mut self, what: &str) -> Result<(), Error> {
-        warn!("{what} is damaged");
-        self.begin_recovery().await
+    /// Notes that the log is damaged. Only after this may it be moved aside.
+    ///
+    /// One that `is_missing` has not rotted: somebody has been at the folder, which is then in doubt.
+    pub async fn lose_log(&mut self, what: &str, is_missing: bool) -> Result<(), Error> {
+        match &self.mark {
+            Mark::Intact { .. } if is_missing => self.distrust(what).await,
+            Mark::Intact { floor } => {
+                warn!("{what} is damaged: its blocks will be fetched again");
+                self.write(Mark::Refilling { floor: floor.clone() }).await
+            }
+            Mark::Refilling { .. } | Mark::Recovering => Ok(()),
+        }
+    }
+
+    /// Notes that the disk holds a block of this boot, which is above every earlier milestone.
+    pub async fn log_is_refilled(&mut self) -> Result<(), Error> {
+        let Mark::Refilling { floor } = &self.mark else { return Ok(()) };
+        self.write(Mark::Intact { floor: floor.clone() }).await
+    }
+
+    /// Whether the disk is known to lack something that it once held.
+    pub fn has_lost_files(&self) -> bool {
+        !matches!(self.mark, Mark::Intact { .. })
     }
 
     /// Notes the last block that the log or a checkpoint held at boot.
@@ -200,7 +240,8 @@ impl<E: Runtime> Standing<E> {
         let Stage::Probing(probe) = &mut self.stage else { return };
         let Federation { namespace, roster, me } = federation;
         probe.answered.push(answer.peer);
-        probe.forgot |= answer.milestone.is_some_and(|shown| {
+        let milestone = answer.milestone.filter(|_| matches!(self.mark, Mark::Intact { .. }));
+        probe.forgot |= milestone.is_some_and(|shown| {
             shown.height > probe.height && shown.is_signed_by(namespace, &roster[usize::from(*me)])
         });
         let decode = |bytes| Vote::decode(bytes::Bytes::from(bytes)).ok();
@@ -257,10 +298,20 @@ impl<E: Runtime> Standing<E> {
         if latest.view().get() < view + OPTIMISTIC_VIEWS || delivered_height < height {
             return Ok(None);
         }
+        Journal::create(&self.disk).await?;
         self.write(Mark::Intact { floor: Some(latest.encode().to_vec()) }).await?;
         info!(view = latest.view().get(), "recovered: voting again");
         self.stage = Stage::Voting;
         Ok(Some(Permit(Some(latest.clone()))))
+    }
+
+    /// Takes the disk for lost because `what` is damaged. Only after this may that be moved aside.
+    async fn distrust(&mut self, what: &str) -> Result<(), Error> {
+        // A new, empty folder lacks everything, and that needs no second mention.
+        if !matches!(self.mark, Mark::Recovering) {
+            warn!("{what} is damaged");
+        }
+        self.begin_recovery().await
     }
 
     /// Persisted, because the peer that showed us the loss may be gone at the next boot.
@@ -273,6 +324,7 @@ impl<E: Runtime> Standing<E> {
     async fn write(&mut self, mark: Mark) -> Result<(), Error> {
         let store = self.store.take().ok_or(Error::Stopped)?;
         self.store = Some(store.put_sync(KEY, encode(&mark)).await.map_err(Error::disk)?);
+        self.mark = mark;
         Ok(())
     }
 
@@ -289,7 +341,7 @@ async fn open_store<E: Runtime>(context: E) -> Result<Store<E>, Error> {
     let config = metadata::Config { partition, codec_config: ((0..=1 << 16).into(), ()) };
     let what = "the record of whether this disk may vote";
     Metadata::init(context, config).await.map_err(|cause| match cause {
-        metadata::Error::Runtime(cause) => Error::reading(what, cause),
+        metadata::Error::Runtime(cause) => Error::reading(Partition::STANDING, cause),
         metadata::Error::Corruption(cause) => Error::damaged(what, cause),
     })
 }

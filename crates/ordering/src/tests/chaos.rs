@@ -2,9 +2,12 @@
 //!
 //! `ORDERING_SEEDS=0..5000 cargo test -p harbormint-ordering chaos` tries more seeds.
 
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
 use rand::RngExt as _;
 
-use super::world::{World, ms, simulate};
+use super::world::{Backup, World, ms, simulate};
 use crate::{Role, limits::faults};
 
 #[test]
@@ -47,17 +50,19 @@ fn run(seed: u64) -> String {
         }
 
         world.start_all();
-        let (mut backup, mut excused) = (None, twinned);
+        let (mut backup, mut beyond_notice) = (None, BTreeSet::new());
         for _ in 0..25 {
             let pause = world.context.random_range(1..700);
             world.wait(pause).await;
             disturb(world, &forgetful);
             if let Some(&node) = forgetful.first()
                 && world.context.random_bool(0.1)
-                && let Some(old) = backup.replace(world.backup(node))
+                && let Some((old, remembered)) = backup.replace(copy(world, node))
             {
-                // It may vote twice if the peers that saw its votes have restarted since.
-                excused.push(node);
+                let forgotten = &votes_of(world, node) - &remembered;
+                if !is_saved_by_enough(world, node, &forgotten, &twinned) {
+                    beyond_notice.extend(forgotten.iter().map(|(view, _)| (node, *view)));
+                }
                 world.cut_power(node);
                 world.restore(node, old);
                 world.start(node);
@@ -68,13 +73,58 @@ fn run(seed: u64) -> String {
         world.start_all();
         let height = world.height();
         world.wait_until(60, "progress after healing", |world| world.height() > height + 5).await;
-        world.settle(60, &excused).await;
+        let doubles = |world: &World| {
+            BTreeSet::from_iter(forgetful.iter().flat_map(|node| double_votes(world, *node)))
+        };
+        let excused = twinned.iter().copied().chain(doubles(world).into_iter().map(|it| it.0));
+        world.settle(60, &Vec::from_iter(excused)).await;
+        assert!(doubles(world).is_subset(&beyond_notice), "voted twice: {:?}", doubles(world));
         let is_back = |world: &World, node: usize| {
             world.role(node) == Some(Role::Voting) && world.memory(node).height == world.height()
         };
         world.wait_until(60, "all recover", |it| forgetful.iter().all(|n| is_back(it, *n))).await;
         world.context.auditor().state()
     })
+}
+
+/// Votes, each with its view.
+type Votes = BTreeSet<(u64, Bytes)>;
+
+/// A copy of the disk of `node`, and the votes that it had sent by then.
+fn copy(world: &mut World, node: usize) -> (Backup, Votes) {
+    (world.backup(node), votes_of(world, node))
+}
+
+fn votes_of(world: &World, node: usize) -> Votes {
+    let links = world.network.links();
+    let views = links.votes.range((node, 0)..(node + 1, 0));
+    views.flat_map(|((_, view), votes)| votes.iter().map(|vote| (*view, vote.clone()))).collect()
+}
+
+/// Whether more than f honest peers have fsynced one of these votes.
+///
+/// If not, a quorum may answer `node` just as it would had `node` crashed when the copy was made.
+/// It must then vote, or no joint restart could end. So only there may it contradict one of them.
+fn is_saved_by_enough(world: &World, node: usize, votes: &Votes, twinned: &[usize]) -> bool {
+    let has_saved = |peer: &usize| {
+        let files = world.nodes[*peer].disk.files("ordering-peers");
+        let holds = |file: &[u8], vote: &Bytes| file.windows(vote.len()).any(|bytes| bytes == vote);
+        files.iter().any(|(_, file)| votes.iter().any(|(_, vote)| holds(file, vote)))
+    };
+    let guardians = world.roster.len();
+    let peers = (0..guardians).filter(|peer| *peer != node && !twinned.contains(peer));
+    peers.filter(has_saved).count() > faults(guardians)
+}
+
+/// `node`, with each view in which it has contradicted itself.
+fn double_votes(world: &World, node: usize) -> Vec<(usize, u64)> {
+    // Encodings start with the kind: 0 to notarize, 1 to nullify, 2 to finalize.
+    let is_sound = |votes: &BTreeSet<Bytes>| {
+        matches!(Vec::from_iter(votes.iter().map(|vote| vote[0]))[..], [_] | [0, 1] | [0, 2])
+    };
+    let links = world.network.links();
+    let views = links.votes.range((node, 0)..(node + 1, 0));
+    views.filter(|(_, votes)| !is_sound(votes)).map(|(key, _)| *key).collect()
 }
 
 fn disturb(world: &mut World, forgetful: &[usize]) {

@@ -65,6 +65,28 @@ impl Disk {
         files.extend(taken.map(|(name, contents)| (name.clone(), contents.clone())));
     }
 
+    /// Saves all that has been written, as the system does soon after a kill.
+    pub fn write_back(&self) {
+        for contents in self.0.lock().by_name.values() {
+            let Contents { written, synced } = &mut *contents.lock();
+            synced.clone_from(written);
+        }
+    }
+
+    /// The name and the fsynced contents of each file in `partition`.
+    pub fn files(&self, partition: &str) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let files = &self.0.lock().by_name;
+        let files = files.iter().filter(|(key, _)| key.0 == partition);
+        files.map(|(key, contents)| (key.1.clone(), contents.lock().synced.clone())).collect()
+    }
+
+    pub fn flip(&self, partition: &str, name: &[u8], offset: usize) {
+        let contents = self.0.lock().by_name[&(partition.into(), name.into())].clone();
+        let Contents { written, synced } = &mut *contents.lock();
+        written[offset] ^= 1;
+        synced[offset] ^= 1;
+    }
+
     pub fn bytes(&self) -> usize {
         self.0.lock().by_name.values().map(|contents| contents.lock().written.len()).sum()
     }

@@ -9,6 +9,7 @@ mod guardian;
 mod machine;
 mod network;
 mod rollbacks;
+mod rot;
 mod steady;
 mod stragglers;
 mod vouching;

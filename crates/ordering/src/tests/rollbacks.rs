@@ -77,6 +77,23 @@ fn a_missing_log_is_noticed_with_no_peer_to_ask() {
 }
 
 #[test]
+fn a_missing_vote_journal_is_noticed_though_nobody_remembers_a_vote() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        for node in 0..4 {
+            world.cut_power(node);
+            for folder in ["ordering-votes", "ordering-synced", "ordering-peers"] {
+                world.nodes[node].disk.take_from(&Disk::default(), folder);
+            }
+        }
+        world.start_all();
+        for node in 0..4 {
+            assert_eq!(role_after_probe(world, node).await, Role::Recovering);
+        }
+    });
+}
+
+#[test]
 fn a_rollback_that_nobody_can_show_still_ends_above_all_that_was_delivered() {
     simulate(0, 4, async |world| {
         world.warm_up().await;
@@ -138,7 +155,7 @@ fn no_run_of_power_cuts_makes_a_whole_disk_pass_for_an_old_one() {
     }
 }
 
-async fn role_after_probe(world: &World, node: usize) -> Role {
+pub async fn role_after_probe(world: &World, node: usize) -> Role {
     let role = |world: &World| world.role(node).filter(|role| *role != Role::Probing);
     world.wait_until(10, "the probe ends", |world| role(world).is_some()).await;
     role(world).unwrap()

@@ -38,8 +38,14 @@ pub(super) async fn run<E: Runtime, S: Sender>(
 
 /// Only what was just verified is sent, so wrong bytes always mean a faulty donor.
 async fn read<E: Runtime>(files: &Files<E>, part: Part) -> Option<Vec<u8>> {
-    let segment = files.offer(&part.file).await?;
-    let Some(number) = part.chunk else { return Some(segment.chunk_hashes.concat()) };
+    let file = files.offer(&part.file).await?;
+    let Some(number) = part.chunk else { return Some(file.chunk_hashes()?.concat()) };
+    let (segment, remnant) = (file.segment(), file.remnant());
+    // It must not keep the file from being removed.
+    drop(file);
+    let Some(segment) = segment else {
+        return remnant?.chunk(number as usize).await.map(Vec::from);
+    };
     segment.chunk_hashes.get(number as usize)?;
     let chunk = segment.chunk(number as usize, ReadOptions::default()).await;
     chunk.map(Vec::from).map_err(|error| files.report(segment.reference, error)).ok()

@@ -70,7 +70,7 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
     async fn fetch_file(
         &self,
         wanted: SegmentRef,
-        file: Arc<File<E::Blob>>,
+        file: Arc<File<E>>,
         report: &watch::Sender<Progress>,
     ) -> Result<(), Error> {
         let counted = Mutex::new(0);
@@ -110,14 +110,14 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
     async fn download(
         &self,
         wanted: SegmentRef,
-        file: &Arc<File<E::Blob>>,
+        file: &Arc<File<E>>,
         turn: Arc<OwnedMutexGuard<()>>,
         count: &(impl Fn(u64) + Sync),
     ) -> Result<(), Error> {
         let part = |chunk| Part { file: wanted.hash, chunk };
         let is_right = |bytes: &[u8]| segment::file_hash(bytes) == wanted.hash;
-        let hashes = &match file.segment() {
-            Some(segment) => segment.chunk_hashes.clone(),
+        let hashes = &match file.chunk_hashes() {
+            Some(hashes) => hashes,
             None => self.donors.get(part(None), is_right).await.as_chunks().0.to_vec(),
         };
 

@@ -11,6 +11,7 @@ use commonware_utils::{NZU64, probability};
 use futures::FutureExt;
 use futures::future::{Either, select};
 use harbormint_runtime as runtime;
+use harbormint_store::limits::OPEN_FILES_MAX;
 use harbormint_store::{Error, Files, Manifest, PARTITION, SegmentRef};
 
 use crate::pipe::Pair;
@@ -309,5 +310,100 @@ fn a_file_that_was_cut_short_keeps_its_whole_chunks() {
         build(&pair.donated, 0..30_000).await;
         pair.fetcher.fetch(&[file]).await.unwrap();
         assert_eq!(*pair.chunks_given.lock() as u64, file.len.div_ceil(chunk) - 2);
+    });
+}
+
+#[test]
+fn two_files_that_match_no_hash_give_each_other_their_sound_chunks() {
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path();
+    let file = runner(disk).start(|context| async move {
+        let pair = Pair::start(&context).await;
+        build(&pair.donated, 0..30_000).await;
+        build(&pair.files, 0..30_000).await
+    });
+    flip_bit(&path(disk, PARTITION, &file), HEADER_BYTES + 9);
+    // This one has lost its chunk hashes as well.
+    flip_bit(&path(disk, PARTITION, &file), HEADER_BYTES + file.len);
+    flip_bit(&path(disk, "donated", &file), HEADER_BYTES + file.len - 1);
+    runner(disk).start(|context| async move {
+        let pair = Pair::start(&context).await;
+        let fetch = ::tokio::time::timeout(Duration::from_secs(60), pair.fetcher.fetch(&[file]));
+        fetch.await.unwrap().unwrap();
+        assert_eq!(*pair.chunks_given.lock(), 1);
+    });
+}
+
+/// The kill came just after the file was moved aside, and no peer has its good chunks.
+#[test]
+fn a_repair_that_was_cut_short_takes_the_good_chunks_from_the_quarantine() {
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path();
+    let file = runner(disk).start(|context| async move {
+        let pair = Pair::start(&context).await;
+        build(&pair.donated, 0..30_000).await;
+        build(&pair.files, 0..30_000).await
+    });
+    flip_bit(&path(disk, PARTITION, &file), HEADER_BYTES + 9);
+    runner(disk).start(|context| async move {
+        let quarantine = harbormint_disk::Quarantine::default();
+        quarantine.take(&context, harbormint_disk::Partition::SEGMENTS, &file.hash).await.unwrap();
+        let pair = Pair::start(&context).await;
+        pair.fetcher.fetch(&[file]).await.unwrap();
+        assert_eq!(*pair.chunks_given.lock(), 1);
+    });
+}
+
+#[test]
+fn a_file_that_is_deleted_in_use_is_missed_and_written_again_with_no_peers_help() {
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path();
+    runner(disk).start(|context| async move {
+        let pair = Pair::start(&context).await;
+        let file = build(&pair.files, 0..30_000).await;
+        let own = path(disk, PARTITION, &file);
+        let sound = fs::read(&own).unwrap();
+        fs::remove_file(&own).unwrap();
+        let scrub = pair.files.clone().scrub(NZU64!(100_000_000));
+        context.child("scrub").spawn(|_| scrub);
+        let mut damaged = pair.files.damaged();
+        let found = damaged.wait_for(|list| *list == [file]);
+        drop(::tokio::time::timeout(Duration::from_secs(60), found).await.unwrap());
+        pair.fetcher.fetch(&[file]).await.unwrap();
+        assert!(fs::read(&own).unwrap() == sound);
+    });
+}
+
+#[test]
+fn few_files_stay_open_and_one_that_goes_while_it_is_closed_is_fetched_again() {
+    let disk = tempfile::tempdir().unwrap();
+    let disk = disk.path();
+    runner(disk).start(|context| async move {
+        let pair = Pair::start(&context).await;
+        let count = 3 * OPEN_FILES_MAX as u32;
+        let mut segments = Vec::new();
+        for number in 0..count {
+            segments.push(build(&pair.files, number..number + 1).await);
+        }
+        let manifest = Manifest { segments: segments.clone(), tail: None };
+        let store = open(&context, &pair.files, &manifest).await.unwrap();
+        futures::future::join_all((0..16).map(|_| assert_holds(&store, count))).await;
+        let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let paths = descriptors.flat_map(|descriptor| fs::read_link(descriptor.path()));
+        let open = paths.filter(|path| path.starts_with(disk.join(PARTITION))).count();
+        assert!(open <= 2 * OPEN_FILES_MAX, "{open} are open");
+
+        // This closes the last two files.
+        for number in 0..count - 2 {
+            store.lookup(&[key(number)]).await.unwrap();
+        }
+        fs::remove_file(path(disk, PARTITION, &segments[count as usize - 1])).unwrap();
+        flip_bit(&path(disk, PARTITION, &segments[count as usize - 2]), 0);
+        for number in [count - 1, count - 2] {
+            assert!(matches!(store.lookup(&[key(number)]).await, Err(Error::Damaged(_))));
+            let file = build(&pair.donated, number..number + 1).await;
+            pair.fetcher.fetch(&[file]).await.unwrap();
+        }
+        assert_holds(&store, count).await;
     });
 }

@@ -113,6 +113,27 @@ fn a_failed_advance_changes_nothing() {
 }
 
 #[test]
+fn a_manifest_that_lacks_an_entry_of_the_tail_is_not_a_later_one() {
+    Runner::default().start(|context| async move {
+        let files = Files::open(context.child("files")).await.unwrap();
+        let mut store = open(&context, &files, &Manifest::default()).await.unwrap();
+        insert(&mut store, 0..100);
+        let other_value = |n| (key(n), if n == 7 { vec![1] } else { crate::value(n) });
+        let altered = files.build(move || (0..200).map(other_value).collect()).await.unwrap();
+        let (short, whole) = (build(&files, 1..200).await, build(&files, 0..200).await);
+        let as_tail = |file| Manifest { segments: Vec::new(), tail: Some(file) };
+        let sealed = |file| Manifest { segments: vec![file], tail: None };
+        for manifest in [Manifest::default(), as_tail(short), sealed(short), as_tail(altered)] {
+            assert!(matches!(store.advance(&manifest).await, Err(Error::Diverged)));
+            assert_holds(&store, 100).await;
+        }
+        store.advance(&as_tail(whole)).await.unwrap();
+        store.advance(&sealed(whole)).await.unwrap();
+        assert_holds(&store, 200).await;
+    });
+}
+
+#[test]
 fn there_may_be_more_segments_than_one_table_can_number() {
     Runner::default().start(|context| async move {
         let files = Files::open(context.child("files")).await.unwrap();

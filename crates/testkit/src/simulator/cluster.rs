@@ -227,7 +227,9 @@ impl Cluster {
             }
             let Some(why) = self.machine(id).exit() else { continue };
             let is_cheat = self.guardian_on(id).is_some_and(|g| !self.honest().any(|h| h == g));
-            if !self.machine(id).disk.has_failed() && !is_cheat {
+            // A failing disk is to stop a guardian with a message.
+            let is_excused = self.machine(id).disk.has_failed() && !why.starts_with("panicked");
+            if !is_excused && !is_cheat {
                 return Err(format!("machine {id} stopped: {why}"));
             }
             info!(machine = id, why, is_cheat, "a guardian stopped, and is restarted");

@@ -24,6 +24,8 @@ pub enum Ordeal {
     SlowDisk,
     /// As in one of those three, and no checkpoint is certified without its signature.
     Unsigned,
+    /// The same for a minute, so that the slow guardian is far behind when the storm ends.
+    LongUnsigned,
     /// Two neighbours of seven put forged notes in their lanes, and vouch for each other.
     Forgers,
     /// Again and again a guardian loses its disk, while links break and views are left open.
@@ -74,6 +76,7 @@ impl Ordeal {
                 orders.for_each(|orders| _ = orders.insert(Attack::BadCheckpoints, 1.0));
                 scenario
             }
+            Self::LongUnsigned => Scenario { storm: ms(60_000), ..Self::Unsigned.draw(seed) },
             Self::Forgers => {
                 let forger = |step| GuardianId(((seed + step) % 7) as u8);
                 let cheats =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbormint_testkit::attackers::Attack;
 
-use crate::world::simulate;
+use crate::world::{simulate, simulate_unsealed};
 
 #[test]
 fn whichever_read_of_a_start_fails_the_guardian_stops_and_loses_nothing() {
@@ -49,5 +49,50 @@ fn whichever_read_of_a_start_fails_the_guardian_stops_and_loses_nothing() {
         (0..4).for_each(|guardian| world.start(guardian));
         world.wait_until_live().await;
         world.pay(1).await;
+    });
+}
+
+/// Three of four go back to copies, and make another history. No segment is sealed in either.
+#[test]
+fn a_guardian_with_the_true_history_does_not_give_it_up_for_a_false_checkpoint() {
+    simulate_unsealed(4, async |world| {
+        (0..4).for_each(|guardian| world.stop(guardian));
+        let copies = [0, 1, 2].map(|guardian| world.machines[guardian].disk.image());
+        (0..4).for_each(|guardian| world.start(guardian));
+        world.wait_until_live().await;
+        world.deposit(3).await;
+        world.sleep(Duration::from_secs(1)).await;
+        (0..4).for_each(|guardian| world.stop(guardian));
+        let (disk, position) = (world.machines[3].disk.clone(), world.status(3).mark.position);
+        let before = disk.image();
+
+        // A client that had seen the lost receipts would halt them.
+        world.replace_client().await;
+        for (guardian, copy) in (0..).zip(&copies) {
+            world.machines[usize::from(guardian)].disk.restore(copy);
+            world.start(guardian);
+        }
+        world.wait_until_live().await;
+        let epoch = world.status(3).epoch;
+        while world.status(0).certified_epoch < epoch + 5 {
+            world.deposit(10).await;
+        }
+
+        // It stops at every start.
+        for _ in 0..2 {
+            world.start(3);
+            world.deposit(100).await;
+            let exit = world.machines[3].exit();
+            assert!(exit.as_ref().is_some_and(|why| why.contains("last copy")), "{exit:?}");
+            assert_eq!(world.status(3).mark.position, position);
+            world.stop(3);
+        }
+        let after = disk.image();
+        let after = after.files();
+        for (file, bytes) in before.files() {
+            let is_ledger = ["checkpoints", "segments", "ordering-log"].contains(&file.0);
+            let is_kept = after.get(&file).is_some_and(|now| now.starts_with(bytes));
+            assert!(is_kept || !is_ledger, "{file:?} is gone");
+        }
     });
 }

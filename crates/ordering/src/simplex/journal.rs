@@ -1,0 +1,112 @@
+//! Reads the engine's journal at a start, before the engine does, and judges whether it is whole.
+
+use std::num::NonZeroUsize;
+
+use commonware_consensus::simplex::{scheme::ed25519::Scheme, types::Artifact};
+use commonware_cryptography::certificate::Verifier as _;
+use commonware_runtime::{Blob as _, ReadOptions, Storage, buffer::paged::CacheRef};
+use commonware_storage::journal::{Error as JournalError, segmented::variable as journal};
+use commonware_utils::{NZU16, NZUsize};
+use harbormint_disk::{Partition, Quarantine};
+
+use super::{
+    inspected::{OnCut, inspected},
+    vote_watermark::Lengths,
+    votes::{Finalization, Vote, voter},
+};
+use crate::{
+    Error, Runtime,
+    limits::{JOURNAL_PAGE_BYTES, JOURNAL_PAGE_FOOTER_BYTES},
+};
+
+pub(super) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
+const PARTITION: Partition = Partition::VOTES;
+const NAME: &str = "the vote journal";
+
+/// What the journal holds, all of it fsynced.
+#[derive(Default)]
+pub(super) struct Journal {
+    /// Our recent votes.
+    pub votes: Vec<Vote>,
+    /// The last finalization.
+    pub last: Option<Finalization>,
+    pub lengths: Lengths,
+}
+
+impl Journal {
+    /// Gives the journal a section, if only an empty one. It prunes none until it has a later one,
+    /// so from then on a journal without a section has been lost.
+    pub async fn create(storage: &impl Storage) -> Result<(), Error> {
+        let (section, _) = PARTITION.open(storage, &0_u64.to_be_bytes()).await?;
+        section.sync().await.map_err(Error::disk)
+    }
+
+    /// Reads the journal of guardian `me`.
+    pub async fn read(
+        context: impl Runtime,
+        (scheme, me): (&Scheme, u8),
+        quarantine: &Quarantine,
+    ) -> Result<Self, Error> {
+        let names = PARTITION.names(&context).await?;
+        if names.is_empty() {
+            return Err(Error::damaged(NAME, "it is missing"));
+        }
+        let context = inspected(context, PARTITION, OnCut::KeepCopy(quarantine.clone()));
+        let config = journal::Config {
+            partition: PARTITION.name.into(),
+            compression: None,
+            codec_config: scheme.certificate_codec_config(),
+            page_cache: page_cache(),
+            write_buffer: BUFFER_BYTES,
+        };
+        let journal = journal::Journal::init(context, config).await.map_err(unreadable)?;
+        let replay = journal.replay(0, 0, BUFFER_BYTES, ReadOptions::default()).await;
+        let mut replay = replay.map_err(unreadable)?;
+        let Self { mut votes, mut last, mut lengths } = Self::default();
+        while let Some(entry) = replay.next().await {
+            let (view, _, _, artifact) = entry.map_err(unreadable)?;
+            lengths.insert(view, 0);
+            match artifact {
+                Artifact::Notarize(vote) => votes.push(Vote::Notarize(vote)),
+                Artifact::Nullify(vote) => votes.push(Vote::Nullify(vote)),
+                Artifact::Finalize(vote) => votes.push(Vote::Finalize(vote)),
+                Artifact::Finalization(finalization) => last = Some(finalization),
+                _ => {}
+            }
+        }
+        if votes.first().is_some_and(|vote| voter(scheme, vote) != Some(me)) {
+            return Err(Error::damaged(NAME, "it is another guardian's"));
+        }
+        // After a mere kill we may have read what was never fsynced, and we are about to rely on it.
+        let journal =
+            replay.finish().map_err(Error::disk)?.sync_all().await.map_err(Error::disk)?;
+        for (view, length) in &mut lengths {
+            *length = journal.size(*view).map_err(Error::disk)?;
+        }
+        Ok(Self { votes, last, lengths })
+    }
+
+    /// Fails if it lacks anything that was `synced` in a view above `decided_view`. What it has
+    /// lost up to there does not matter, since the engine will sign only above it.
+    pub fn check(&self, synced: &Lengths, decided_view: u64) -> Result<(), Error> {
+        let mut undecided = synced.range(decided_view + 1..);
+        match undecided.find(|(view, length)| self.lengths.get(view).unwrap_or(&0) < *length) {
+            Some((view, _)) => {
+                let file = PARTITION.path(&view.to_be_bytes());
+                Err(Error::damaged(NAME, format_args!("{file} has lost an entry")))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+pub(super) fn page_cache() -> CacheRef {
+    CacheRef::new(NZU16!((JOURNAL_PAGE_BYTES - JOURNAL_PAGE_FOOTER_BYTES) as u16), NZUsize!(64))
+}
+
+fn unreadable(cause: JournalError) -> Error {
+    match cause {
+        JournalError::Runtime(cause) => Error::reading(PARTITION, cause),
+        _ => Error::damaged(NAME, cause),
+    }
+}

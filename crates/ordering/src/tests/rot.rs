@@ -1,0 +1,142 @@
+//! Bits that flip in the log and in the vote journal while a guardian is down.
+
+use super::{
+    machine::Disk,
+    network::VOTES,
+    rollbacks::role_after_probe,
+    world::{World, simulate},
+};
+use crate::Role;
+
+const LOG: &str = "ordering-log";
+const JOURNAL: &str = "ordering-votes";
+
+#[test]
+fn three_rotten_logs_cost_no_vote_though_the_power_fails_before_they_are_refilled() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        let height = world.height();
+        for node in 0..3 {
+            kill(world, node);
+            let disk = &world.nodes[node].disk;
+            disk.flip(LOG, &disk.files(LOG)[0].0, 30);
+            world.nodes[node].memory.lock().seen_height = 0;
+            world.start(node);
+        }
+        world.wait(30).await;
+        assert!((0..3).all(|node| has_lost_disk(world, node)));
+        (0..3).for_each(|node| world.cut_power(node));
+        world.start_all();
+        world.wait_until(10, "ordering goes on", |world| world.height() > height + 40).await;
+        world.settle(5, &[]).await;
+
+        // An old log is noticed again once the new one is whole.
+        let backup = world.backup(0).0;
+        world.history().load = Some(super::world::ms(40));
+        world.wait(1000).await;
+        world.cut_power(0);
+        [LOG, "ordering-synced"].iter().for_each(|it| world.nodes[0].disk.take_from(&backup, it));
+        world.nodes[0].memory.lock().seen_height = 0;
+        world.start(0);
+        assert_eq!(role_after_probe(world, 0).await, Role::Recovering);
+    });
+}
+
+#[test]
+fn with_every_log_rotten_nobody_comes_to_a_fresh_block() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        for node in 0..4 {
+            kill(world, node);
+            let disk = &world.nodes[node].disk;
+            disk.flip(LOG, &disk.files(LOG)[0].0, 30);
+            world.nodes[node].memory.lock().seen_height = 0;
+        }
+        world.start_all();
+        world.wait(20_000).await;
+        for memory in (0..4).map(|node| world.memory(node)) {
+            assert_eq!((memory.height, memory.status.unwrap().fresh_height), (0, None));
+        }
+    });
+}
+
+#[test]
+fn rot_in_the_last_write_of_the_log_is_noticed() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.settle(1, &[]).await;
+        kill(world, 0);
+        let disk = &world.nodes[0].disk;
+        let (name, contents) = disk.files(LOG).pop().unwrap();
+        disk.flip(LOG, &name, contents.len() - 1);
+        world.nodes[0].memory.lock().seen_height = 0;
+        world.start(0);
+        world.wait(30).await;
+        assert!(has_lost_disk(world, 0));
+        world.settle(3, &[]).await;
+    });
+}
+
+#[test]
+fn rot_in_any_open_vote_is_noticed_with_no_peers_help() {
+    for nth in 0..4 {
+        assert_eq!(role_after_rot_in_an_open_vote(nth, |_| ()), Role::Recovering, "{nth}");
+    }
+}
+
+#[test]
+fn rot_in_an_open_vote_is_noticed_though_a_power_cut_took_the_watermark() {
+    harbormint_known_bug::fails(16, "it votes", || {
+        let lose = |disk: &Disk| disk.take_from(&Disk::default(), "ordering-synced");
+        assert!(role_after_rot_in_an_open_vote(0, lose) == Role::Recovering, "it votes");
+    });
+}
+
+#[test]
+fn rot_in_a_view_that_is_decided_costs_no_vote() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        for node in 0..4 {
+            kill(world, node);
+            let disk = &world.nodes[node].disk;
+            disk.flip(JOURNAL, &disk.files(JOURNAL)[0].0, 30);
+        }
+        world.start_all();
+        world.settle(5, &[]).await;
+    });
+}
+
+/// Guardian 0 votes unheard until ordering stalls. Its `nth` newest vote then rots.
+fn role_after_rot_in_an_open_vote(nth: usize, more_harm: impl Fn(&Disk)) -> Role {
+    simulate(0, 4, async |world| {
+        world.network.links().tamper = Box::new(|it| it.from != 0 || it.channel != VOTES);
+        world.warm_up().await;
+        world.cut_power(3);
+        world.wait(2000).await;
+        kill(world, 0);
+
+        let links = world.network.links();
+        let mut votes = links.votes.range(..(1, 0)).rev().flat_map(|((_, view), votes)| {
+            votes.iter().map(|vote| (view.to_be_bytes(), vote[1..].to_vec()))
+        });
+        let (name, vote) = votes.nth(nth).unwrap();
+        drop(links);
+        let disk = &world.nodes[0].disk;
+        let (_, contents) = disk.files(JOURNAL).into_iter().find(|it| it.0 == name).unwrap();
+        let at = contents.windows(vote.len()).position(|bytes| bytes == vote).unwrap();
+        disk.flip(JOURNAL, &name, at + vote.len() - 1);
+        more_harm(disk);
+        world.start(0);
+        role_after_probe(world, 0).await
+    })
+}
+
+/// Stops it with all that it wrote on its disk.
+fn kill(world: &mut World, node: usize) {
+    world.nodes[node].disk.write_back();
+    world.cut_power(node);
+}
+
+fn has_lost_disk(world: &World, node: usize) -> bool {
+    world.memory(node).status.is_some_and(|status| status.lost_disk)
+}

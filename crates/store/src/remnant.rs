@@ -1,0 +1,29 @@
+//! What is sound in a file that does not match its hash.
+//!
+//! A file ends with the hashes of its chunks, which its name proves. So its sound chunks can be told
+//! and donated, and guardians that each have another bad chunk mend the file between them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_runtime::ReadOptions;
+
+use crate::descriptor::Descriptor;
+use crate::limits::CHUNK_BYTES;
+use crate::{Hash, Runtime, segment};
+
+pub(crate) struct Remnant<E: Runtime> {
+    pub descriptor: Arc<Descriptor<E>>,
+    /// The length of its pages.
+    pub len: u64,
+    pub chunk_hashes: Vec<Hash>,
+}
+
+impl<E: Runtime> Remnant<E> {
+    /// Chunk `number`, if it is sound.
+    pub async fn chunk(&self, number: usize) -> Option<Bytes> {
+        let (hash, offset) = (self.chunk_hashes.get(number)?, (number * CHUNK_BYTES) as u64);
+        let chunk = self.descriptor.read(offset, CHUNK_BYTES, self.len, ReadOptions::default());
+        chunk.await.ok().filter(|chunk| segment::chunk_hash(chunk) == *hash)
+    }
+}
