@@ -130,6 +130,18 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The slowest 1% of requests at {{ $labels.instance }} take over a second." }
 
+      - alert: DiskLow
+        expr: harbormint_health_disk_free_bytes < 8e9
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Under 8 GB of disk are left, and the ledger only grows." }
+
+      - alert: MemoryLow
+        expr: harbormint_health_memory_used_percent > 60
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The guardian uses over 60% of its memory, and the ledger only grows." }
+
       # This one needs the node exporter, and the data folder's own mount point.
       - alert: DiskFilling
         expr: predict_linear(node_filesystem_avail_bytes{mountpoint="/var/lib/harbormint"}[6h], 7 * 86400) < 0

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
@@ -12,6 +13,9 @@ use crate::{Error, Partition, Quarantine};
 
 /// What the runtime puts before the contents of each file.
 const HEADER_BYTES: u64 = 4096;
+
+/// What the system says of a sector that the disk cannot read.
+const EIO: i32 = 5;
 
 /// Where a data folder lies. The default is for a simulated disk, whose files have no headers.
 ///
@@ -23,6 +27,11 @@ impl Folder {
     /// The folder that the runtime was given as its storage directory.
     pub fn at(path: impl Into<PathBuf>) -> Self {
         Self(Some(path.into()))
+    }
+
+    /// Where it lies, unless it is simulated.
+    pub fn path(&self) -> Option<&Path> {
+        self.0.as_deref()
     }
 
     /// Its quarantine.
@@ -46,6 +55,43 @@ impl Folder {
             }
         }
         Ok(())
+    }
+
+    /// Whether a new file beside `file` can be read. If so, `file`'s errors are its own.
+    pub(crate) fn reads_beside(&self, file: &str) -> bool {
+        let try_one = |path: &Path| {
+            // The runtime passes over a file with such a name.
+            let trial = path.with_added_extension("trial");
+            fs::write(&trial, [0; 2 * HEADER_BYTES as usize])?;
+            let read = read_through(&trial);
+            fs::remove_file(trial).and(read)
+        };
+        self.at_path(file, try_one).is_ok()
+    }
+
+    /// Whether reading `file` fails again as it does on a bad sector, on a disk that works otherwise.
+    pub(crate) fn has_bad_sector(&self, file: &str) -> bool {
+        let read = self.0.as_ref().map(|root| read_through(&root.join(file)));
+        matches!(read, Some(Err(error)) if error.raw_os_error() == Some(EIO))
+            && self.reads_beside(file)
+    }
+
+    /// Durably renames `file` to what `name_for` makes of its length and its inode's number.
+    pub(crate) fn rename(
+        &self,
+        file: &str,
+        name_for: impl FnOnce(u64, u64) -> String,
+    ) -> Result<String, Error> {
+        let (from, found) =
+            self.at_path(file, |path| Ok((path.to_owned(), fs::metadata(path)?)))?;
+        let name = name_for(found.len(), found.ino());
+        self.at_path(&name, |to| {
+            to.parent().map_or(Ok(()), fs::create_dir_all)?;
+            fs::rename(&from, to)?;
+            let mut folders = to.ancestors().skip(1).take(2).chain(from.parent());
+            folders.try_for_each(|path| File::open(path)?.sync_all())
+        })?;
+        Ok(name)
     }
 
     /// The length and hash of all of `file`, its header included.
@@ -95,4 +141,12 @@ impl Folder {
         let root = self.0.as_ref().ok_or_else(|| Error::failed(file, "its header is damaged"))?;
         work(&root.join(file)).map_err(|cause| Error::failed(file, cause))
     }
+}
+
+fn read_through(path: &Path) -> io::Result<()> {
+    let (file, mut buffer, mut offset) = (File::open(path)?, vec![0; 1 << 20], HEADER_BYTES);
+    while let len @ 1.. = file.read_at(&mut buffer, offset)? {
+        offset += len as u64;
+    }
+    Ok(())
 }

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | of another version | a sound header names one | [`Error::Version`] stops the guardian |
 //! | unreadable for now | the system gives an error | [`Error::Unreadable`] stops the guardian |
-//! | damaged | bytes are read, and fail a checksum | it goes to the [`Quarantine`], and is replaced |
+//! | damaged | bytes fail a checksum, or this file alone stays unreadable | it goes to the [`Quarantine`], and is replaced |
 //! | unfinished | it was never fsynced, so nothing relied on it | it is dropped |
 
 mod error;

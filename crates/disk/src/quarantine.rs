@@ -69,6 +69,32 @@ impl Quarantine {
         partition.remove(disk, name).await
     }
 
+    /// Takes a failed read for damage if it fails again, and for this file alone: that is how most
+    /// disks report rot. An error that passes, or that any file would meet, stays what it is.
+    pub fn judge(&self, error: Error) -> Error {
+        match error {
+            Error::Unreadable { file, cause } if self.folder.has_bad_sector(&file) => {
+                Error::Damaged { file, cause }
+            }
+            error => error,
+        }
+    }
+
+    /// Whether a new file beside this one can be read.
+    pub fn reads_beside(&self, partition: Partition<'_>, name: &[u8]) -> bool {
+        self.folder.reads_beside(&partition.path(name))
+    }
+
+    /// Moves aside a file that cannot be copied, since it cannot be read. It may be open.
+    pub fn take_unread(&self, partition: Partition<'_>, name: &[u8]) -> Result<(), Error> {
+        let (file, copies) =
+            (partition.path(name), Partition { name: &aside(partition), ..partition });
+        let name_for = |len: u64, inode: u64| {
+            copies.path(&[name, &len.to_be_bytes(), &inode.to_be_bytes()].concat())
+        };
+        self.folder.rename(&file, name_for).map(|copy| report(&file, &copy))
+    }
+
     /// Opens a file that its user can do without. If its header is damaged, an empty one replaces it.
     pub async fn open_or_replace<E: Storage>(
         &self,
@@ -187,7 +213,12 @@ impl Quarantine {
         name: &[u8],
     ) -> Result<(), Error> {
         match partition.open(disk, name).await {
-            Ok((blob, len)) => copy_open(disk, partition, name, &blob, len).await,
+            Ok((blob, len)) => match copy_open(disk, partition, name, &blob, len).await {
+                Err(Error::Unreadable { file, .. }) if self.folder.has_bad_sector(&file) => {
+                    self.take_unread(partition, name)
+                }
+                copied => copied,
+            },
             Err(Error::Damaged { file, .. }) => {
                 let (len, hash) = self.folder.hash(&file)?;
                 let copies = Partition { name: &aside(partition), ..partition };

@@ -50,7 +50,7 @@ pub async fn read_all(
 ) -> Result<Vec<(Vec<u8>, Bytes)>, Error> {
     let mut files = Vec::new();
     for name in partition.names(disk).await? {
-        match read(disk, partition, &name).await {
+        match read(disk, partition, &name).await.map_err(|error| quarantine.judge(error)) {
             Ok(Some(contents)) => files.push((name, contents)),
             Ok(None) => partition.remove(disk, &name).await?,
             Err(damage @ Error::Damaged { .. }) => {

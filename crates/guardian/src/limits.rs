@@ -12,6 +12,8 @@ use harbormint_store::limits::FILE_BYTES_MAX;
 
 /// Clients connected at once, if the system allows as many. The longest silent makes way.
 pub const SESSIONS_MAX: usize = 16_384;
+/// Descriptors that no client gets: those of the segments, the journals and the peers.
+pub const OWN_DESCRIPTORS: usize = 384;
 /// Sessions that have been thrown out and are not yet closed.
 pub const SESSIONS_CLOSING_MAX: usize = 64;
 /// How long a session stays open to say why it is ending.
@@ -85,6 +87,10 @@ pub const BALANCE_AGE_MAX: Duration = Duration::from_secs(8);
 pub const PEER_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// and one that is more blocks behind than this as lagging.
 pub const PEER_LAG_BLOCKS_MAX: u64 = 64;
+/// With less disk left, `status` warns. Recent blocks alone may take 3 GB.
+pub const DISK_FREE_BYTES_MIN: u64 = 8_000_000_000;
+/// So it does with more memory in use. The index grows by a quarter at a time.
+pub const MEMORY_USED_PERCENT_MAX: u64 = 60;
 /// Guesses at the password are not slowed, so it has to be long.
 pub const PASSWORD_CHARS_MIN: usize = 16;
 

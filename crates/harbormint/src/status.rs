@@ -75,6 +75,8 @@ fn describe(overview: &Overview) -> Vec<String> {
         lines.push(format!("  proof: {} {deed}.", name(overview, *guardian)));
     }
 
+    lines.extend(overview.headroom.warnings().iter().map(|it| format!("  warning: {it}.")));
+
     let outstanding = Totals::from(status).outstanding;
     let recent = &history[history.len().saturating_sub(CHART_SAMPLES)..];
     let chart = |unit, value| chart(recent, unit, value);

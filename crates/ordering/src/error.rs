@@ -1,7 +1,7 @@
 //! Why ordering stopped, or would not start.
 
 use commonware_runtime::Error as RuntimeError;
-use harbormint_disk::{Error as FileError, Partition};
+use harbormint_disk::{Error as FileError, Partition, Quarantine};
 
 /// Ordering cannot go on. The guardian should stop and show this to its operator.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,6 +44,14 @@ impl Error {
             return named.clone().into();
         }
         partition.read_error(&[], cause).into()
+    }
+
+    /// Takes a bad sector for damage.
+    pub(crate) fn judged(self, quarantine: &Quarantine) -> Self {
+        match self {
+            Self::File(error) => quarantine.judge(error).into(),
+            _ => self,
+        }
     }
 
     pub(crate) fn damaged(what: &str, cause: impl std::fmt::Display) -> Self {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use commonware_runtime::{Error as RuntimeError, ReadOptions};
 use commonware_utils::sync::Mutex;
-use harbormint_disk::{Error as FileError, Partition};
+use harbormint_disk::{Error as FileError, Partition, Quarantine};
 use tokio::sync::{Mutex as AsyncMutex, Semaphore};
 
 use crate::limits::{CLOSE_WAIT, CLOSE_WAITS_MAX, OPEN_FILES_MAX, REOPENS_MAX};
@@ -17,6 +17,7 @@ use crate::{Hash, Runtime};
 pub(crate) struct OpenFiles<E: Runtime> {
     context: E,
     partition: Partition<'static>,
+    quarantine: Quarantine,
     /// The one that was used last is at the back.
     recent: Mutex<VecDeque<Arc<E::Blob>>>,
     reopens: Semaphore,
@@ -38,9 +39,9 @@ struct State<B> {
 }
 
 impl<E: Runtime> OpenFiles<E> {
-    pub fn new(context: E, partition: Partition<'static>) -> Arc<Self> {
+    pub fn new(context: E, partition: Partition<'static>, quarantine: Quarantine) -> Arc<Self> {
         let reopens = Semaphore::new(REOPENS_MAX);
-        Arc::new(Self { context, partition, recent: Mutex::default(), reopens })
+        Arc::new(Self { context, partition, quarantine, recent: Mutex::default(), reopens })
     }
 
     /// Opens nothing yet.
@@ -109,7 +110,18 @@ impl<E: Runtime> Descriptor<E> {
         if len < end.min(offset + most as u64) {
             return Err(ReadError::Damage);
         }
-        Ok(segment::read(&*blob, offset, most, end, options).await?)
+        let read = || segment::read(&*blob, offset, most, end, options);
+        let cause = match read().await {
+            Ok(bytes) => return Ok(bytes),
+            Err(cause) => cause,
+        };
+        // A bad sector fails again, and in this file alone. Other errors say nothing of the file.
+        let OpenFiles { quarantine, partition, .. } = &*self.files;
+        let _alone = self.state.lock().await;
+        if quarantine.reads_beside(*partition, &self.name) {
+            return read().await.map_err(|_| ReadError::Damage);
+        }
+        Err(cause.into())
     }
 
     /// Notes the length that the open file has been given.

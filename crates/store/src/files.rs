@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use commonware_runtime::{Blob, ReadOptions, WriteOptions};
 use commonware_utils::sync::Mutex;
-use harbormint_disk::{Partition, Quarantine};
+use harbormint_disk::{Error as FileError, Partition, Quarantine};
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
 use crate::descriptor::{Descriptor, OpenFiles};
@@ -91,7 +91,7 @@ impl<E: Runtime> Files<E> {
         let hashes: BTreeSet<_> = names.into_iter().flat_map(Hash::try_from).collect();
         let files = hashes.iter().map(|&hash| (hash, File::new(hash, Disk::Unopened))).collect();
         Ok(Self(Arc::new(Folder {
-            open_files: OpenFiles::new(context.child("open"), partition),
+            open_files: OpenFiles::new(context.child("open"), partition, quarantine.clone()),
             context,
             partition,
             quarantine,
@@ -122,7 +122,7 @@ impl<E: Runtime> Files<E> {
         self.0.damaged.subscribe()
     }
 
-    /// Returns once the system has failed to read a file in use. That may pass, so the file is not
+    /// Returns once the system has failed to read a file in use, and other files too. It is not
     /// taken for damaged: the caller should stop.
     pub async fn failure(&self) -> Error {
         let mut failures = self.0.failure.subscribe();
@@ -294,7 +294,7 @@ impl<E: Runtime> Files<E> {
         let sources: Vec<_> = old.chain(copies.iter().map(|(blob, len)| (blob, *len))).collect();
         let mut lacking = Vec::new();
         for (number, hash) in chunk_hashes.iter().enumerate() {
-            match segment::find_chunk(&sources, number, len, hash).await? {
+            match segment::find_chunk(&sources, number, len, hash).await {
                 Some(chunk) => segment::write_chunk(&new, number, chunk).await?,
                 None => lacking.push(number),
             }
@@ -384,18 +384,25 @@ impl<E: Runtime> Files<E> {
         mut visit: impl FnMut(&[u8]),
     ) -> Result<bool, Error> {
         if let Some((descriptor, blob, stored_len)) = self.open_blob(file, disk).await? {
-            let (partition, len) = (self.0.partition, segment::pages_len(stored_len));
+            let len = segment::pages_len(stored_len);
+            // A bad sector gives no bytes, so the hash will not match.
+            let (partition, source) = (self.0.partition, &descriptor);
+            let read = move |offset, most, end| async move {
+                match source.read(offset, most, end, ReadOptions::default()).await {
+                    Err(ReadError::Failed(cause)) => Err(partition.read_error(&file.hash, cause)),
+                    read => Ok(read.ok()),
+                }
+            };
             let mut outline = Outline::default();
             for offset in (0..len).step_by(SCAN_BYTES) {
-                let pages = segment::read(&blob, offset, SCAN_BYTES, len, ReadOptions::default());
-                let pages = pages.await.map_err(|cause| partition.read_error(&file.hash, cause))?;
-                for page in pages.chunks(PAGE_BYTES) {
+                for page in
+                    read(offset, SCAN_BYTES, len).await?.unwrap_or_default().chunks(PAGE_BYTES)
+                {
                     outline.extend(page);
                     visit(page);
                 }
             }
-            let hashes =
-                partition.read(&file.hash, &*blob, len, (stored_len - len) as usize).await?;
+            let hashes = read(len, CHUNK_BYTES, stored_len).await?.unwrap_or_default();
             let are_hashes_sound = segment::file_hash(&hashes) == file.hash;
             let segment = Segment::new(descriptor.clone(), outline);
             if segment.reference.hash == file.hash {
@@ -469,7 +476,12 @@ impl<E: Runtime> Files<E> {
     async fn set_aside(&self, file: &File<E>, disk: &mut Disk<E>) -> Result<(), Error> {
         let Folder { context, partition, quarantine, .. } = &*self.0;
         if let Some((_, blob, len)) = self.open_blob(file, disk).await? {
-            quarantine.keep_copy(context, *partition, &file.hash, (&*blob, len)).await?;
+            match quarantine.keep_copy(context, *partition, &file.hash, (&*blob, len)).await {
+                Err(FileError::Unreadable { .. }) => {
+                    quarantine.take_unread(*partition, &file.hash)?
+                }
+                copied => copied?,
+            }
         } else if !matches!(disk, Disk::Absent) {
             disk.retire().await;
             quarantine.take(context, *partition, &file.hash).await?;

@@ -155,18 +155,18 @@ pub(crate) async fn find_chunk(
     number: usize,
     len: u64,
     hash: &Hash,
-) -> Result<Option<Bytes>, RuntimeError> {
+) -> Option<Bytes> {
     let offset = (number * CHUNK_BYTES) as u64;
     let end = len.min(offset + CHUNK_BYTES as u64);
     for &(blob, stored_len) in sources {
         if stored_len >= end
-            && let chunk = read(blob, offset, CHUNK_BYTES, len, ReadOptions::default()).await?
+            && let Ok(chunk) = read(blob, offset, CHUNK_BYTES, len, ReadOptions::default()).await
             && chunk_hash(&chunk) == *hash
         {
-            return Ok(Some(chunk));
+            return Some(chunk);
         }
     }
-    Ok(None)
+    None
 }
 
 /// Writes chunk `number`, and now and then syncs. The caller syncs after the last.

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Error, Folder, Monitor, Setup,
-    limits::{FREE_TIME_PER_CORE, SESSIONS_MAX},
+    limits::{FREE_TIME_PER_CORE, OWN_DESCRIPTORS, SESSIONS_MAX},
 };
 
 /// A guardian's folders and addresses.
@@ -110,8 +110,9 @@ impl Config {
             reserve: HttpReserve::new(&federation, self.reserve_url.as_deref()),
             cores,
             free_time_per_second: FREE_TIME_PER_CORE * cores.get() as u32,
-            // The rest is for the status pages, the peers and the disk.
-            sessions_max: SESSIONS_MAX.min(descriptors_max() / 4 * 3),
+            // The rest is for the status pages and the peers' port.
+            sessions_max: (descriptors_max().saturating_sub(OWN_DESCRIPTORS) / 4 * 3)
+                .clamp(16, SESSIONS_MAX),
             timing: Timing::default(),
             donate_bytes_per_s: self.donate_bytes_per_s.unwrap_or(DONATE_BYTES_PER_S),
             monitor: Monitor::new(&federation),

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use commonware_consensus::simplex::{scheme::ed25519::Scheme, types::Artifact};
 use commonware_cryptography::certificate::Verifier as _;
-use commonware_runtime::{Blob as _, ReadOptions, Storage, buffer::paged::CacheRef};
+use commonware_runtime::{ReadOptions, Storage, buffer::paged::CacheRef};
 use commonware_storage::journal::{Error as JournalError, segmented::variable as journal};
 use commonware_utils::{NZU16, NZUsize};
 use harbormint_disk::{Partition, Quarantine};
@@ -37,8 +37,8 @@ impl Journal {
     /// Gives the journal a section, if only an empty one. It prunes none until it has a later one,
     /// so from then on a journal without a section has been lost.
     pub async fn create(storage: &impl Storage) -> Result<(), Error> {
-        let (section, _) = PARTITION.open(storage, &0_u64.to_be_bytes()).await?;
-        section.sync().await.map_err(Error::disk)
+        PARTITION.open(storage, &0_u64.to_be_bytes()).await?;
+        Ok(())
     }
 
     /// Reads the journal of guardian `me`.

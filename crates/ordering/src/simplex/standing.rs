@@ -131,15 +131,16 @@ impl<E: Runtime> Standing<E> {
         (scheme, me): (Scheme, u8),
         quarantine: &Quarantine,
     ) -> Result<(Self, Option<Finalization>, VoteWatermark<E::Blob>), Error> {
-        let store = match open_store(context.child("mark")).await {
-            // A folder without a mark is taken for lost.
-            Err(Error::Damaged(what)) => {
-                warn!("{what} is damaged");
-                quarantine.take_all(&context, Partition::STANDING).await?;
-                open_store(context.child("new_mark")).await?
-            }
-            store => store?,
-        };
+        let store =
+            match open_store(context.child("mark")).await.map_err(|it| it.judged(quarantine)) {
+                // A folder without a mark is taken for lost.
+                Err(Error::Damaged(what)) => {
+                    warn!("{what} is damaged");
+                    quarantine.take_all(&context, Partition::STANDING).await?;
+                    open_store(context.child("new_mark")).await?
+                }
+                store => store?,
+            };
         let mark = store.get(&KEY).and_then(|bytes| borsh::from_slice(bytes).ok());
         let (disk, mark) = (context.child("disk"), mark.unwrap_or(Mark::Recovering));
         let (watermark, synced) = VoteWatermark::open(&context, quarantine).await?;
@@ -158,7 +159,7 @@ impl<E: Runtime> Standing<E> {
         let view_of = |floor: &Option<Finalization>| floor.as_ref().map_or(0, |it| it.view().get());
         let journal =
             journal.and_then(|it| it.check(&synced, view_of(&floor_of(&it))).map(|()| it));
-        let journal = match journal {
+        let journal = match journal.map_err(|error| error.judged(quarantine)) {
             Ok(journal) if marked.is_some() => {
                 let floor = floor_of(&journal);
                 standing.stage = Stage::Probing(Box::new(Probe {
@@ -181,7 +182,7 @@ impl<E: Runtime> Standing<E> {
             }
             Err(error) => return Err(error),
         };
-        watermark.reset(journal.lengths).await?;
+        watermark.reset(journal.lengths, &synced).await?;
         Ok((standing, journal.last, watermark))
     }
 

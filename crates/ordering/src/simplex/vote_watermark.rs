@@ -38,13 +38,14 @@ impl<B: Blob> VoteWatermark<B> {
         Ok((Self(Arc::new(Mutex::new((blob, Lengths::new())))), parse(&note).unwrap_or_default()))
     }
 
-    /// Begins anew, with a journal that is fsynced and has been judged.
-    ///
-    /// This note is fsynced, since the one before may be of a journal that was moved aside.
-    pub async fn reset(&self, lengths: Lengths) -> Result<(), Error> {
+    /// Goes on from a journal that is fsynced and has been judged. The `old` note must not outlive
+    /// a power cut if it says more than is left.
+    pub async fn reset(&self, lengths: Lengths, old: &Lengths) -> Result<(), Error> {
         let (blob, noted) = &mut *self.0.lock().await;
+        let is_untrue = old.iter().any(|(view, length)| lengths.get(view) < Some(length));
+        let options = if is_untrue { WriteOptions::SYNC } else { WriteOptions::default() };
         *noted = lengths;
-        let written = blob.write_at(0, note(noted), WriteOptions::SYNC).await;
+        let written = blob.write_at(0, note(noted), options).await;
         Ok(written.map_err(|cause| PARTITION.error(NAME, cause))?)
     }
 

@@ -115,12 +115,11 @@ fn role_after_rot_in_an_open_vote(nth: usize, more_harm: impl Fn(&Disk)) -> Role
         world.wait(2000).await;
         kill(world, 0);
 
-        let links = world.network.links();
-        let mut votes = links.votes.range(..(1, 0)).rev().flat_map(|((_, view), votes)| {
+        let votes = world.network.links().votes.clone();
+        let mut votes = votes.range(..(1, 0)).rev().flat_map(|((_, view), votes)| {
             votes.iter().map(|vote| (view.to_be_bytes(), vote[1..].to_vec()))
         });
         let (name, vote) = votes.nth(nth).unwrap();
-        drop(links);
         let disk = &world.nodes[0].disk;
         let (_, contents) = disk.files(JOURNAL).into_iter().find(|it| it.0 == name).unwrap();
         let at = contents.windows(vote.len()).position(|bytes| bytes == vote).unwrap();

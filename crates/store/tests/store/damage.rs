@@ -398,7 +398,12 @@ fn few_files_stay_open_and_one_that_goes_while_it_is_closed_is_fetched_again() {
             store.lookup(&[key(number)]).await.unwrap();
         }
         fs::remove_file(path(disk, PARTITION, &segments[count as usize - 1])).unwrap();
-        flip_bit(&path(disk, PARTITION, &segments[count as usize - 2]), 0);
+        let cut = OpenOptions::new().write(true).open(path(
+            disk,
+            PARTITION,
+            &segments[count as usize - 2],
+        ));
+        cut.unwrap().set_len(HEADER_BYTES + 1).unwrap();
         for number in [count - 1, count - 2] {
             assert!(matches!(store.lookup(&[key(number)]).await, Err(Error::Damaged(_))));
             let file = build(&pair.donated, number..number + 1).await;

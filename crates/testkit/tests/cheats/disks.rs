@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use harbormint_guardian::Phase;
 use harbormint_testkit::attackers::Attack;
 
 use crate::world::{simulate, simulate_unsealed};
@@ -94,5 +95,27 @@ fn a_guardian_with_the_true_history_does_not_give_it_up_for_a_false_checkpoint()
             let is_kept = after.get(&file).is_some_and(|now| now.starts_with(bytes));
             assert!(is_kept || !is_ledger, "{file:?} is gone");
         }
+    });
+}
+
+/// Each is in just the state of a guardian that was stopped when its copy was made.
+#[test]
+fn guardians_that_all_go_back_to_copies_halt_though_nobody_shows_a_receipt() {
+    harbormint_known_bug::fails(8, "it serves", || {
+        simulate(4, async |world| {
+            (0..4).for_each(|guardian| world.stop(guardian));
+            let copies = [0, 1, 2, 3].map(|guardian| world.machines[guardian].disk.image());
+            (0..4).for_each(|guardian| world.start(guardian));
+            world.wait_until_live().await;
+            world.deposit(1).await;
+            world.replace_client().await;
+            for (guardian, copy) in (0..).zip(&copies) {
+                world.stop(guardian);
+                world.machines[usize::from(guardian)].disk.restore(copy);
+            }
+            (0..4).for_each(|guardian| world.start(guardian));
+            world.sleep(Duration::from_secs(10)).await;
+            assert!(world.status(0).phase != Phase::Live, "it serves");
+        });
     });
 }

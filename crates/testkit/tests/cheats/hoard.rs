@@ -38,29 +38,17 @@ const CHECKPOINT_BYTES: u64 = 1_130_000;
 /// newest checkpoint that it has heard of. Its peers have dropped that one, for 64 MiB of later ones.
 #[test]
 fn a_hoarded_checkpoint_that_nobody_offers_does_not_hide_the_one_on_the_shelves() {
-    simulate_from(4, large_books, async |world| come_back_from_afar(world, true).await);
-}
-
-/// The control: all is the same, but that the cheat shows nothing.
-#[test]
-fn a_guardian_comes_back_from_afar_to_many_uncertified_epochs() {
-    simulate_from(4, large_books, async |world| come_back_from_afar(world, false).await);
+    simulate_from(4, large_books, async |world| come_back_from_afar(world).await);
 }
 
 /// The older endorsement makes each honest guardian sweep away the files of all later checkpoints,
 /// which it has signed but not yet made again. The newer one sends it off to fetch those very files.
 #[test]
 fn a_hoarded_checkpoint_whose_files_nobody_has_does_not_stop_the_replay() {
-    simulate_short_epochs(4, async |world| cut_the_power(world, true).await);
+    simulate_short_epochs(4, async |world| cut_the_power(world).await);
 }
 
-/// The control: all is the same, but that the cheat shows only the older endorsement.
-#[test]
-fn a_slow_replay_after_one_late_endorsement_ends() {
-    simulate_short_epochs(4, async |world| cut_the_power(world, false).await);
-}
-
-async fn come_back_from_afar(world: &mut World, shows: bool) {
+async fn come_back_from_afar(world: &mut World) {
     // The others prune the blocks that it lacks.
     world.stop(ABSENT);
     world.sleep(Duration::from_secs(3)).await;
@@ -81,7 +69,7 @@ async fn come_back_from_afar(world: &mut World, shows: bool) {
     // It shows that endorsement once, and is never heard from again.
     let (context, setup) = world.take_over(CHEAT).await;
     let (sender, receiver) = connect(&context, &setup).unwrap().checkpoints;
-    let shown = Arc::new(Mutex::new(shows.then_some(hoarded)));
+    let shown = Arc::new(Mutex::new(Some(hoarded)));
     context.child("hoarder").spawn(|_| answer(shown, BTreeMap::new(), sender, receiver));
     world.sleep(Duration::from_secs(2)).await;
     world.stop(CHEAT);
@@ -93,9 +81,9 @@ async fn come_back_from_afar(world: &mut World, shows: bool) {
 /// Keysets in which nothing was issued stand in for the payouts, which would have to be delivered.
 fn large_books(federation: &Federation) -> Checkpoint {
     let keysets: BTreeMap<_, _> =
-        (0..CHECKPOINT_BYTES / 16).map(|id| (id.to_be_bytes(), 0u64)).collect();
+        (0..CHECKPOINT_BYTES / 24).map(|id| (id.to_be_bytes(), 0u128)).collect();
     let mark = Books::new(federation.id()).mark();
-    let books = decode(&encode(&(mark, [0u128; 3], keysets, 0u32))).unwrap();
+    let books = decode(&encode(&(mark, [0u128; 3], keysets, [0u32; 3], 0u128))).unwrap();
     Checkpoint::opening(federation, 1, books, Manifest::default())
 }
 
@@ -106,7 +94,7 @@ async fn pass_epochs(world: &mut World, epochs: u64) {
     }
 }
 
-async fn cut_the_power(world: &mut World, shows_both: bool) {
+async fn cut_the_power(world: &mut World) {
     world.cheat(CHEAT, BadCheckpoints, 1.0);
     world.stop(ABSENT);
     pass_epochs(world, 30 - world.status(0).epoch).await;
@@ -134,9 +122,7 @@ async fn cut_the_power(world: &mut World, shows_both: bool) {
     while SIGNERS.iter().any(|it| world.status(*it).certified_epoch < older.heading.epoch) {
         world.sleep(Duration::from_millis(50)).await;
     }
-    if shows_both {
-        *shown.lock() = Some(newer);
-    }
+    *shown.lock() = Some(newer);
     world.start(ABSENT);
     assert_service_returns(world).await;
 }

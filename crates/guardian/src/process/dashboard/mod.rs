@@ -4,6 +4,7 @@
 
 mod backing;
 mod door;
+mod headroom;
 mod overview;
 mod recorder;
 
@@ -22,6 +23,7 @@ use harbormint_runtime::Context;
 
 pub use backing::{Backing, Verdict};
 pub(super) use door::Door;
+pub use headroom::Headroom;
 pub use overview::{Charge, Health, Overview, Peer, PeerState, Sample};
 use recorder::Recorder;
 

@@ -6,7 +6,7 @@ use harbormint_ordering::Heard;
 use harbormint_protocol::{Digest, GuardianId};
 use serde::{Deserialize, Serialize};
 
-use super::{Backing, Verdict};
+use super::{Backing, Headroom, Verdict};
 use crate::{
     Census, Status,
     limits::{PEER_LAG_BLOCKS_MAX, PEER_SILENCE_MAX},
@@ -35,6 +35,8 @@ pub struct Overview {
     pub guardians: Vec<Peer>,
     /// What the reserve last said, unless it does not answer.
     pub backing: Option<Backing>,
+    /// What its machine has left.
+    pub headroom: Headroom,
     /// The proofs at `/proofs`.
     pub charges: Vec<Charge>,
     /// One for each second, oldest first.

@@ -14,11 +14,11 @@ use harbormint_runtime::Context;
 use rand_core::Rng;
 
 use super::{
-    Backing, Verdict,
+    Backing, Headroom, Verdict,
     overview::{Charge, Overview, Peer, PeerState, Sample, judge},
 };
 use crate::{
-    Conviction, Monitor, Phase, Setup, Status,
+    Conviction, Folder, Monitor, Phase, Setup, Status,
     limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, SAMPLE_INTERVAL, SAMPLES_MAX},
     lost_history::roll_call::RollCall,
     metrics::show,
@@ -32,6 +32,8 @@ pub(super) struct Recorder {
     monitor: Monitor,
     history: Mutex<VecDeque<Sample>>,
     reading: Mutex<Option<Reading>>,
+    folder: Folder,
+    headroom: Mutex<Headroom>,
     gauges: Gauges,
 }
 
@@ -64,6 +66,8 @@ struct Gauges {
     reserve_up: Gauge,
     shortfall: Gauge,
     doubtful: Gauge,
+    disk_free_bytes: Gauge,
+    memory_used_percent: Gauge,
 }
 
 impl Recorder {
@@ -78,6 +82,8 @@ impl Recorder {
             reserve_up: context.gauge("reserve_up", "1 while the reserve answers"),
             shortfall: context.gauge("shortfall", "What the reserve lacks to back the notes"),
             doubtful: context.gauge("doubtful", "1 while it may not cover the payouts that wait"),
+            disk_free_bytes: context.gauge("disk_free_bytes", "On the data folder's disk"),
+            memory_used_percent: context.gauge("memory_used_percent", "Of what it may have"),
         };
         show(&gauges.quorum, federation.t());
         Self {
@@ -88,6 +94,8 @@ impl Recorder {
             monitor: monitor.clone(),
             history: Mutex::default(),
             reading: Mutex::default(),
+            folder: setup.folder.clone(),
+            headroom: Mutex::default(),
             gauges,
         }
     }
@@ -112,6 +120,7 @@ impl Recorder {
             status,
             guardians,
             backing,
+            headroom: *self.headroom.lock(),
             charges: self.monitor.convictions().into_iter().map(charge).collect(),
             history: self.history.lock().iter().copied().collect(),
         }
@@ -128,6 +137,13 @@ impl Recorder {
             show(&self.gauges.ready, ready);
             show(&self.gauges.absent, self.federation.n() - ready);
             show(&self.gauges.unpaid, status.unpaid);
+            let headroom = Headroom::measure(self.folder.path());
+            *self.headroom.lock() = headroom;
+            show(&self.gauges.disk_free_bytes, headroom.disk_free_bytes.unwrap_or_default());
+            show(
+                &self.gauges.memory_used_percent,
+                headroom.memory_used_percent.unwrap_or_default(),
+            );
 
             let metrics = self.monitor.instruments().and_then(|it| it.metrics.upgrade());
             let Some(metrics) = metrics else { continue };

@@ -1,0 +1,70 @@
+//! How much disk and memory are left. The ledger grows for ever, and alike at every guardian, so
+//! all of them would run out together.
+
+use std::{fs, path::Path};
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{DISK_FREE_BYTES_MIN, MEMORY_USED_PERCENT_MAX};
+
+/// What the guardian's machine has left. A figure that the system does not give is `None`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Headroom {
+    /// On the disk that holds the data folder.
+    pub disk_free_bytes: Option<u64>,
+    /// How much of the memory that this process may have it is using.
+    pub memory_used_percent: Option<u64>,
+}
+
+impl Headroom {
+    pub(super) fn measure(data: Option<&Path>) -> Self {
+        let disk = data.and_then(|data| rustix::fs::statvfs(data).ok());
+        let allowed = [field_bytes("/proc/meminfo", "MemTotal:"), group_bytes_max()];
+        let memory = field_bytes("/proc/self/status", "VmRSS:").zip(allowed.iter().flatten().min());
+        Self {
+            disk_free_bytes: disk.map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize)),
+            memory_used_percent: memory.and_then(|(used, all)| (100 * used).checked_div(*all)),
+        }
+    }
+
+    /// What an operator should be told.
+    pub fn warnings(&self) -> Vec<String> {
+        let disk = self.disk_free_bytes.filter(|free| *free < DISK_FREE_BYTES_MIN);
+        let disk = disk.map(|free| format!("only {} MB of disk are left", free / 1_000_000));
+        let memory = self.memory_used_percent.filter(|used| *used > MEMORY_USED_PERCENT_MAX);
+        let memory = memory.map(|used| format!("this guardian uses {used}% of its memory"));
+        disk.into_iter().chain(memory).collect()
+    }
+}
+
+/// Reads a line such as `MemTotal: 8000 kB`.
+fn field_bytes(file: &str, field: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    let line = text.lines().find_map(|line| line.strip_prefix(field))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+/// The limit of a container, or of a systemd unit.
+fn group_bytes_max() -> Option<u64> {
+    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::"))?;
+    fs::read_to_string(format!("/sys/fs/cgroup{group}/memory.max")).ok()?.trim().parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guardian_warns_well_before_disk_or_memory_runs_out() {
+        let measured = Headroom::measure(Some(Path::new(".")));
+        assert!(measured.disk_free_bytes.is_some() && measured.memory_used_percent.is_some());
+        let warnings = |free_gb: u64, used| {
+            let disk_free_bytes = Some(free_gb * 1_000_000_000);
+            Headroom { disk_free_bytes, memory_used_percent: Some(used) }.warnings()
+        };
+        assert!(warnings(13, 45).is_empty());
+        let expected = ["only 4000 MB of disk are left", "this guardian uses 65% of its memory"];
+        assert_eq!(warnings(4, 65), expected);
+    }
+}
