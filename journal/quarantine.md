@@ -83,10 +83,6 @@ the guardian within 2 s and at every start. Such a folder is now listed by its p
 
 ## What remains
 
-- After more than f disks are rolled back, a guardian that still has the true history prunes it once it has fetched the others' checkpoint. A checkpoint does
-  not show whether it descends from another, unless their sealed segments differ.
-- A sector that is never readable again now stops the guardian at every start, where a segment used to be fetched anew. Its operator must move the file.
-  The runtime reports that error as it does one that passes.
-- Rot in the last entry of a vote journal's page makes the library fall back on the page's earlier checksum. Nothing is cut, so nothing is copied.
+- Three things that stood here have files of their own: bugs [9](bug-09-false-checkpoint.md), [16](bug-16-rot-in-the-last-write.md) and [57](bug-57-unreadable-and-stray-files.md).
 - A damaged segment that no checkpoint of ours names is taken for an unfinished one, if a fetch or a snapshot replaces it. Its good chunks are reused.
 - A guardian that is killed before it has two checkpoints may move a sound tail aside for nothing.

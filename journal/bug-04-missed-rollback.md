@@ -1,0 +1,25 @@
+# Bug 04: a slow guardian misses its own rollback
+
+**Mended.** [An old disk that answered](rollbacks.md) has how it showed, the cause, the fix and its cost. No answer now depends on
+a rollback being noticed. This entry is about the votes.
+
+## Which forgotten votes no design can notice
+
+Let a guardian's folder be put back, and let at most f honest peers have saved anything that it signed after the copy. Compare a second run, in which it
+simply crashed when the copy was made, and those peers are down. Its disk is the same in both, and so is what the other t−1 tell it, cheats included.
+In the second run it is sound and makes the quorum, so it must vote, or no joint restart could end. So it votes in the first run too.
+With f+1 such peers, any t−1 include one, and it notices.
+
+It then signs only above the newest finalization that its own disk or any peer shows. A double vote in a later view is one of the f faults, and forks nothing.
+
+## The tests
+
+The chaos test excused a rolled-back guardian from everything. It now records the votes that each rollback forgets, and looks for them in the peers' fsynced files.
+Only a double vote in the view of such a vote is excused, and only if at most f honest peers had saved any of them. Otherwise the guardian is held to every rule.
+The simulator no longer excuses a panic after a disk error.
+
+@RUNS4@
+
+## What is left
+
+The simulator excuses a double vote after any rollback that went unnoticed, without asking what the peers had saved. Its `rollback` family, in which they have saved enough, demands noticing.

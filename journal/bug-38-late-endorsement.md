@@ -1,0 +1,22 @@
+# Bug 38: one late endorsement strands a returning guardian
+
+**Mended,** by the work on [the checkpoint window](checkpoint-window.md).
+
+## How it showed
+
+A cheat completed an endorsement in private, and showed it when the others no longer offered that checkpoint. A returning guardian asked for it for ever.
+
+## The cause, and the fix
+
+Guardians forgot their own uncertified checkpoints, so they passed on an endorsement that they could not serve. The window bounds how many there are, and they now keep them all.
+Whoever hears an endorsement of one puts it on its shelf, and offers it. Of t signers, f+1 are honest, and each has the checkpoint or [replays its way to it](bug-39-files-nobody-has.md).
+If the cheat tells only the returning guardian, that one passes it on.
+
+## The test
+
+cheats: `a_hoarded_checkpoint_that_nobody_offers_does_not_hide_the_one_on_the_shelves`, from a separate review, which saw it fail. It has epochs of two blocks now, so that 64 MiB of checkpoints fit in the window.
+We did not see this form fail, since the old code cannot run it.
+
+## What it cost
+
+Nothing further.

@@ -1,0 +1,14 @@
+# Bug 40: a cheat that signs no checkpoint stops issuing, or fills the disks
+
+**Mended,** by [the checkpoint window](checkpoint-window.md), which has the cause, the fix, its tests and its cost.
+
+The window also bounds how far a slow guardian that cannot jump falls behind: three epochs, or 256 blocks. It used to be as far as the cheat liked.
+
+## The test
+
+simulator: `members_are_served_though_the_guardian_that_they_need_cannot_jump`, a storm of a minute, from a separate review that saw it fail before the window.
+One seed proves little. @RUNS40@
+
+## What is left
+
+While cheats withhold their shares and signatures, the mint goes at the pace of the slowest honest guardian, whose shares every note then needs.

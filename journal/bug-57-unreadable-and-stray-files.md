@@ -1,0 +1,26 @@
+# Bug 57: an unreadable sector, or a stray file, is a crash loop that blames a full disk
+
+**Mended.**
+
+## How it showed
+
+With EIO in `ordering-log/`, or `lost+found` in `segments/`, every start ended with "is it full?". Since the fix for [bug 5](bug-05-last-copy-deleted.md), a bad sector in a segment stopped every start too.
+
+## The cause
+
+The runtime will not list a folder that holds anything but its own files. And a failed read was never damage, since it may pass, and may strike all guardians at once.
+
+## The fix
+
+Listing passes over whatever is not a plain file named in hex.
+
+A failed read is damage if it fails again while a new file beside it reads well. The file is then renamed into the quarantine, and repaired like any other. A segment stays
+in place until its chunk hashes are known. Any other failed read stops the guardian with `cannot read FILE`, and with what to do.
+
+## The tests
+
+recovery: `stray_files_are_passed_over_and_outlive_a_repair`, which fails without the new listing. The probe's `bad_sector` failed before and passes now, and `passing_read_error` still passes.
+
+## What is left
+
+A bad sector in a file's header, in a watermark or in `ordering-peers/` stops the guardian with that message. A stray file with a name in lower-case hex is taken for one of ours.
