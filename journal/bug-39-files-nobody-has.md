@@ -24,7 +24,8 @@ No guardian jumps before it has replayed its own log, which makes the files of a
 
 ## The test
 
-cheats: `a_hoarded_checkpoint_whose_files_nobody_has_does_not_stop_the_replay`. @RUNS39@
+cheats: `a_hoarded_checkpoint_whose_files_nobody_has_does_not_stop_the_replay`. Without the fix the mint is still closed after five minutes.
+Its epochs are of two blocks and its reads take 400 ms, so that the replay is long although the window bounds it.
 
 ## What it cost
 

@@ -105,7 +105,7 @@ fn a_whole_file_outlives_a_failed_read_and_a_second_write() {
         whole::write(&disk, LOG, b"a", b"first").await.unwrap();
         disk.storage_fault_config().write().read_rate = Some(probability!(1.0));
         let read = whole::read_all(&disk, &quarantine, LOG).await;
-        assert!(matches!(read, Err(Error::Failed { .. })));
+        assert!(matches!(read, Err(Error::Unreadable { .. })));
 
         disk.storage_fault_config().write().read_rate = None;
         whole::write(&disk, LOG, b"a", b"second").await.unwrap();

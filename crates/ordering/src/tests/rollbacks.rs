@@ -86,6 +86,8 @@ fn a_missing_vote_journal_is_noticed_though_nobody_remembers_a_vote() {
                 world.nodes[node].disk.take_from(&Disk::default(), folder);
             }
         }
+        // No vote is still on its way.
+        world.wait(500).await;
         world.start_all();
         for node in 0..4 {
             assert_eq!(role_after_probe(world, node).await, Role::Recovering);

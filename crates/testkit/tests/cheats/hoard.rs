@@ -29,7 +29,7 @@ const CHEAT: u8 = 2;
 const ABSENT: u8 = 3;
 
 /// Makes the replay last some seconds. In a real mint, 200,000 changes have the same effect.
-const READ_DELAY: Duration = Duration::from_millis(40);
+const READ_DELAY: Duration = Duration::from_millis(400);
 
 /// What 10,000 unpaid payouts take in a checkpoint, which is as many as honest guardians admit.
 const CHECKPOINT_BYTES: u64 = 1_130_000;
