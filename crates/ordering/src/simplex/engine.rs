@@ -38,7 +38,7 @@ use super::{
 };
 use crate::{
     Error, Runtime,
-    limits::{OPTIMISTIC_VIEWS, TERM_VIEWS, VIEW_TIMEOUTS},
+    limits::{ENGINE_BACKLOG_MESSAGES_MAX, OPTIMISTIC_VIEWS, TERM_VIEWS, VIEW_TIMEOUTS},
 };
 
 const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
@@ -92,7 +92,7 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
             track_historical_votes: true,
             strategy: Sequential,
             partition: Partition::VOTES.name.into(),
-            mailbox_size: NZUsize!(1024),
+            mailbox_size: NZUsize!(ENGINE_BACKLOG_MESSAGES_MAX),
             epoch: Epoch::zero(),
             floor: floor.map_or(Floor::Genesis(blake3::Digest(GENESIS)), Floor::Finalized),
             replay_buffer: BUFFER_BYTES,

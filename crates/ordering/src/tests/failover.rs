@@ -122,6 +122,25 @@ fn a_slow_disk_that_is_not_needed_slows_nobody() {
     });
 }
 
+/// Five guardians are up throughout. For how long the slow one was not needed must not matter.
+#[test]
+fn a_slow_disk_that_was_not_needed_builds_no_backlog() {
+    let [at_once, later] = [0, 30_000].map(|milliseconds| {
+        simulate(0, 7, async |world| {
+            world.warm_up().await;
+            world.nodes[5].disk.slow_down(ms(20));
+            world.wait(milliseconds).await;
+            kill(world, DOWN, Death::Clean).await;
+            // What was under way is final by then.
+            world.wait(500).await;
+            let (height, began) = (world.height(), world.context.current());
+            world.wait_until(600, "ten more blocks", |world| world.height() >= height + 10).await;
+            crate::elapsed(began, world.context.current())
+        })
+    });
+    assert!(later < at_once + ms(2000), "ten blocks took {at_once:?} at once, and {later:?} later");
+}
+
 #[test]
 fn two_that_come_back_link_by_link_hold_up_no_block() {
     simulate(0, 7, async |world| {
