@@ -15,11 +15,13 @@ pub(super) struct Chain {
     head: Anchor,
     blocks: BTreeMap<Digest, Candidate>,
     by_height: BTreeSet<(u64, Digest)>,
-    /// What each peer sent lately. A block that is neither final nor logged lives only while here.
+    /// What each peer sent lately. A block that is not final, logged or pinned lives only here.
     loose: Vec<VecDeque<Digest>>,
     finals: BTreeMap<u64, Digest>,
     /// Final, but we lack the blocks.
     unknown_finals: VecDeque<Digest>,
+    /// Notarized blocks that the engine waits for, and their parents. No peer can crowd these out.
+    pinned: Vec<Digest>,
 }
 
 pub(super) struct Candidate {
@@ -37,6 +39,7 @@ impl Chain {
             by_height: BTreeSet::new(),
             finals: BTreeMap::new(),
             unknown_finals: VecDeque::new(),
+            pinned: Vec::new(),
         }
     }
 
@@ -88,6 +91,15 @@ impl Chain {
     /// Keeps a block, which is in the log, until the head passes it.
     pub fn add_logged(&mut self, cut: Cut, location: Location) {
         self.insert(cut.digest(), cut).logged = Some(location);
+    }
+
+    /// Keeps these blocks and their parents from when they come, in place of those pinned before.
+    pub fn pin(&mut self, digests: impl Iterator<Item = Digest>) {
+        let parent = |digest: &Digest| self.get(digest).map(|block| block.cut.parent);
+        let pinned = digests.flat_map(|digest| [Some(digest), parent(&digest)]).flatten().collect();
+        for digest in std::mem::replace(&mut self.pinned, pinned) {
+            self.remove_if_unused(&digest);
+        }
     }
 
     /// Takes the newest final digest, whose block `is_known` if it is here or committed.
@@ -160,7 +172,8 @@ impl Chain {
     fn remove_if_unused(&mut self, digest: &Digest) {
         let Some(Candidate { cut, logged: None }) = self.blocks.get(digest) else { return };
         let is_final = self.finals.get(&cut.height) == Some(digest);
-        if !is_final && !self.loose.iter().any(|loose| loose.contains(digest)) {
+        let is_loose = self.loose.iter().any(|loose| loose.contains(digest));
+        if !is_final && !is_loose && !self.pinned.contains(digest) {
             self.by_height.remove(&(cut.height, *digest));
             self.blocks.remove(digest);
         }

@@ -52,6 +52,7 @@ pub(super) struct Fetcher {
     turn: usize,
 }
 
+#[derive(Clone, Copy)]
 struct Request {
     need: Need,
     due: SystemTime,
@@ -66,6 +67,19 @@ impl Request {
             (Source::Reporter(_), Source::Height(_)) => false,
             _ => true,
         }
+    }
+
+    /// Whether `need` is for what is left of the stretch of a notarized block that this was for.
+    ///
+    /// A peer has one timeout for the whole stretch, or it could hand it over a batch at a time.
+    fn goes_on_as(&self, need: &Need) -> bool {
+        let stretch = |need: &Need| match (need.item, need.source) {
+            (Item::Batch(author, tip), Source::Peer(_)) if need.vouched => {
+                Some((author, tip.lane, need.above))
+            }
+            _ => None,
+        };
+        stretch(need).is_some_and(|rest| Some(rest) == stretch(&self.need))
     }
 }
 
@@ -109,24 +123,28 @@ impl Fetcher {
     ) -> Vec<(u8, Need)> {
         let mut earlier = std::mem::take(&mut self.requests);
         let mut load = vec![0; self.shunned_until.len()];
-        let mut due = Vec::new();
+        let (mut due, mut asks) = (Vec::new(), Vec::new());
         for need in needs {
             if self.requests.contains_key(&need.item) {
                 continue;
             }
             let fresh = Request { need, due: now + need.grace, asked: None };
             let old = earlier.remove(&need.item).filter(|old| old.serves(&need));
-            let request = old.map_or(fresh, |old| Request { need, ..old });
+            let begun = earlier.values().find(|it| old.is_none() && it.goes_on_as(&need)).copied();
+            let request = old.or(begun).map_or(fresh, |old| Request { need, ..old });
             let is_in_vain = request.asked.is_some_and(|peer| peers.is_missing(peer));
             if (request.due <= now || is_in_vain) && !self.is_queued(&request, timeout, now) {
                 due.push(need.item);
             } else if let Some(peer) = request.asked {
                 load[usize::from(peer)] += 1;
+                if begun.is_some() {
+                    metrics.peers[usize::from(peer)].requests.inc();
+                    asks.push((peer, need));
+                }
             }
             self.requests.insert(need.item, request);
         }
 
-        let mut asks = Vec::new();
         for item in due {
             let Request { need, asked, .. } = self.requests[&item];
             // Others hold what a quorum voted for. Waiting out a leader that lacks it for block after

@@ -7,6 +7,9 @@
 //! who sent the leader its batches. A dawdler that proposes in bursts, just before each timeout,
 //! keeps half of those waits short. So the leader's silences add up as well.
 //!
+//! Those waits end with a proposal, so that the leader is not blamed for the votes of others. But it
+//! can show a guardian a block that is never ordered. So the wait for the commit has a limit too.
+//!
 //! One guardian's opinion changes nothing. It joins a complaint that f+1 make, and acts on one
 //! that a quorum makes, so the honest ones act together or not at all.
 
@@ -21,6 +24,9 @@ use crate::{
 
 /// How many leader timeouts of lateness a lane may build up.
 const LATENESS_TIMEOUTS_MAX: u32 = 2;
+/// How many leader timeouts a batch may wait for its commit: as many as for its proposal, and more
+/// than the engine allows a view until it is final.
+const COMMIT_TIMEOUTS_MAX: u32 = 8;
 /// A leader may be overdue for one part in this many of its term.
 const OVERDUE_ONE_IN: u32 = 10;
 
@@ -93,8 +99,14 @@ impl Complaints {
         }
     }
 
-    /// Notes that a block orders up to `tips`.
+    /// Notes that the leader's latest block orders up to `tips`. Earlier ones count no longer.
     pub fn proposed(&mut self, tips: &[Tip], patience: Patience, now: SystemTime) {
+        self.lanes.iter_mut().for_each(|lane| lane.proposed = Place::default());
+        self.ordered(tips, patience, now);
+    }
+
+    /// Notes that a block orders up to `tips`.
+    pub fn ordered(&mut self, tips: &[Tip], patience: Patience, now: SystemTime) {
         for (lane, tip) in self.lanes.iter_mut().zip(tips) {
             lane.proposed = lane.proposed.max(tip.place());
             if let Some((_, since)) = lane.waiting.take_if(|(place, _)| *place <= tip.place()) {
@@ -124,6 +136,11 @@ impl Complaints {
         }
         let dawdles = late > faults(self.lanes.len()) || self.overdue.is_too_much(patience.timeout);
         self.aggrieved = censored || dawdles;
+    }
+
+    /// Notes, after [`Self::held`], the longest `wait` of such a batch for its commit in this term.
+    pub fn uncommitted(&mut self, wait: Duration, Patience { timeout, slow_view }: Patience) {
+        self.aggrieved |= wait > timeout * COMMIT_TIMEOUTS_MAX + slow_view * 2;
     }
 
     /// Notes how many peers complain about this term.

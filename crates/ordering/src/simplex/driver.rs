@@ -19,6 +19,7 @@ use tracing::{info, warn};
 
 use super::{
     GENESIS,
+    backlog::Backlog,
     bridge::{Absentees, Progress, Question},
     clock::Dial,
     complaints::{Complaints, Patience},
@@ -56,6 +57,7 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
     pub progress: Progress,
     pub questions: Questions,
     pub complaints: Complaints,
+    pub backlog: Backlog,
     pub timeouts: Timeouts,
     pub vigil: Vigil,
     pub dial: Arc<Dial<E>>,
@@ -211,6 +213,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         info!(term = self.progress.term, leader, "a new term begins");
         self.metrics.leader_changes.inc();
         self.complaints = Complaints::new(self.federation.size());
+        self.backlog.begin_term();
         self.replica.sweep();
     }
 
@@ -327,15 +330,18 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.absentees.set(Set::from_iter_dedup(absent.map(|(_, key)| key.clone())));
 
         let before = (self.complaints.is_complaining(), self.complaints.is_deposed());
-        if self.replica.is_window_full() {
-            self.complaints.excuse(passed);
-        }
+        let excused = if self.replica.is_window_full() { passed } else { Duration::ZERO };
+        self.complaints.excuse(excused);
         if is_voting && self.replica.is_caught_up() {
             // A slow disk has raised the slowdown already.
             let allowance = self.timing.heartbeat * 3 / 2 * self.timeouts.slowdown();
             self.complaints.waited(passed, allowance, timeout);
-            self.complaints.proposed(&self.replica.head().tips, self.patience(), now);
-            self.complaints.held(&self.replica.held_by_quorum(), self.patience(), now);
+            let (held, ordered) = (self.replica.held_by_quorum(), &self.replica.head().tips);
+            let patience = self.patience();
+            self.backlog.update(passed - excused, &held, ordered);
+            self.complaints.ordered(ordered, patience, now);
+            self.complaints.held(&held, patience, now);
+            self.complaints.uncommitted(self.backlog.longest_in_term(), patience);
         }
         self.complaints.tally(peers.reports().filter(|it| it.complaint == Some(term)).count());
         if self.complaints.is_deposed() && !before.1 {

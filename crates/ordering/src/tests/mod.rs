@@ -3,9 +3,11 @@
 mod chaos;
 mod cheats;
 mod crashes;
+mod crowding;
 mod failover;
 mod floods;
 mod guardian;
+mod lures;
 mod machine;
 mod network;
 mod rollbacks;

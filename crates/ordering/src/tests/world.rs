@@ -206,6 +206,12 @@ impl World {
         self.history().slowest = Duration::ZERO;
     }
 
+    /// Starts everyone, and has some blocks ordered. From then on the leader only beats.
+    pub async fn come_to_rest(&mut self) {
+        self.warm_up().await;
+        self.settle(2, &[]).await;
+    }
+
     /// Stops the load. All that honest nodes appended must then be ordered and delivered to all,
     /// and none of them may have voted twice, been accused or been muted.
     pub async fn settle(&mut self, seconds: u64, cheats: &[usize]) {

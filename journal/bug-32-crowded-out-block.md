@@ -1,0 +1,32 @@
+# Bug 32: a leader kept two guardians from fetching a notarized block
+
+**Mended.**
+
+## How it showed
+
+A cheating leader got a block notarized with a batch that two honest guardians lacked, and voted no more. The others went on to
+the next view, so neither view had five votes to end the term. It then kept the two from fetching, for as long as it liked.
+
+## The cause
+
+The two needed now the block and now a batch, as the leader sent each and crowded it out again with junk. Each need was new, so it
+was put to the leader, and none lasted until its timeout. Nobody else was ever asked. Reading the fetcher showed a third way:
+handing over the batches one by one, each just in time, up to 512 of them.
+
+## The fix
+
+- A notarized block that the engine waits for is *pinned*, with its parent and all that is here of its batches.
+- A peer has one timeout for a lane's whole stretch of such a block, not one for each answer. Then the next peer is asked.
+- An answer is taken from the first batch that is still needed, so the leader cannot make it stale by pushing its newest.
+
+## The tests
+
+The three in `ordering/src/tests/crowding.rs`. Without the fix they saw no block in 120, 30 and 5 s.
+
+## What it cost
+
+No format changed. An honest peer that needs more than a timeout for a stretch is replaced, and one answer may come twice.
+
+## What is left
+
+Nothing known. [Every wait](waits.md) lists what ends the others.
