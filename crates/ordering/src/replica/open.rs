@@ -83,6 +83,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             window: config.window,
             certified_height: config.anchor.height,
             fresh_height: None,
+            fresh_commit: None,
             peers: Peers::new(guardians),
             fetcher: Fetcher::new(guardians),
             repairs: vec![None; guardians],

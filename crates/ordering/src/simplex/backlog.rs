@@ -42,6 +42,11 @@ impl Backlog {
         self.longest().min(self.term_age)
     }
 
+    /// Whether a batch still waits that this term's leader has inherited.
+    pub fn is_inherited(&self) -> bool {
+        self.longest() > self.term_age
+    }
+
     fn longest(&self) -> Duration {
         self.waits.iter().flatten().map(|(_, waited)| *waited).max().unwrap_or_default()
     }

@@ -25,6 +25,7 @@ use super::{
     complaints::{Complaints, Patience},
     last_signed::LastSigned,
     questions::Questions,
+    reminder::Reminder,
     standing::{Answer, Fresh, Permit, Standing},
     timeouts::Timeouts,
     vigil::Vigil,
@@ -60,6 +61,7 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
     pub backlog: Backlog,
     pub timeouts: Timeouts,
     pub vigil: Vigil,
+    pub reminder: Reminder<S>,
     pub dial: Arc<Dial<E>>,
     pub absentees: Absentees,
     pub last_tick: SystemTime,
@@ -147,6 +149,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             self.replica.set_ready(inputs.wishes.borrow().ready);
             self.review_standing(now).await?;
             self.review_leader(passed, now);
+            self.reminder.tick(self.progress.newest(), now);
             if self.standing.role() == Role::Voting {
                 self.replica.send_canary(now);
             }
@@ -195,7 +198,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         if let Some(finalization) = &self.progress.finalization
             && finalization.view().get() > before.finalized_view()
         {
-            self.timeouts.finalized(finalization.view().get(), now);
+            self.timeouts.finalized(finalization.view().get(), self.backlog.is_inherited(), now);
+            self.reminder.postpone(now);
         }
         if let Some(newest) = self.progress.newest()
             && before.newest().is_none_or(|known| known.view() < newest.view())
@@ -214,6 +218,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.metrics.leader_changes.inc();
         self.complaints = Complaints::new(self.federation.size());
         self.backlog.begin_term();
+        self.timeouts.begin_term();
         self.replica.sweep();
     }
 
@@ -309,6 +314,10 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let fresh = (self.replica.locate(&latest.proposal.payload.0))
             .filter(|(_, tips)| tips[usize::from(self.federation.me)].lane == lane)
             .map(|(height, _)| Fresh { view: latest.view().get(), height });
+        // The latest block may always be on its way. One that a finalization has had us commit will
+        // do too, with the newest view in place of that finalization's.
+        let committed = self.replica.fresh_commit().zip(self.progress.newest());
+        let fresh = fresh.or(committed.map(|(height, it)| Fresh { view: it.view().get(), height }));
         self.standing.conclude_recovery(latest, fresh, self.replica.delivered_height()).await
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Questions {
     verify: Option<Verify>,
     /// The engine withdraws these as views are finalized, and asks about one in each term.
     certify: Vec<Certify>,
+    /// The view of our last vote for a new block, and that block's height and digest.
+    backed: Option<(u64, (u64, Digest))>,
     last_proposal: SystemTime,
     last_block: SystemTime,
     /// The least time between our proposals.
@@ -43,6 +45,7 @@ impl Questions {
             propose: None,
             verify: None,
             certify,
+            backed: None,
             last_proposal: never,
             last_block: never,
             gap: timing.block_gap,
@@ -83,9 +86,7 @@ impl Questions {
         now: SystemTime,
     ) -> Option<(u64, Digest)> {
         if let Some(verify) = self.verify.take().filter(|verify| !verify.reply.is_closed()) {
-            let parent = block_of(verify.parent, replica);
-            let is_heartbeat = verify.digest == verify.parent;
-            match is_heartbeat.then_some(true).or_else(|| replica.verify(&parent, &verify.digest)) {
+            match self.verdict(&verify, replica) {
                 Some(verdict) => drop(verify.reply.send(verdict)),
                 None => self.verify = Some(verify),
             }
@@ -133,6 +134,33 @@ impl Questions {
             vouched,
         };
         certify.chain(verify).chain(propose).filter(|it| it.1 != GENESIS).map(awaited).collect()
+    }
+
+    /// Whether to vote for a proposal, if we can tell yet.
+    ///
+    /// A block that we vote for is written to the log. An honest leader's blocks form one chain,
+    /// so in each term we vote along only one. Or a cheat could fill our disk with rivals.
+    fn verdict<V: Validator, S: Sender<PublicKey = PublicKey>>(
+        &mut self,
+        &Verify { view, parent, digest, .. }: &Verify,
+        replica: &mut Replica<V, S>,
+    ) -> Option<bool> {
+        if digest == parent {
+            return Some(true);
+        }
+        let parent = block_of(parent, replica);
+        if let Some((last, block)) = self.backed
+            && last < view
+            && term_of(last) == term_of(view)
+            && !replica.follows(parent, block)?
+        {
+            return Some(false);
+        }
+        let is_valid = replica.verify(&parent, &digest)?;
+        if is_valid && let Some((height, _)) = replica.locate(&digest) {
+            self.backed = self.backed.max(Some((view, (height, digest))));
+        }
+        Some(is_valid)
     }
 
     fn next_proposal<V: Validator, S: Sender<PublicKey = PublicKey>>(

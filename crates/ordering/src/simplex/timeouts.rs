@@ -1,4 +1,7 @@
-//! Doubles the timeouts while nothing is finalized, and halves them when they are more than ample.
+//! Doubles the timeouts while nothing is ordered, and halves them when they are more than ample.
+//!
+//! Cheats that lead can have heartbeats finalized by the quickest, while honest leaders need a slow
+//! guardian. So a term ends a stall only once it has ordered what earlier terms left waiting.
 
 use std::{
     collections::BTreeMap,
@@ -24,6 +27,8 @@ pub(super) struct Timeouts {
     /// Those of them that are not due to our own disk.
     stall_doublings: u32,
     stalled: Duration,
+    /// The part of that which earlier terms have left.
+    inherited: Duration,
     last_tick: SystemTime,
     /// When time last counted towards a stall, or something was finalized.
     counted: SystemTime,
@@ -41,6 +46,7 @@ impl Timeouts {
             doublings: 0,
             stall_doublings: 0,
             stalled,
+            inherited: stalled,
             last_tick,
             counted,
             calm: 0,
@@ -100,9 +106,17 @@ impl Timeouts {
         }
     }
 
-    pub fn finalized(&mut self, view: u64, now: SystemTime) {
-        (self.stalled, self.counted) = (Duration::ZERO, now);
-        let proposed = self.proposed.get(&view).copied();
+    pub fn begin_term(&mut self) {
+        self.inherited = self.stalled;
+    }
+
+    /// Notes a finalization, which `is_idle` if batches of earlier terms are still waiting.
+    pub fn finalized(&mut self, view: u64, is_idle: bool, now: SystemTime) {
+        if !is_idle {
+            self.inherited = Duration::ZERO;
+        }
+        (self.stalled, self.counted) = (self.inherited, now);
+        let proposed = self.proposed.get(&view).copied().filter(|_| !is_idle);
         self.proposed = self.proposed.split_off(&(view + 1));
         let Some(proposed) = proposed else { return };
         self.calm = if elapsed(proposed, now) < self.leader() / 2 { self.calm + 1 } else { 0 };

@@ -25,7 +25,9 @@ use super::{
     world::{NAMESPACE, World, ms, simulate},
 };
 use crate::{
-    Cut, Header, LaneName, SignedBatch, Tip, Vote, vote_domain,
+    Cut, Header, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip, Vote,
+    limits::{LANE_HELD_BYTES_MAX, LANE_PUSHED_BYTES_MAX},
+    vote_domain,
     wire::{Bulk, Control, encode},
 };
 
@@ -123,5 +125,54 @@ fn a_censor_loses_its_term_although_it_keeps_showing_each_guardian_a_valid_block
             world.wait(110).await;
         }
         assert!(world.height() >= lure.height, "it has waited 4 s, and {} leads", world.leader(0));
+    });
+}
+
+/// The guardian fetches each block's batch, which can never be ordered.
+#[test]
+fn a_leader_cannot_fill_a_guardians_memory_with_blocks_that_only_it_is_shown() {
+    simulate(0, 4, async |world| {
+        world.come_to_rest().await;
+        let (lures, junk) = (Lures::lay(world, |_| true), Bytes::from(vec![1; PAYLOAD_BYTES_MAX]));
+        let mut most = 0;
+        for sequence in 0..(LANE_PUSHED_BYTES_MAX / PAYLOAD_BYTES_MAX) as u64 {
+            let orphan = batch(world, 1, 100, 2 + sequence, junk.clone());
+            send(world, 1, BULK, 0, encode(&Bulk::Push(orphan)));
+        }
+        for round in 0..20 {
+            world.context.sleep(MUTE_DURATION + ms(500)).await;
+            let junk = batch(world, 1, round, 2, junk.clone());
+            lures.show(world, 0, block_with(world, &junk));
+            let answer = encode(&Bulk::Batches(vec![junk]));
+            for _ in 0..8 {
+                world.wait(25).await;
+                send(world, 1, BULK, 0, answer.clone());
+            }
+            most = most.max(world.metric("peer_held_bytes").into_iter().max().unwrap() as usize);
+        }
+        assert!(most >= LANE_HELD_BYTES_MAX - PAYLOAD_BYTES_MAX, "the lures have not worked");
+        assert!(most <= LANE_HELD_BYTES_MAX + PAYLOAD_BYTES_MAX, "it held {} MiB", most >> 20);
+    });
+}
+
+/// The guardian would write each of these to its log, and vote for it.
+#[test]
+fn a_leader_cannot_fill_a_guardians_disk_with_valid_blocks_that_only_it_is_shown() {
+    simulate(0, 4, async |world| {
+        world.come_to_rest().await;
+        // Nobody else gets the junk from the victim, so it is never ordered.
+        let lures = Lures::lay(world, |it| (it.from, it.channel) != (0, BULK));
+        let (junk, before) = (Bytes::from(vec![1; 256 << 10]), world.nodes[0].disk.bytes());
+        for round in 0..5 {
+            let junk = batch(world, 1, round, 1, junk.clone());
+            let lure = block_with(world, &junk);
+            send(world, 1, BULK, 0, encode(&Bulk::Push(junk)));
+            world.wait(200).await;
+            lures.show(world, 0, lure);
+            world.context.sleep(MUTE_DURATION + ms(500)).await;
+        }
+        let grown = world.nodes[0].disk.bytes().saturating_sub(before);
+        assert!(grown > junk.len() / 2, "the lures have not worked");
+        assert!(grown < 2 * junk.len(), "its disk has grown by {} KiB", grown >> 10);
     });
 }

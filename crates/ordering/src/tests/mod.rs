@@ -7,6 +7,7 @@ mod crowding;
 mod failover;
 mod floods;
 mod guardian;
+mod halts;
 mod lures;
 mod machine;
 mod network;

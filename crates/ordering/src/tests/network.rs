@@ -25,6 +25,7 @@ use crate::{CHANNEL_COUNT, Channels, MESSAGE_BYTES_MAX, Vote};
 
 pub const VOTES: usize = 0;
 pub const CERTIFICATES: usize = 1;
+pub const RESOLVER: usize = 2;
 pub const BULK: usize = 3;
 pub const CONTROL: usize = 4;
 

@@ -199,6 +199,20 @@ impl World {
         }
     }
 
+    /// Whether a batch of one of these guardians is ordered in that time.
+    pub async fn orders_within(&self, seconds: u64, counts: impl Fn(usize) -> bool) -> bool {
+        let before = self.height();
+        for _ in 0..seconds {
+            self.wait(1000).await;
+            let history = self.history();
+            let mut batches = history.blocks.range(before + 1..).flat_map(|(_, (_, all))| all);
+            if batches.any(|(author, _)| counts((*author).into())) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Starts everyone, waits for steady ordering, and forgets how slow the start was.
     pub async fn warm_up(&mut self) {
         self.start_all();

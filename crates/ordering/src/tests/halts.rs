@@ -1,0 +1,82 @@
+//! At most f guardians are faulty and the network is timely, so batches must go on being ordered.
+//!
+//! Guardian 1 leads first.
+
+use super::{
+    network::{BULK, CERTIFICATES, CONTROL, Packet, RESOLVER, VOTES},
+    world::{ms, simulate},
+};
+use crate::{Role, limits::LEAD_BLOCKS_MAX, wire::Control};
+
+/// The cheats take no batches, so they vote for no honest block, and as leaders they only beat.
+/// Their heartbeats are finalized without the slow guardian, and that keeps the timeouts too short
+/// for the five honest ones. With the cheats simply dead, ordering resumes within 40 s.
+#[test]
+fn timeouts_grow_to_fit_the_honest_although_cheats_finalize_heartbeats() {
+    const CHEATS: [usize; 2] = [1, 4];
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        world.history().load = Some(ms(500));
+        world.network.links().far.insert(3, ms(5000));
+        world.network.links().tamper = Box::new(|packet| {
+            packet.channel != BULK
+                || !(CHEATS.contains(&packet.to) || CHEATS.contains(&packet.from))
+        });
+        world.wait(10_000).await;
+        let is_honest = |author| !CHEATS.contains(&author);
+        assert!(world.orders_within(300, is_honest).await, "nothing was ordered in 300 s");
+    });
+}
+
+/// One bad link, or a leader that sends it nothing, must not keep a guardian from its vote.
+#[test]
+fn a_guardian_recovers_although_the_leader_sends_it_no_blocks() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        world.cut_power(0);
+        world.wipe(0);
+        world.network.links().cut.insert((1, 0));
+        world.start(0);
+        world.wait_until(30, "it recovers", |it| it.role(0) == Some(Role::Voting)).await;
+    });
+}
+
+/// Whether the packet is a vote to finalize, or a finalization. Encodings start with the kind.
+fn is_about_finality(packet: &Packet) -> bool {
+    [VOTES, CERTIFICATES].contains(&packet.channel) && packet.bytes[0] == 2
+}
+
+/// Guardian 0 misses the finalizations of some 55 blocks, and stores none that is more than 64 above
+/// its head. The others go a little further, and then f of them die. Nobody lies, and from then on
+/// nothing is lost, but no guardian ever repeats the finalization that 0 needs.
+#[test]
+fn service_returns_although_a_guardian_has_missed_the_last_finalization() {
+    for (guardians, dead) in [(7, 5..7), (4, 3..4)] {
+        simulate(0, guardians, async |world| {
+            world.history().load = Some(ms(20));
+            world.warm_up().await;
+            let is_lost = |packet: &Packet| {
+                let is_answer = packet.channel == RESOLVER
+                    || packet.channel == CONTROL
+                        && matches!(borsh::from_slice(&packet.bytes), Ok(Control::Signed { .. }));
+                packet.to == 0 && (is_about_finality(packet) || is_answer)
+            };
+            world.network.links().tamper = Box::new(move |packet| !is_lost(packet));
+            let far = world.height() + 2 * LEAD_BLOCKS_MAX - 10;
+            world.wait_until(5, "the others go on", |world| world.height() >= far).await;
+            world.network.links().tamper =
+                Box::new(move |packet| !is_lost(packet) && !is_about_finality(packet));
+            world.wait(500).await;
+            dead.clone().for_each(|node| world.cut_power(node));
+            world.wait(100).await;
+
+            world.network.links().tamper = Box::new(|_| true);
+            if !world.orders_within(60, |_| true).await {
+                (0..dead.start).for_each(|node| world.cut_power(node));
+                (0..dead.start).for_each(|node| world.start(node));
+                let helps = world.orders_within(60, |_| true).await;
+                panic!("nothing was ordered in 60 s. Does restarting the rest help? {helps}");
+            }
+        });
+    }
+}
