@@ -82,6 +82,21 @@ fn wall_clocks_may_leap_by_a_day_also_across_restarts() {
 }
 
 #[test]
+fn a_leader_halts_nothing_with_false_blocks() {
+    endure(Ordeal::Lures, 0..3, "attack: Juggle lured");
+}
+
+#[test]
+fn timeouts_grow_to_fit_a_far_guardian_that_cheats_make_needed() {
+    endure(Ordeal::FarVoter, 0..1, "attack: Abstain withheld_vote");
+}
+
+#[test]
+fn a_slow_disk_serves_through_a_long_storm() {
+    endure(Ordeal::SlowVoter, 0..1, "fault: LongAbsence");
+}
+
+#[test]
 fn fees_neither_make_nor_lose_money() {
     endure(Ordeal::Fees, 0..4, "errand: Redeem");
 }

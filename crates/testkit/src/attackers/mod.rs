@@ -7,6 +7,8 @@
 //! [`run`] starts a cheat on any runtime, and its [`Switches`] turn each [`Attack`] on and off.
 //! [`serve`] does the same for a process, which takes its [`Orders`] from a file.
 
+mod abstain;
+mod appease;
 mod bad_checkpoints;
 mod bad_segments;
 mod bad_shares;
@@ -19,12 +21,14 @@ mod flood_certificates;
 mod flood_redemptions;
 mod forged_batches;
 mod frame;
+mod juggle;
 mod lying_gateway;
 mod process;
 mod replay;
 mod rig;
 mod stale_reads;
 mod steal;
+mod stuff;
 mod switches;
 mod withhold_checkpoints;
 mod withhold_shares;
@@ -89,10 +93,18 @@ pub enum Attack {
     FloodCertificates,
     /// Fills its lane with valid redemptions, if it was given any. The share scales the rate.
     FloodRedemptions,
+    /// As leader, shows each guardian a block that claims to order everything.
+    Appease,
+    /// As leader, has guardians fetch junk for blocks that only they see. The share scales the size.
+    Stuff,
+    /// As leader, keeps f guardians from fetching a notarized block, and votes no more.
+    Juggle,
+    /// Votes only as leader, and then orders nobody's batches.
+    Abstain,
 }
 
 impl Attack {
-    /// Every attack but the [`Self::SATURATING`] ones.
+    /// Every attack but the [`Self::STALLING`] and [`Self::SATURATING`] ones.
     pub const ALL: [Self; 17] = [
         Self::BadShares,
         Self::CancellingShares,
@@ -113,6 +125,9 @@ impl Attack {
         Self::WithholdCheckpoints,
     ];
 
+    /// The attacks on ordering's progress, which take many seconds to show anything.
+    pub const STALLING: [Self; 4] = [Self::Appease, Self::Stuff, Self::Juggle, Self::Abstain];
+
     /// The attacks that use up real cores or a real reserve, which simulated time does not show.
     pub const SATURATING: [Self; 2] = [Self::FloodCertificates, Self::FloodRedemptions];
 
@@ -122,7 +137,7 @@ impl Attack {
         let as_donor = matches!(self, BadSegments | WithholdCheckpoints);
         !as_donor
             && !Self::SATURATING.contains(&self)
-            && !matches!(self, WithholdShares | Censor | Dawdle | Replay | Frame)
+            && !matches!(self, WithholdShares | Censor | Dawdle | Replay | Frame | Juggle | Abstain)
     }
 
     fn attacker(self) -> Box<dyn Attacker> {
@@ -148,6 +163,10 @@ impl Attack {
             Self::WithholdCheckpoints => Box::new(withhold_checkpoints::WithholdCheckpoints),
             Self::FloodCertificates => Box::new(flood_certificates::FloodCertificates::default()),
             Self::FloodRedemptions => Box::new(flood_redemptions::FloodRedemptions::default()),
+            Self::Appease => Box::new(appease::Appease::default()),
+            Self::Stuff => Box::new(stuff::Stuff::default()),
+            Self::Juggle => Box::new(juggle::Juggle::default()),
+            Self::Abstain => Box::new(abstain::Abstain),
         }
     }
 }

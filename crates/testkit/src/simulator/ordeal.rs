@@ -40,6 +40,12 @@ pub enum Ordeal {
     MissingFolder,
     /// Wall clocks leap by up to a day, again and again. In odd seeds guardians restart as well.
     Leaps,
+    /// The first leader shows single guardians false blocks, in a mint that is nearly idle.
+    Lures,
+    /// f cheats vote only for their own heartbeats, and an honest guardian is far away.
+    FarVoter,
+    /// One disk is too slow for the others' pace all through a long storm, and others crash.
+    SlowVoter,
     /// Anything, in a mint that takes a fee.
     Fees,
 }
@@ -105,6 +111,29 @@ impl Ordeal {
                 };
                 scenario.with_leaps(40, &mut ChaCha8Rng::seed_from_u64(!seed))
             }
+            Self::Lures => {
+                let attack = [Attack::Juggle, Attack::Appease, Attack::Stuff][seed as usize % 3];
+                Scenario {
+                    n: [4, 7][seed as usize % 2],
+                    cheats: [(GuardianId(1), [(attack, 0.1)].into())].into(),
+                    errands: 4,
+                    ..orderly(seed, Fault::ClockStep)
+                }
+            }
+            Self::FarVoter => {
+                let (n, cheats) = [(4, &[1][..]), (7, &[1, 2])][seed as usize % 2];
+                let cheat = |id: &u8| (GuardianId(*id), [(Attack::Abstain, 1.0)].into());
+                let mut distances = vec![Duration::ZERO; n];
+                distances[3] = ms([500, 1_000, 1_500][seed as usize % 3]);
+                let cheats = cheats.iter().map(cheat).collect();
+                Scenario { n, cheats, distances, errands: 4, ..orderly(seed, Fault::ClockStep) }
+            }
+            Self::SlowVoter => Scenario {
+                sync_times_max: vec![ms(4), ms(4), ms(4), ms(140)],
+                storm: ms(40_000),
+                fault_gap: ms(10_000),
+                ..orderly(seed, Fault::LongAbsence)
+            },
             Self::MissingFolder => orderly(seed, Fault::FolderLostByAll),
             Self::SlowReplay => Scenario {
                 epochs: EpochRules {

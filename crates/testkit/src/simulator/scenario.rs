@@ -87,7 +87,27 @@ impl Scenario {
             scenario.distances = (0..scenario.n).map(distance).collect();
         }
         let leaps = pick(rng, &[0, 0, 2, 12]);
-        scenario.with_leaps(leaps, rng)
+        scenario.with_leaps(leaps, rng).with_stalls(seed)
+    }
+
+    /// The same, perhaps with a slow disk, a long storm and attacks on ordering's progress.
+    fn with_stalls(mut self, seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(1);
+        let ms = Duration::from_millis;
+        if rng.random_bool(0.1) {
+            self.sync_times_max = vec![ms(4); self.n];
+            self.sync_times_max[rng.random_range(0..self.n)] = ms(pick(rng, &[40, 140]));
+        }
+        if rng.random_bool(0.04) {
+            (self.storm, self.fault_gap) = (self.storm * 5, self.fault_gap * 2);
+        }
+        for orders in self.cheats.values_mut() {
+            if rng.random_bool(0.3) {
+                orders.insert(pick(rng, &Attack::STALLING), 0.1);
+            }
+        }
+        self
     }
 
     /// The same with `count` leaps of wall clocks, at any time in the storm.

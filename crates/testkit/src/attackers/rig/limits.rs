@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use harbormint_transport::policer::MUTE_DURATION;
+
 /// How often each attacker may act unprompted.
 pub const TICK: Duration = Duration::from_millis(20);
 
@@ -19,6 +21,9 @@ pub const QUERIES_MAX: usize = 256;
 
 /// Replies that wait for one client.
 pub const REPLIES_MAX: usize = 16;
+
+/// The time between two lures. A victim mutes the leader, and several at once would end its term.
+pub const LURE_GAP: Duration = MUTE_DURATION.saturating_add(Duration::from_millis(500));
 
 /// Proposals whose rivals are remembered.
 pub const RIVALS_MAX: usize = 256;

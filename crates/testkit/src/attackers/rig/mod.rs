@@ -11,6 +11,7 @@ mod cheat;
 mod informant;
 mod lane;
 mod limits;
+mod lures;
 mod middleman;
 mod wiretap;
 
@@ -26,6 +27,7 @@ pub(super) use self::{
     ballots::Rivals,
     cheat::Cheat,
     lane::Smuggler,
+    lures::Lures,
     wiretap::{Channel, Letter},
 };
 use super::{Attack, Switches};
@@ -45,7 +47,7 @@ pub async fn run<E: Runtime>(
 
     let (informants, queries) = informant::queues(&setup.federation);
     let cheat = Cheat::new(context.child("cheat"), &setup, switches, informants)?;
-    let attacks = Attack::ALL.into_iter().chain(Attack::SATURATING);
+    let attacks = Attack::ALL.into_iter().chain(Attack::STALLING).chain(Attack::SATURATING);
     let attackers = attacks.map(|attack| (attack, attack.attacker())).collect();
     let gang = Gang(Arc::new(Mutex::new(Members { cheat, attackers })));
 
