@@ -9,7 +9,12 @@ use crate::{Role, limits::faults};
 
 #[test]
 fn the_chain_never_forks_and_heals_unaided() {
-    let seeds = std::env::var("ORDERING_SEEDS").unwrap_or_else(|_| "0..32".into());
+    sweep("0..32", |seed| drop(run(seed)));
+}
+
+/// Runs the `usual` seeds, or those that the environment names.
+pub(super) fn sweep(usual: &str, run: fn(u64)) {
+    let seeds = std::env::var("ORDERING_SEEDS").unwrap_or_else(|_| usual.into());
     let (first, end) = seeds.split_once("..").unwrap();
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let threads = std::thread::available_parallelism().unwrap().get().min(16);

@@ -13,6 +13,7 @@ mod machine;
 mod network;
 mod rollbacks;
 mod steady;
+mod storms;
 mod stragglers;
 mod vouching;
 mod window;
