@@ -22,6 +22,7 @@ handing over the batches one by one, each just in time, up to 512 of them.
 ## The tests
 
 The three in `ordering/src/tests/crowding.rs`. Without the fix they saw no block in 120, 30 and 5 s.
+On real processes, with the attack `juggle`, a deposit failed after 90 s before, and takes 1.5 s now (one run each).
 
 ## What it cost
 

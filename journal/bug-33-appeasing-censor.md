@@ -21,6 +21,7 @@ Complaints kept the furthest tips of any block that we had been asked about in t
 `a_censor_loses_its_term_although_it_once_showed_a_block_that_orders_everything`: without the fix the cheat kept its term.
 `a_censor_loses_its_term_although_it_keeps_showing_each_guardian_a_valid_block` passes without it too, since the victims mute
 the cheat. We found no attack that gets past both the muting and the first rule, so the second rule has only unit tests.
+On real processes, with `appease` for 37 s and then `censor`, a deposit failed after 90 s before, and takes 1.5 s now (one run each).
 
 ## What it cost
 

@@ -18,6 +18,7 @@ It holds 16 (`ENGINE_BACKLOG_MESSAGES_MAX`). The overflow loses nothing but dupl
 ## The test
 
 `a_slow_disk_that_was_not_needed_builds_no_backlog`, which failed without the fix. The test with 31 guardians still passes.
+On real processes of a development build, with fsyncs of 70 ms for 60 s, a deposit after the two deaths took 9.6 s. It had not ended in 120 s.
 
 ## What it cost
 

@@ -23,6 +23,7 @@ Both only withhold a vote or fetch again. What we have voted for, and what a quo
 
 `a_leader_cannot_fill_a_guardians_memory_…` and `a_leader_cannot_fill_a_guardians_disk_…` in `ordering/src/tests/lures.rs`.
 Without the fix, the first held every lure past the limit, and the second wrote all five.
+On real processes, with the attack `stuff` for 60 s, no guardian grew by more than 10 MB. That is too few lures to reach the limit, so it shows little.
 
 ## What it cost
 

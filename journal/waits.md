@@ -1,0 +1,47 @@
+# Every wait in ordering, and what ends it
+
+A separate review found five waits that a cheat or a lost message could make endless (bugs [32](bug-32-crowded-out-block.md),
+[33](bug-33-appeasing-censor.md), [37](bug-37-missed-finalization.md), [42](bug-42-short-timeouts.md) and
+[44](bug-44-recovery-without-blocks.md)). So we went through them all, by reading. The rule: **whatever a guardian waits for, it ends up
+asking everyone who has it, or is told again unasked, or gives up and takes another way.**
+
+We assume t honest guardians that reach each other. A *timeout* is the leader timeout then in force: 250 ms, doubling up to 32 s.
+
+| who waits | for what | what ends it | where |
+|---|---|---|---|
+| a guardian at its start | answers to its probe | It asks every peer that has not answered, 20 times a second. A quorum is enough; the rest get 250 ms. | `standing.rs` |
+| a recovering guardian | its new lane's name in a final block | The lane is ordered like any other. A committed block will do if the latest is not here. | `driver.rs` |
+| | 12 more final views | Heartbeats. It needs a quorum without it, so it counts towards f meanwhile. | `standing.rs` |
+| a voter | a proposal | One timeout. Sooner if a quorum misses the leader, or it is muted. | `engine.rs`, `vigil.rs` |
+| | the proposed block, its parent, its batches, and the blocks since its last vote | The leader is asked, then the others in turn. After two timeouts it votes to end the term. | `needs.rs`, `questions.rs` |
+| | vouchers for a batch | It checks the batch itself when its turn comes. | `validator.rs` |
+| | a *notarized* block and its batches | Never given up before a later view is final. f+1 honest guardians have logged it. The leader is asked, then all in turn, one timeout each for a lane's stretch. What has come is pinned. | `needs.rs`, `fetch.rs` |
+| | its head, to come within 64 of that block | The newest finalization, which all repeat during a stall. | `reminder.rs` |
+| | a view to become final | Three timeouts, and it votes to end the term. | `engine.rs` |
+| | a quorum of votes to end the term | Each repeats its vote, with the certificate that brought it to that view. | Simplex |
+| | a certificate that it has missed | A random peer that is up is asked, and another after two timeouts. | Simplex, `bridge.rs` |
+| | its own backlog of messages | 16 at most, and then a finalization replaces the rest. Blocks do not wait for it. | `limits.rs`, `lookout.rs` |
+| | a muted peer's votes | 5 s. Only a faulty peer is muted. | the policer |
+| a leader | something to order | It proposes a heartbeat after 100 ms. | `questions.rs` |
+| | vouchers, or a quorum's reports of a scarce lane | Its own verdict after 100 ms. Reports come 20 times a second, and after 250 ms those of guardians that lag count too. | `blocks.rs` |
+| | its head, to come within 32 of the final height | It hands over at once. | `questions.rs` |
+| any guardian | a push that was lost | Any peer's report shows the hole. That peer is asked, and if it fails, the next. A full lane first drops what was fetched in vain. | `needs.rs` |
+| | a final block or its batches | The most promising peer is asked, then all in turn. Once f+1 have pruned it, the guardian [jumps](catching-up.md). | `fetch.rs` |
+| an author | its batch to be proposed | A quorum complains after four timeouts at most, and the term ends. | `complaints.rs` |
+| | its batch to be committed | The same after eight, whatever was proposed. | `backlog.rs` |
+| | a leader for whom the timeouts are long enough | They double until a term orders what earlier ones left. | `timeouts.rs` |
+| | room in its lane | The commit of its earlier batches. | `own_lane.rs` |
+| all | room in the window | A certified checkpoint. That is [not ordering's to end](checkpoint-window.md), and no leader is blamed. | `window.rs` |
+| the log, the engine | an fsync | Nothing. A guardian whose disk hangs counts towards f. | |
+| delivery | the guardian to take a block | Nothing, and nothing else waits for it. Beyond 128 MiB, blocks are read back from the log. | `deliver.rs` |
+
+## What looks for more
+
+- The simulator's mixed seeds now draw four attacks on progress (`appease`, `stuff`, `juggle`, `abstain`), one slow disk in a tenth of
+  the seeds, and storms five times as long in one of 25. These come from a stream of their own, so the rest of each seed is as it was.
+- The families `lures`, `far-voter` and `slow-voter` aim at them.
+- The simulator's links are encrypted, so it cannot lose messages by kind. `ordering/src/tests/storms.rs` does, slows disks down, and
+  then leaves exactly a quorum.
+
+Seeds 0 to 499 of the mix passed, as did 12, 6 and 4 of the three families, and 80 of the storms. 40 of the storms also pass on the
+code from before these fixes: chance does not find them, and the directed tests are what guards them.
