@@ -19,11 +19,13 @@ use tracing::{info, warn};
 
 use super::{
     GENESIS,
+    backlog::Backlog,
     bridge::{Absentees, Progress, Question},
     clock::Dial,
     complaints::{Complaints, Patience},
     last_signed::LastSigned,
     questions::Questions,
+    reminder::Reminder,
     standing::{Answer, Fresh, Permit, Standing},
     timeouts::Timeouts,
     vigil::Vigil,
@@ -56,8 +58,10 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
     pub progress: Progress,
     pub questions: Questions,
     pub complaints: Complaints,
+    pub backlog: Backlog,
     pub timeouts: Timeouts,
     pub vigil: Vigil,
+    pub reminder: Reminder<S>,
     pub dial: Arc<Dial<E>>,
     pub absentees: Absentees,
     pub last_tick: SystemTime,
@@ -145,6 +149,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             self.replica.set_ready(inputs.wishes.borrow().ready);
             self.review_standing(now).await?;
             self.review_leader(passed, now);
+            self.reminder.tick(self.progress.newest(), now);
             if self.standing.role() == Role::Voting {
                 self.replica.send_canary(now);
             }
@@ -193,7 +198,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         if let Some(finalization) = &self.progress.finalization
             && finalization.view().get() > before.finalized_view()
         {
-            self.timeouts.finalized(finalization.view().get(), now);
+            self.timeouts.finalized(finalization.view().get(), self.backlog.is_inherited(), now);
+            self.reminder.postpone(now);
         }
         if let Some(newest) = self.progress.newest()
             && before.newest().is_none_or(|known| known.view() < newest.view())
@@ -211,6 +217,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         info!(term = self.progress.term, leader, "a new term begins");
         self.metrics.leader_changes.inc();
         self.complaints = Complaints::new(self.federation.size());
+        self.backlog.begin_term();
+        self.timeouts.begin_term();
         self.replica.sweep();
     }
 
@@ -309,6 +317,10 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let fresh = (self.replica.locate(&latest.proposal.payload.0))
             .filter(|(_, tips)| tips[usize::from(self.federation.me)].lane == lane)
             .map(|(height, _)| Fresh { view: latest.view().get(), height });
+        // The latest block may always be on its way. One that a finalization has had us commit will
+        // do too, with the newest view in place of that finalization's.
+        let committed = self.replica.fresh_commit().zip(self.progress.newest());
+        let fresh = fresh.or(committed.map(|(height, it)| Fresh { view: it.view().get(), height }));
         self.standing.conclude_recovery(latest, fresh, self.replica.delivered_height()).await
     }
 
@@ -330,15 +342,18 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.absentees.set(Set::from_iter_dedup(absent.map(|(_, key)| key.clone())));
 
         let before = (self.complaints.is_complaining(), self.complaints.is_deposed());
-        if self.replica.is_window_full() {
-            self.complaints.excuse(passed);
-        }
+        let excused = if self.replica.is_window_full() { passed } else { Duration::ZERO };
+        self.complaints.excuse(excused);
         if is_voting && self.replica.is_caught_up() {
             // A slow disk has raised the slowdown already.
             let allowance = self.timing.heartbeat * 3 / 2 * self.timeouts.slowdown();
             self.complaints.waited(passed, allowance, timeout);
-            self.complaints.proposed(&self.replica.head().tips, self.patience(), now);
-            self.complaints.held(&self.replica.held_by_quorum(), self.patience(), now);
+            let (held, ordered) = (self.replica.held_by_quorum(), &self.replica.head().tips);
+            let patience = self.patience();
+            self.backlog.update(passed - excused, &held, ordered);
+            self.complaints.ordered(ordered, patience, now);
+            self.complaints.held(&held, patience, now);
+            self.complaints.uncommitted(self.backlog.longest_in_term(), patience);
         }
         self.complaints.tally(peers.reports().filter(|it| it.complaint == Some(term)).count());
         if self.complaints.is_deposed() && !before.1 {
