@@ -18,7 +18,7 @@ The chaos test excused a rolled-back guardian from everything. It now records th
 Only a double vote in the view of such a vote is excused, and only if at most f honest peers had saved any of them. Otherwise the guardian is held to every rule.
 The simulator no longer excuses a panic after a disk error.
 
-@RUNS4@
+So changed, chaos seeds 0 to 199 pass, and so do 200 mixed seeds of the simulator, 48 of its `rollback` family, and the probe's `old_folder_of_a_far_guardian`.
 
 ## What is left
 

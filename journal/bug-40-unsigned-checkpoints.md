@@ -7,7 +7,7 @@ The window also bounds how far a slow guardian that cannot jump falls behind: th
 ## The test
 
 simulator: `members_are_served_though_the_guardian_that_they_need_cannot_jump`, a storm of a minute, from a separate review that saw it fail before the window.
-One seed proves little. @RUNS40@
+One seed proves little. Seeds 0 to 17 of `--ordeal long-unsigned` pass.
 
 ## What is left
 

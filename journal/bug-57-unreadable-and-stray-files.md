@@ -21,6 +21,9 @@ in place until its chunk hashes are known. Any other failed read stops the guard
 
 recovery: `stray_files_are_passed_over_and_outlive_a_repair`, which fails without the new listing. The probe's `bad_sector` failed before and passes now, and `passing_read_error` still passes.
 
+Our first form said `cannot read` of a failed write in opening the vote journal, and so blamed a full disk on a failing one. The probe's `full_disks` caught that, and
+`a_full_disk_is_blamed_for_a_failed_write_and_never_for_a_failed_read` now does.
+
 ## What is left
 
 A bad sector in a file's header, in a watermark or in `ordering-peers/` stops the guardian with that message. A stray file with a name in lower-case hex is taken for one of ours.

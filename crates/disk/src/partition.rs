@@ -71,10 +71,7 @@ impl Partition<'_> {
     /// A file and its length. One that does not exist is made.
     pub async fn open<E: Storage>(self, disk: &E, name: &[u8]) -> Result<(E::Blob, u64), Error> {
         let opened = disk.open_versioned(self.name, name, self.versions()).await;
-        opened.map(|(blob, len, _)| (blob, len)).map_err(|cause| match cause {
-            RuntimeError::ReadFailed => self.read_error(name, cause),
-            _ => self.error(name, cause),
-        })
+        opened.map(|(blob, len, _)| (blob, len)).map_err(|cause| self.error(name, cause))
     }
 
     /// Reads `len` bytes of the open file `name`.
@@ -111,6 +108,7 @@ impl Partition<'_> {
             RuntimeError::BlobVersionMismatch { found, .. } => {
                 Error::Version { file, found: found.get(), known: self.version }
             }
+            RuntimeError::ReadFailed => Error::unreadable(file, cause),
             _ if Error::is_damage(&cause) => Error::Damaged { file, cause: cause.to_string() },
             _ => Error::failed(file, cause),
         }

@@ -43,7 +43,8 @@ impl Error {
         {
             return named.clone().into();
         }
-        partition.read_error(&[], cause).into()
+        // Opening a journal writes too, so the disk may as well be full.
+        partition.error(&[], cause).into()
     }
 
     /// Takes a bad sector for damage.
@@ -77,4 +78,20 @@ pub enum AppendError {
     /// [`Events::recv`](crate::Events::recv) says why.
     #[error("ordering has stopped")]
     Stopped,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_disk_is_blamed_for_a_failed_write_and_never_for_a_failed_read() {
+        let words = |cause| Error::reading(Partition::VOTES, cause).to_string();
+        let [write, read] = [RuntimeError::WriteFailed, RuntimeError::ReadFailed].map(words);
+        assert!(write.contains("full?") && !write.contains("empty one"), "{write}");
+        assert!(
+            read.starts_with("cannot read ordering-votes/") && !read.contains("full?"),
+            "{read}"
+        );
+    }
 }
