@@ -14,7 +14,7 @@ SQLite recovers its log from the page cache, and cannot know that it was never s
 ## The fix
 
 Opening the database checkpoints the log, which syncs both files, and fails if another program prevents that. The reserve also syncs its folder at every
-start and before it prints its key. `setup` likewise syncs the name of an identity or key file that it finds. The wallet had the same fault: bug 23.
+start and before it prints its key. `setup` likewise syncs the name of an identity or key file that it finds, and `dev` that of its federation file. The wallet had the same fault: bug 23.
 
 ## The test
 
@@ -23,4 +23,4 @@ The probe's scene makes the real cut. The syncs of names have no test: on ext4 a
 
 ## What it cost
 
-A start copies up to 128 MiB of log into the database.
+A start copies up to 128 MiB of log into the database, and fails while another program, such as a backup, has a transaction open in it.

@@ -17,10 +17,18 @@ Otherwise only reports that are past every payout are used, and it takes t of th
 
 Believing a position that f+1 have reached would not do. The report that is believed could still be from before the theft.
 
+A separate review then found that the audit had no verdict once the guardians had [halted](lost-history.md) on the thief's receipt, 30 s later. And until then,
+redemptions that could not be paid were set off against the theft. So a halted guardian reports too and says so, and more than f such reports mean "not backed".
+
 ## The test
 
 `one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future`, which fails on the program from before, and `f_liars_move_the_end_of_the_ledger_neither_past_a_theft_nor_before_a_receipt`.
+`a_mint_that_has_halted_on_a_theft_is_audited_and_is_not_backed` shows the review's case.
 
 ## What it cost
 
-With f guardians silent or lying, and another more than ten seconds behind the last payout, there is no verdict.
+With f guardians silent or lying, and another more than ten seconds behind the last payout, there is no verdict. A report gained the field `is_halted`.
+
+## What is left
+
+In the 30 s before the halt, a payout that is on its way can hide a theft of its size. Totals cannot say which payouts were made.

@@ -14,7 +14,8 @@ It held the balance against its books two seconds later, and took those for curr
 
 A balance that seems too low starts a roll call: the guardian asks its peers for their positions, with a fresh nonce. Any t include an honest signer
 of each receipt. So once its ledger is as far as t of the answers, it has every payout from before that balance, and only then is the balance judged.
-Until then it says that it cannot tell, and the gauge keeps its last true value.
+Until then it says no more than was last confirmed. Our first version said "cannot tell" while a roll call was out, and a separate
+review showed that behind slow links this hid a true shortfall from `status` for good.
 
 The reserve's own journal would have been simpler to ask, but a thief who dates a receipt in the future could then silence the alarm.
 

@@ -14,6 +14,7 @@ The guide had only been followed by its authors. `setup` had a rule for addresse
 ## The fix
 
 The guide has the missing commands and alerts. `setup` checks an address with the code that dials it, and refuses a URL that a client could not call.
+A separate review then followed the guide from that page alone, and found four commands that looked for the federation file in the wrong place. They name it now.
 
 ## The test
 

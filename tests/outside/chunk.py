@@ -256,7 +256,11 @@ class Chunk:
             where = self.clock, asked_us, self.us, guardian, reader.number(8)
             deposited, redeemed, fees, outstanding = (reader.number(16) for _ in range(4))
             backing, closed_keysets = deposited - redeemed - fees, reader.number(8)
-            self.rows.add("books", *where, outstanding, None, backing, closed_keysets)
+            _certified_epoch, is_halted = reader.number(8), reader.number(1)
+            if is_halted:
+                self.rows.add("absences", self.clock, self.us, guardian)
+            else:
+                self.rows.add("books", *where, outstanding, None, backing, closed_keysets)
 
     def _status(self, guardian: int, status: dict):
         columns = (status[name] for name in ("lost_disk", "height", "certified_epoch"))

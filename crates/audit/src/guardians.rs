@@ -19,6 +19,7 @@ use crate::{
 pub struct Answer {
     pub guardian: GuardianId,
     pub totals: Totals,
+    pub is_halted: bool,
     pub certified: Option<Certified>,
 }
 
@@ -60,7 +61,8 @@ async fn ask_one(
     if !report.verify(federation, guardian, nonce) {
         return Err("the report is not its signed answer to this call".into());
     }
-    let mut answer = Answer { guardian, totals: report.totals, certified: None };
+    let mut answer =
+        Answer { guardian, totals: report.totals, is_halted: report.is_halted, certified: None };
     if report.certified_epoch > 0 {
         let it: Certified = get(http, format!("{url}/checkpoint"), CHECKPOINT_BYTES_MAX).await?;
         if !it.verify(federation) || it.checkpoint.epoch < report.certified_epoch {

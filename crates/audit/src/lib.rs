@@ -37,6 +37,9 @@ pub struct Findings {
     /// Whether an overdraft has closed a keyset, by the checkpoint or by more than f reports. The
     /// books then understate what members hold, by an amount that nobody knows.
     pub is_overdrawn: bool,
+    /// Whether more than f guardians have halted for a receipt that their ledger lacks. The books
+    /// then lack spends or a theft, and sums that agree mean nothing.
+    pub is_halted: bool,
     /// How many of the reserve's movements were read.
     pub movements: u64,
 }
@@ -98,12 +101,18 @@ pub async fn audit(
         reporter,
         current,
         is_overdrawn,
+        is_halted: answers.iter().filter(|answer| answer.is_halted).count() > federation.f(),
         movements: journal.length,
     })
 }
 
 impl Findings {
-    /// What the reserve lacks, by the checkpoint or by the current books. 0 is fully backed.
+    /// The verdict.
+    pub fn is_backed(&self) -> bool {
+        self.shortfall() == 0 && !self.is_overdrawn && !self.is_halted
+    }
+
+    /// What the reserve lacks, by the checkpoint or by the current books.
     pub fn shortfall(&self) -> u128 {
         let then = self.checkpoint.as_ref().map_or(0, |it| it.reckoning.shortfall());
         then.max(self.current.shortfall())

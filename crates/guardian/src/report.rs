@@ -33,6 +33,8 @@ pub struct Report {
     pub totals: Totals,
     /// The epoch of its newest certified checkpoint, or 0 if it has none.
     pub certified_epoch: u64,
+    /// Whether it has halted, because t guardians have signed a receipt that its ledger lacks.
+    pub is_halted: bool,
     /// By its identity key.
     pub signature: Signature,
 }
@@ -45,14 +47,17 @@ impl Report {
         nonce: Nonce,
         totals: Totals,
         certified_epoch: u64,
+        is_halted: bool,
     ) -> Self {
-        let signature = identity.sign(&message(federation, nonce, totals, certified_epoch));
-        Self { totals, certified_epoch, signature }
+        let signature =
+            identity.sign(&message(federation, nonce, (totals, certified_epoch, is_halted)));
+        Self { totals, certified_epoch, is_halted, signature }
     }
 
     /// Whether `guardian` signed this in answer to `nonce`.
     pub fn verify(&self, federation: &Federation, guardian: GuardianId, nonce: Nonce) -> bool {
-        let message = message(federation, nonce, self.totals, self.certified_epoch);
+        let message =
+            message(federation, nonce, (self.totals, self.certified_epoch, self.is_halted));
         federation.guardian(guardian).is_some_and(|g| g.identity.verify(&message, &self.signature))
     }
 }
@@ -84,6 +89,6 @@ fn sum<'a>(amounts: impl Iterator<Item = &'a u128>) -> u128 {
     amounts.fold(0, |sum, amount| sum.saturating_add(*amount))
 }
 
-fn message(federation: &Federation, nonce: Nonce, totals: Totals, epoch: u64) -> [u8; 32] {
-    hash("harbormint/1/report", &(federation.id(), nonce, totals, epoch)).0
+fn message(federation: &Federation, nonce: Nonce, said: (Totals, u64, bool)) -> [u8; 32] {
+    hash("harbormint/1/report", &(federation.id(), nonce, said)).0
 }

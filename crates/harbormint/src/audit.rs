@@ -11,8 +11,7 @@ use harbormint_wallet::fetch_federation;
 
 /// Check that the reserve covers all that a mint owes. Anyone can.
 ///
-/// The exit status is 0 if it is fully backed, 1 if there is a shortfall or an overdraft, and 3 if
-/// there is no verdict.
+/// The exit status is 0 if it is fully backed, 1 if it is not, and 3 if there is no verdict.
 #[derive(Args)]
 pub struct Command {
     /// The mint's invite code.
@@ -36,8 +35,7 @@ impl Command {
         match self.investigate() {
             Ok((federation, findings)) => {
                 describe(&federation, &findings);
-                let is_backed = findings.shortfall() == 0 && !findings.is_overdrawn;
-                if is_backed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+                if findings.is_backed() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
             }
             Err(error) => {
                 eprintln!("No verdict: {error}");
@@ -77,7 +75,11 @@ fn describe(federation: &Federation, findings: &Findings) {
     if findings.is_overdrawn {
         println!("A keyset is closed, because more was spent of it than was issued.");
     }
+    if findings.is_halted {
+        println!("Guardians have halted, because there is a receipt that their ledger lacks.");
+    }
     match findings.shortfall() {
+        0 if findings.is_halted => println!("The mint is NOT backed: its books are not whole."),
         0 if findings.is_overdrawn => {
             println!("The mint is NOT backed: more notes exist than its books show.");
         }

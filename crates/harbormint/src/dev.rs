@@ -1,6 +1,11 @@
 //! `harbormint dev`: a whole federation on this machine.
 
-use std::{env, path::PathBuf, time::Duration};
+use std::{
+    env,
+    io::{self, Write},
+    path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, builder::RangedU64ValueParser};
@@ -82,12 +87,14 @@ async fn watch(mut local: Local) -> Result<()> {
             () = tokio::time::sleep(WATCH_INTERVAL) => {}
         }
         for node in local.take_ended() {
-            println!("{node} has ended. Its log is {}.", local.layout().log(node).display());
+            // `println!` would end the whole mint if nobody reads any more.
+            let log = local.layout().log(node);
+            _ = writeln!(io::stdout(), "{node} has ended. Its log is {}.", log.display());
         }
     }
     // The processes are killed, which they are built to survive at any moment.
     drop(local);
-    println!("\nStopped. Start again with the same folder to carry on.");
+    _ = writeln!(io::stdout(), "\nStopped. Start again with the same folder to carry on.");
     Ok(())
 }
 

@@ -8,6 +8,7 @@ mod demo;
 mod dev;
 mod files;
 mod guardian;
+mod log;
 mod pages;
 mod process;
 mod proof;

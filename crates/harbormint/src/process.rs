@@ -3,9 +3,14 @@
 use std::{
     io::{self, IsTerminal},
     panic, process, thread,
+    time::Duration,
 };
 
+use rustix::process::Signal;
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+
+use crate::log::Log;
 
 /// What is logged unless `HARBORMINT_LOG` says otherwise.
 ///
@@ -13,14 +18,16 @@ use tracing_subscriber::EnvFilter;
 const LOG_DEFAULT: &str =
     "warn,harbormint=info,commonware_consensus=error,commonware_resolver=error";
 
+const LAST_WORDS_TIME_MAX: Duration = Duration::from_secs(5);
+
 /// Sets up logging, and the two ways in which a process ends without being asked to.
 pub fn prepare(tethered: bool) {
     let filter = EnvFilter::try_from_env("HARBORMINT_LOG").unwrap_or_else(|_| LOG_DEFAULT.into());
+    survive_file_size_limits();
+    let log = Log::to(io::stderr());
     tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(io::stderr)
-        // It would say so with `eprintln!`, which panics when the log cannot be written.
-        .log_internal_errors(false)
+        .with_writer(move || log.clone())
         .with_ansi(io::stderr().is_terminal())
         .init();
 
@@ -28,6 +35,11 @@ pub fn prepare(tethered: bool) {
     // limp on, and tests would not see what a release build does.
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
+        // The report may wait for a stalled reader, and the other threads must not go on meanwhile.
+        _ = thread::Builder::new().spawn(|| {
+            thread::sleep(LAST_WORDS_TIME_MAX);
+            process::abort();
+        });
         report(panic);
         process::abort();
     }));
@@ -38,5 +50,13 @@ pub fn prepare(tethered: bool) {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
             process::exit(1);
         });
+    }
+}
+
+/// Makes a write beyond `ulimit -f` fail, where it would kill us. The handler outlives its runtime.
+fn survive_file_size_limits() {
+    if let Ok(runtime) = tokio::runtime::Builder::new_current_thread().enable_io().build() {
+        let _entered = runtime.enter();
+        _ = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
     }
 }

@@ -31,7 +31,12 @@ pub fn check(address: &str) -> Result<(), Error> {
 
 /// Whether clients could call paths under `url`.
 pub fn is_base_url(url: &str) -> bool {
-    let is_base = |it: reqwest::Url| it.query().is_none() && it.fragment().is_none();
+    let is_base = |it: reqwest::Url| {
+        let place = it.host_str().zip(it.port_or_known_default().filter(|port| *port > 0));
+        place.is_some_and(|(host, port)| check(&format!("{host}:{port}")).is_ok())
+            && it.query().is_none()
+            && it.fragment().is_none()
+    };
     ["http://", "https://"].iter().any(|scheme| url.starts_with(scheme))
         && !url.contains(char::is_whitespace)
         && url.parse().is_ok_and(is_base)

@@ -9,14 +9,17 @@ use std::{
 };
 
 use axum::{Router, extract, http::Uri, routing::get};
-use harbormint_guardian::{Certified, Report, Totals, secrets::read_keys};
+use harbormint_guardian::{Certified, Phase, Report, Totals, secrets::read_keys};
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Reserve};
 use harbormint_testkit::local::{Local, Node};
 use rusqlite::Connection;
 use tokio::net::TcpListener;
 
-use crate::harness::{Member, PROGRAM, guardian, payout, with_federation, with_rules};
+use crate::{
+    harness::{Member, PROGRAM, guardian, payout, with_federation, with_rules},
+    shell::wait_until,
+};
 
 const SHORT_EPOCHS: EpochRules =
     EpochRules { blocks_max: 2, batch_bytes_max: 1 << 20, segment_entries_min: 1 << 10 };
@@ -261,7 +264,7 @@ fn one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future() {
         let totals = Totals { position: Position(u64::MAX), ..totals };
         let (federation, identity) = (member.federation.clone(), keys.identity);
         let report = async move |extract::Path(nonce): extract::Path<Nonce>| {
-            encode(&Report::sign(&identity, &federation, nonce, totals, 0))
+            encode(&Report::sign(&identity, &federation, nonce, totals, 0, false))
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut charter = local.federation().charter().clone();
@@ -273,5 +276,26 @@ fn one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future() {
         // Now it could be the one honest signer of a true receipt, with the other two behind or lying.
         local.kill(guardian(0)).unwrap();
         audit(&invite, 3, "too few guardians have reached position").await;
+    });
+}
+
+/// The payout that the member waits for is as large as the theft, so the sums agree.
+#[test]
+fn a_mint_that_has_halted_on_a_theft_is_audited_and_is_not_backed() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[9]).await;
+        local.kill(Node::Reserve).unwrap();
+        redeem(&member, &notes, 512).await;
+        local.guardians().for_each(|node| local.kill(node).unwrap());
+        local.start(Node::Reserve).unwrap();
+        local.wait_until_ready(Node::Reserve).unwrap();
+        rob(local, &member, Position(1), 512).await;
+        local.guardians().for_each(|node| local.start(node).unwrap());
+        for node in local.guardians() {
+            wait_until(|| {
+                local.status(node).is_ok_and(|it| matches!(it.phase, Phase::Halted { .. }))
+            });
+        }
+        audit(&invite(local), 1, "NOT backed").await;
     });
 }

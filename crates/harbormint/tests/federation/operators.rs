@@ -102,7 +102,10 @@ fn setup_refuses_addresses_that_cannot_work() {
         let said = shell.reject(&format!("setup code --name Quay --address {address}"));
         assert!(said.contains("invalid value"), "{said}");
     }
-    for url in ["reserve.example:7410", "ftp://a", "http://", "http://a?b", "http://a:70000"] {
+    let unreachable = ["http://0.0.0.0:7410", "http://[::]:7410", "http://a:0", "http://a..b"];
+    for url in
+        ["reserve.example:7410", "ftp://a", "http://", "http://a?b"].iter().chain(&unreachable)
+    {
         let run = format!("setup run --mint A --reserve {},{url}", "00".repeat(32));
         for command in [run, format!("setup invite --gateway {url}")] {
             assert!(shell.reject(&command).contains("expected a URL"), "{command}");

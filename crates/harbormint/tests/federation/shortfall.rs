@@ -37,6 +37,12 @@ fn a_guardian_with_slow_links_calls_a_reserve_short_only_when_it_is() {
         }
         rob(local, &member, Position(1), 70).await;
         wait_until(|| shortfall(local) == 70);
+        // It stays on the dashboard while the next roll call is out.
+        for _ in 0..40 {
+            let verdict = overview(local).backing.map(|it| it.verdict);
+            assert!(verdict.is_none_or(|it| it == Verdict::Short(70)), "{verdict:?}");
+            sleep(Duration::from_millis(200)).await;
+        }
     });
 }
 

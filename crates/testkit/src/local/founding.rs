@@ -48,6 +48,7 @@ impl Local {
 
         let federation = hold_ceremony(program, &layout, &ports, &charter, files)?;
         fs::rename(federation, layout.federation())?;
+        fs::File::open(layout.root())?.sync_all()?;
         fs::remove_dir_all(layout.ceremony())?;
         Ok(Self::new(program, read_federation(&layout.federation())?, layout, ports))
     }

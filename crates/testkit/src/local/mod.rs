@@ -64,6 +64,8 @@ impl Local {
     /// Takes up a federation that was made in this folder before. Nothing is started.
     pub fn open(program: &Path, layout: Layout) -> Result<Self> {
         let federation = read_federation(&layout.federation())?;
+        // Were that file's name lost in a power cut, the next start would found a new federation.
+        std::fs::File::open(layout.root())?.sync_all()?;
         let ports = Ports::of(federation.charter())?;
         Ok(Self::new(program, federation, layout, ports))
     }

@@ -150,7 +150,7 @@ fn audit_reports() {
         outstanding: 4,
         closed_keysets: 0,
     };
-    let report = Report::sign(&DEALT.guardians[0].identity, federation(), NONCE, totals, 3);
+    let report = Report::sign(&DEALT.guardians[0].identity, federation(), NONCE, totals, 3, false);
     target("audit report", [report]).check_every(50).run(canonical, |it: Report| {
         assert_eq!(it.verify(federation(), GuardianId(0), NONCE), it == report);
     });

@@ -34,6 +34,15 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    /// What can be said of a balance that seems too low, when an earlier one was `confirmed`.
+    pub(super) fn no_graver_than(self, confirmed: Self) -> Self {
+        match (self, confirmed) {
+            (Self::Short(seems), Self::Short(was)) => Self::Short(seems.min(was)),
+            (_, Self::Short(_) | Self::Doubtful) => Self::Doubtful,
+            (_, Self::Backed(_) | Self::Unknown) => Self::Unknown,
+        }
+    }
+
     /// `deposited` is from before `balance` was read, and `later` from well after.
     pub(super) fn new(deposited: u128, balance: u64, later: &Status) -> Self {
         let balance = u128::from(balance);

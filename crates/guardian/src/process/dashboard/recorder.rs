@@ -158,6 +158,8 @@ impl Recorder {
         // A reading that seemed too low. It is judged once the books are known to have every payout
         // from before it, which takes as long as this guardian's links take.
         let mut suspect = None;
+        // The verdict on the last of those.
+        let mut confirmed = Verdict::Unknown;
         loop {
             let (asked_at, deposited) = (self.context.current(), self.monitor.status().deposited);
             let balance = reserve.current_balance(self.federation.account()).await.ok();
@@ -178,16 +180,22 @@ impl Recorder {
             self.context.sleep(BALANCE_INTERVAL).await;
             let Some(newest) = unjudged else { continue };
             let later = self.monitor.status();
-            let judged = if newest.covers(&later) {
-                suspect = None;
-                self.is_current(&later).then_some(newest)
+            let mut newest = newest.judged_by(&later);
+            if newest.covers(&later) {
+                (suspect, confirmed) = (None, Verdict::Unknown);
+                if !self.is_current(&later) {
+                    newest.verdict = Verdict::Unknown;
+                }
             } else {
-                suspect.take_if(|_| self.has_every_payout(&later))
-            };
+                if let Some(suspect) = suspect.take_if(|_| self.has_every_payout(&later)) {
+                    confirmed = suspect.judged_by(&later).verdict;
+                }
+                newest.verdict = newest.verdict.no_graver_than(confirmed);
+            }
             if suspect.is_none() {
                 *self.monitor.roll_call.lock() = None;
             }
-            self.publish(judged.map_or(newest, |reading| reading.judged_by(&later)));
+            self.publish(newest);
         }
     }
 
