@@ -383,7 +383,9 @@ async def backlog_clears(s, what, due, within):
         return await s.balance(s.account.public) == due
 
     async def acknowledged():
-        return not (await s.metrics(s.ports[0] + 2))["harbormint_health_unpaid"]
+        return [
+            (await s.metrics(port + 2)).get("harbormint_health_unpaid") for port in s.ports[:N]
+        ] == [0] * N
 
     began = now()
     s.ok(
@@ -396,18 +398,19 @@ async def backlog_clears(s, what, due, within):
     s.note(f"{what}: {now() - began:.0f} s")
 
 
-@scene(notes=5_376, before=through_our_link)
+@scene(notes=9_216, before=through_our_link)
 async def wedged_payouts(s):
-    """A member redeems 5,200 times while payouts are held up, high ids first. Then he hands the
+    """A member redeems 9,000 times while payouts are held up, high ids first. Then he hands the
     reserve parts of his oldest receipts."""
     before, s.link = await s.balance(s.account.public), None
     requests = sorted(
-        (s.make([s.live.pop()], payout=1024, outputs=[]) for _ in range(5_200)),
+        (s.make([s.live.pop()], payout=1024, outputs=[]) for _ in range(9_000)),
         key=lambda made: made[0].id,
         reverse=True,
     )
     parts = []
-    for receipt in (await redeem_each(s, requests))[:4_400]:
+    s.rig.kill(*(two := s.some(2)))  # so that all receipts have the same signers
+    for receipt in (await redeem_each(s, requests))[:8_400]:
         fact, attestations = Reader(receipt).certificate(ACCEPTED)
         parts.append(
             (
@@ -428,10 +431,11 @@ async def wedged_payouts(s):
         "four signers",
     )
     s.link = 0
+    s.rig.start(*two)
     s.ok(
         23, "another member's redemption is accepted", await s.swap([s.live.pop()], 60, payout=1024)
     )
-    await backlog_clears(s, "parts of old receipts", before + 1024 * 5_201, 60)
+    await backlog_clears(s, "parts of old receipts", before + 1024 * 9_001, 60)
 
 
 @scene(notes=768, before=through_our_link)

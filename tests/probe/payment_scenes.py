@@ -292,7 +292,7 @@ async def two_tills(s):
     for each in spent:
         await sink("receive", each)
     twice, hurried = [], [*OURS, "--timeout", 1]
-    for till, rounds in zip(tills, (50, 80), strict=False):
+    for till, rounds in zip(tills, (60, 80), strict=False):
         # After these, every request gets one counter.
         for each in spent:
             await till("receive", each, *OURS)
@@ -301,10 +301,9 @@ async def two_tills(s):
         for turn in range(rounds):
             # Any command sends the held request again, which shows the next tag.
             await till("receive", spent[0], *hurried)
-            if seen.held in wanted:
-                twice += [turn] * (
-                    (await till("receive", wanted.pop(seen.held), *hurried))["exit"] == 0
-                )
+            if (tag := seen.held) in wanted:
+                twice += [turn] * ((await till("receive", wanted[tag], *hurried))["exit"] == 0)
+                del wanted[tag]
                 if twice:
                     break
             elif (
