@@ -235,7 +235,7 @@ async def censoring_leader(s):
     """A leader shows each guardian a block that claims to order everything, and then orders
     nothing."""
     await lures(s, "appease")
-    await sleep(6)
+    await sleep(37)  # it lures one guardian every 5.5 s
     s.note(
         "after the lure, the cheat "
         f"{'still leads' if await leader(s, s.honest[0]) == s.bad else 'has lost its term'}"
