@@ -37,7 +37,7 @@ pub struct Command {
     find_max: bool,
 
     #[command(flatten)]
-    files: Files,
+    reporting: Reporting,
 
     /// Keep all that clients sent and got back, for `verify-history`.
     #[arg(long, value_name = "FOLDER")]
@@ -51,8 +51,7 @@ pub struct Command {
     #[arg(long, value_name = "FOLDER")]
     work_dir: Option<PathBuf>,
 
-    /// How many connections each generator keeps to the gateways, or with TLS how many pools of
-    /// them [default: enough for its rate].
+    /// How many connections each generator keeps to the gateways [default: enough for its rate].
     #[arg(long, value_name = "COUNT")]
     connections: Option<usize>,
 
@@ -72,11 +71,11 @@ pub struct Merge {
     results: Vec<PathBuf>,
 
     #[command(flatten)]
-    files: Files,
+    reporting: Reporting,
 }
 
 #[derive(clap::Args)]
-struct Files {
+struct Reporting {
     /// Write the figures as JSON.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -84,6 +83,10 @@ struct Files {
     /// Write a page with rate and latency over time.
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
+
+    /// Do not fail because requests were sent late. For runs that show behaviour and not speed.
+    #[arg(long)]
+    excuse_lag: bool,
 }
 
 #[derive(clap::Args)]
@@ -118,7 +121,7 @@ struct Machines {
     #[arg(long, value_name = "FILE", requires = "parts")]
     results: Option<PathBuf>,
 
-    /// Do not add the workload's round trips and caps, because the network has its own.
+    /// Do not add the workload's delay between guardians, because the network has its own.
     #[arg(long, requires = "parts")]
     real_network: bool,
 
@@ -140,14 +143,14 @@ impl Command {
             return self.find_max(&workload);
         }
         let report = self.play_alone(workload)?;
-        self.files.conclude(&report)
+        self.reporting.conclude(&report)
     }
 
     fn play_alone(&self, workload: Workload) -> Result<Report> {
         let hosts = Hosts::loopback(workload.guardians, LOCAL_GATEWAYS);
         let mut report = Report::default();
         self.prepare(workload, hosts, Ports::any()?)?.play(None, |results| {
-            report = Report::of(&results);
+            report = self.reporting.report(&results);
             if self.hold {
                 show("held");
                 io::copy(&mut io::stdin(), &mut io::sink())?;
@@ -173,7 +176,7 @@ impl Command {
             Ok(passed)
         })?;
         let highest = highest.context("no rate passes")?;
-        self.files.conclude(&best)?;
+        self.reporting.conclude(&best)?;
         show(format_args!(
             "\nThe highest rate is {highest} a second. Above it: {}",
             limit.join("; ")
@@ -232,11 +235,19 @@ impl Merge {
     pub fn run(self) -> Result<()> {
         let all = self.results.iter().map(|path| Results::read(path));
         let merged = all.reduce(|all, more| all?.merge(more?)).context("no results were given")?;
-        self.files.conclude(&Report::of(&merged?))
+        self.reporting.conclude(&self.reporting.report(&merged?))
     }
 }
 
-impl Files {
+impl Reporting {
+    fn report(&self, results: &Results) -> Report {
+        let mut report = Report::of(results);
+        if self.excuse_lag {
+            report.excuse_lag();
+        }
+        report
+    }
+
     fn conclude(&self, report: &Report) -> Result<()> {
         show(format_args!("\n{}", report.to_string().trim_end()));
         let write = |path: &Path, contents: String| {
