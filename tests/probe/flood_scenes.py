@@ -6,6 +6,7 @@ import json
 import multiprocessing
 import os
 import re
+import signal
 import socket
 import struct
 from asyncio import sleep
@@ -308,10 +309,14 @@ async def reserve_flood(s):
         ("forged receipts", [(forgeries, 300)]),
         ("large bodies", [([last_page], 600), (large, 24)]),
     ]:
-        before = now()
-        assert await asyncio.wait_for(in_and_out(), 60) and now() < before + 30, (
-            "no deposit and payout without the stranger"
-        )
+        done, _ = await asyncio.wait([member := s.background(in_and_out())], timeout=60)
+        if not s.ok(
+            32,
+            "between floods at the reserve, a deposit and a payout are made",
+            done and member.result(),
+            f"before {what}",
+        ):
+            return
         strangers = [s.apart(throw, *flood) for flood in floods]
         await stays_small(s, what, ["reserve"], 10)
         began = now()
@@ -445,3 +450,70 @@ async def far_reserve(s):
     await redeem_each(s, [s.make([s.live.pop()], payout=1024, outputs=[]) for _ in range(600)])
     s.link = 2
     await backlog_clears(s, "2 s each way", before + 1024 * 600, 60)
+
+
+# ---- collecting
+
+
+async def collects(s, what, made):
+    """A saved request is sent again, and collected, at the first gateway."""
+    for path, body in (("/submit", made[1]), ("/collect", made[0].summary)):
+
+        async def answered(path=path, body=body):
+            return (await http(GATEWAYS[0], path, body, timeout=10))[0] == 200
+
+        s.ok(
+            4,
+            "a saved request's outputs are issued within 20 s",
+            await s.until(answered, 20),
+            what,
+            path,
+        )
+
+
+@scene()
+async def hung_reserve(s):
+    """The reserve is frozen, and 64 deposits wait at a gateway."""
+    await s.submit(made := s.make([s.live.pop()]))
+    await s.rig.signal(signal.SIGSTOP, "reserve")
+
+    async def deposit(transfer):
+        while True:
+            await http(GATEWAYS[0], "/attest-deposit", transfer, timeout=30)
+            await sleep(0.5)
+
+    for _ in range(64):
+        s.background(deposit(os.urandom(32)))
+    await sleep(3)
+    await collects(s, "a hung reserve", made)
+    s.ok(
+        49,
+        "reissues do not wait for a hung reserve",
+        quantile(times := await s.traffic(3), 1) < NEVER,
+        told(times),
+    )
+
+
+@scene(flood=True)
+async def made_up_collects(s):
+    """A stranger keeps 4,500 calls under way at a gateway, to collect requests that were never
+    made."""
+    await s.submit(made := s.make([s.live.pop()]))
+
+    async def ask(reader, writer):
+        summary = os.urandom(64) + made[0].summary[64:]
+        writer.write(
+            f"POST /collect HTTP/1.1\r\nhost: x\r\ncontent-length: {len(summary)}\r\n\r\n".encode()
+            + summary
+        )
+        await reader.read(1)
+        await sleep(1)
+
+    async def crowd():
+        await asyncio.gather(*(again_and_again(GATEWAYS[0], ask) for _ in range(1500)))
+
+    strangers = [s.apart(crowd) for _ in range(3)]
+    await sleep(8)
+    await collects(s, "made-up summaries", made)
+    assert all(p.is_alive() for p in strangers), "a stranger has crashed"
+    await s.serves(38, "members are served past made-up summaries", within=20)

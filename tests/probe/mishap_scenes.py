@@ -2,13 +2,15 @@
 money."""
 
 import asyncio
+import functools
 import json
 import os
+import shutil
 import sqlite3
 from asyncio import sleep
 from signal import SIGCONT, SIGSTOP
 
-from rig import GATEWAYS, RESERVE
+from rig import GATEWAYS, RESERVE, local, wire_port
 from stage import EVERYONE, scene
 from wire import ACCEPTED, H, N, T, get_json, http, opt, root, u8, u32, u64, unhex, vec
 
@@ -266,3 +268,60 @@ async def stuffing_leader(s):
         )
     await s.serves(13, "members are served past a cheating leader", "stuff")
     await nobody_framed(s)
+
+
+# ---- operating
+
+
+async def relayed_peers(s):
+    s.relays = [
+        await asyncio.start_server(
+            functools.partial(s.rig.relay, a, b), "127.0.0.1", wire_port(a, b)
+        )
+        for a in EVERYONE
+        for b in EVERYONE
+    ]
+    for a in EVERYONE:
+        s.rig.flags[a] = {"--peers": ",".join(local(wire_port(a, b)) for b in EVERYONE)}
+
+
+@scene(before=relayed_peers)
+async def false_alarm(s):
+    """One guardian is cut off from its peers, and not from the reserve. The others then pay out."""
+    for g in s.some(2):
+        await s.rig.unready()
+        await sleep(3)
+        s.rig.sides = {g: 1}
+        redeeming = [s.background(s.swap([s.live.pop()], payout=1024)) for _ in range(4)]
+
+        async def alarmed(g=g):
+            return (await s.metrics(s.ports[g] + 2))["harbormint_health_shortfall"] > 0
+
+        s.ok(
+            42,
+            "a guardian that is cut off does not call a sound reserve short",
+            not await s.until(alarmed, 10),
+            f"guardian {g}",
+        )
+        assert all(await asyncio.gather(*redeeming)), "nothing was paid out"
+        s.rig.sides = {}
+
+
+@scene()
+async def wrong_folder(s):
+    """A guardian is started on a copy of another's folder."""
+    await s.traffic(1)
+    s.stop_and_copy(two := s.some(2))
+    (g, other), s.rig.supervising = two, False
+    shutil.rmtree(s.rig.data(g))
+    shutil.copytree(s.rig.data(other), s.rig.data(g))
+    held = s.ledger_files(g)
+    s.rig.start(g, other)
+    await s.traffic(5)
+    s.ok(
+        44,
+        "another guardian's folder is refused with an error, and left alone",
+        (status := s.rig.running[g].poll() or 0) > 0 and not s.destroyed(g, held),
+        status,
+        s.rig.last_words(g)[-1][-150:],
+    )
