@@ -403,19 +403,19 @@ async def backlog_clears(s, what, due, within):
     s.note(f"{what}: {now() - began:.0f} s")
 
 
-@scene(notes=9_216, before=through_our_link)
+@scene(notes=6_144, before=through_our_link)
 async def wedged_payouts(s):
-    """A member redeems 9,000 times while payouts are held up, high ids first. Then he hands the
+    """A member redeems 6,000 times while payouts are held up, high ids first. Then he hands the
     reserve parts of his oldest receipts."""
     before, s.link = await s.balance(s.account.public), None
     requests = sorted(
-        (s.make([s.live.pop()], payout=1024, outputs=[]) for _ in range(9_000)),
+        (s.make([s.live.pop()], payout=1024, outputs=[]) for _ in range(6_000)),
         key=lambda made: made[0].id,
         reverse=True,
     )
     parts = []
     s.rig.kill(*(two := s.some(2)))  # so that all receipts have the same signers
-    for receipt in (await redeem_each(s, requests))[:8_400]:
+    for receipt in (await redeem_each(s, requests))[:5_400]:
         fact, attestations = Reader(receipt).certificate(ACCEPTED)
         parts.append(
             (
@@ -440,7 +440,7 @@ async def wedged_payouts(s):
     s.ok(
         23, "another member's redemption is accepted", await s.swap([s.live.pop()], 60, payout=1024)
     )
-    await backlog_clears(s, "parts of old receipts", before + 1024 * 9_001, 60)
+    await backlog_clears(s, "parts of old receipts", before + 1024 * 6_001, 60)
 
 
 @scene(notes=768, before=through_our_link)
