@@ -69,6 +69,32 @@ impl Quarantine {
         partition.remove(disk, name).await
     }
 
+    /// Takes a failed read for damage if it fails again, and for this file alone: that is how most
+    /// disks report rot. An error that passes, or that any file would meet, stays what it is.
+    pub fn judge(&self, error: Error) -> Error {
+        match error {
+            Error::Unreadable { file, cause } if self.folder.has_bad_sector(&file) => {
+                Error::Damaged { file, cause }
+            }
+            error => error,
+        }
+    }
+
+    /// Whether a new file beside this one can be read.
+    pub fn reads_beside(&self, partition: Partition<'_>, name: &[u8]) -> bool {
+        self.folder.reads_beside(&partition.path(name))
+    }
+
+    /// Moves aside a file that cannot be copied, since it cannot be read. It may be open.
+    pub fn take_unread(&self, partition: Partition<'_>, name: &[u8]) -> Result<(), Error> {
+        let (file, copies) =
+            (partition.path(name), Partition { name: &aside(partition), ..partition });
+        let name_for = |len: u64, inode: u64| {
+            copies.path(&[name, &len.to_be_bytes(), &inode.to_be_bytes()].concat())
+        };
+        self.folder.rename(&file, name_for).map(|copy| report(&file, &copy))
+    }
+
     /// Opens a file that its user can do without. If its header is damaged, an empty one replaces it.
     pub async fn open_or_replace<E: Storage>(
         &self,
@@ -99,8 +125,11 @@ impl Quarantine {
         for name in &names {
             self.copy_closed(disk, partition, name).await?;
         }
-        let removed = disk.remove(partition.name, None).await;
-        removed.map_err(|cause| Error::failed(partition.name, cause))
+        // One by one, since the folder may hold other things too.
+        for name in &names {
+            partition.remove(disk, name).await?;
+        }
+        Ok(())
     }
 
     /// Keeps a copy of an open file of `len` bytes, which the caller may then cut or replace.
@@ -120,10 +149,7 @@ impl Quarantine {
         let mut entries = Vec::new();
         for &partition in Partition::ALL {
             let aside = Partition { name: &aside(partition), ..partition };
-            let copies = match aside.names(disk).await {
-                Ok(names) => names,
-                Err(error) => self.folder.names_among_others(aside).ok_or(error)?,
-            };
+            let copies = aside.names(disk).await?;
             let parts = copies.iter().filter_map(|copy| copy.split_last_chunk());
             entries.extend(parts.map(|(name, &suffix)| Entry {
                 partition,
@@ -132,6 +158,22 @@ impl Quarantine {
             }));
         }
         Ok(entries)
+    }
+
+    /// Opens the copies of the file `name`, with their lengths. One that will not open is left out.
+    pub async fn open_copies<E: Storage>(
+        &self,
+        disk: &E,
+        partition: Partition<'_>,
+        name: &[u8],
+    ) -> Result<Vec<(E::Blob, u64)>, Error> {
+        let (copies, mut opened) = (Partition { name: &aside(partition), ..partition }, Vec::new());
+        for copy in copies.names(disk).await? {
+            if copy.strip_prefix(name).is_some_and(|suffix| suffix.len() == SUFFIX_BYTES) {
+                opened.extend(copies.open(disk, &copy).await.ok());
+            }
+        }
+        Ok(opened)
     }
 
     /// Deletes the largest of `replaced` until the quarantine is at most half full. The caller
@@ -171,7 +213,12 @@ impl Quarantine {
         name: &[u8],
     ) -> Result<(), Error> {
         match partition.open(disk, name).await {
-            Ok((blob, len)) => copy_open(disk, partition, name, &blob, len).await,
+            Ok((blob, len)) => match copy_open(disk, partition, name, &blob, len).await {
+                Err(Error::Unreadable { file, .. }) if self.folder.has_bad_sector(&file) => {
+                    self.take_unread(partition, name)
+                }
+                copied => copied,
+            },
             Err(Error::Damaged { file, .. }) => {
                 let (len, hash) = self.folder.hash(&file)?;
                 let copies = Partition { name: &aside(partition), ..partition };

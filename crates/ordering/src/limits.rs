@@ -43,6 +43,9 @@ pub(crate) const LEAD_BLOCKS_MAX: u64 = 32;
 
 /// How far our engine may trail a finalization before blocks stop waiting for it.
 pub(crate) const ENGINE_LAG_VIEWS_MAX: u64 = 4;
+/// Messages that the engine works through one by one, at an fsync each. Of those that wait beyond
+/// these, a finalization replaces all that it has overtaken. So a slow disk builds no backlog.
+pub(crate) const ENGINE_BACKLOG_MESSAGES_MAX: usize = 16;
 /// Final blocks whose batches are fetched at once.
 pub(crate) const CATCH_UP_BLOCKS: usize = 64;
 /// Unanswered requests to one peer. It queues twice as many.
@@ -69,6 +72,10 @@ pub(crate) const MAILBOX_MESSAGES_MAX: usize = 256;
 
 /// The log starts a new file after this much, and deletes whole files.
 pub(crate) const SECTION_BYTES: u64 = if cfg!(test) { 32 << 10 } else { 32 << 20 };
+/// What the vote journal checksums and writes as one,
+pub(crate) const JOURNAL_PAGE_BYTES: usize = 4096;
+/// and how much of that the checksums take.
+pub(crate) const JOURNAL_PAGE_FOOTER_BYTES: usize = 12;
 /// What may wait for the disk before catching up pauses.
 pub(crate) const UNSYNCED_BYTES_MAX: u64 = 64 << 20;
 /// Committed batches kept in memory for a stalled reader. The rest are read back from the log.
