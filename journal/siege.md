@@ -5,6 +5,8 @@ in hand. Thirteen faults were mended, and [two of them](#the-two-that-stopped-a-
 
 ## How
 
+The program measured and asserted nothing, so it is no longer among the tests. Commit `a3a073c` has it.
+
 ```sh
 SIEGE=crowd,forgeries CORES=0 cargo test -p harbormint --test federation siege -- --ignored --nocapture
 ```

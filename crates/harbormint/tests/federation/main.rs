@@ -28,7 +28,6 @@ mod relay;
 mod setup;
 mod shell;
 mod shortfall;
-mod siege;
 mod strangers;
 mod theft;
 mod versions;
