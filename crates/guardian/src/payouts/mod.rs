@@ -50,16 +50,14 @@ pub(crate) async fn run<E: Runtime>(
         let (reserve, bulletins) = (reserve.clone(), endorse(&guardian, &due));
         let delivery = async move { reserve.endorse(bulletins).await };
         let (began, is_behind) = (guardian.context.current(), due.len() == size);
-        let answer = guardian.context.timeout(RESERVE_TIMEOUT, delivery).await;
-        // A narrow link never carries a full delivery in time.
-        match answer {
-            Err(_) => size = (due.len() / 4).max(DELIVERY_PAYOUTS_MIN),
-            Ok(Ok(_)) if guardian.context.current() < began + RESERVE_TIMEOUT / 2 => {
-                size = (size * 2).min(DELIVERY_PAYOUTS_MAX);
-            }
-            Ok(_) => {}
+        let paid =
+            guardian.context.timeout(RESERVE_TIMEOUT, delivery).await.ok().and_then(Result::ok);
+        // A narrow link never carries a full delivery in time, and a crowded reserve hangs up on it.
+        if paid.is_none() {
+            size = (due.len() / 4).max(DELIVERY_PAYOUTS_MIN);
+        } else if guardian.context.current() < began + RESERVE_TIMEOUT / 2 {
+            size = (size * 2).min(DELIVERY_PAYOUTS_MAX);
         }
-        let paid = answer.ok().and_then(Result::ok);
         if was_reachable && paid.is_none() {
             tracing::warn!("the reserve does not answer: payouts wait until it does");
         }

@@ -35,6 +35,8 @@ pub struct SwitchedReserve {
     is_down: Arc<AtomicBool>,
     /// With this clock, a delivery takes 4 s, and 25 ms more for each payout.
     slow_link: Arc<OnceLock<Context>>,
+    /// A delivery of more payouts than this is hung up on.
+    payouts_max: Arc<OnceLock<usize>>,
 }
 
 #[test]
@@ -104,6 +106,25 @@ fn a_backlog_is_paid_through_a_slow_and_narrow_link_to_the_reserve() {
     });
 }
 
+/// A proxy may limit bodies, and a reserve whose memory strangers fill turns out the largest.
+#[test]
+fn a_backlog_is_paid_although_long_deliveries_are_hung_up_on() {
+    simulate_one_epoch(4, async |world| {
+        let reserve = world.setups[0].reserve.clone();
+        back(world, Denomination::new(14).unwrap()).await;
+        reserve.is_down.store(true, Relaxed);
+        flood_lane(world, 2, 300);
+        world.sleep(Duration::from_secs(4)).await;
+        assert_eq!(world.status(0).unpaid, 600);
+
+        reserve.payouts_max.set(200).unwrap();
+        reserve.is_down.store(false, Relaxed);
+        world.sleep(Duration::from_secs(15)).await;
+        assert_eq!(reserve.local.balance(CHEATS_ACCOUNT).await, Ok(Amount(600)));
+        assert_eq!(world.status(0).unpaid, 0);
+    });
+}
+
 /// Deposits the worth of one large note. The dealer's key then stands in for making change of it.
 async fn back(world: &mut World, denomination: Denomination) {
     let [owner, claim, tag] = [(); 3].map(|()| SigningKey::random(&mut world.runtime));
@@ -159,7 +180,8 @@ fn flood_lane(world: &mut World, batches: usize, batch_len: usize) {
 
 impl SwitchedReserve {
     pub fn new(local: LocalReserve) -> Self {
-        Self { local, is_down: Arc::default(), slow_link: Arc::default() }
+        let (is_down, slow_link, payouts_max) = Default::default();
+        Self { local, is_down, slow_link, payouts_max }
     }
 
     fn reach(&self) -> Result<&LocalReserve, Error> {
@@ -174,8 +196,11 @@ impl Reserve for SwitchedReserve {
     }
 
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {
+        let payouts: usize = bulletins.iter().map(|it| it.statements.len()).sum();
+        if self.payouts_max.get().is_some_and(|max| payouts > *max) {
+            return Err(Error::Unknown("it hung up".into()));
+        }
         if let Some(clock) = self.slow_link.get() {
-            let payouts: usize = bulletins.iter().map(|it| it.statements.len()).sum();
             clock.sleep(Duration::from_millis(4_000 + 25 * payouts as u64)).await;
         }
         self.reach()?.endorse(bulletins).await
