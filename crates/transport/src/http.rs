@@ -193,6 +193,9 @@ impl Connection {
         let router = TowerToHyperService::new(router);
         let service = service_fn(|mut request: Request<Incoming>| {
             self.seat.lock().renew();
+            if !self.allowance.balance().is_zero() {
+                self.memory.excuse_wear();
+            }
             request.extensions_mut().insert(greeting.clone());
             let (request, take_in) = self.arriving(request);
             let page =

@@ -76,6 +76,13 @@ impl Memory {
         }
     }
 
+    /// Lets a connection that does useful work rank as a new one does, however worn it is.
+    ///
+    /// Otherwise a room full of idle connections would turn out the busiest, with all its calls.
+    pub fn excuse_wear(&self) {
+        self.buffers.lock().iter().for_each(|place| place.excuse(HTTP2_BYTES));
+    }
+
     /// Counts a call that has come with this `head`.
     pub fn call(&self, head: &Parts, uri_bytes: usize) -> Place {
         self.buffers.lock().iter_mut().for_each(Place::renew);

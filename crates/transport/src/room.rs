@@ -53,8 +53,16 @@ struct Places {
 #[derive(Default)]
 struct Holding {
     used: usize,
+    /// How much of that is [excused](Place::excuse).
+    excused: usize,
     /// Oldest first.
-    taken: BTreeMap<u64, (Guest, usize)>,
+    taken: BTreeMap<u64, Taken>,
+}
+
+struct Taken {
+    guest: Guest,
+    size: usize,
+    excused: usize,
 }
 
 /// How much a source holds, and the number of its oldest place.
@@ -76,11 +84,8 @@ impl Room {
 
     /// Gives `guest` a place of this size, at the cost of other places if need be.
     pub fn take(&self, guest: &Guest, size: usize) -> Place {
-        Place {
-            room: self.clone(),
-            source: guest.0,
-            number: self.0.lock().add(guest.clone(), size),
-        }
+        let number = self.0.lock().add(Taken { guest: guest.clone(), size, excused: 0 });
+        Place { room: self.clone(), source: guest.0, number }
     }
 
     /// Whether much is still held by guests that have been evicted.
@@ -128,19 +133,30 @@ impl Place {
             return;
         }
         places.change(self.source, |holding| {
-            if let Some((_, size)) = holding.taken.get_mut(&self.number) {
-                *size += more;
+            if let Some(taken) = holding.taken.get_mut(&self.number) {
+                taken.size += more;
                 holding.used += more;
             }
         });
         places.make_room();
     }
 
+    /// Holds all but `rest` of its present size against its source no longer. It still takes room.
+    pub fn excuse(&self, rest: usize) {
+        self.room.0.lock().change(self.source, |holding| {
+            if let Some(taken) = holding.taken.get_mut(&self.number) {
+                holding.excused -= taken.excused;
+                taken.excused = taken.size.saturating_sub(rest);
+                holding.excused += taken.excused;
+            }
+        });
+    }
+
     /// Makes this the youngest place.
     pub fn renew(&mut self) {
         let mut places = self.room.0.lock();
-        if let Some((guest, size)) = places.remove(self.source, self.number) {
-            self.number = places.add(guest, size);
+        if let Some(taken) = places.remove(self.source, self.number) {
+            self.number = places.add(taken);
         }
     }
 }
@@ -156,27 +172,31 @@ impl Drop for Place {
 }
 
 impl Places {
-    fn add(&mut self, guest: Guest, size: usize) -> u64 {
+    fn add(&mut self, taken: Taken) -> u64 {
         self.next_number += 1;
         let number = self.next_number;
-        self.change(guest.0, |holding| {
-            holding.used += size;
-            holding.taken.insert(number, (guest, size));
+        self.change(taken.guest.0, |holding| {
+            holding.used += taken.size;
+            holding.excused += taken.excused;
+            holding.taken.insert(number, taken);
         });
         self.make_room();
         number
     }
 
-    fn remove(&mut self, source: Source, number: u64) -> Option<(Guest, usize)> {
+    fn remove(&mut self, source: Source, number: u64) -> Option<Taken> {
         self.change(source, |holding| {
-            holding.taken.remove(&number).inspect(|(_, size)| holding.used -= size)
+            holding.taken.remove(&number).inspect(|taken| {
+                holding.used -= taken.size;
+                holding.excused -= taken.excused;
+            })
         })
     }
 
     fn make_room(&mut self) {
         while self.used > self.capacity
             && let Some(&((_, Reverse(oldest)), source)) = self.ranking.last()
-            && let Some((guest, size)) = self.remove(source, oldest)
+            && let Some(Taken { guest, size, .. }) = self.remove(source, oldest)
         {
             self.leaving.insert(oldest, size);
             self.leaving_sum += size;
@@ -215,7 +235,7 @@ impl Places {
 
 impl Holding {
     fn rank(&self, modest: usize) -> Option<Rank> {
-        Some((self.used.max(modest), Reverse(*self.taken.keys().next()?)))
+        Some(((self.used - self.excused).max(modest), Reverse(*self.taken.keys().next()?)))
     }
 }
 
@@ -249,6 +269,19 @@ mod tests {
         assert_eq!(evicted(), [true, false, false, false]);
         held[3].grow(2);
         assert_eq!(evicted(), [false, false, false, true]);
+    }
+
+    #[test]
+    fn what_is_excused_takes_room_but_is_not_held_against_its_source() {
+        let (room, guests) = (Room::new(10), [1, 2, 3].map(guest));
+        let evicted = || guests.each_ref().map(|guest| guest.evicted().now_or_never().is_some());
+        let (mut large, _small) = (room.take(&guests[0], 6), room.take(&guests[1], 3));
+        large.excuse(1);
+        large.renew();
+        let _newcomer = room.take(&guests[2], 2);
+        assert_eq!(evicted(), [false, true, false]);
+        large.grow(3);
+        assert_eq!(evicted(), [true, false, false]);
     }
 
     #[test]

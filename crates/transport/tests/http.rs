@@ -12,9 +12,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Router, body::Bytes, routing::get};
+use axum::{Extension, Router, body::Bytes, routing::get};
 use futures::{FutureExt, future::select_all};
 use harbormint_transport::{
+    fair::Allowance,
     http::{self, Capacity},
     price,
 };
@@ -46,8 +47,8 @@ fn frame(kind: u8, payload: &[u8]) -> Vec<u8> {
 async fn frames_that_belong_to_no_call_are_read_only_as_fast_as_they_are_paid_for() {
     let (settings, ping, unknown) = (4, 6, 0x77);
     let junk = frame(unknown, b"").repeat(20_000);
-    // The burst pays for one half, and the other takes a second.
-    let address = start(1 << 20, price::bytes(junk.len() / 2));
+    // HTTP/2 costs eight times as much. The burst pays for one half, and the other takes a second.
+    let address = start(1 << 20, 8 * price::bytes(junk.len() / 2));
     let (began, mut stream) = (Instant::now(), TcpStream::connect(address).await.unwrap());
     let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
     let frames = [preface, frame(settings, b""), junk, frame(ping, b"all read")];
@@ -158,6 +159,38 @@ async fn idle_connections_from_many_addresses_make_way_for_a_newcomer() {
     }
     let closed = timeout(Duration::from_secs(20), idle[0].read_to_end(&mut heard)).await;
     assert!(closed.is_ok(), "the oldest connection is still open");
+}
+
+/// A proxy's one connection soon counts as more than any idle one, and carries many members' calls.
+#[tokio::test]
+async fn idle_connections_make_way_before_a_busy_one_that_does_useful_work() {
+    let listener = http::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let earn = async |Extension(it): Extension<Allowance>| it.earn(Duration::from_secs(1));
+    let router = Router::new().route("/", get(earn));
+    let time_per_second = Duration::from_secs(1);
+    let capacity = Capacity { connections: 1_000, bytes: 2 << 20, time_per_second };
+    tokio::spawn(http::serve(listener, router, capacity, |_, allowance| allowance.clone()));
+
+    let (mut proxy, mut idle) = (connect_from(1, address).await, Vec::new());
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    proxy.write_all(&[preface, frame(4, b"")].concat()).await.unwrap();
+    for number in 0..500_u32 {
+        let stream = (2 * number + 1).to_be_bytes();
+        let call = [&[0, 0, 3, 1, 5], &stream[..], b"\x82\x86\x84"].concat();
+        proxy.write_all(&call).await.unwrap();
+        let mut heard = Vec::new();
+        while !heard.ends_with(&[&[1, 5], &stream[..]].concat()) {
+            heard
+                .push(proxy.read_u8().await.unwrap_or_else(|_| panic!("cut off in call {number}")));
+        }
+        if number % 2 == 0 {
+            let mut other = connect_from(2 + (number / 2) as u8, address).await;
+            other.write_all(b"GET /other HTTP/1.1\r\n\r\n").await.unwrap();
+            other.read_u8().await.unwrap();
+            idle.push(other);
+        }
+    }
 }
 
 /// Counts its clones, of which the server makes one for each call that it takes in.
