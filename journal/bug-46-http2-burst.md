@@ -27,8 +27,13 @@
 **The tests.** federation: `bursts::`, both of which failed against the program without this fix. transport: `a_room_is_overfull_until_the_evicted_have_left`, and
 `idle_connections_from_many_addresses_make_way_for_a_newcomer`, which fails if small holders do not rank alike.
 
+**A separate review** found that counting buffers harmed the busiest connections. With use, one soon counts as more than any idle one. So idle connections from 1,000 addresses, honest or not, had a real gateway
+cut off a busy one every 260 calls. Now that growth is not held against a connection that has earnings.
+transport: `idle_connections_make_way_before_a_busy_one_that_does_useful_work` was cut off in call 221 before.
+
 **What it cost.** Each HTTP server states twice the budget that it did. A gateway holds 16,384 plain HTTP/1.1 connections that have spoken, or about 3,000 in HTTP/2 over TLS, or 190 that
 have carried a great deal, where it held 32,768 of any kind. Beyond that one is closed: of the address that holds most, or else the longest unused. A body is copied once more, and a connection yields its thread after each 8 KiB. We did not measure the peak rate again.
 
 **What is left.** What a connection counts as is an estimate of the library's insides. Whoever is turned out is hung up on, and gets no error's number.
+In a full room, a busy HTTP/2 connection that only reads is still turned out first, and so is an address with many connections.
 The time that such a burst takes is [bug 64](bug-64-dense-reads.md).

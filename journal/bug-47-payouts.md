@@ -9,11 +9,14 @@ turned away too. Through a slow link, a backlog of 600 was never paid.
 
 **The fix.** The new payouts go oldest first, in one call, and each lane and address has its own room. Two things remained.
 
-- That one call could hold 8,192 payouts, or 1.3 MB, and had 15 s. A narrow link never carried it, and the same went out again. Now a delivery that times out is followed by one a quarter as long, down to 128. A prompt answer doubles it.
+- That one call could hold 8,192 payouts, or 1.3 MB, and had 15 s. A narrow link never carried it, and the same went out again. Now a delivery that fails is followed by one of 128, and if that passes, the next is a quarter as long as the first. A prompt answer doubles it.
 - One gateway could bring 14,000 unpaid payouts, where [the promise](../docs/promise-list.md) says about 10,000. The room is now 21,000, of which one address gets 10,500.
 
 **The tests.** cheats: `a_backlog_is_paid_through_a_slow_and_narrow_link_to_the_reserve`, which fails if deliveries do not shrink, and the rest of `payouts::`.
 reserve: `a_backlog_longer_than_the_piles_is_paid_while_cheats_flood`. The probe's `many_unpaid_payouts` accepted 10,500, turned away no reissue at the limit, and saw each paid once.
+
+**A separate review** found that at first only a timeout shortened a delivery. A stranger who held 250 unfinished bodies of 1.1 MB at a real reserve had it hang up on 4 of 4 calls as long as a full delivery, each in 0.2 s.
+Such a backlog would never have cleared, nor behind a proxy that limits bodies. cheats: `a_backlog_is_paid_although_long_deliveries_are_hung_up_on` paid none of 600 before this was mended.
 
 **What it cost.** The ledger's rule has changed: a lane of seven holds 3,000 and not 4,000. So an outage of the reserve turns redemptions away a quarter sooner. At 10,000 a second through one
 gateway, up to 6,000 had been unpaid at a time. We did not run that again.

@@ -11,7 +11,8 @@
 
 **The tests.** reserve: `the_last_of_many_transfers_is_found_without_passing_the_others`, `a_flood_of_dear_calls_waits_outside_the_line_for_the_book`, `a_delivery_is_bounded_and_holds_only_redemptions`;
 transport: `a_call_that_waits_for_its_answer_still_counts_as_memory`. The three first cases were run again. The page takes 0.4 ms and not 9 to 15, a deposit and a redemption took 0.1 s each under either flood,
-and the bodies took the reserve to 376 MiB. The false receipts and the bodies have the old form, which the reserve now rejects as malformed, so those two runs show less than they did.
+and the bodies took the reserve to 376 MiB. The false receipts and the bodies had the old form, which the reserve now rejects as malformed.
+A separate review sent them in the new form, from 200 addresses, and saw each rejected for its signature. Under either flood a deposit and a redemption took 0.3 s at most, and bodies of 6.5 MB took the reserve to 326 MiB.
 
 **What it cost.** The reserve's database has another table.
 

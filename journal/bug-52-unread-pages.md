@@ -14,4 +14,5 @@ the program of commit 4fccf01. With the fix the member got 13 reads of 13, and 1
 
 **What it cost.** Nothing beyond bug 46.
 
-**What is left.** Within one address the oldest still makes way. So a stranger with a member's own address, who fills the budget with headers, can have that member's calls hung up on. We did not try that.
+**What is left.** Within one address the oldest still makes way. So a stranger with a member's own address, who fills the budget with headers, can have that member's calls hung up on. A separate review tried it with 4,500 unfinished bodies of 89 KB:
+a deposit and a redemption from the same address took under 1 s each, and the gateway held 696 MiB at most. It did not try a slow member.

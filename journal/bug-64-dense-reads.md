@@ -22,5 +22,8 @@ now took 7.2 s and the redemption 0.5 s. Each figure is one run of a development
 
 **What it cost.** A connection without earnings pays 80 ns for a byte of HTTP/2, and not 10. A proxy that has just connected has less of a gateway until its first requests are accepted. A new connection pays for one read more.
 
-**What is left.** The deposit was still slow. The calls of one read cost about five times its price, by our estimate, and a flood that goes on was not tried. Charging for them as they arrive
+**What is left.** The deposit was still slow. The calls of one read cost about five times its price, by our estimate. Charging for them as they arrive
 would overdraw the budget, and make everybody wait. `no_more_calls_are_taken_in_than_their_read_has_paid_for` shows it, and is marked as expected to fail.
+
+A separate review kept such a flood going, with 4,000 connections from 200 addresses. At the reserve, a deposit took 12 s and a redemption 3 s, against 0.2 s without it. At a gateway each took 2.2 s.
+Nothing failed, and a deposit begun as the flood ended took under 3 s. That was one run of a development build, at a load of about 90.

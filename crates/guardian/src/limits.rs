@@ -170,7 +170,7 @@ pub const SIGN_JOBS_MAX: usize = 1536;
 pub const PAYOUT_INTERVAL: Duration = Duration::from_millis(100);
 /// While deliveries bring no acknowledgement, that interval doubles up to this.
 pub const PAYOUT_INTERVAL_MAX: Duration = Duration::from_secs(1);
-/// A delivery that fails, or is not answered in time, is followed by a smaller one, down to this many payouts.
+/// A delivery that fails, or is not answered in time, is followed by one of this many payouts.
 pub const DELIVERY_PAYOUTS_MIN: usize = 128;
 /// How long an acknowledgement may take to be ordered before the payout is delivered again.
 pub const PAYOUT_ORDERING_PATIENCE: Duration = Duration::from_secs(5);

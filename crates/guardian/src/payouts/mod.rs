@@ -11,7 +11,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use harbormint_protocol::{Acceptance, Bulletin, Fact, Position};
+use harbormint_protocol::{Acceptance, Bulletin, Fact, Paid, Position};
 use harbormint_reserve::{
     Reserve,
     limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX},
@@ -47,16 +47,17 @@ pub(crate) async fn run<E: Runtime>(
             continue;
         }
 
-        let (reserve, bulletins) = (reserve.clone(), endorse(&guardian, &due));
-        let delivery = async move { reserve.endorse(bulletins).await };
         let (began, is_behind) = (guardian.context.current(), due.len() == size);
-        let paid =
-            guardian.context.timeout(RESERVE_TIMEOUT, delivery).await.ok().and_then(Result::ok);
-        // A narrow link never carries a full delivery in time, and a crowded reserve hangs up on it.
-        if paid.is_none() {
-            size = (due.len() / 4).max(DELIVERY_PAYOUTS_MIN);
-        } else if guardian.context.current() < began + RESERVE_TIMEOUT / 2 {
+        let mut paid = deliver(&guardian, reserve.clone(), &due).await;
+        if paid.is_some() && guardian.context.current() < began + RESERVE_TIMEOUT / 2 {
             size = (size * 2).min(DELIVERY_PAYOUTS_MAX);
+        } else if paid.is_none() && due.len() > DELIVERY_PAYOUTS_MIN {
+            // A narrow link never carries a long delivery in time, and a crowded reserve hangs up on
+            // it. A short one tells those from an outage.
+            paid = deliver(&guardian, reserve.clone(), &due[..DELIVERY_PAYOUTS_MIN]).await;
+            if paid.is_some() {
+                size = (due.len() / 4).max(DELIVERY_PAYOUTS_MIN);
+            }
         }
         if was_reachable && paid.is_none() {
             tracing::warn!("the reserve does not answer: payouts wait until it does");
@@ -91,6 +92,16 @@ async fn due<E: Runtime>(
     let Some(oldest) = unpaid.oldest() else { return Vec::new() };
     let acknowledged = unordered.reach(oldest.position, guardian.context.current());
     unpaid.after(acknowledged).take(size).copied().collect()
+}
+
+async fn deliver<E: Runtime>(
+    guardian: &Guardian<E>,
+    reserve: impl Reserve,
+    due: &[Acceptance],
+) -> Option<Paid> {
+    let bulletins = endorse(guardian, due);
+    let delivery = async move { reserve.endorse(bulletins).await };
+    guardian.context.timeout(RESERVE_TIMEOUT, delivery).await.ok()?.ok()
 }
 
 fn endorse<E: Runtime>(guardian: &Guardian<E>, due: &[Acceptance]) -> Vec<Bulletin> {
