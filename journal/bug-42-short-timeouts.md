@@ -27,3 +27,4 @@ No format changed.
 ## What is left
 
 Cheats that do order all that waits, once in each of their terms, can still shorten the timeouts. Batches then wait for one round of leaders.
+A cheat that could keep its own lane from every honest leader would keep the timeouts from shrinking. We have not tried that.

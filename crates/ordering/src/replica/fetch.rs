@@ -69,17 +69,19 @@ impl Request {
         }
     }
 
-    /// Whether `need` is for what is left of the stretch of a notarized block that this was for.
+    /// The request for `need`, if that is what is left of the stretch of a lane that this was for.
     ///
-    /// A peer has one timeout for the whole stretch, or it could hand it over a batch at a time.
-    fn goes_on_as(&self, need: &Need) -> bool {
+    /// No wait begins anew, or a cheat could hand the stretch over a batch at a time. What others
+    /// are sure to hold, a peer has one timeout for. The leader is asked for the rest at once.
+    fn continued(self, need: Need, now: SystemTime) -> Option<Self> {
         let stretch = |need: &Need| match (need.item, need.source) {
-            (Item::Batch(author, tip), Source::Peer(_)) if need.vouched => {
-                Some((author, tip.lane, need.above))
-            }
+            (Item::Batch(author, tip), Source::Peer(_)) => Some((author, tip.lane, need.above)),
             _ => None,
         };
-        stretch(need).is_some_and(|rest| Some(rest) == stretch(&self.need))
+        (stretch(&need)? == stretch(&self.need)?).then_some(match self.asked {
+            Some(_) if !need.vouched => Self { need, due: now, asked: None },
+            _ => Self { need, ..self },
+        })
     }
 }
 
@@ -130,7 +132,8 @@ impl Fetcher {
             }
             let fresh = Request { need, due: now + need.grace, asked: None };
             let old = earlier.remove(&need.item).filter(|old| old.serves(&need));
-            let begun = earlier.values().find(|it| old.is_none() && it.goes_on_as(&need)).copied();
+            let begun =
+                earlier.values().filter(|_| old.is_none()).find_map(|it| it.continued(need, now));
             let request = old.or(begun).map_or(fresh, |old| Request { need, ..old });
             let is_in_vain = request.asked.is_some_and(|peer| peers.is_missing(peer));
             if (request.due <= now || is_in_vain) && !self.is_queued(&request, timeout, now) {

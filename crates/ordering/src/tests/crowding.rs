@@ -1,4 +1,4 @@
-//! The first leader, guardian 1, tries to keep two guardians from fetching a notarized block.
+//! Guardian 1, which leads first, tries to keep others from fetching a block.
 
 use bytes::Bytes;
 use commonware_codec::{DecodeExt as _, Encode as _};
@@ -38,6 +38,21 @@ const VICTIMS: [usize; 2] = [5, 6];
 const HIDDEN_LANE: u64 = u64::MAX / 4;
 const DECOY_LANE: u64 = u64::MAX / 2;
 
+/// Pushes a new lane of `count` batches to the `holders` alone.
+async fn hide(world: &World, holders: &[usize], count: u64) -> Vec<SignedBatch> {
+    let (mut hidden, mut parent) = (Vec::new(), [0; 32]);
+    for sequence in 1..=count {
+        let batch = empty_batch(world, HIDDEN_LANE, sequence, parent);
+        parent = batch.signed.header.tip().digest;
+        hidden.push(batch);
+    }
+    // The first comes last, so that no part can be ordered before the whole.
+    hidden[1..].iter().for_each(|it| send(world, BULK, holders, encode(&Bulk::Push(it.clone()))));
+    world.wait(2).await;
+    send(world, BULK, holders, encode(&Bulk::Push(hidden[0].clone())));
+    hidden
+}
+
 /// The leader gets a block notarized with `count` batches that the victims lack, and votes no more.
 /// The holders store it and go on to the next view, so all now hangs on the victims' fetching.
 async fn split_the_honest(world: &mut World, count: u64) -> (Cut, Vec<SignedBatch>) {
@@ -46,13 +61,7 @@ async fn split_the_honest(world: &mut World, count: u64) -> (Cut, Vec<SignedBatc
     let decoy = empty_batch(world, DECOY_LANE, 1, [0; 32]);
     send(world, BULK, &[0, 2, 3, 4, 5, 6], encode(&Bulk::Push(decoy)));
     world.wait(5).await;
-    let (mut hidden, mut parent) = (Vec::new(), [0; 32]);
-    for sequence in 1..=count {
-        let batch = empty_batch(world, HIDDEN_LANE, sequence, parent);
-        parent = batch.signed.header.tip().digest;
-        send(world, BULK, &HOLDERS, encode(&Bulk::Push(batch.clone())));
-        hidden.push(batch);
-    }
+    let hidden = hide(world, &HOLDERS, count).await;
     let mut cut = Cut { height: head.height + 1, parent: head.digest, tips: head.tips };
     cut.tips[1] = hidden.last().unwrap().signed.header.tip();
     send(world, CONTROL, &[0, 2, 3, 4, 5, 6], encode(&Control::Proposal(cut.clone())));
@@ -148,4 +157,24 @@ fn a_notarized_block_is_fetched_although_its_leader_hands_it_over_batch_by_batch
             assert_eq!(world.history().blocks[&cut.height].0.digest, cut.digest());
         });
     }
+}
+
+/// Guardian 1 no longer leads or votes, and nor does 6. It has the honest leader propose a long
+/// stretch of its lane, and hands that to guardian 5 a batch at a time, before any is asked for.
+#[test]
+fn a_proposal_is_fetched_although_an_author_hands_it_over_batch_by_batch() {
+    simulate(0, 7, async |world| {
+        world.come_to_rest().await;
+        world.network.links().tamper =
+            Box::new(|packet| packet.channel >= BULK || ![1, 6].contains(&packet.from));
+        world.wait(3000).await;
+        assert_eq!(world.leader(0), 2);
+        let (height, hidden) = (world.height(), hide(world, &[0, 2, 3, 4, 6], 200).await);
+        for batch in hidden.into_iter().rev().take(100) {
+            world.wait(20).await;
+            send(world, BULK, &[5], encode(&Bulk::Push(batch)));
+        }
+        assert!(world.height() > height, "no block in 2 s");
+        assert_eq!(world.leader(0), 2);
+    });
 }
