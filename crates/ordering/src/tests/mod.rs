@@ -12,6 +12,7 @@ mod lures;
 mod machine;
 mod network;
 mod rollbacks;
+mod rot;
 mod steady;
 mod storms;
 mod stragglers;
