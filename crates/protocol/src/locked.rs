@@ -66,7 +66,7 @@ pub struct LockedSecret {
 }
 
 byte_array! {
-    /// Tells apart the addresses of one seed.
+    /// Tells apart the addresses of one seed, or its requests for the same notes.
     pub struct Salt([u8; 16]);
 }
 

@@ -9,7 +9,8 @@ use harbormint_crypto::{
 
 use crate::{
     Amount, Certificate, Denomination, Deposit, Digest, FederationId, KeysetId, LedgerKey, Note,
-    Overflow, OwnedNote, Payout, Rejection, Tag, TrySum, decode, hash, limits::REQUEST_BYTES_MAX,
+    Overflow, OwnedNote, Payout, Rejection, Salt, Tag, TrySum, decode, hash,
+    limits::REQUEST_BYTES_MAX,
 };
 
 /// A request as it travels. Nothing about it is known until it is [`Verified`](crate::Verified).
@@ -30,6 +31,11 @@ pub enum Inputs {
     Notes(Vec<Note>),
     /// A transfer to the mint that t guardians have seen.
     Deposit(Certificate<Deposit>),
+    /// Notes to spend, and random bytes that keep anyone else from making the same request.
+    ///
+    /// Two devices on one seed would otherwise both take one receipt for their own. The salt counts
+    /// only in the [digest](Self::digest), which a record keeps, so a restore need not know it.
+    Salted(Vec<Note>, Salt),
 }
 
 /// What a request asks for.
@@ -119,7 +125,9 @@ impl Request {
     pub fn signers(&self) -> Vec<PublicKey> {
         let mut keys = vec![PublicKey(self.terms.tag.0)];
         match &self.inputs {
-            Inputs::Notes(notes) => keys.extend(notes.iter().map(|note| PublicKey(note.serial.0))),
+            Inputs::Notes(notes) | Inputs::Salted(notes, _) => {
+                keys.extend(notes.iter().map(|note| PublicKey(note.serial.0)));
+            }
             Inputs::Deposit(deposit) => keys.push(deposit.fact.claim),
         }
         keys
@@ -139,12 +147,11 @@ impl Request {
 impl Inputs {
     /// A hash of what is handed in, without the signatures that show it to be genuine.
     pub fn digest(&self) -> Digest {
+        let named: Vec<_> =
+            self.notes().iter().map(|n| (n.keyset, n.denomination, n.serial)).collect();
         match self {
-            Self::Notes(notes) => {
-                let named: Vec<_> =
-                    notes.iter().map(|n| (n.keyset, n.denomination, n.serial)).collect();
-                hash("harbormint/1/inputs/notes", &named)
-            }
+            Self::Notes(_) => hash("harbormint/1/inputs/notes", &named),
+            Self::Salted(_, salt) => hash("harbormint/1/inputs/salted", &(named, salt)),
             Self::Deposit(deposit) => deposit.fact.digest(),
         }
     }
@@ -152,7 +159,7 @@ impl Inputs {
     /// The notes handed in, of which a deposit has none.
     pub fn notes(&self) -> &[Note] {
         match self {
-            Self::Notes(notes) => notes,
+            Self::Notes(notes) | Self::Salted(notes, _) => notes,
             Self::Deposit(_) => &[],
         }
     }
@@ -160,7 +167,9 @@ impl Inputs {
     /// What acceptance adds to the spent set.
     pub fn ledger_keys(&self) -> Vec<LedgerKey> {
         match self {
-            Self::Notes(notes) => notes.iter().map(|note| note.serial.ledger_key()).collect(),
+            Self::Notes(notes) | Self::Salted(notes, _) => {
+                notes.iter().map(|note| note.serial.ledger_key()).collect()
+            }
             Self::Deposit(deposit) => vec![deposit.fact.transfer.ledger_key()],
         }
     }
@@ -168,7 +177,9 @@ impl Inputs {
     /// What the inputs are worth.
     pub fn amount(&self) -> Result<Amount, Overflow> {
         match self {
-            Self::Notes(notes) => notes.iter().map(|note| note.denomination.amount()).try_sum(),
+            Self::Notes(notes) | Self::Salted(notes, _) => {
+                notes.iter().map(|note| note.denomination.amount()).try_sum()
+            }
             Self::Deposit(deposit) => Ok(deposit.fact.amount),
         }
     }

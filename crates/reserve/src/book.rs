@@ -144,7 +144,8 @@ impl Book {
     }
 
     pub fn transfers(&self, account: Account, after: u64) -> Result<Transfers> {
-        Ok(Transfers { account, after, transfers: self.tables.transfers(account, after)? })
+        let (transfers, length) = (self.tables.transfers(account, after)?, self.tables.length()?);
+        Ok(Transfers { account, after, transfers, length })
     }
 
     pub fn journal(&self, after: u64) -> Result<Page> {

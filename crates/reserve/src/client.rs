@@ -123,8 +123,12 @@ impl Accounts for HttpReserve {
     }
 
     async fn transfers(&self, account: Account, after: u64) -> Result<Vec<Transfer>, Error> {
+        // Anyone can record a page, and an old one would hide a deposit from a restore.
+        let length = self.journal_length().await?;
         let signed = self.get(format!("/accounts/{account}/transfers?after={after}")).await?;
-        let fits = |said: &Transfers| said.account == account && said.after == after;
+        let fits = |said: &Transfers| {
+            said.account == account && said.after == after && said.length >= length
+        };
         Ok(self.open(signed, fits)?.transfers)
     }
 

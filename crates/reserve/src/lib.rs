@@ -72,7 +72,7 @@ pub trait Accounts: Send + Sync {
     fn balance(&self, account: Account) -> impl Future<Output = Result<Amount, Error>> + Send;
 
     /// Some of the transfers that were made from an account: those after its first `after`, oldest
-    /// first. There are none only at the end.
+    /// first. There are none only at the end, and the answer is no older than this call.
     fn transfers(
         &self,
         account: Account,

@@ -41,12 +41,14 @@ pub(crate) struct Balance {
     pub length: u64,
 }
 
-/// Transfers that were made from an account, following its first `after`.
+/// Transfers that were made from an account, following its first `after`, when the journal had
+/// this length.
 #[derive(BorshSerialize, Serialize, Deserialize)]
 pub(crate) struct Transfers {
     pub account: Account,
     pub after: u64,
     pub transfers: Vec<Transfer>,
+    pub length: u64,
 }
 
 /// A value of the mint's protocol, as a string.

@@ -49,6 +49,34 @@ async fn racing_deposits_spend_each_unit_once() {
     assert_eq!(reserve.balance(cast.dealt.federation.account()).await, Ok(Amount(50)));
 }
 
+/// A man in the middle, who answers `call` with what the reserve at `url` says to `recorded` now.
+async fn replayer(federation: &Federation, url: &str, call: String, recorded: &str) -> HttpReserve {
+    let fetch = async |url: String| {
+        let answer = reqwest::get(url).await.expect("the reserve is up");
+        answer.text().await.expect("it answers")
+    };
+    let (recording, url) = (fetch(format!("{url}{recorded}")).await, url.to_owned());
+    let routes = Router::new().fallback(async move |request: Request| match request.uri() {
+        uri if *uri == *call => recording,
+        uri => fetch(format!("{url}{uri}")).await,
+    });
+    let (listener, url) = listen().await;
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    HttpReserve::new(federation, Some(&url))
+}
+
+#[tokio::test]
+async fn a_page_that_was_true_earlier_cannot_hide_a_deposit() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let (reserve, url) = start(&cast, folder.path()).await;
+    reserve.transfer(cast.faucet(3, 0)).await.unwrap();
+    let call = format!("/accounts/{}/transfers?after=0", cast.account());
+    let replayer = replayer(&cast.dealt.federation, &url, call.clone(), &call).await;
+    assert_eq!(replayer.transfers(cast.account(), 0).await, Ok(vec![]));
+    reserve.transfer(cast.deposit(3, 0)).await.unwrap();
+    assert!(matches!(replayer.transfers(cast.account(), 0).await, Err(Error::Unknown(_))));
+}
+
 #[tokio::test]
 async fn an_account_lists_the_transfers_that_it_made_and_no_others() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
@@ -64,8 +92,9 @@ async fn an_account_lists_the_transfers_that_it_made_and_no_others() {
     assert_eq!(reserve.transfers(PAYEE, 0).await.unwrap(), []);
 
     for other in [format!("{PAYEE}/transfers"), format!("{}/transfers?after=2", cast.account())] {
-        let empty = reqwest::get(format!("{url}/accounts/{other}")).await.unwrap().text().await;
-        let impostor = impostor(&cast.dealt.federation, empty.unwrap()).await;
+        let call = format!("/accounts/{}/transfers?after=0", cast.account());
+        let empty = format!("/accounts/{other}");
+        let impostor = replayer(&cast.dealt.federation, &url, call, &empty).await;
         assert!(impostor.transfers(cast.account(), 0).await.is_err());
     }
 }

@@ -8,7 +8,9 @@ use harbormint_protocol::{
     Address, Amount, Certificate, Deposit, Federation, Nonce, Note, Receipt, Record, Request,
     Serial, Summary, Tag, limits::READ_ITEMS_MAX,
 };
-use harbormint_reserve::{self as reserve, Accounts, Refusal, Reserve, SignedTransfer, Transfer};
+use harbormint_reserve::{
+    self as reserve, Accounts, HttpReserve, Refusal, Reserve, SignedTransfer, Transfer,
+};
 use tokio::task::spawn_blocking;
 
 use crate::{Error, Miss, Party, Routes, limits::QUESTIONS_AT_ONCE_MAX};
@@ -24,17 +26,19 @@ pub struct Network<M, R> {
     pub timeout: Duration,
 }
 
+impl<M> Network<M, HttpReserve> {
+    /// What an account at the reserve holds now.
+    pub async fn reserve_balance(&self, Address(account): Address) -> Result<Amount, Error> {
+        self.reserve.ask(self.timeout, async |at| Ok(at.current_balance(account).await?)).await
+    }
+}
+
 impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     /// `routes` to the mint are tried in the order given.
     pub fn new(federation: Arc<Federation>, routes: Vec<M>, reserve: R, timeout: Duration) -> Self {
         let (mint, reserve) =
             (Routes::new(Party::Mint, routes), Routes::new(Party::Reserve, vec![reserve]));
         Self { federation, mint, reserve, timeout }
-    }
-
-    /// What an account at the reserve holds.
-    pub async fn reserve_balance(&self, Address(account): Address) -> Result<Amount, Error> {
-        self.reserve.ask(self.timeout, |at| async move { Ok(at.balance(account).await?) }).await
     }
 
     pub(crate) fn routes(&self) -> &[M] {

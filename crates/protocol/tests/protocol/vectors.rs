@@ -78,6 +78,7 @@ fn vectors() -> Vec<String> {
     let said = statements(&mint, &request, deposit, &mut out);
     conversation(&mint, &request, &said, &mut out);
     locked(&mint, &mut out);
+    salted(&mint, &request, &mut out);
     out.0
 }
 
@@ -117,6 +118,19 @@ fn redemption(mint: &Mint, out: &mut Vectors) -> Arc<Request> {
     out.text("text.token", Token { federation: federation.id(), notes: vec![input] });
     out.text("text.address", Address(account));
     Arc::new(out.bytes("request", request))
+}
+
+/// The same redemption with a salt, which the old witnesses do not cover.
+fn salted(mint: &Mint, plain: &Request, out: &mut Vectors) {
+    let inputs = Inputs::Salted(plain.inputs.notes().into(), Salt([0x25; 16]));
+    let mut request = Request { inputs, ..plain.clone() };
+    assert_eq!(mint.verify(&request).err(), Some(Rejection::BadWitness));
+    out.bytes("salted.inputs_digest", request.inputs.digest());
+    let id = out.bytes("salted.id", request.id(mint.federation().id()));
+    request.witnesses = [0x22, 0x21].map(|key| seeded(key).sign(&id.0)).into();
+    mint.verify(&request).unwrap();
+    assert_eq!(request.inputs.ledger_keys(), plain.inputs.ledger_keys());
+    out.bytes("salted.request", request);
 }
 
 fn deposit(mint: &Mint, out: &mut Vectors) -> Deposit {
