@@ -26,7 +26,7 @@ impl Wallet {
         check_amount(amount)?;
         let transfer =
             Transfer::faucet(self.keys.account().public(), amount, Nonce(rand::random()));
-        let operation = self.store.add_operation(Kind::Faucet(self.sign(transfer)), amount)?;
+        let operation = self.begin(Kind::Faucet(self.sign(transfer)), amount, |_| Ok(()))?;
         self.succeed(network, operation).await
     }
 
@@ -47,7 +47,7 @@ impl Wallet {
             claim: Some(self.keys.claim(nonce).public()),
             nonce,
         };
-        let operation = self.store.add_operation(Kind::Deposit(self.sign(transfer)), amount)?;
+        let operation = self.begin(Kind::Deposit(self.sign(transfer)), amount, |_| Ok(()))?;
         self.succeed(network, operation).await
     }
 
@@ -157,8 +157,7 @@ impl Wallet {
                 let fees = price(selection.missing, self.fee())?.try_sub(selection.missing)?;
                 let plan = split(selection, amount, self.fee())?;
                 let plan = plan.filter(|plan| plan.inputs.len() <= INPUTS_MAX);
-                let change = self.begin_change(plan.ok_or(Error::NoneLeftForFee(fees))?)?;
-                self.prepare(network, change).await?;
+                self.prepare(network, plan.ok_or(Error::NoneLeftForFee(fees))?).await?;
             } else {
                 return Ok(selection.taken);
             }
@@ -176,9 +175,8 @@ impl Wallet {
         mut notes: Vec<Note>,
     ) -> Result<(), Error> {
         notes.truncate(INPUTS_MAX);
-        let merged = |surplus| Ok(fewest(surplus, self.fee()));
-        let operation = self.spend(Kind::Change, worth(&notes)?, &notes, merged, None)?;
-        self.prepare(network, operation).await
+        let outputs = fewest(worth(&notes)?, self.fee());
+        self.prepare(network, Plan { inputs: notes, outputs }).await
     }
 
     /// Refuses an amount that takes merging, unless the wallet can afford that at its dearest.
@@ -200,10 +198,14 @@ impl Wallet {
     async fn prepare(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
-        change: Operation,
+        change: Plan,
     ) -> Result<(), Error> {
-        self.succeed(network, change).await.map(drop).map_err(|error| match error {
-            Error::Unfinished { number, cause, .. } => Error::ChangeUnfinished { number, cause },
+        network.ping().await?;
+        let made = async { self.succeed(network, self.begin_change(change)?).await };
+        made.await.map(drop).map_err(|error| match error {
+            Error::Unfinished { number, cause, .. }
+            | Error::Interrupted { number, cause }
+            | Error::MaybeBegun { number, cause } => Error::ChangeUnfinished { number, cause },
             other => other,
         })
     }
@@ -219,16 +221,13 @@ impl Wallet {
         divide: impl FnOnce(Amount) -> Result<Vec<Denomination>, Overflow>,
         payout: Option<Payout>,
     ) -> Result<Operation, Error> {
-        self.store.transact(|| {
-            let mut operation = self.store.add_operation(kind, amount)?;
+        self.begin(kind, amount, |operation| {
             for note in notes {
                 self.store.move_note(note.serial, State::Pending, operation.number)?;
             }
             let inputs = Inputs::Notes(notes.to_vec());
             let wanted = divide(surplus(&inputs, payout, self.fee())?)?;
-            self.draft(&mut operation, inputs, wanted, payout)?;
-            self.store.save(&operation)?;
-            Ok(operation)
+            self.draft(operation, inputs, wanted, payout)
         })
     }
 

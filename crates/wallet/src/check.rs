@@ -29,7 +29,7 @@ impl Wallet {
         Ok(worth(&spent(network, &token.plain_notes()).await?)?)
     }
 
-    /// Finds the payments whose tokens have been spent since the last time, by whomever.
+    /// Finds the payments of whose tokens more is spent than the last time, by whomever.
     pub async fn check_sent(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
@@ -43,14 +43,18 @@ impl Wallet {
                 claimed.push(payment);
             }
         }
-        for Operation { number, .. } in self.store.operations(Status::Unclaimed)? {
+        for Operation { number, lost, status, .. } in self.store.operations(Status::Unclaimed)? {
             let notes = self.store.notes_of(number, State::Sent)?;
-            if spent(network, &notes).await?.len() == notes.len() {
-                claimed.extend(self.store.transact(|| {
+            let gone = spent(network, &notes).await?;
+            let payment = self.store.transact(|| {
+                self.count_as_paid(&gone)?;
+                if gone.len() == notes.len() {
                     self.forget(&notes)?;
-                    self.close_payments(Status::Done)
-                })?);
-            }
+                    self.close_payments(Status::Done)?;
+                }
+                Ok(self.store.operation(number)?)
+            })?;
+            claimed.extend(payment.filter(|now| (now.lost, now.status) != (lost, status)));
         }
         Ok(claimed)
     }

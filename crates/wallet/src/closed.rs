@@ -22,7 +22,7 @@ impl Wallet {
         }
         let comes_in = operation.kind.is_incoming() || matches!(inputs, Inputs::Deposit(_));
         if comes_in && conflict == Conflict::KeysetClosed {
-            if let Inputs::Notes(notes) = &mut inputs {
+            if let Inputs::Notes(notes) | Inputs::Salted(notes, _) = &mut inputs {
                 notes.retain(|note| !own.contains(note));
             }
             let amount = surplus(&inputs, None, self.fee())?;

@@ -1,8 +1,8 @@
 //! Which counter, and so which tag and which secrets, a request gets.
 //!
-//! Two devices that gave one token the same counter would make the very same request. The mint would
-//! take the second for a retry, and both would believe that they were paid. So each device counts in
-//! a *series* of its own, and a restore finds the series by their first tags.
+//! Each device counts in a *series* of its own, and a restore finds the series by their first tags.
+//! That keeps a device off the tags of the others, and off those that its restore has shown. No money
+//! depends on it: requests are salted, so two under one counter differ, and one of them is refused.
 //!
 //! A refused request shows its tag and leaves no record. A restore can skip only so many of those, so
 //! a payer who causes enough refusals forces a counter to be used again, and recognizes that request.
@@ -58,20 +58,10 @@ impl Counters {
         self.room() < FRESH_COUNTERS_MIN
     }
 
-    /// Our request with this counter is in the ledger. It may be from a series that we have left.
+    /// A request with this counter is in the ledger. It may be from a series that we have left.
     pub fn mark_recorded(&mut self, counter: u64) {
         if series_of(counter) == series_of(self.next) {
             self.recorded = self.recorded.max(counter + 1);
-        }
-    }
-
-    /// Another request has this counter, so another device may share our series.
-    pub fn give_way(&mut self, counter: u64) {
-        match series_of(self.next) {
-            // Staying here always leads to a free counter, even once no series is free.
-            0 => self.mark_recorded(counter),
-            ours if ours == series_of(counter) => *self = Self::draw(&[ours].into()),
-            _ => {}
         }
     }
 
@@ -158,11 +148,8 @@ mod tests {
     fn a_late_answer_from_the_last_series_does_not_open_this_one() {
         let mut counters = Counters { next: 5 << 32, recorded: 5 << 32 };
         counters.mark_recorded(9 << 32);
-        counters.give_way(9 << 32);
         assert_eq!([counters.take_own(), counters.take_own()], [5 << 32; 2]);
         counters.mark_recorded(5 << 32);
         assert_eq!(counters.take_own(), (5 << 32) + 1);
-        counters.give_way((5 << 32) + 1);
-        assert_ne!(series_of(counters.take_own()), 5);
     }
 }

@@ -72,6 +72,18 @@ pub enum Error {
          ({cause}). Do not repeat it: the wallet carries on when it is next used"
     )]
     Unfinished { number: u64, party: Party, cause: String },
+    #[error(
+        "operation {number} is not finished, because {cause}. Do not repeat it: the wallet carries \
+         on when it is next used"
+    )]
+    Interrupted { number: u64, cause: String },
+    #[error(
+        "operation {number} may have been written down, although {cause}. Do not repeat it unless \
+         the history lacks it"
+    )]
+    MaybeBegun { number: u64, cause: String },
+    #[error("the command was stopped, and no payment had been written down")]
+    Stopped,
     #[error("{}", harbormint_client::Error::PayoutsBacklogged)]
     PayoutsBacklogged,
     #[error(
@@ -99,6 +111,26 @@ pub enum Party {
 }
 
 impl Error {
+    /// The number of the operation that may yet succeed, if this is no failure but a delay.
+    pub fn unfinished(&self) -> Option<u64> {
+        match *self {
+            Self::Unfinished { number, .. }
+            | Self::RedemptionWaits { number }
+            | Self::Interrupted { number, .. }
+            | Self::MaybeBegun { number, .. } => Some(number),
+            _ => None,
+        }
+    }
+
+    /// What this error means for an operation that is on disk, and so will be carried on.
+    pub(crate) fn delaying(self, number: u64) -> Self {
+        match self {
+            Self::NoAnswer { party, cause } => Self::Unfinished { number, party, cause },
+            Self::PayoutsBacklogged => Self::RedemptionWaits { number },
+            other => Self::Interrupted { number, cause: other.to_string() },
+        }
+    }
+
     /// The number by which documents and other programs know it.
     pub fn code(&self) -> u16 {
         match self {
@@ -125,9 +157,11 @@ impl Error {
             Self::BadWords => 719,
             Self::NoAnswer { .. } => 721,
             Self::Unfinished { .. } | Self::RedemptionWaits { .. } => 722,
+            Self::Interrupted { .. } | Self::MaybeBegun { .. } => 722,
             Self::PayoutsBacklogged => harbormint_client::Error::PAYOUTS_BACKLOGGED,
             Self::PartlyPaid { .. } => 723,
             Self::ChangeUnfinished { .. } => 724,
+            Self::Stopped => 725,
         }
     }
 }

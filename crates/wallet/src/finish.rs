@@ -10,12 +10,12 @@ use harbormint_client::{Answer, Issued, Mint};
 use harbormint_crypto::ed25519::Signature;
 use harbormint_protocol::{
     Conflict, Denomination, Inputs, LockedSecret, Note, OutputSecret, Payout, Request, RequestId,
-    Serial, Tag, Terms,
+    Salt, Serial, Tag, Terms,
 };
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
 
 use crate::{
-    Error, Kind, Network, Operation, Party, Status, Wallet,
+    Error, Kind, Network, Operation, Status, Wallet,
     change::{portions, surplus},
     counters::Counters,
     limits::QUESTIONS_AT_ONCE_MAX,
@@ -27,34 +27,7 @@ use crate::{
 };
 
 impl Wallet {
-    /// Carries on every pending operation, and returns those that have ended, well or badly.
-    ///
-    /// The others stay pending. It waits only once for a party that does not answer.
-    pub async fn resume(
-        &mut self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-    ) -> Result<Vec<Operation>, Error> {
-        let (mut ended, mut silent) = (Vec::new(), Vec::new());
-        // A restore may add operations, which get their turn as well.
-        let mut queue = self.pending()?;
-        while let Some(last) = queue.last().map(|operation| operation.number) {
-            for operation in queue {
-                if needs(&operation).iter().any(|party| silent.contains(party)) {
-                    continue;
-                }
-                match self.finish(network, operation).await {
-                    Ok(operation) => ended.push(operation),
-                    Err(Error::Unfinished { party, .. }) => silent.push(party),
-                    Err(Error::RedemptionWaits { .. }) => {}
-                    Err(error) => return Err(error),
-                }
-            }
-            queue = self.pending()?;
-            queue.retain(|operation| operation.number > last);
-        }
-        Ok(ended)
-    }
-
+    /// Whatever stops it, the operation is on disk, so every error is [`Error::unfinished`].
     pub(crate) async fn finish(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
@@ -62,11 +35,7 @@ impl Wallet {
     ) -> Result<Operation, Error> {
         let number = operation.number;
         while operation.status == Status::Pending {
-            self.step(network, &mut operation).await.map_err(|error| match error {
-                Error::NoAnswer { party, cause } => Error::Unfinished { number, party, cause },
-                Error::PayoutsBacklogged => Error::RedemptionWaits { number },
-                other => other,
-            })?;
+            self.step(network, &mut operation).await.map_err(|error| error.delaying(number))?;
         }
         Ok(operation)
     }
@@ -75,7 +44,7 @@ impl Wallet {
     pub(crate) fn draft(
         &self,
         operation: &mut Operation,
-        mut inputs: Inputs,
+        inputs: Inputs,
         mut wanted: Vec<Denomination>,
         payout: Option<Payout>,
     ) -> Result<(), Error> {
@@ -86,9 +55,14 @@ impl Wallet {
         // Any other order could show which outputs are the payment and which the change, or which
         // inputs are padding.
         wanted.sort_unstable();
-        if let Inputs::Notes(notes) = &mut inputs {
-            notes.sort_unstable_by_key(|note| note.serial);
-        }
+        let inputs = match inputs {
+            Inputs::Notes(mut notes) | Inputs::Salted(mut notes, _) => {
+                notes.sort_unstable_by_key(|note| note.serial);
+                // A token pays once: no other device can make this request, and share its receipt.
+                Inputs::Salted(notes, Salt(rand::random()))
+            }
+            deposit @ Inputs::Deposit(_) => deposit,
+        };
         let (digest, keyset) = (inputs.digest(), self.federation.active_keyset().id());
         let outputs = if let Kind::Lock(payee) = operation.kind {
             let secrets = self.keys.locked(counter, digest, &payee, keyset, wanted);
@@ -127,16 +101,8 @@ impl Wallet {
         operation: &mut Operation,
     ) -> Result<(), Error> {
         if !operation.in_flight.is_empty() {
-            let sent = mem::take(&mut operation.in_flight);
-            let outcomes = at_once(sent.iter().map(|sent| outcome(network, &sent.request))).await?;
-            return self.commit(operation, |op| {
-                sent.into_iter().zip(outcomes).try_for_each(|(sent, outcome)| match outcome {
-                    Outcome::Issued(issued) => self.keep(op, sent, issued),
-                    Outcome::TagUsed => self.redraft(op, sent),
-                    Outcome::Closed(why) => self.meet_closed_keyset(op, sent.request, why),
-                    Outcome::Spent(spent) => self.release(op, &sent.request.inputs, &spent),
-                })
-            });
+            let outcomes = outcomes(network, operation).await?;
+            return self.apply(operation, outcomes);
         }
         match operation.kind {
             Kind::Faucet(transfer) => {
@@ -153,6 +119,7 @@ impl Wallet {
             Kind::Restore(paid) if operation.is_searching() => {
                 self.search(network, operation, paid).await
             }
+            Kind::FindDeposits => self.find_deposits(network, operation).await,
             kind @ (Kind::Receive | Kind::Accept | Kind::Restore(_)) => {
                 let notes = self.store.notes_of(operation.number, State::incoming(kind))?;
                 if notes.is_empty() {
@@ -197,6 +164,23 @@ impl Wallet {
         }
     }
 
+    /// Acts on the [`outcomes`] of `operation`'s requests in flight.
+    pub(crate) fn apply(
+        &self,
+        operation: &mut Operation,
+        outcomes: Vec<Outcome>,
+    ) -> Result<(), Error> {
+        let sent = mem::take(&mut operation.in_flight);
+        self.commit(operation, |op| {
+            sent.into_iter().zip(outcomes).try_for_each(|(sent, outcome)| match outcome {
+                Outcome::Issued(issued) => self.keep(op, sent, issued),
+                Outcome::TagUsed => self.redraft(op, sent),
+                Outcome::Closed(why) => self.meet_closed_keyset(op, sent.request, why),
+                Outcome::Spent(spent) => self.release(op, &sent.request.inputs, &spent),
+            })
+        })
+    }
+
     /// Stores the notes of an accepted request.
     fn keep(&self, operation: &mut Operation, sent: InFlight, issued: Issued) -> Result<(), Error> {
         operation.fee = operation.fee.try_add(sent.request.fee()?)?;
@@ -216,7 +200,8 @@ impl Wallet {
                 // A good signature on our own blinded message unblinds to a good note.
                 let note =
                     secret.unblind(terms.keyset, signature).filter(|_| secret.output() == *output);
-                self.store.add_note(&note.ok_or_else(foreign)?, State::Held, operation.number)?;
+                let (note, at) = (note.ok_or_else(foreign)?, issued.receipt.fact.position);
+                self.store.add_note(&note, State::Held, operation.number, Some(at))?;
             }
         }
         for note in inputs.notes() {
@@ -226,10 +211,10 @@ impl Wallet {
         Ok(self.store.count(|counters| counters.mark_recorded(counter))?)
     }
 
-    /// Asks for the same again, under another tag than the one that another device took.
+    /// Asks for the same again, under another tag than the one that another request took.
     fn redraft(&self, operation: &mut Operation, sent: InFlight) -> Result<(), Error> {
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
-        self.store.count(|counters| counters.give_way(counter))?;
+        self.store.count(|counters| counters.mark_recorded(counter))?;
         if operation.kind.is_incoming() && self.padding_of(operation)?.is_empty() {
             // Its notes still wait, and the next step knows how many counters there is room for.
             return Ok(());
@@ -253,6 +238,7 @@ impl Wallet {
         let (overtaken, lost): (Vec<_>, Vec<_>) =
             gone.map(|(note, _)| *note).partition(|note| padding.contains(note));
         self.write_off(&overtaken)?;
+        self.count_as_paid(&lost)?;
         for note in lost {
             self.store.move_note(note.serial, State::Spent, operation.number)?;
             operation.lost = operation.lost.try_add(note.denomination.amount())?;
@@ -301,8 +287,10 @@ impl Wallet {
     }
 
     pub(crate) fn end(&self, operation: &mut Operation, status: Status) -> Result<(), Error> {
-        operation.status = status;
-        Ok(self.store.save(operation)?)
+        self.commit(operation, |op| {
+            op.status = status;
+            Ok(())
+        })
     }
 
     pub(crate) fn commit(
@@ -312,18 +300,31 @@ impl Wallet {
     ) -> Result<(), Error> {
         self.store.transact(|| {
             change(operation)?;
+            if operation.is_shared {
+                self.reissue_notes_of(operation)?;
+            }
+            if operation.kind == Kind::Receive && operation.status != Status::Pending {
+                self.end_returns(operation.number)?;
+            }
             Ok(self.store.save(operation)?)
         })
     }
 }
 
 /// The mint's final word on a request.
-enum Outcome {
+pub(crate) enum Outcome {
     Issued(Issued),
     TagUsed,
     Closed(Conflict),
     /// Whether each of its notes is.
     Spent(Vec<bool>),
+}
+
+pub(crate) async fn outcomes(
+    network: &Network<impl Mint, impl Accounts + Reserve>,
+    operation: &Operation,
+) -> Result<Vec<Outcome>, Error> {
+    at_once(operation.in_flight.iter().map(|sent| outcome(network, &sent.request))).await
 }
 
 async fn outcome(
@@ -345,16 +346,4 @@ async fn outcome(
 /// The files hold a request that their words do not give.
 pub(crate) fn foreign() -> Error {
     Error::Storage("a request is not from this seed".into())
-}
-
-/// Who must answer for `operation` to get anywhere.
-fn needs(operation: &Operation) -> &'static [Party] {
-    match operation.kind {
-        _ if !operation.in_flight.is_empty() => &[Party::Mint],
-        Kind::Faucet(_) | Kind::Redeem(_) => &[Party::Reserve],
-        Kind::Deposit(_) => &[Party::Reserve, Party::Mint],
-        Kind::Restore(_) if operation.is_searching() => &[Party::Reserve, Party::Mint],
-        Kind::Send | Kind::Receive | Kind::Change | Kind::Overtaken => &[Party::Mint],
-        Kind::Lock(_) | Kind::Accept | Kind::Restore(_) => &[Party::Mint],
-    }
 }

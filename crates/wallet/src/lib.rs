@@ -24,9 +24,11 @@ mod operation;
 mod plan;
 mod redeem;
 mod restore;
+mod resume;
 mod retries;
 mod route;
 mod seed;
+mod sent;
 mod store;
 mod wallet;
 

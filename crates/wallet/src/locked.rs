@@ -43,7 +43,8 @@ impl Wallet {
         let wanted = |_| Ok(amount.denominations().collect());
         let operation = self.spend(Kind::Lock(payee), amount, &exact, wanted, None)?;
         let operation = self.succeed(network, operation).await?;
-        let token = self.locked_token(operation.number)?;
+        let number = operation.number;
+        let token = self.locked_token(number).map_err(|error| error.delaying(number))?;
         Ok((operation, token))
     }
 
@@ -122,8 +123,7 @@ impl Wallet {
         let amount = self.verify_locked(token)?;
         self.check_outlasts_fees(amount, 1)?;
         let state = State::incoming(kind);
-        self.store.transact(|| {
-            let operation = self.store.add_operation(kind, amount)?;
+        self.begin(kind, amount, |operation| {
             for locked in &token.notes {
                 // By serial alone: signatures have other forms, and tokens can be regrouped.
                 let note = token.payee.note(locked);
@@ -138,7 +138,7 @@ impl Wallet {
             {
                 self.end(&mut payment, Status::Done)?;
             }
-            Ok(operation)
+            Ok(())
         })
     }
 }

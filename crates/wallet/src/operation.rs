@@ -21,7 +21,8 @@ pub struct Operation {
     pub amount: Amount,
     /// How far it has come.
     pub status: Status,
-    /// What it handed in that turned out to be spent already.
+    /// What it handed in that turned out to be spent already. Of a [`Kind::Send`], how much of the
+    /// token is known to be spent by others.
     pub lost: Amount,
     /// What its accepted requests left to the mint.
     pub fee: Amount,
@@ -30,6 +31,9 @@ pub struct Operation {
     /// The requests whose outcome is unknown. Only one that brings notes in may have several.
     #[borsh(serialize_with = "write_few", deserialize_with = "read_few")]
     pub(crate) in_flight: Vec<InFlight>,
+    /// A restore has met it unfinished, so another device may know the notes that it ends with.
+    #[borsh(deserialize_with = "read_flag")]
+    pub(crate) is_shared: bool,
 }
 
 /// What an operation does.
@@ -55,6 +59,8 @@ pub enum Kind {
     Restore(Option<Payee>),
     /// Drops notes that another device has spent, as a restore does.
     Overtaken,
+    /// Looks for unclaimed deposits, which a restore could not do while the reserve was silent.
+    FindDeposits,
 }
 
 /// How far an operation has come.
@@ -62,7 +68,7 @@ pub enum Kind {
 pub enum Status {
     /// The wallet has more to do.
     Pending,
-    /// The token is made, and the wallet has not seen its notes spent.
+    /// The token is made, and the wallet has not seen all of its notes spent.
     Unclaimed,
     /// It has succeeded. Of a [`Kind::Send`] this says only that the token is spent: by the payee,
     /// by anyone else who saw it, or by a restore on another device.
@@ -71,10 +77,12 @@ pub enum Status {
     Spent,
     /// The reserve refused it.
     Refused(Refusal),
-    /// The token came back, and the wallet's operation with this number received it.
+    /// The token came back, and the wallet's operation with this number received what was left.
     Returned(u64),
     /// The mint refused it, because a keyset is closed. Its notes are not spent.
     Closed(Conflict),
+    /// The operation with this number is taking the token back. Its payee may still be quicker.
+    Returning(u64),
 }
 
 /// A request, and the counter from which its secrets follow.
@@ -136,6 +144,7 @@ impl Operation {
             fee: Amount::ZERO,
             receipts: Vec::new(),
             in_flight: Vec::new(),
+            is_shared: false,
         }
     }
 }
@@ -160,4 +169,10 @@ fn write_few(requests: &[InFlight], writer: &mut impl io::Write) -> io::Result<(
 
 fn read_few(reader: &mut impl io::Read) -> io::Result<Vec<InFlight>> {
     (0..u8::deserialize_reader(reader)?).map(|_| InFlight::deserialize_reader(reader)).collect()
+}
+
+/// Files of version 2 end before it.
+fn read_flag(reader: &mut impl io::Read) -> io::Result<bool> {
+    let mut flag = [0];
+    Ok(reader.read(&mut flag)? == 1 && flag == [1])
 }

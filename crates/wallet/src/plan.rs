@@ -110,15 +110,27 @@ fn stock(budget: Amount, fee: NoteFee) -> Vec<Denomination> {
     if wanted.len() > OUTPUTS_MAX { fewest(budget, fee) } else { wanted }
 }
 
-/// Buys [`STOCK_NOTES`] of each denomination from the smallest upwards, and returns what is left.
+/// The small notes of a stock, and what is left of `budget`.
+///
+/// The rest may fall into many pieces, so the fees of those count towards what a stock may cost.
 fn small_notes(budget: Amount, fee: NoteFee) -> (Vec<Denomination>, Amount) {
+    let value = |notes: &[Denomination]| worth_up_to(notes, Denomination::LARGEST);
+    let least = value(&fewest(budget, fee)).saturating_sub(budget.0 / STOCK_FEE_PARTS);
+    let most = affordable(budget, fee).min(STOCK_NOTES * Denomination::all().count());
+    let mut choices = (1..=most).rev().map(|count_max| buy_small(budget, fee, count_max));
+    let choice = choices.find(|(small, rest)| value(small) + value(&fewest(*rest, fee)) >= least);
+    choice.unwrap_or((Vec::new(), budget))
+}
+
+/// Buys [`STOCK_NOTES`] of each denomination from the smallest upwards, and returns what is left.
+fn buy_small(budget: Amount, fee: NoteFee, count_max: usize) -> (Vec<Denomination>, Amount) {
     let (mut wanted, mut rest) = (Vec::new(), budget);
     // If fees allow only a few, one of each pays more prices than several of the smallest.
     let (rounds, each) =
         if fee == NoteFee::default() { (1, STOCK_NOTES) } else { (STOCK_NOTES, 1) };
     for denomination in (0..rounds).flat_map(|_| Denomination::all()) {
         for _ in 0..each {
-            if wanted.len() < affordable(budget, fee) && buy(&mut rest, denomination, fee) {
+            if wanted.len() < count_max && buy(&mut rest, denomination, fee) {
                 wanted.push(denomination);
             }
         }
@@ -194,6 +206,8 @@ pub(crate) mod tests {
             let wanted = restock(budget, &notes(kept), fee);
             let paid = budget.try_sub(wanted.iter().map(|d| d.amount()).try_sum().unwrap()).unwrap();
             prop_assert!(wanted.len() < OUTPUTS_MAX && fee.is_met(wanted.len(), paid));
+            let least = budget.0 - worth_up_to(&fewest(budget, fee), Denomination::LARGEST);
+            prop_assert!(paid.0 <= least + budget.0 / STOCK_FEE_PARTS);
         }
 
         #[test]

@@ -17,12 +17,11 @@ impl Wallet {
         amount: Amount,
         notes: &[Note],
     ) -> Result<Operation, Error> {
-        self.store.transact(|| {
-            let operation = self.store.add_operation(Kind::Redeem(account), amount)?;
+        self.begin(Kind::Redeem(account), amount, |operation| {
             for note in notes {
                 self.store.move_note(note.serial, State::Pending, operation.number)?;
             }
-            Ok(operation)
+            Ok(())
         })
     }
 

@@ -1,7 +1,8 @@
 //! Finding a member's money with nothing but the 12 words.
 //!
 //! The search only reads, and writes down what it has found in one transaction. From there on the
-//! notes are reissued as a token's are, since a payee or another device may have them too.
+//! notes are reissued as a token's are, since a payee or another device may have them too. That goes
+//! for the notes that the wallet held as well, and for those that its unfinished operations end with.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +14,7 @@ use std::{
 use harbormint_client::Mint;
 use harbormint_protocol::{
     Amount, Deposit, Federation, LockedSecret, LockedToken, Output, OutputSecret, OwnedNote, Payee,
-    Receipt, Record, Salt, Serial, Summary, Tag, Terms, TrySum,
+    Receipt, Record, Salt, Serial, Summary, Tag, Terms,
 };
 use harbormint_reserve::{Accounts, Reserve, Transfer};
 
@@ -24,7 +25,9 @@ use crate::{
     limits::{ABSENT_TAGS_MIN, SERIES_COUNT},
     locked,
     network::{aside, at_once},
+    resume::Round,
     store::State,
+    wallet::worth,
 };
 
 impl Wallet {
@@ -40,7 +43,7 @@ impl Wallet {
         is_same.then_some(wallet).ok_or_else(|| Error::OtherWords(folder.into()))
     }
 
-    /// Finds all that these words own and the wallet does not know of, and moves it to this device.
+    /// Finds all that these words own, and reissues it, so that only this device can spend it.
     ///
     /// It also brings back any unclaimed token that was locked to `paid`. It is safe to repeat.
     /// It shows the guardians the member's whole past: see `docs/wallet.md`.
@@ -49,23 +52,59 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         paid: Option<Payee>,
     ) -> Result<Operation, Error> {
-        let kind = Kind::Restore(paid);
-        let operation = self.store.transact(|| {
-            // These files may be a backup, which has forgotten tokens that its address accepted.
-            self.store.set_salt(Salt(rand::random()))?;
-            let begun = self.pending()?.into_iter().find(|op| op.kind == kind && op.is_searching());
-            Ok(begun.map_or_else(|| self.store.add_operation(kind, Amount::ZERO), Ok)?)
-        })?;
-        let operation = self.finish(network, operation).await?;
-        for other in self.pending()? {
-            if matches!(other.kind, Kind::Deposit(_) | Kind::Restore(_)) {
-                self.finish(network, other).await?;
-            }
+        if self.sentinel()?.is_some() {
+            network.ping().await?;
         }
-        operation.failure().map_or(Ok(operation), Err)
+        self.settle(network).await?;
+        let kind = Kind::Restore(paid);
+        let begun = self.pending()?.into_iter().find(|op| op.kind == kind && op.is_searching());
+        let operation = match begun {
+            None => self.begin(kind, Amount::ZERO, |op| self.distrust_files(op))?,
+            Some(mut op) => self.commit(&mut op, |op| self.distrust_files(op)).map(|()| op)?,
+        };
+        let operation = self.finish(network, operation).await?;
+
+        let Round { mut delays, .. } = self.carry_on(network).await?;
+        let is_part = |op: &Operation| {
+            op.is_shared || matches!(op.kind, Kind::Restore(_) | Kind::FindDeposits)
+        };
+        let parts: Vec<_> = self.pending()?.into_iter().filter(is_part).collect();
+        // A part that had no turn is waiting for what has failed another operation.
+        delays.sort_by_key(|delay| parts.iter().any(|op| delay.unfinished() == Some(op.number)));
+        let delay = delays.pop().filter(|_| !parts.is_empty());
+        delay.or(operation.failure()).map_or(Ok(operation), Err)
     }
 
-    /// The first step of a restore. If it finds no note, it is the last.
+    /// These files may be a backup or a copy. Then their notes may be in tokens that they have forgotten
+    /// or on another device, which may also have their requests, and has used their address.
+    fn distrust_files(&self, restore: &Operation) -> Result<(), Error> {
+        self.store.set_salt(Salt(rand::random()))?;
+        for note in self.store.notes(State::Held)? {
+            self.store.move_note(note.serial, State::Received, restore.number)?;
+        }
+        for mut operation in self.pending()? {
+            // A request that is yet to be drafted gets a salt of its own, unless it claims a deposit.
+            operation.is_shared |= !operation.in_flight.is_empty()
+                || matches!(operation.kind, Kind::Deposit(_))
+                || !self.store.notes_of(operation.number, State::Pending)?.is_empty();
+            self.store.save(&operation)?;
+        }
+        Ok(())
+    }
+
+    /// Takes what a shared `operation` has just put in the balance, and gives it to a new restore.
+    pub(crate) fn reissue_notes_of(&self, operation: &Operation) -> Result<(), Error> {
+        let notes = self.store.notes_of(operation.number, State::Held)?;
+        if !notes.is_empty() {
+            let restore = self.store.add_operation(Kind::Restore(None), worth(&notes)?)?;
+            for note in notes {
+                self.store.move_note(note.serial, State::Received, restore.number)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The first step of a restore. If it has no note then, it is the last.
     pub(crate) async fn search(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
@@ -73,9 +112,8 @@ impl Wallet {
         paid: Option<Payee>,
     ) -> Result<(), Error> {
         // Before the records, so that a deposit which is claimed meanwhile is seen to be.
-        let transfers = network.transfers(self.address()).await?;
+        let transfers = network.transfers(self.address()).await.ok();
         let past = self.look_up(network).await?;
-        let deposits = self.unclaimed_deposits(transfers, &past)?;
 
         let unspent = unspent(network, past.iter().flat_map(|past| &past.serials)).await?;
         let unknown = self.unknown(&unspent)?;
@@ -91,21 +129,39 @@ impl Wallet {
         let found = at_once(wanted.map(|past| collecting.collect(network, past, &unknown))).await?;
 
         self.commit(operation, |operation| {
-            // Even a wallet that is in use moves on: these files may be a copy.
+            // Even a wallet that is in use moves on: the search has shown its next tags.
             let taken = past.iter().map(|past| series_of(past.counter)).collect();
             self.store.count(|counters| *counters = Counters::draw(&taken))?;
             let asked: BTreeSet<_> = past.iter().flat_map(|past| &past.serials).collect();
-            let mut gone = self.store.notes(State::Held)?;
+            let mut gone = self.store.notes_of(operation.number, State::Received)?;
+            gone.extend(self.store.notes(State::Held)?);
             gone.retain(|note| asked.contains(&note.serial) && !unspent.contains(&note.serial));
-            self.forget(&gone)?;
-            for transfer in deposits {
-                self.store.add_operation(Kind::Deposit(self.sign(transfer)), transfer.amount)?;
+            self.write_off(&gone)?;
+            match transfers {
+                Some(transfers) => self.add_deposits(transfers, &past)?,
+                None if self.pending()?.iter().any(|op| op.kind == Kind::FindDeposits) => {}
+                None => _ = self.store.add_operation(Kind::FindDeposits, Amount::ZERO)?,
             }
-            found.into_iter().try_for_each(|found| self.add_found(operation, found))?;
+            found.into_iter().try_for_each(|found| self.add_found(operation.number, found))?;
+            operation.amount = worth(&self.store.notes_of(operation.number, State::Received)?)?;
             if operation.amount == Amount::ZERO {
                 operation.status = Status::Done;
             }
             Ok(())
+        })
+    }
+
+    /// The part of a search that needs the reserve.
+    pub(crate) async fn find_deposits(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        operation: &mut Operation,
+    ) -> Result<(), Error> {
+        let transfers = network.transfers(self.address()).await?;
+        let past = self.look_up(network).await?;
+        self.commit(operation, |operation| {
+            operation.status = Status::Done;
+            self.add_deposits(transfers, &past)
         })
     }
 
@@ -136,12 +192,8 @@ impl Wallet {
         Ok(past)
     }
 
-    /// The deposits among `transfers` that no request has claimed, and no operation is claiming.
-    fn unclaimed_deposits(
-        &self,
-        mut transfers: Vec<Transfer>,
-        past: &[Past],
-    ) -> Result<Vec<Transfer>, Error> {
+    /// Takes up the deposits among `transfers` that no request has claimed, and no operation is claiming.
+    fn add_deposits(&self, mut transfers: Vec<Transfer>, past: &[Past]) -> Result<(), Error> {
         let claimed: BTreeSet<_> = past.iter().map(|past| past.record.inputs_digest).collect();
         let (pending, reserve) = (self.pending()?, &self.federation.charter().reserve.identity);
         transfers.retain(|&transfer| {
@@ -152,7 +204,13 @@ impl Wallet {
                 && !claimed.contains(&deposit.digest())
                 && !pending.iter().any(|op| op.kind == Kind::Deposit(self.sign(transfer)))
         });
-        Ok(transfers)
+        for transfer in transfers {
+            let kind = Kind::Deposit(self.sign(transfer));
+            let deposit = self.store.add_operation(kind, transfer.amount)?;
+            // A claim has no salt, so another device may make the very same one.
+            self.store.save(&Operation { is_shared: true, ..deposit })?;
+        }
+        Ok(())
     }
 
     fn unknown(&self, serials: &BTreeSet<Serial>) -> Result<BTreeSet<Serial>, Error> {
@@ -165,14 +223,11 @@ impl Wallet {
         Ok(unknown)
     }
 
-    fn add_found(&self, restore: &mut Operation, found: Found) -> Result<(), Error> {
+    fn add_found(&self, restore: u64, found: Found) -> Result<(), Error> {
         match found {
             Found::Notes(notes) => {
-                let amount =
-                    notes.iter().map(|owned| owned.note.denomination.amount()).try_sum()?;
-                restore.amount = restore.amount.try_add(amount)?;
                 for owned in &notes {
-                    self.store.add_note(owned, State::Received, restore.number)?;
+                    self.store.add_note(owned, State::Received, restore, None)?;
                 }
             }
             Found::Locked(token, receipt) => {

@@ -1,6 +1,7 @@
 //! How a wallet is kept in SQLite. No rule lives here.
 
 use std::{
+    cell::Cell,
     fs::{DirBuilder, File, TryLockError},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::Path,
@@ -9,7 +10,8 @@ use std::{
 use borsh::BorshDeserialize;
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Amount, Federation, Lock, LockedToken, Note, OwnedNote, Payee, Salt, Serial, decode, encode,
+    Amount, Federation, Lock, LockedToken, Note, OwnedNote, Payee, Position, Salt, Serial, decode,
+    encode,
 };
 use rusqlite::{
     Connection, OptionalExtension, Params, Result, Row,
@@ -22,6 +24,7 @@ use crate::{Error, Kind, Operation, Seed, Status, counters::Counters};
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
     connection: Connection,
+    is_in_transaction: Cell<bool>,
     _lock: File,
 }
 
@@ -57,7 +60,7 @@ impl State {
 }
 
 const FILE: &str = "wallet.sqlite";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const SCHEMA_1: &str = "
     CREATE TABLE wallet (
         words TEXT NOT NULL,
@@ -87,6 +90,13 @@ const SCHEMA_2: &str = "
     ALTER TABLE notes ADD COLUMN lock BLOB;
     CREATE TABLE locked_tokens (operation INTEGER PRIMARY KEY, token BLOB NOT NULL) STRICT;
 ";
+/// `position` is that of the note's receipt. `payment` is the one whose token has the note, until the
+/// note is seen spent.
+const SCHEMA_3: &str = "
+    ALTER TABLE notes ADD COLUMN position INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE notes ADD COLUMN payment INTEGER;
+    UPDATE notes SET payment = operation WHERE state = 3;
+";
 
 impl Store {
     pub fn exists(folder: &Path) -> bool {
@@ -105,17 +115,31 @@ impl Store {
         })?;
         // SQLite gives its journal the rights of this file.
         private(FILE)?;
+        // SQLite commits by removing its journal and then syncing the folder. If the last process was
+        // killed between the two, a power cut could undo a commit that this one has acted on.
+        File::open(folder)?.sync_all()?;
         let connection = Connection::open(folder.join(FILE))?;
         connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;")?;
-        let store = Self { connection, _lock: lock };
-        if store.version()? == 1 {
-            store.transact(|| Ok(store.upgrade()?))?;
+        let store = Self { connection, is_in_transaction: Cell::new(false), _lock: lock };
+        match store.version()? {
+            0 => sync_parents(folder),
+            old @ ..VERSION => store.transact(|| Ok(store.upgrade(old)?))?,
+            _ => {}
         }
         Ok(store)
     }
 
-    /// Makes all of `changes` durable, or none.
+    /// Makes all of `changes` durable, or none. Inside another transaction they are part of that.
     pub fn transact<T>(&self, changes: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        if self.is_in_transaction.replace(true) {
+            return changes();
+        }
+        let result = self.transact_anew(changes);
+        self.is_in_transaction.set(false);
+        result
+    }
+
+    fn transact_anew<T>(&self, changes: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
         let transaction = self.connection.unchecked_transaction()?;
         let result = changes()?;
         transaction.commit()?;
@@ -145,7 +169,7 @@ impl Store {
         self.connection.execute_batch(SCHEMA_1)?;
         let query = "INSERT INTO wallet (words, federation, gateways) VALUES (?, '', x'')";
         self.write(query, [seed.words().as_str()])?;
-        self.upgrade()
+        self.upgrade(1)
     }
 
     /// The salt of this device's address.
@@ -186,6 +210,11 @@ impl Store {
         self.write("REPLACE INTO operations VALUES (?, ?, ?)", values)
     }
 
+    pub fn operation(&self, number: u64) -> Result<Option<Operation>> {
+        let query = "SELECT operation FROM operations WHERE number = ?";
+        Ok(self.read(query, [number], |row| decoded(row, 0))?.pop())
+    }
+
     /// Oldest first.
     pub fn operations(&self, status: Status) -> Result<Vec<Operation>> {
         let query = "SELECT operation FROM operations WHERE status = ? ORDER BY number";
@@ -208,9 +237,9 @@ impl Store {
         self.read(query, (state as u8, operation), |row| decoded(row, 0))
     }
 
-    /// The note in this state that the wallet has had the longest.
+    /// The note in this state that the mint issued first, however late its answer came.
     pub fn oldest(&self, state: State) -> Result<Option<Serial>> {
-        let query = "SELECT serial FROM notes WHERE state = ? ORDER BY rowid LIMIT 1";
+        let query = "SELECT serial FROM notes WHERE state = ? ORDER BY position, rowid LIMIT 1";
         Ok(self.read(query, [state as u8], |row| decoded(row, 0))?.pop())
     }
 
@@ -243,11 +272,34 @@ impl Store {
         Ok(self.connection.query_row(query, values, |_| Ok(())).optional()?.is_some())
     }
 
-    /// Leaves a note that is known as it is.
-    pub fn add_note(&self, owned: &OwnedNote, state: State, operation: u64) -> Result<()> {
-        let OwnedNote { note, key } = owned;
-        let values = (note.serial.0, encode(note), key.seed(), state as u8, operation);
-        self.write("INSERT OR IGNORE INTO notes VALUES (?, ?, ?, ?, ?, NULL)", values)
+    /// Leaves a note that is known as it is. One that was not `issued` to this device counts as the newest.
+    pub fn add_note(
+        &self,
+        OwnedNote { note, key }: &OwnedNote,
+        state: State,
+        operation: u64,
+        issued: Option<Position>,
+    ) -> Result<()> {
+        let position = issued.and_then(|Position(at)| at.try_into().ok()).unwrap_or(i64::MAX);
+        let values = (note.serial.0, encode(note), key.seed(), state as u8, operation, position);
+        self.write("INSERT OR IGNORE INTO notes VALUES (?, ?, ?, ?, ?, NULL, ?, NULL)", values)
+    }
+
+    /// The payment whose token has this note, unless the note has been seen spent.
+    pub fn payment(&self, serial: Serial) -> Result<Option<Operation>> {
+        let query = "SELECT operations.operation FROM notes
+            JOIN operations ON number = payment WHERE serial = ?";
+        Ok(self.read(query, [serial.0], |row| decoded(row, 0))?.pop())
+    }
+
+    pub fn set_payment(&self, serial: Serial, payment: Option<u64>) -> Result<()> {
+        self.write("UPDATE notes SET payment = ? WHERE serial = ?", (payment, serial.0))
+    }
+
+    /// The notes in tokens that are out, less those that have been seen spent.
+    pub fn unclaimed_notes(&self) -> Result<Vec<Note>> {
+        let query = "SELECT note FROM notes WHERE state = ? AND payment IS NOT NULL";
+        self.read(query, [State::Sent as u8], |row| decoded(row, 0))
     }
 
     pub fn add_locked_note(
@@ -258,7 +310,7 @@ impl Store {
         operation: u64,
     ) -> Result<()> {
         let values = (note.serial.0, encode(note), state as u8, operation, encode(lock));
-        self.write("INSERT INTO notes VALUES (?, ?, x'', ?, ?, ?)", values)
+        self.write("INSERT INTO notes VALUES (?, ?, x'', ?, ?, ?, 0, NULL)", values)
     }
 
     /// The token that `operation` locked to a payee.
@@ -280,11 +332,13 @@ impl Store {
         self.connection.pragma_query_value(None, "user_version", |row| row.get(0))
     }
 
-    /// From version 1.
-    fn upgrade(&self) -> Result<()> {
-        self.connection.execute_batch(SCHEMA_2)?;
-        self.connection.pragma_update(None, "user_version", VERSION)?;
-        self.set_salt(Salt(rand::random()))
+    fn upgrade(&self, from_version: u32) -> Result<()> {
+        if from_version == 1 {
+            self.connection.execute_batch(SCHEMA_2)?;
+            self.set_salt(Salt(rand::random()))?;
+        }
+        self.connection.execute_batch(SCHEMA_3)?;
+        self.connection.pragma_update(None, "user_version", VERSION)
     }
 
     fn read<T>(
@@ -298,6 +352,13 @@ impl Store {
 
     fn write(&self, query: &str, values: impl Params) -> Result<()> {
         self.connection.prepare_cached(query)?.execute(values).map(drop)
+    }
+}
+
+/// Makes the names that lead to a new wallet durable. A folder that cannot be read is not one of ours.
+fn sync_parents(folder: &Path) {
+    for parent in folder.canonicalize().iter().flat_map(|folder| folder.ancestors().skip(1)) {
+        let _ = File::open(parent).and_then(|parent| parent.sync_all());
     }
 }
 

@@ -32,7 +32,7 @@ pub struct Balance {
     pub spendable: Amount,
     /// In unfinished deposits, and handed in by requests whose outcome is unknown.
     pub pending: Amount,
-    /// Received but not yet reissued, so the payer can still spend it.
+    /// Received or restored but not yet reissued, so someone else can still spend it.
     pub unconfirmed: Amount,
     /// Locked to this device. It is final, and becomes spendable when it is reissued.
     pub locked: Amount,
@@ -116,14 +116,16 @@ impl Wallet {
     /// What it holds, as far as it knows.
     pub fn balance(&self) -> Result<Balance, Error> {
         let total = |state| Ok::<_, Error>(worth(&self.store.notes(state)?)?);
-        let deposits = self.pending()?.into_iter().filter(|op| matches!(op.kind, Kind::Deposit(_)));
+        let is_awaited =
+            |op: &Operation| matches!(op.kind, Kind::Deposit(_)) && op.receipts.is_empty();
+        let deposits = self.pending()?.into_iter().filter(is_awaited);
         let locks = self.unclaimed_locks()?.into_iter().map(|(op, _)| op.amount);
         Ok(Balance {
             spendable: total(State::Held)?,
             pending: deposits.map(|op| op.amount).try_sum()?.try_add(total(State::Pending)?)?,
             unconfirmed: total(State::Received)?,
             locked: total(State::Locked)?,
-            unclaimed: locks.try_sum()?.try_add(total(State::Sent)?)?,
+            unclaimed: locks.try_sum()?.try_add(worth(&self.store.unclaimed_notes()?)?)?,
         })
     }
 
@@ -149,14 +151,15 @@ impl Wallet {
         if missing > Amount::ZERO || taken.len() > TOKEN_NOTES_MAX {
             return Err(Error::NoChange);
         }
-        let operation = self.store.transact(|| {
-            let operation = self.store.add_operation(Kind::Send, amount)?;
+        let mut token = Token { federation: self.federation.id(), notes: Vec::new() };
+        let operation = self.begin(Kind::Send, amount, |operation| {
             for note in &taken {
                 self.store.move_note(note.serial, State::Sent, operation.number)?;
+                self.store.set_payment(note.serial, Some(operation.number))?;
             }
-            Ok(operation)
+            token = self.token(operation.number)?;
+            Ok(())
         })?;
-        let token = self.token(operation.number)?;
         Ok((operation, token))
     }
 
@@ -190,18 +193,16 @@ impl Wallet {
         let amount = self.verify(token)?;
         self.check_outlasts_fees(amount, 1)?;
         self.refuse_repeat(&token.plain_notes())?;
-        self.store.transact(|| {
-            let operation = self.store.add_operation(Kind::Receive, amount)?;
+        self.begin(Kind::Receive, amount, |operation| {
             for owned in &token.notes {
                 // A payee has the key of a note that we sent, and can have its serial signed again.
                 if self.store.is_known_unless(&owned.note, State::Sent)? {
                     return Err(Error::SeenBefore);
                 }
-                self.store.add_note(owned, State::Received, operation.number)?;
+                self.store.add_note(owned, State::Received, operation.number, None)?;
                 self.store.move_note(owned.note.serial, State::Received, operation.number)?;
             }
-            self.close_payments(Status::Returned(operation.number))?;
-            Ok(operation)
+            self.close_payments(Status::Returning(operation.number))
         })
     }
 
@@ -263,18 +264,29 @@ impl Wallet {
         }
     }
 
-    /// Ends the payments that have no note left to claim, and returns them.
-    pub(crate) fn close_payments(&self, status: Status) -> Result<Vec<Operation>, Error> {
-        let mut closed = Vec::new();
-        for mut operation in self.store.operations(Status::Unclaimed)? {
-            let left = self.store.notes_of(operation.number, State::Sent)?;
-            if operation.kind == Kind::Send && left.is_empty() {
-                operation.status = status;
-                self.store.save(&operation)?;
-                closed.push(operation);
+    /// Writes down a new operation, with all that `prepare` does for it.
+    ///
+    /// Unless the error is [`Error::unfinished`], nothing has changed.
+    pub(crate) fn begin(
+        &self,
+        kind: Kind,
+        amount: Amount,
+        prepare: impl FnOnce(&mut Operation) -> Result<(), Error>,
+    ) -> Result<Operation, Error> {
+        let mut prepared = None;
+        let begun = self.store.transact(|| {
+            let mut operation = self.store.add_operation(kind, amount)?;
+            self.commit(&mut operation, prepare)?;
+            prepared = Some(operation.number);
+            Ok(operation)
+        });
+        // A commit can fail in its last sync, and count all the same.
+        begun.map_err(|error| match prepared {
+            Some(number) if !matches!(self.store.operation(number), Ok(None)) => {
+                Error::MaybeBegun { number, cause: error.to_string() }
             }
-        }
-        Ok(closed)
+            _ => error,
+        })
     }
 
     fn load(store: Store, folder: &Path) -> Result<Self, Error> {

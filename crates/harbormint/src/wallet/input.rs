@@ -1,6 +1,6 @@
 //! What the wallet's commands read. Secrets can come by standard input, where others cannot see.
 
-use std::io::{self, BufRead, IsTerminal, Read};
+use std::io::{self, BufRead, IsTerminal, Read, Write};
 
 use harbormint_protocol::{LockedToken, TextError, Token, limits::TEXT_CHARS_MAX};
 use harbormint_wallet::{Error, Seed};
@@ -12,8 +12,7 @@ pub enum AnyToken {
     Locked(LockedToken),
 }
 
-pub fn read_token(argument: &str) -> Result<AnyToken, Error> {
-    let text = read_text(argument)?;
+pub fn parse_token(text: &str) -> Result<AnyToken, Error> {
     match text.parse() {
         Err(TextError::WrongKind(_)) => Ok(AnyToken::Open(text.parse()?)),
         locked => Ok(AnyToken::Locked(locked?)),
@@ -36,7 +35,7 @@ pub fn read_words() -> Result<Seed, Error> {
     let (mut input, mut words) =
         (io::stdin().lock().take(WORDS_BYTES_MAX), Zeroizing::<String>::default());
     let read = if io::stdin().is_terminal() {
-        eprint!("Your 12 words: ");
+        let _ = write!(io::stderr(), "Your 12 words: ");
         input.read_line(&mut words)
     } else {
         input.read_to_string(&mut words)

@@ -1,17 +1,20 @@
 //! `harbormint wallet`: a member's commands.
 
 mod input;
+mod output;
 mod report;
+mod visit;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use clap::{Args, Subcommand};
-use harbormint_protocol::{Amount, Invite};
-use harbormint_reserve::HttpReserve;
-use harbormint_wallet::{Error, Kind, Network, Operation, Route, Seed, Wallet, fetch_federation};
-use input::{AnyToken, read_text, read_token, read_words};
+use harbormint_protocol::Invite;
+use harbormint_wallet::{Error, Network, Operation, Seed, Wallet, fetch_federation};
+use input::{read_text, read_words};
+use output::print;
 use report::Report;
 use tokio::time::{Instant, sleep};
+use visit::Visit;
 
 /// Hold, pay and receive a mint's notes.
 #[derive(Args)]
@@ -47,7 +50,7 @@ enum Action {
     /// Find your money from the 12 words, which are read from standard input.
     ///
     /// This shows the guardians all that the words have ever done, takes back unclaimed tokens,
-    /// moves the money away from any other device, and gives this one a new address.
+    /// moves the money away from any other device or copy, and gives this one a new address.
     Restore {
         /// The mint's invite code [default: the mint and the words of the wallet in the folder]
         invite: Option<String>,
@@ -124,7 +127,7 @@ enum Action {
         /// How many operations to show.
         #[arg(long, default_value_t = 20)]
         last: u32,
-        /// Do not first ask the mint, or try to finish what is pending.
+        /// Do not first try to finish what is pending.
         #[arg(long)]
         offline: bool,
     },
@@ -132,7 +135,7 @@ enum Action {
     Token {
         /// Its number in the history.
         number: u64,
-        /// Do not first ask the mint, or try to finish what is pending.
+        /// Do not first try to finish what is pending.
         #[arg(long)]
         offline: bool,
     },
@@ -142,12 +145,9 @@ enum Action {
     Words,
 }
 
-/// How long earlier work may hold up a command that is about something else.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
-
 impl Command {
     /// Prints its own errors, since they have numbers and a JSON form.
-    pub fn run(self) -> ExitCode {
+    pub fn run(mut self) -> ExitCode {
         let mut finished = Vec::new();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let outcome = runtime.map_err(Error::from).and_then(|runtime| {
@@ -156,24 +156,24 @@ impl Command {
             runtime.shutdown_background();
             outcome
         });
-        report::print(outcome, &finished, self.json).unwrap_or(ExitCode::FAILURE)
+        print(outcome, &finished, self.json)
     }
 
-    async fn perform(&self, finished: &mut Vec<Operation>) -> Result<Report, Error> {
-        let mut wallet = self.open().await?;
+    async fn perform(&mut self, finished: &mut Vec<Operation>) -> Result<Report, Error> {
+        // Before the wallet is locked: whoever writes the token may need the wallet first.
+        if let Action::Receive { token, .. }
+        | Action::Recover { token }
+        | Action::Check { token: Some(token), .. } = &mut self.action
+        {
+            *token = read_text(token)?;
+        }
+        let wallet = self.open().await?;
         let gateways = match (self.direct, self.gateway.as_slice()) {
             (false, []) => wallet.gateways(),
             (_, chosen) => chosen,
         };
         let network = Network::over(wallet.federation(), gateways, self.timeout());
-        let mut visit = Visit { wallet: &mut wallet, network, finished };
-        let before = last_number(visit.wallet)?;
-        let outcome = visit.act(&self.action).await;
-        visit.network.close().await;
-        // Any step may come upon notes that another device has spent.
-        let added = wallet.history((last_number(&wallet)? - before) as u32)?.into_iter().rev();
-        finished.splice(..0, added.filter(|operation| operation.kind == Kind::Overtaken));
-        outcome
+        Visit { wallet, network, finished }.perform(&self.action).await
     }
 
     /// Waits its turn if another command is using the wallet.
@@ -221,7 +221,7 @@ impl Command {
 }
 
 impl Action {
-    /// Whether the wallet brings itself up to date, in [`RESUME_TIMEOUT`], before the command begins.
+    /// Whether the wallet spends a few seconds on what is pending before the command begins.
     fn resumes_first(&self) -> bool {
         match *self {
             Self::Balance { offline }
@@ -236,144 +236,12 @@ impl Action {
             _ => true,
         }
     }
-}
 
-/// One command's use of an open wallet.
-struct Visit<'a> {
-    wallet: &'a mut Wallet,
-    network: Network<Route, HttpReserve>,
-    /// Earlier operations that have ended during this command.
-    finished: &'a mut Vec<Operation>,
-}
-
-impl Visit<'_> {
-    async fn act(&mut self, action: &Action) -> Result<Report, Error> {
-        if action.resumes_first() {
-            self.resume().await?;
-        }
-        let operation = match *action {
-            Action::Join { .. } => return Ok(report::joined(self.wallet)),
-            Action::Words => return report::backup(self.wallet),
-            Action::History { last, .. } => {
-                return Ok(report::history(&self.wallet.history(last)?));
-            }
-            Action::Address => return Ok(report::payee(self.wallet.payee()?)),
-            Action::Token { number, .. } => return self.token(number),
-            Action::Lock { amount, ref to } => {
-                let (payment, token) =
-                    self.wallet.lock(&self.network, Amount(amount), to.parse()?).await?;
-                return report::locked(self.wallet, &payment, &token);
-            }
-            Action::Restore { ref paid, ref invite } => {
-                let paid = paid.as_deref().map(str::parse).transpose()?;
-                let restore = self.wallet.restore(&self.network, paid).await?;
-                return report::restored(self.wallet, &restore, invite.is_none());
-            }
-            Action::Send { amount, offline } => return self.send(Amount(amount), offline).await,
-            Action::Check { token: None, all } => return self.check(all).await,
-            Action::Check { token: Some(ref token), .. } => return self.check_token(token).await,
-            Action::Balance { .. } => return report::balance(self.wallet),
-            Action::Account => {
-                let address = self.wallet.address();
-                self.network.timeout = self.network.timeout.min(RESUME_TIMEOUT);
-                return Ok(report::account(address, self.network.reserve_balance(address).await));
-            }
-            Action::Faucet { amount } => self.wallet.faucet(&self.network, Amount(amount)).await?,
-            Action::Deposit { amount } => {
-                self.wallet.deposit(&self.network, Amount(amount)).await?
-            }
-            Action::Receive { ref token, offline } => self.receive(token, offline).await?,
-            Action::Recover { ref token } => {
-                self.wallet.recover(&self.network, &read_text(token)?.parse()?).await?
-            }
-            Action::TakeBack { number } => self.wallet.take_back(&self.network, number).await?,
-            Action::Redeem { amount, ref to } => {
-                let to = to.as_deref().map_or(Ok(self.wallet.address()), str::parse)?;
-                self.wallet.redeem(&self.network, Amount(amount), to).await?
-            }
-        };
-        report::operation(self.wallet, &operation)
+    /// Whether it first asks if a restore has taken the money. The question shows the gateway a note
+    /// by which it knows the wallet again, so no command asks that names the member's account.
+    fn asks_if_overtaken(&self) -> bool {
+        matches!(self, Self::Balance { offline: false } | Self::Send { offline: false, .. })
     }
-
-    /// Touches the network only if the notes at hand will not do.
-    async fn send(&mut self, amount: Amount, offline: bool) -> Result<Report, Error> {
-        let (payment, token) = match self.wallet.send(amount) {
-            Err(Error::NoChange) if !offline => {
-                self.wallet.make_change(&self.network, amount).await?;
-                self.wallet.send(amount)?
-            }
-            sent => sent?,
-        };
-        report::sent(self.wallet, &payment, &token)
-    }
-
-    async fn receive(&mut self, token: &str, offline: bool) -> Result<Operation, Error> {
-        match (read_token(token)?, offline) {
-            (AnyToken::Open(token), true) => self.wallet.receive_offline(&token),
-            (AnyToken::Open(token), false) => self.wallet.receive(&self.network, &token).await,
-            (AnyToken::Locked(token), true) => self.wallet.accept_offline(&token),
-            (AnyToken::Locked(token), false) => self.wallet.accept(&self.network, &token).await,
-        }
-    }
-
-    fn token(&self, number: u64) -> Result<Report, Error> {
-        Ok(match self.wallet.token(number) {
-            Ok(token) => report::token(&token, token.amount()?),
-            Err(Error::NoToken(_)) => {
-                let token = self.wallet.locked_token(number)?;
-                report::token(&token, token.amount()?)
-            }
-            Err(error) => return Err(error),
-        })
-    }
-
-    async fn check_token(&mut self, token: &str) -> Result<Report, Error> {
-        let token = read_token(token)?;
-        let own = self.wallet.payee()?;
-        let is_for_another = matches!(&token, AnyToken::Locked(token) if token.payee != own);
-        let (spent, amount) = match token {
-            AnyToken::Open(token) => {
-                (self.wallet.check_token(&self.network, &token).await?, token.amount()?)
-            }
-            AnyToken::Locked(token) => {
-                (self.wallet.check_locked(&self.network, &token).await?, token.amount()?)
-            }
-        };
-        Ok(report::checked_token(amount, spent, is_for_another))
-    }
-
-    async fn check(&mut self, all: bool) -> Result<Report, Error> {
-        self.finished.extend(self.wallet.resume(&self.network).await?);
-        if !self.wallet.pending()?.is_empty() {
-            return report::checked(self.wallet);
-        }
-        if all || self.wallet.is_overtaken(&self.network).await? {
-            self.wallet.check_held(&self.network).await?;
-        }
-        self.finished.extend(self.wallet.check_sent(&self.network).await?);
-        self.finished.extend(self.wallet.restock(&self.network).await?);
-        report::checked(self.wallet)
-    }
-
-    async fn resume(&mut self) -> Result<(), Error> {
-        let timeout = self.network.timeout;
-        self.network.timeout = timeout.min(RESUME_TIMEOUT);
-        self.finished.extend(self.wallet.resume(&self.network).await?);
-        let is_overtaken = match self.wallet.is_overtaken(&self.network).await {
-            Err(Error::NoAnswer { .. }) => false,
-            answer => answer?,
-        };
-        self.network.timeout = timeout;
-        if is_overtaken {
-            self.wallet.check_held(&self.network).await?;
-            self.finished.extend(self.wallet.check_sent(&self.network).await?);
-        }
-        Ok(())
-    }
-}
-
-fn last_number(wallet: &Wallet) -> Result<u64, Error> {
-    Ok(wallet.history(1)?.first().map_or(0, |operation| operation.number))
 }
 
 /// A mistyped URL must not send the member to the guardians, who would see its address.

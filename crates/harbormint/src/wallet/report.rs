@@ -1,12 +1,6 @@
 //! What the wallet's commands print, for people and as JSON.
 
-use std::{
-    collections::BTreeSet,
-    fmt::Display,
-    io::{self, Write},
-    process::ExitCode,
-    time::SystemTime,
-};
+use std::{collections::BTreeSet, fmt::Display, time::SystemTime};
 
 use harbormint_protocol::{Address, Amount, Invite, LockedToken, Payee, Token, encode};
 use harbormint_wallet::{Balance, Error, Kind, Operation, Status, Wallet};
@@ -15,54 +9,36 @@ use serde_json::{Value, json};
 /// One command's result, in both forms.
 #[derive(Default)]
 pub struct Report {
-    text: String,
+    pub text: String,
     /// For people only. It goes to standard error, so that `text` can be piped.
-    aside: String,
-    json: Value,
-    /// The command was to finish all that is pending, and could not.
-    unfinished: bool,
+    pub aside: String,
+    pub json: Value,
+    /// An operation may yet succeed, and so must not be repeated.
+    pub unfinished: bool,
+    /// What the command has done with money. That stands even if the report cannot be printed.
+    pub deed: Option<String>,
 }
 
-/// The exit status of an operation that may yet succeed, and so must not be repeated.
-const UNFINISHED: u8 = 3;
+pub fn error(error: &Error) -> Report {
+    let mut json = json!({ "error": error_json(error) });
+    if let Error::Repeated(first) = error {
+        json["operation"] = operation_json(first);
+    }
+    let (aside, unfinished) = (format!("error {}: {error}", error.code()), error.unfinished());
+    Report { aside, json, unfinished: unfinished.is_some(), ..Report::default() }
+}
 
-/// Prints a command's outcome, after the earlier operations that it `finished` on its way.
-pub fn print(
-    outcome: Result<Report, Error>,
-    finished: &[Operation],
-    as_json: bool,
-) -> io::Result<ExitCode> {
-    let status = match outcome {
-        Ok(Report { unfinished: true, .. })
-        | Err(Error::Unfinished { .. } | Error::RedemptionWaits { .. }) => UNFINISHED.into(),
-        Ok(_) => ExitCode::SUCCESS,
-        Err(_) => ExitCode::FAILURE,
+/// How an earlier operation has ended on the way of a command.
+pub fn news(operation: &Operation) -> String {
+    // Only a payment that was left pending can be in a copy of the files.
+    let doubt = match (operation.kind, operation.status) {
+        (Kind::Redeem(_) | Kind::Lock(_), Status::Spent) => {
+            " If this wallet is a backup or has a copy, that may have made this very payment: ask \
+             the payee before you repeat it."
+        }
+        _ => "",
     };
-    let Report { text, aside, mut json, .. } = outcome.unwrap_or_else(|error| Report {
-        aside: format!("error {}: {error}", error.code()),
-        json: match &error {
-            Error::Repeated(first) => {
-                json!({ "error": error_json(&error), "operation": operation_json(first) })
-            }
-            _ => json!({ "error": error_json(&error) }),
-        },
-        ..Report::default()
-    });
-    if as_json {
-        json["finished"] = finished.iter().map(operation_json).collect();
-        writeln!(io::stdout(), "{json}")?;
-        return Ok(status);
-    }
-    for operation in finished {
-        eprintln!("Operation {}: {}", operation.number, sentence(operation));
-    }
-    if !text.is_empty() {
-        writeln!(io::stdout(), "{text}")?;
-    }
-    if !aside.is_empty() {
-        eprintln!("{aside}");
-    }
-    Ok(status)
+    format!("Operation {}: {}{doubt}", operation.number, sentence(operation))
 }
 
 pub fn joined(wallet: &Wallet) -> Report {
@@ -132,7 +108,10 @@ pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
     let (balance, unfinished) = (wallet.balance()?, wallet.pending()?);
     let others = [
         (balance.pending, "pending: waiting for an answer"),
-        (balance.unconfirmed, "unconfirmed: received, but the payer can still spend it"),
+        (
+            balance.unconfirmed,
+            "unconfirmed: not yet reissued, so a payer or another device can still spend it",
+        ),
         (balance.locked, "locked to you: final, but not spendable or in your backup until `check`"),
         (balance.unclaimed, "sent, and not yet seen spent"),
     ];
@@ -180,10 +159,10 @@ pub fn checked_token(amount: Amount, spent: Amount, is_for_another: bool) -> Rep
     }
 }
 
-pub fn operation(wallet: &Wallet, operation: &Operation) -> Result<Report, Error> {
-    let balance = wallet.balance()?;
-    let mut json =
-        json!({ "operation": operation_json(operation), "balance": balance_json(balance) });
+/// The operation is on disk, so this cannot fail. A balance that cannot be read is left out.
+pub fn operation(wallet: &Wallet, operation: &Operation) -> Report {
+    let balance = wallet.balance().ok().map(balance_json);
+    let mut json = json!({ "operation": operation_json(operation), "balance": balance });
     let text = match (operation.kind, operation.status) {
         (Kind::Faucet(_), _) => sentence(operation),
         (Kind::Receive, Status::Pending) => {
@@ -206,30 +185,35 @@ pub fn operation(wallet: &Wallet, operation: &Operation) -> Result<Report, Error
                 operation.amount
             )
         }
-        _ => format!("{} You can spend {}.", sentence(operation), balance.spendable),
+        _ => format!("{}{}", sentence(operation), what_is_left(wallet)),
     };
-    Ok(Report { text, json, ..Report::default() })
+    let deed = Some(format!("Operation {}: {text}", operation.number));
+    Report { text, json, deed, ..Report::default() }
 }
 
-pub fn sent(wallet: &Wallet, payment: &Operation, token: &Token) -> Result<Report, Error> {
-    let mut json = operation(wallet, payment)?.json;
-    json["token"] = token.to_string().into();
-    let (amount, left) = (payment.amount, wallet.balance()?.spendable);
-    let aside = format!("Whoever has this token can take the {amount}. You can spend {left}.");
-    let aside = lines([aside].into_iter().chain(short_of_change(wallet)?));
-    Ok(Report { text: token.to_string(), aside, json, ..Report::default() })
+pub fn sent(wallet: &Wallet, payment: &Operation, token: &Token) -> Report {
+    let (amount, left) = (payment.amount, what_is_left(wallet));
+    let aside = format!("Whoever has this token can take the {amount}.{left}");
+    let aside = lines([aside].into_iter().chain(short_of_change(wallet).ok().flatten()));
+    with_token(operation(wallet, payment), token, aside)
 }
 
-pub fn locked(wallet: &Wallet, payment: &Operation, token: &LockedToken) -> Result<Report, Error> {
-    let mut json = operation(wallet, payment)?.json;
-    json["token"] = token.to_string().into();
-    let (amount, left) = (payment.amount, wallet.balance()?.spendable);
-    let aside =
-        format!("Only the payee can take the {amount}, with this token. You can spend {left}.");
-    Ok(Report { text: token.to_string(), aside, json, ..Report::default() })
+pub fn locked(wallet: &Wallet, payment: &Operation, token: &LockedToken) -> Report {
+    let (amount, left) = (payment.amount, what_is_left(wallet));
+    let aside = format!("Only the payee can take the {amount}, with this token.{left}");
+    with_token(operation(wallet, payment), token, aside)
 }
 
-pub fn restored(wallet: &Wallet, restore: &Operation, own_words: bool) -> Result<Report, Error> {
+fn with_token(mut report: Report, token: &impl Display, aside: String) -> Report {
+    report.json["token"] = token.to_string().into();
+    Report { text: token.to_string(), aside, ..report }
+}
+
+fn what_is_left(wallet: &Wallet) -> String {
+    wallet.balance().map(|it| format!(" You can spend {}.", it.spendable)).unwrap_or_default()
+}
+
+pub fn restored(wallet: &Wallet, restore: &Operation, own_words: bool) -> Report {
     let asides = [
         own_words.then_some(
             "That was with this wallet's own words: none were read. For those of a backup, run \
@@ -241,7 +225,7 @@ pub fn restored(wallet: &Wallet, restore: &Operation, own_words: bool) -> Result
         ),
     ];
     let aside = lines(asides.into_iter().flatten().map(String::from));
-    Ok(Report { aside, ..operation(wallet, restore)? })
+    Report { aside, ..operation(wallet, restore) }
 }
 
 pub fn token(token: &impl Display, amount: Amount) -> Report {
@@ -256,7 +240,12 @@ pub fn history(newest_first: &[Operation]) -> Report {
     let rows = newest_first.iter().rev().map(|op| {
         let status = match (op.failure(), op.status) {
             (Some(error), _) => format!("failed: {error}"),
+            (None, Status::Returning(number)) => format!("being taken back: see {number}"),
+            (None, Status::Returned(number)) if is_partly_spent(op) => {
+                format!("{} spent, the rest returned: see {number}", op.lost)
+            }
             (None, Status::Returned(number)) => format!("returned: see {number}"),
+            (None, _) if is_partly_spent(op) => format!("{} of it spent", op.lost),
             (None, Status::Unclaimed) => "not seen spent".into(),
             (None, Status::Done) if op.cashed_out() > Amount::ZERO => "paid to your account".into(),
             (None, _) => status(op).into(),
@@ -284,7 +273,12 @@ fn short_of_change(wallet: &Wallet) -> Result<Option<String>, Error> {
     }))
 }
 
-/// How an operation has ended.
+/// Whether it is a token of which others have spent some, but not all.
+fn is_partly_spent(operation: &Operation) -> bool {
+    operation.kind == Kind::Send && (1..operation.amount.0).contains(&operation.lost.0)
+}
+
+/// How an operation stands.
 fn sentence(operation: &Operation) -> String {
     let amount = operation.amount;
     if let Some(error) = operation.failure() {
@@ -302,6 +296,16 @@ fn sentence(operation: &Operation) -> String {
             format!("Locked {amount}. `harbormint wallet token {}` prints it.", operation.number)
         }
         Kind::Lock(_) => format!("The payee has claimed the token for {amount}."),
+        Kind::Send if is_partly_spent(operation) => format!(
+            "Of the token for {amount}, {} is spent. The mint does not say by whom.",
+            operation.lost
+        ),
+        Kind::Send if operation.status == Status::Unclaimed => {
+            format!(
+                "Put {amount} in a token. `harbormint wallet token {}` prints it.",
+                operation.number
+            )
+        }
         Kind::Send => format!(
             "The token for {amount} is spent. The mint does not say by whom: the payee, anyone \
              else who saw it, or a restore with your 12 words."
@@ -311,6 +315,7 @@ fn sentence(operation: &Operation) -> String {
              that was not you, someone else has your words."
         ),
         Kind::Restore(_) => format!("Restored notes worth {amount}."),
+        Kind::FindDeposits => "The reserve has answered, and any deposit is taken up.".into(),
         Kind::Receive | Kind::Accept => format!("Received {amount}."),
         Kind::Redeem(account) => format!("The reserve paid {amount} to {}.", Address(account)),
         Kind::Change => format!("Made change for {amount}."),
@@ -328,7 +333,7 @@ fn kind(operation: &Operation) -> &'static str {
         Kind::Send => "send",
         Kind::Lock(_) => "lock",
         Kind::Receive | Kind::Accept => "receive",
-        Kind::Restore(_) => "restore",
+        Kind::Restore(_) | Kind::FindDeposits => "restore",
         Kind::Redeem(_) => "redeem",
         Kind::Change => "change",
         Kind::Overtaken => "overtaken",
@@ -341,6 +346,7 @@ fn status(operation: &Operation) -> &'static str {
         Status::Unclaimed => "unclaimed",
         Status::Done if operation.kind == Kind::Send => "spent",
         Status::Done => "done",
+        Status::Returning(_) => "returning",
         Status::Returned(_) => "returned",
         Status::Spent | Status::Refused(_) | Status::Closed(_) => "failed",
     }
@@ -361,7 +367,7 @@ fn lines(lines: impl Iterator<Item = String>) -> String {
     lines.collect::<Vec<_>>().join("\n")
 }
 
-fn operation_json(operation: &Operation) -> Value {
+pub fn operation_json(operation: &Operation) -> Value {
     let receipts = operation.receipts.iter().map(|receipt| {
         let (fact, bytes) = (receipt.fact, hex::encode(encode(receipt)));
         json!({ "request": fact.id, "position": fact.position, "bytes": bytes })
@@ -372,6 +378,7 @@ fn operation_json(operation: &Operation) -> Value {
         "kind": kind(operation),
         "amount": operation.amount,
         "fee": operation.fee,
+        "spent": (operation.kind == Kind::Send).then_some(operation.lost),
         "cashed_out": operation.cashed_out(),
         "status": status(operation),
         "error": operation.failure().as_ref().map(error_json),
@@ -390,11 +397,11 @@ fn error_json(error: &Error) -> Value {
     let mut json = json!({ "code": error.code(), "message": error.to_string() });
     match error {
         Error::Spent { lost, kept } => (json["lost"], json["kept"]) = (json!(lost), json!(kept)),
-        Error::Unfinished { number, .. } | Error::RedemptionWaits { number } => {
-            json["operation"] = json!(number)
-        }
         Error::PartlyPaid { paid, .. } => json["paid"] = json!(paid),
         _ => {}
+    }
+    if let Some(number) = error.unfinished() {
+        json["operation"] = json!(number);
     }
     json
 }

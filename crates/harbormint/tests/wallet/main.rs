@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "all of this is a test")]
 
+mod mishaps;
 mod reports;
 
 use std::{
@@ -30,11 +31,15 @@ impl Member {
         member
     }
 
-    fn start(&self, arguments: &str) -> Child {
+    fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(["wallet", "--json"]).args(arguments.split(' '));
         command.env("HARBORMINT_WALLET", &self.0).stdout(Stdio::piped());
-        command.stdin(Stdio::piped()).spawn().unwrap()
+        command
+    }
+
+    fn start(&self, arguments: &str) -> Child {
+        self.command(arguments).stdin(Stdio::piped()).spawn().unwrap()
     }
 
     /// The same member on a new device, and its balance there.

@@ -7,14 +7,14 @@ use std::{
     process::{Command, Output},
 };
 
-use harbormint_protocol::Invite;
+use harbormint_protocol::{Invite, Token};
 use harbormint_testkit::local::{Local, Node};
 use serde_json::{Value, json};
 
 use crate::{Member, PROGRAM, federation};
 
 impl Member {
-    fn funded(local: &Local, folder: &Path) -> Self {
+    pub fn funded(local: &Local, folder: &Path) -> Self {
         let member = Self::join(local, folder.join("alice"));
         member.succeeds("faucet 1000");
         member.succeeds("deposit 1000");
@@ -28,7 +28,7 @@ impl Member {
         command.env("HARBORMINT_WALLET", &self.0).output().unwrap()
     }
 
-    fn says(&self, arguments: &str) -> String {
+    pub fn says(&self, arguments: &str) -> String {
         let Output { stdout, stderr, .. } = self.prints(arguments);
         String::from_utf8([stdout, stderr].concat()).unwrap()
     }
@@ -70,6 +70,36 @@ fn a_device_that_a_restore_has_overtaken_says_so_and_pays_nobody() {
     let refused: Value = (0..3).find_map(refusal).expect("it pays with spent notes");
     assert_eq!(refused["error"]["code"], 712);
     assert_eq!(refused["finished"][0]["kind"], "overtaken");
+}
+
+/// The question would show the gateway, beside the account, a note by which it knows the wallet again.
+#[test]
+fn a_command_that_names_the_account_asks_about_no_note_unless_it_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let old = Member::funded(&local, folder.path());
+    Member(old.0.clone()).restore(&local, "--direct");
+    for command in ["faucet 5", "deposit 5", "account"] {
+        assert_eq!(old.succeeds(command)["finished"], json!([]), "{command}");
+    }
+    assert_eq!(old.exits(1, "redeem 500 --timeout 600")["error"]["code"], 201);
+    assert_eq!(old.succeeds("check")["balance"]["spendable"], 5);
+}
+
+#[test]
+fn a_token_that_is_partly_spent_is_called_neither_spent_nor_unclaimed() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let (alice, bob) =
+        (Member::funded(&local, folder.path()), Member::join(&local, folder.path().join("bob")));
+    let mut cut: Token = alice.token("send 65").parse().unwrap();
+    cut.notes.retain(|owned| owned.note.denomination.exponent() > 0);
+    bob.succeeds(&format!("receive {cut}"));
+    let said = alice.says("check");
+    assert!(said.contains("for 65, 64 is spent") && said.contains(" 1 sent, and not"), "{said}");
+    assert!(alice.says("history").contains("64 of it spent"));
+    assert_eq!(alice.exits(1, "take-back 3 --timeout 600")["error"]["kept"], 1);
+    assert!(alice.says("history").contains("64 spent, the rest returned"));
 }
 
 #[test]
@@ -136,13 +166,13 @@ fn the_backup_has_all_that_a_restore_needs_and_says_what_it_leaves_out() {
     let heir = Member(folder.path().join("heir"));
     // Without an invite a restore reads no words, so it must not send the member to `join` alone.
     assert!(heir.says("restore").contains("invite code to `join`, or to `restore`"));
-    assert!(bob.says("restore").contains("this wallet's own words"));
     let restore = format!("restore {} --paid {} --timeout 600", line("hminvite"), line("hmpayee"));
     let mut restore = heir.start(&restore);
     restore.stdin.take().unwrap().write_all(backup.as_bytes()).unwrap();
     assert!(restore.wait_with_output().unwrap().status.success());
     let balance = &heir.succeeds("balance --offline")["balance"];
     assert_eq!((&balance["spendable"], &balance["unclaimed"]), (&923.into(), &77.into()));
+    assert!(bob.says("restore").contains("this wallet's own words"));
 }
 
 #[test]

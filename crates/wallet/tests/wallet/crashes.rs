@@ -85,7 +85,8 @@ async fn making_change_loses_nothing() {
         let more = [alice.send(Amount(1)).unwrap().1, alice.send(Amount(1)).unwrap().1];
         let split =
             async |alice: &mut Member| _ = alice.make_change(&world.honest(), Amount(1)).await;
-        let mut alice = crash(&world, alice, moment, split).await?;
+        // The first call only sees that the mint answers, and nothing is written down before it ends.
+        let mut alice = crash(&world, alice, moment + 2, split).await?;
         for token in more.iter().chain([&ones]) {
             alice.receive(&world.honest(), token).await.unwrap();
         }

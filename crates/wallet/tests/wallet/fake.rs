@@ -11,7 +11,7 @@ use harbormint_client::{Answer, Error, Issued, Mint, Readings};
 use harbormint_crypto::bls;
 use harbormint_protocol::{
     Acceptance, Account, Amount, Attested, Bulletin, Certificate, Conflict, Dealt, Deposit, Digest,
-    Fact, GuardianId, Header, LedgerKey, Mark, Nonce, Output, Paid, Position, Proof, Reading,
+    Fact, GuardianId, Header, LedgerKey, Mark, Nonce, Note, Output, Paid, Position, Proof, Reading,
     Receipt, Record, Refusal, Rejection, Request, Serial, Statement, Summary, Tag, TransferId,
     Verified, verify_all,
 };
@@ -19,7 +19,7 @@ use harbormint_reserve::{
     self as reserve, Accounts, LocalReserve, Page, Reserve, SignedTransfer, Transfer,
 };
 use harbormint_wallet::Network;
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tokio::sync::Notify;
 
@@ -42,6 +42,22 @@ pub struct State {
     pub asked: Vec<Vec<Serial>>,
     /// How many more moments pass before the wallet crashes. A call has one at each end.
     pub moments_left: Option<usize>,
+    /// Calls of these kinds get no answer by any route.
+    pub stuck: Vec<Call>,
+    /// Nor does a request that hands in one of these, until its tag is taken.
+    pub withheld: Vec<Serial>,
+    /// Decides, at each end of a call, whether it is lost.
+    pub losses: Option<ChaCha20Rng>,
+    /// Every transfer that a wallet has sent.
+    pub transfers: Vec<SignedTransfer>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Call {
+    Submit,
+    Attest,
+    Find,
+    Other,
 }
 
 /// How a route behaves.
@@ -166,12 +182,20 @@ impl World {
             self.crashed.notify_one();
             pending().await
         }
+        let is_lost = self.state().losses.as_mut().is_some_and(|rng| rng.random_ratio(1, 6));
+        if is_lost {
+            pending().await
+        }
     }
 }
 
 impl Route {
     async fn call<T>(&self, answer: impl Future<Output = T>) -> T {
-        if self.1 == Conduct::Stalls {
+        self.call_as(Call::Other, answer).await
+    }
+
+    async fn call_as<T>(&self, call: Call, answer: impl Future<Output = T>) -> T {
+        if self.1 == Conduct::Stalls || self.0.state().stuck.contains(&call) {
             return pending().await;
         }
         self.0.moment().await;
@@ -185,6 +209,11 @@ impl Mint for Route {
     async fn submit(&self, request: Arc<Request>) -> Result<Answer, Error> {
         let Self(world, conduct) = self;
         world.state().seen.push(request.clone());
+        let is_withheld = |note: &Note| world.state().withheld.contains(&note.serial);
+        let is_free = !world.state().records.contains_key(&request.terms.tag);
+        if is_free && request.inputs.notes().iter().any(is_withheld) {
+            return pending().await;
+        }
         let refusal = |id, signers| {
             Answer::Refused(world.certify(Refusal { id, conflict: Conflict::InputSpent }, signers))
         };
@@ -214,7 +243,7 @@ impl Mint for Route {
                 }
             }
         };
-        Ok(self.call(answer).await?)
+        Ok(self.call_as(Call::Submit, answer).await?)
     }
 
     async fn check(&self, nonce: Nonce, serials: Vec<Serial>) -> Result<Readings, Error> {
@@ -233,7 +262,8 @@ impl Mint for Route {
 
     async fn attest_deposit(&self, transfer: TransferId) -> Result<Certificate<Deposit>, Error> {
         let Self(world, conduct) = self;
-        let deposit = self.call(world.reserve.deposit(transfer)).await.unwrap().unwrap();
+        let deposit =
+            self.call_as(Call::Attest, world.reserve.deposit(transfer)).await.unwrap().unwrap();
         let mut attested = world.certify(deposit, 3);
         match conduct {
             Conduct::Denies => return Err(Rejection::NoSuchDeposit.into()),
@@ -273,7 +303,8 @@ impl Mint for Route {
         let record = |tag| world.state().records.get(&tag).filter(|_| !hides).cloned();
         let items = tags.into_iter().map(|tag| (tag, record(tag))).collect();
         let reading = Reading { nonce, position: Position(0), items };
-        self.call(async { Ok(Readings(world.attest(Statement::Found(reading), signers))) }).await
+        let found = async { Ok(Readings(world.attest(Statement::Found(reading), signers))) };
+        self.call_as(Call::Find, found).await
     }
 
     async fn accuse(&self, _: Proof) -> Result<(), Error> {
@@ -283,6 +314,7 @@ impl Mint for Route {
 
 impl Accounts for Route {
     async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, reserve::Error> {
+        self.0.state().transfers.push(transfer);
         let made = self.call(self.0.reserve.transfer(transfer)).await;
         match self.1 {
             Conduct::OrdersAndDenies => Err(reserve::Rejection::BadSignature.into()),

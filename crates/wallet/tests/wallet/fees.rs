@@ -85,3 +85,29 @@ async fn no_merge_is_paid_for_on_the_way_to_a_payment_that_fails() {
         assert!(refusal.code() == 712 && refusal.to_string().contains("fee"), "{refusal}");
     }
 }
+
+/// Small notes can leave a rest that falls into many pieces, and each of those costs a fee too.
+#[tokio::test(start_paused = true)]
+async fn a_stock_costs_at_most_a_hundredth_more_than_one_large_note() {
+    let alice = Member::funded(&World::with_fee(1, 10), 1044).await;
+    assert!(alice.holds().spendable >= Amount(1024 - 10), "{:?}", alice.holds());
+}
+
+/// Around these prices a payment takes a split, a merge, or one after the other.
+#[tokio::test(start_paused = true)]
+async fn a_payment_that_has_paid_for_change_is_made() {
+    let (world, shop) = till().await;
+    let (spent, records) = {
+        let state = world.state();
+        (state.spent.clone(), state.records.clone())
+    };
+    for price in (4 * NOTES - 26..4 * NOTES).map(Amount) {
+        let mut shop = shop.copy();
+        match shop.make_change(&world.honest(), price).await {
+            Ok(()) => _ = shop.send(price).unwrap(),
+            Err(_) => assert_eq!(shop.holds(), spendable(4 * NOTES), "{price}"),
+        }
+        world.state().spent.clone_from(&spent);
+        world.state().records.clone_from(&records);
+    }
+}

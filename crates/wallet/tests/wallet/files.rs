@@ -65,13 +65,15 @@ async fn a_wallet_from_before_locked_notes_keeps_its_money_and_gets_an_address()
     let Member { wallet, folder } = Member::funded(&world, 9).await;
     drop(wallet);
     let downgrade = "ALTER TABLE wallet DROP COLUMN salt; ALTER TABLE notes DROP COLUMN lock;
+                     ALTER TABLE notes DROP COLUMN position; ALTER TABLE notes DROP COLUMN payment;
+                     UPDATE operations SET operation = substr(operation, 1, length(operation) - 1);
                      DROP TABLE locked_tokens; PRAGMA user_version = 1;";
     let file = rusqlite::Connection::open(folder.path().join("wallet.sqlite")).unwrap();
     file.execute_batch(downgrade).unwrap();
 
     let alice = Member { wallet: Wallet::open(folder.path()).unwrap(), folder };
     let (payee, alice) = (alice.payee().unwrap(), alice.restart());
-    assert_eq!(alice.payee().unwrap(), payee);
+    assert_eq!((alice.payee().unwrap(), alice.history(9).unwrap().len()), (payee, 2));
     alice.prove(&world, 9).await;
 }
 

@@ -12,7 +12,7 @@ use harbormint_wallet::{Balance, Status};
 use crate::{Member, fake::World, spendable, token};
 
 /// A note of 2^`signed_as` that claims to be one of 2^`exponent`, made out of nothing.
-fn note(world: &World, payee: &Payee, nonce: u8, exponent: u8, signed_as: usize) -> LockedNote {
+pub fn note(world: &World, payee: &Payee, nonce: u8, exponent: u8, signed_as: usize) -> LockedNote {
     let keyset = world.dealt.federation.active_keyset().id();
     let denomination = Denomination::new(exponent).unwrap();
     let lock = Lock { keyset, denomination, nonce: Nonce([nonce; 32]) };

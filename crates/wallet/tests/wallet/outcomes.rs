@@ -1,13 +1,13 @@
 //! What the wallet says of an operation that did not simply succeed.
 
 use harbormint_protocol::{Amount, Token};
-use harbormint_wallet::{Error, Kind};
+use harbormint_wallet::{Error, Kind, Status};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
     Member,
-    fake::{Conduct::*, World},
+    fake::{Call, Conduct::*, World},
     restores::dies,
     token,
 };
@@ -17,10 +17,56 @@ async fn a_payment_whose_change_is_not_made_does_not_promise_to_go_on() {
     let world = World::new(1);
     let (mut alice, payee) = (Member::funded(&world, 1000).await, Member::new(&world).payee());
     while alice.send(Amount(1)).is_ok() {}
-    let (down, before) = (world.network(&[Stalls], Honest), alice.holds());
-    assert_eq!(alice.lock(&down, Amount(1), payee.unwrap()).await.unwrap_err().code(), 724);
-    alice.resume(&world.honest()).await.unwrap();
+    let (network, before) = (world.honest(), alice.holds());
+    world.state().stuck.push(Call::Submit);
+    assert_eq!(alice.lock(&network, Amount(1), payee.unwrap()).await.unwrap_err().code(), 724);
+    world.state().stuck.clear();
+    alice.resume(&network).await.unwrap();
     assert_eq!(alice.holds(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_that_needs_change_sets_nothing_aside_without_a_network() {
+    let world = World::new(1);
+    let (mut alice, payee) = (Member::funded(&world, 1000).await, Member::new(&world).payee());
+    while alice.send(Amount(1)).is_ok() {}
+    let (down, before) = (world.network(&[Stalls], Honest), alice.holds());
+    assert_eq!(alice.make_change(&down, Amount(1)).await.unwrap_err().code(), 721);
+    assert_eq!(alice.lock(&down, Amount(1), payee.unwrap()).await.unwrap_err().code(), 721);
+    assert_eq!(alice.holds(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_that_is_partly_spent_is_said_to_be_so() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 1000).await);
+    let (payment, mut token) = alice.send(Amount(65)).unwrap();
+    token.notes.retain(|owned| owned.note.denomination.amount() > Amount(1));
+    Member::new(&world).receive(&network, &token).await.unwrap();
+    let stands = |alice: &Member| {
+        let all = alice.history(9).unwrap();
+        all.iter().find(|op| op.number == payment.number).map(|op| (op.status, op.lost)).unwrap()
+    };
+    for news in [1, 0] {
+        assert_eq!(alice.check_sent(&network).await.unwrap().len(), news);
+        assert_eq!(stands(&alice), (Status::Unclaimed, Amount(64)));
+        assert_eq!(alice.holds().unclaimed, Amount(1));
+    }
+    assert_eq!(alice.take_back(&network, payment.number).await.unwrap_err().code(), 201);
+    assert_eq!(stands(&alice), (Status::Returned(payment.number + 1), Amount(64)));
+    alice.prove(&world, 1000 - 64).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_is_not_called_returned_while_or_after_its_payee_takes_it() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 1000).await);
+    let (payment, token) = alice.send(Amount(65)).unwrap();
+    assert!(dies(&world, 0, alice.take_back(&network, payment.number)).await);
+    assert!(!matches!(alice.history(2).unwrap()[1].status, Status::Returned(_)));
+    Member::new(&world).receive(&network, &token).await.unwrap();
+    alice.resume(&network).await.unwrap();
+    assert_eq!(alice.history(2).unwrap()[1].status, Status::Done);
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,11 +7,11 @@ use harbormint_wallet::{Balance, Error, Kind, Seed, Status, Wallet};
 
 use crate::{
     Member,
-    fake::{Conduct::*, World},
+    fake::{Call, Conduct::*, World},
     spendable, token,
 };
 
-async fn restored(world: &Arc<World>, seed: &Seed, paid: Option<Payee>) -> Member {
+pub async fn restored(world: &Arc<World>, seed: &Seed, paid: Option<Payee>) -> Member {
     let mut member = Member::with_seed(world, seed);
     member.restore(&world.honest(), paid).await.unwrap();
     member
@@ -40,7 +40,7 @@ async fn what_is_spent_stays_spent_and_what_is_unclaimed_is_taken_back() {
 
     let mut again = restored(&world, alice.seed(), None).await;
     assert_eq!(bob.receive(&network, &unclaimed.1).await.unwrap_err().code(), 201);
-    assert_eq!(again.restore(&network, None).await.unwrap().amount, Amount::ZERO);
+    assert_eq!(again.restore(&network, None).await.unwrap().amount, Amount(1000 - 100 - 555 + 64));
     // The deposit was claimed long ago, and the counter is past every record.
     assert!(again.history(9).unwrap().iter().all(|op| matches!(op.kind, Kind::Restore(_))));
     let records = world.state().records.len();
@@ -116,7 +116,7 @@ async fn losing_the_device_at_any_moment_loses_no_money() {
             _ => again.prove(&world, left).await,
         }
         if !died {
-            assert_eq!((moment, left), (22, 23));
+            assert_eq!((moment, left), (24, 23));
             break;
         }
     }
@@ -142,7 +142,7 @@ async fn a_restore_that_dies_at_any_moment_loses_no_money() {
         }
         again.prove(&world, 29).await;
         if !died {
-            assert_eq!(moment, 28);
+            assert_eq!(moment, 30);
             break;
         }
     }
@@ -157,7 +157,7 @@ async fn a_restore_leaves_what_the_wallet_is_doing_to_the_wallet() {
     assert!(dies(&world, 2, alice.deposit(&network, Amount(20))).await);
     assert!(dies(&world, 1, alice.receive(&network, &token(&world, &[3]))).await);
 
-    assert_eq!(alice.restore(&network, None).await.unwrap().amount, Amount::ZERO);
+    assert_eq!(alice.restore(&network, None).await.unwrap().amount, Amount(90 + 8));
     alice.resume(&network).await.unwrap();
     assert!(alice.history(9).unwrap().iter().all(|op| op.failure().is_none()));
     assert_eq!(alice.holds(), Balance { unclaimed: Amount(10), ..spendable(118) });
@@ -231,6 +231,106 @@ async fn a_payee_who_claims_during_a_restore_gets_its_notes_and_no_others() {
     Member::new(&world).receive(&network, &payment).await.unwrap();
     assert_eq!(again.resume(&network).await.unwrap()[0].lost, Amount(10));
     again.prove(&world, 90).await;
+}
+
+/// The phone dies between the mint's yes and its own write, and the member restores on a laptop.
+#[tokio::test(start_paused = true)]
+async fn a_restore_does_not_count_a_request_in_flight_beside_the_money_that_it_became() {
+    let world = World::new(1);
+    let (network, mut phone) = (world.honest(), Member::new(&world));
+    assert!(dies(&world, 1, phone.receive(&network, &token(&world, &[6]))).await);
+    assert_eq!(restored(&world, phone.seed(), None).await.holds(), spendable(64));
+
+    phone.restore(&network, None).await.unwrap();
+    phone.resume(&network).await.unwrap();
+    phone.prove(&world, 64).await;
+}
+
+/// The backup holds as its own the notes that have since been put in a token.
+#[tokio::test(start_paused = true)]
+async fn a_restored_backup_does_not_share_its_notes_with_a_token_that_it_has_forgotten() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 1000).await);
+    let mut backup = alice.copy();
+    let (_, forgotten) = alice.send(Amount(600)).unwrap();
+
+    backup.restore(&network, None).await.unwrap();
+    let claimed = Member::new(&world).receive(&network, &forgotten).await;
+    backup.prove(&world, if claimed.is_ok() { 400 } else { 1000 }).await;
+}
+
+/// The phone's request is still unanswered when it restores, and a copy of the phone has it too.
+#[tokio::test(start_paused = true)]
+async fn what_a_request_brings_after_a_restore_is_reissued_before_it_counts() {
+    for copy_spends_first in [false, true] {
+        let world = World::new(1);
+        let (network, mut phone, paid) = (world.honest(), Member::new(&world), token(&world, &[6]));
+        world.state().withheld.push(paid.notes[0].note.serial);
+        phone.receive(&network, &paid).await.unwrap_err();
+        let mut copy = phone.copy();
+        _ = phone.restore(&network, None).await;
+
+        world.state().withheld.clear();
+        copy.resume(&network).await.unwrap();
+        let (_, passed_on) = copy.send(Amount(64)).unwrap();
+        if !copy_spends_first {
+            phone.resume(&network).await.unwrap();
+        }
+        let claim = Member::new(&world).receive(&network, &passed_on).await;
+        phone.resume(&network).await.unwrap();
+        assert_eq!(claim.is_ok(), copy_spends_first);
+        assert_eq!(phone.holds(), spendable(if copy_spends_first { 0 } else { 64 }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_pays_nobody_between_the_start_of_its_restore_and_the_end() {
+    let world = World::new(1);
+    let (network, mut backup) = (world.honest(), Member::funded(&world, 1000).await);
+    let down = backup.restore(&world.network(&[Stalls], Honest), None).await;
+    assert_eq!((down.unwrap_err().code(), backup.holds()), (721, spendable(1000)));
+
+    world.state().stuck.push(Call::Find);
+    assert_eq!(backup.restore(&network, None).await.unwrap_err().code(), 722);
+    assert_eq!(backup.holds(), Balance { unconfirmed: Amount(1000), ..spendable(0) });
+    world.state().stuck.clear();
+    backup.resume(&network).await.unwrap();
+    backup.prove(&world, 1000).await;
+}
+
+/// Both restores find the deposit, and one time in 1,023 both claim it under the same counter.
+#[tokio::test(start_paused = true)]
+async fn a_deposit_that_two_restores_claim_alike_is_spendable_on_one_device() {
+    let world = World::new(1);
+    let (network, mut lost) = (world.honest(), Member::new(&world));
+    lost.faucet(&network, Amount(20)).await.unwrap();
+    assert!(dies(&world, 2, lost.deposit(&network, Amount(20))).await);
+    let mut first = Member::with_seed(&world, lost.seed());
+    world.state().stuck.push(Call::Attest);
+    first.restore(&network, None).await.unwrap_err();
+
+    world.state().stuck.clear();
+    let mut second = first.copy();
+    for device in [&mut first, &mut second] {
+        device.resume(&network).await.unwrap();
+    }
+    assert_eq!(second.holds(), spendable(0));
+    first.prove(&world, 20).await;
+}
+
+/// No restore is run on the phone, which gets a newer note before its old answer.
+#[tokio::test(start_paused = true)]
+async fn a_late_answer_whose_notes_a_restore_has_taken_is_noticed() {
+    let world = World::new(1);
+    let (network, mut phone) = (world.honest(), Member::new(&world));
+    assert!(dies(&world, 1, phone.receive(&network, &token(&world, &[6]))).await);
+    restored(&world, phone.seed(), None).await;
+    phone.receive(&network, &token(&world, &[3])).await.unwrap();
+
+    phone.resume(&network).await.unwrap();
+    assert!(phone.is_overtaken(&network).await.unwrap());
+    phone.check_held(&network).await.unwrap();
+    phone.prove(&world, 8).await;
 }
 
 #[test]

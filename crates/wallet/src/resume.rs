@@ -1,0 +1,117 @@
+//! Carrying on all that is pending, so that no operation which is stuck holds up another.
+
+use futures::future::join_all;
+use harbormint_client::Mint;
+use harbormint_reserve::{Accounts, Reserve};
+
+use crate::{Error, Kind, Network, Operation, Party, Status, Wallet, finish::outcomes};
+
+/// What an operation needs next. Each can be out of order while the others work.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Service {
+    /// First in line: until its token is reissued, a payer can take the money back.
+    Reissuing,
+    Redeeming,
+    Reserve,
+    Attesting,
+    Searching,
+}
+
+/// What came of one try at all that is pending.
+#[derive(Default)]
+pub(crate) struct Round {
+    pub ended: Vec<Operation>,
+    /// Why operations are not finished. Those that need what failed another are left out.
+    pub delays: Vec<Error>,
+}
+
+impl Wallet {
+    /// Carries on every pending operation, and returns those that have ended, well or badly.
+    ///
+    /// The others stay pending. It waits once for a silent reserve, and twice for a silent mint.
+    pub async fn resume(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<Vec<Operation>, Error> {
+        let Round { ended, delays } = self.carry_on(network).await?;
+        for delay in delays.iter().filter(|delay| matches!(delay, Error::Interrupted { .. })) {
+            tracing::warn!("{delay}");
+        }
+        Ok(ended)
+    }
+
+    pub(crate) async fn carry_on(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<Round, Error> {
+        let mut round = self.settle(network).await?;
+        let mut tried: Vec<_> = round.delays.iter().filter_map(Error::unfinished).collect();
+        let (mut stuck, mut has_pinged) = (Vec::new(), false);
+        // Operations add others, and a restore changes them, so the list is read anew each time.
+        while let Some(operation) = (self.pending()?.into_iter())
+            .filter(|op| !tried.contains(&op.number) && !needs(op).any(|it| stuck.contains(&it)))
+            .min_by_key(|op| needs(op).next())
+        {
+            let service = needs(&operation).next();
+            // One question tells a mint that is silent from one operation that is stuck.
+            if !has_pinged && round.delays.iter().any(is_for_the_mint) {
+                has_pinged = true;
+                if network.ping().await.is_err() {
+                    use Service::*;
+                    stuck.extend([Reissuing, Redeeming, Attesting, Searching]);
+                    continue;
+                }
+            }
+            tried.push(operation.number);
+            match self.finish(network, operation).await {
+                Ok(operation) => round.ended.push(operation),
+                Err(delay) => {
+                    match delay {
+                        Error::Unfinished { party: Party::Mint, .. } => stuck.extend(service),
+                        Error::Unfinished { .. } => stuck.push(Service::Reserve),
+                        _ => {}
+                    }
+                    round.delays.push(delay);
+                }
+            }
+        }
+        Ok(round)
+    }
+
+    /// Sends every request in flight, all at once, and acts on those that are answered.
+    pub(crate) async fn settle(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<Round, Error> {
+        let (mut round, mut waiting) = (Round::default(), self.pending()?);
+        waiting.retain(|operation| !operation.in_flight.is_empty());
+        let answers = join_all(waiting.iter().map(|operation| outcomes(network, operation))).await;
+        for (mut operation, outcomes) in waiting.into_iter().zip(answers) {
+            match outcomes.and_then(|outcomes| self.apply(&mut operation, outcomes)) {
+                Ok(()) if operation.status == Status::Pending => {}
+                Ok(()) => round.ended.push(operation),
+                Err(error) => round.delays.push(error.delaying(operation.number)),
+            }
+        }
+        Ok(round)
+    }
+}
+
+/// What must work for `operation` to get anywhere. The first is what it asks of the mint, if anything.
+fn needs(operation: &Operation) -> impl Iterator<Item = Service> + use<> {
+    use Service::*;
+    let services: &[Service] = match operation.kind {
+        Kind::Redeem(_) if operation.paid_out() < operation.amount => &[Redeeming],
+        Kind::Faucet(_) | Kind::Redeem(_) => &[Reserve],
+        Kind::FindDeposits => &[Searching, Reserve],
+        _ if operation.is_searching() => &[Searching],
+        kind if kind.is_incoming() || !operation.in_flight.is_empty() => &[Reissuing],
+        Kind::Deposit(_) if operation.receipts.is_empty() => &[Attesting, Reserve],
+        _ => &[],
+    };
+    services.iter().copied()
+}
+
+fn is_for_the_mint(delay: &Error) -> bool {
+    matches!(delay, Error::Unfinished { party: Party::Mint, .. })
+}
