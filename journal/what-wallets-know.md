@@ -41,6 +41,8 @@ That count is not the whole price. A separate review logged five commands at a g
 that only a restore makes would keep the sentinel out of payments, but would group requests just as well, and for longer. Only the
 next tag changes with every request, so it is the one to build if a restore can afford a request for each series.
 
+Since then the command line [asks only in `balance`, `check` and `send`](bug-30-linking.md), and after a refusal.
+
 ## Redeeming many notes
 
 With a fee of 1 and 260 notes of 4, redeeming 1,040 paid 8 for a merge and then lacked those 8.

@@ -1,0 +1,204 @@
+//! What the ledger says of each status and balance that a wallet shows.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use harbormint_protocol::{Account, Amount, Note, Request, RequestId, decode};
+use harbormint_reserve::Accounts;
+use harbormint_wallet::{Balance, Error, Kind, Operation, Status};
+
+use super::{Day, Device, FUNDS};
+use crate::restores::restored;
+
+/// The member's requests that the mint has accepted.
+type Accepted = BTreeMap<RequestId, Arc<Request>>;
+
+/// An operation was done, or never will be, or is on disk. `begun` is what the command added to the history.
+pub fn what_was_said(
+    said: &Result<(), Error>,
+    begun: &[Operation],
+    before: Balance,
+    after: Balance,
+) {
+    let own = begun.iter().find(|op| !matches!(op.kind, Kind::Change | Kind::Overtaken));
+    match said {
+        Ok(()) => assert!(own.unwrap().failure().is_none()),
+        Err(error) if error.unfinished().is_some() => {
+            let Operation { number, status, .. } = *own.unwrap();
+            assert_eq!((Some(number), status), (error.unfinished(), Status::Pending));
+        }
+        Err(error) => {
+            assert!(own.is_none_or(|own| own.failure().is_some()), "{error}");
+            // Otherwise notes were spent elsewhere, or change was made that the next try will use.
+            assert!(before == after || matches!(error.code(), 201 | 704 | 724), "{error}");
+        }
+    }
+}
+
+impl Day {
+    pub async fn judge(&mut self) {
+        let accepted = self.accepted();
+        for &(account, amount) in &self.told {
+            assert_eq!(self.paid_to(account), amount.unwrap_or_default().0);
+            assert_eq!(self.world.reserve.balance(account).await, Ok(amount.unwrap_or_default()));
+        }
+        for (index, device) in self.devices.iter().enumerate() {
+            let history = device.member.history(u32::MAX).unwrap();
+            for operation in &history {
+                self.judge_status(device, operation, &history, &accepted);
+                // Two devices can make the same claim of a deposit, and then neither counts its notes.
+                let is_salted = !matches!(operation.kind, Kind::Deposit(_));
+                // A restore shows an old locked payment again, with its receipt.
+                if is_salted && !matches!(operation.kind, Kind::Lock(_)) {
+                    for receipt in &operation.receipts {
+                        let name = device.names[&operation.number];
+                        let owner = self.owners.entry(receipt.fact.id).or_insert(name);
+                        assert_eq!(*owner, name, "one request has paid twice");
+                    }
+                }
+            }
+            if !device.may_be_stale {
+                self.judge_balance(index);
+            }
+            if history.iter().all(|operation| !matches!(operation.kind, Kind::Restore(_))) {
+                let Balance { spendable, pending, unconfirmed, locked, unclaimed } =
+                    device.member.holds();
+                let total = spendable.0 + pending.0 + unconfirmed.0 + locked.0 + unclaimed.0;
+                assert_eq!(history.iter().map(gain).sum::<i64>(), total as i64);
+            }
+        }
+    }
+
+    /// After a check that was answered, nothing is pending, and the wallet knows all that is spent.
+    pub(super) fn judge_check(&self, device: &Device) {
+        assert!(device.member.pending().unwrap().is_empty());
+        assert!(device.has_twin || self.spent(&device.notes(SPENDABLE)) == 0);
+        for payment in device.member.history(u32::MAX).unwrap() {
+            if (payment.kind, payment.status) == (Kind::Send, Status::Unclaimed) {
+                let notes = self.outgoing[&device.names[&payment.number]].plain_notes();
+                assert!(payment.lost.0 == self.spent(&notes) && payment.lost < payment.amount);
+            }
+        }
+    }
+
+    /// The words bring back every unit that has come in and not gone out.
+    pub async fn lose_every_device(self) {
+        let seen = self.world.state().seen.clone();
+        seen.into_iter().for_each(|request| _ = self.world.order(request).unwrap());
+        let heir = restored(&self.world, self.devices[0].member.seed(), Some(self.shop)).await;
+
+        let open = self.incoming.iter().flat_map(|token| token.plain_notes());
+        let locked = self.incoming_locked.iter().flat_map(|token| token.plain_notes());
+        let from_payers: Vec<_> = open.chain(locked).collect();
+        let mut left = (FUNDS - heir.at_reserve(&self.world).await) as i64 - self.claimed as i64;
+        for request in self.accepted().values() {
+            let came = worth(request.inputs.notes().iter().filter(|it| from_payers.contains(it)));
+            let paid_out = request.terms.payout.map_or(0, |payout| payout.amount.0);
+            left += came as i64 - (paid_out + request.fee().unwrap().0) as i64;
+        }
+        assert_eq!((heir.holds().spendable.0 + heir.holds().unclaimed.0) as i64, left);
+    }
+
+    fn judge_status(
+        &self,
+        on: &Device,
+        op: &Operation,
+        history: &[Operation],
+        accepted: &Accepted,
+    ) {
+        let name = on.names[&op.number];
+        let handed_in = |op: &Operation| -> u64 {
+            op.receipts.iter().map(|it| accepted[&it.fact.id].inputs.amount().unwrap().0).sum()
+        };
+        match (op.kind, op.status) {
+            (Kind::Redeem(to), Status::Done) => assert_eq!(self.paid_to(to), op.amount.0),
+            (Kind::Redeem(to), Status::Spent) if !self.copied.contains(&name) => {
+                assert_eq!(self.paid_to(to), 0);
+            }
+            (Kind::Redeem(to), _) => assert!([0, op.amount.0].contains(&self.paid_to(to))),
+            (Kind::Receive | Kind::Restore(_) | Kind::Deposit(_), Status::Done | Status::Spent) => {
+                assert_eq!(handed_in(op), op.amount.0 - op.lost.0);
+                assert_eq!(op.status == Status::Done, op.lost == Amount::ZERO);
+            }
+            (Kind::Lock(_), Status::Done) => {
+                let token = on.member.locked_token(op.number).unwrap();
+                assert_eq!(self.spent(&token.plain_notes()), op.amount.0);
+            }
+            (Kind::Send, status) => {
+                assert!(op.lost.0 <= self.spent(&self.outgoing[&name].plain_notes()));
+                let numbered = |number| history.iter().find(|op| op.number == number).unwrap();
+                match status {
+                    Status::Done => assert_eq!(op.lost, op.amount),
+                    Status::Returning(number) => {
+                        assert_eq!(numbered(number).status, Status::Pending)
+                    }
+                    Status::Returned(number) => {
+                        assert_eq!(handed_in(numbered(number)), op.amount.0 - op.lost.0);
+                        assert!(op.lost < op.amount);
+                    }
+                    _ => assert_eq!(status, Status::Unclaimed),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// The balance is money that only this wallet can spend.
+    fn judge_balance(&self, index: usize) {
+        let held = self.devices[index].notes(SPENDABLE);
+        assert_eq!(worth(&held), self.devices[index].member.holds().spendable.0);
+        assert_eq!(self.spent(&held), 0, "device {index} shows spent notes");
+        let others = self.devices.iter().enumerate().filter(|(other, _)| *other != index);
+        let elsewhere = others.flat_map(|(_, other)| other.notes("true"));
+        let in_tokens = self.outgoing.values().flat_map(|token| token.plain_notes());
+        let mut known = elsewhere.chain(in_tokens);
+        assert!(known.all(|note| !held.contains(&note)), "device {index} shares notes");
+    }
+
+    fn accepted(&self) -> Accepted {
+        let (state, federation) = (self.world.state(), self.world.dealt.federation.id());
+        let is_filed = |(id, request): &(RequestId, Arc<Request>)| {
+            state.records.get(&request.terms.tag).is_some_and(|it| it.acceptance.id == *id)
+        };
+        state.seen.iter().map(|it| (it.id(federation), it.clone())).filter(is_filed).collect()
+    }
+
+    fn paid_to(&self, account: Account) -> u64 {
+        let state = self.world.state();
+        let payouts = state.records.values().filter_map(|record| record.acceptance.payout);
+        payouts.filter(|payout| payout.account == account).map(|payout| payout.amount.0).sum()
+    }
+
+    fn spent(&self, notes: &[Note]) -> u64 {
+        let state = self.world.state();
+        worth(notes.iter().filter(|note| state.spent.contains(&note.serial.ledger_key())))
+    }
+}
+
+const SPENDABLE: &str = "state = 0";
+
+impl Device {
+    fn notes(&self, condition: &str) -> Vec<Note> {
+        let file = self.member.file();
+        let mut query = file.prepare(&format!("SELECT note FROM notes WHERE {condition}")).unwrap();
+        let rows = query.query_map((), |row| row.get::<_, Vec<u8>>(0)).unwrap();
+        rows.map(|bytes| decode(&bytes.unwrap()).unwrap()).collect()
+    }
+}
+
+/// What a line of the history has added to all that the balance shows.
+fn gain(op: &Operation) -> i64 {
+    let amount = op.amount.0 as i64;
+    let moved = match (op.kind, op.status) {
+        (Kind::Deposit(_) | Kind::Receive | Kind::Accept, _) => amount,
+        (Kind::Send, Status::Unclaimed) => 0,
+        (Kind::Send | Kind::Overtaken, _) => return -amount,
+        (Kind::Lock(_), Status::Done) => -amount,
+        (Kind::Redeem(_), _) if !op.receipts.is_empty() => -amount,
+        _ => 0,
+    };
+    moved - (op.lost.0 + op.fee.0) as i64
+}
+
+pub fn worth<'a>(notes: impl IntoIterator<Item = &'a Note>) -> u64 {
+    notes.into_iter().map(|note| note.denomination.amount().0).sum()
+}

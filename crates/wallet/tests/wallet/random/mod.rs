@@ -1,0 +1,322 @@
+//! Random days of a member with several devices, copies and restores, on a bad network and a bad disk.
+//!
+//! After every step, `judge.rs` holds all that the wallets show against the mint's ledger. A seed fixes
+//! the steps and the faults, but not the wallets' own random choices. For more seeds:
+//!
+//! ```sh
+//! WALLET_SEEDS=100..400 cargo test -p harbormint-wallet --test wallet random
+//! ```
+
+mod judge;
+
+use std::{collections::BTreeMap, env, sync::Arc};
+
+use harbormint_protocol::{Account, Address, Amount, LockedToken, Note, Payee, RequestId, Token};
+use harbormint_reserve::Accounts;
+use harbormint_wallet::{Error, Kind, Operation, Status};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha20Rng;
+
+use crate::{Member, fake::World, locked, restores::dies, token};
+
+const STEPS: u8 = 120;
+const DEVICES_MAX: usize = 3;
+const FUNDS: u64 = 1 << 20;
+
+#[tokio::test(start_paused = true)]
+async fn all_that_the_wallets_show_is_true_at_every_step() {
+    let seeds = env::var("WALLET_SEEDS").unwrap_or("0..6".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        let mut day = Day::new(seed).await;
+        for step in 0..STEPS {
+            day.step(seed, step).await;
+            day.judge().await;
+        }
+        day.lose_every_device().await;
+    }
+}
+
+struct Day {
+    world: Arc<World>,
+    rng: ChaCha20Rng,
+    devices: Vec<Device>,
+    /// To whom the member locks notes.
+    shop: Payee,
+    /// The tokens that payers have made for the member, and may show again.
+    incoming: Vec<Token>,
+    incoming_locked: Vec<LockedToken>,
+    /// The tokens that the member has made, by the name of their operation.
+    outgoing: BTreeMap<Name, Token>,
+    /// What payees have spent of those, and of locked ones.
+    claimed: u64,
+    /// Each redemption pays an account of its own. With the amount, if the wallet said that it was paid.
+    told: Vec<(Account, Option<Amount>)>,
+    /// The operation that has shown each receipt.
+    owners: BTreeMap<RequestId, Name>,
+    /// The operations that were pending in files that were copied. Either copy may finish them.
+    copied: Vec<Name>,
+}
+
+/// An operation's number, and the step that first saw it. A copy of the files has the same names.
+type Name = (u64, u8);
+
+struct Device {
+    member: Member,
+    names: BTreeMap<u64, Name>,
+    /// Since its last restore, another device has searched for its notes, or has had them all along.
+    may_be_stale: bool,
+    /// It was copied, or is a copy, and has not been restored since.
+    has_twin: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Deposit,
+    Receive,
+    ReceiveOffline,
+    Accept,
+    Send,
+    TakeBack,
+    Lock,
+    Redeem,
+    Resume,
+    Check,
+    Restore,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    None,
+    LostCalls,
+    Killed { moment: usize },
+    FullDisk { writes: usize },
+}
+
+impl Day {
+    async fn new(seed: u64) -> Self {
+        let world = World::with_fee(1, [0, 1, 3][seed as usize % 3]);
+        // The payers' tokens come from nowhere, so another member's deposit backs them.
+        let shop = Member::funded(&world, FUNDS).await.payee().unwrap();
+        let mut member = Member::new(&world);
+        member.faucet(&world.honest(), Amount(FUNDS)).await.unwrap();
+        world.state().seen.clear();
+        Self {
+            world,
+            rng: ChaCha20Rng::seed_from_u64(seed),
+            devices: vec![Device::new(member)],
+            shop,
+            incoming: Vec::new(),
+            incoming_locked: Vec::new(),
+            outgoing: BTreeMap::new(),
+            claimed: 0,
+            told: Vec::new(),
+            owners: BTreeMap::new(),
+            copied: Vec::new(),
+        }
+    }
+
+    async fn step(&mut self, seed: u64, step: u8) {
+        use Action::*;
+        let index = self.rng.random_range(0..self.devices.len());
+        let action = match self.rng.random_range(0..100) {
+            0..8 => return self.deliver_late().await,
+            8..16 => return self.spend_a_token(),
+            16..18 => return self.copy(index),
+            18..20 => {
+                let heir = Member::with_seed(&self.world, self.devices[0].member.seed());
+                return self.add(Device::new(heir));
+            }
+            20..26 => Restore,
+            26..34 => Resume,
+            34..42 => Check,
+            _ => *[
+                Deposit,
+                Receive,
+                Receive,
+                ReceiveOffline,
+                Accept,
+                Send,
+                Send,
+                TakeBack,
+                Lock,
+                Redeem,
+            ]
+            .choose(&mut self.rng)
+            .unwrap(),
+        };
+        let fault = match self.rng.random_range(0..10) {
+            0..2 => Fault::LostCalls,
+            2..4 if action == Restore => Fault::Killed { moment: self.rng.random_range(0..30) },
+            2..4 => Fault::Killed { moment: self.rng.random_range(0..6) },
+            4..6 => Fault::FullDisk { writes: 1 << self.rng.random_range(0..7) },
+            _ => Fault::None,
+        };
+        println!("seed {seed}, step {step}: {action:?} on device {index}, with {fault:?}");
+        self.try_action(index, action, fault, step).await;
+    }
+
+    async fn try_action(&mut self, index: usize, action: Action, fault: Fault, step: u8) {
+        let mut device = self.devices.remove(index);
+        let searches = |op: &Operation| match op.kind {
+            Kind::Restore(_) => op.amount == Amount::ZERO,
+            kind => kind == Kind::FindDeposits,
+        };
+        if action == Action::Restore || device.member.pending().unwrap().iter().any(searches) {
+            self.devices.iter_mut().for_each(|other| other.may_be_stale = true);
+        }
+        let (world, before, mut said) = (self.world.clone(), device.member.holds(), None);
+        let mut moment = usize::MAX;
+        match fault {
+            Fault::None => {}
+            Fault::LostCalls => world.state().losses = Some(ChaCha20Rng::from_rng(&mut self.rng)),
+            Fault::Killed { moment: at } => moment = at,
+            Fault::FullDisk { writes } => device.member.fill_disk_after(writes),
+        }
+        let acting = async { said = Some(self.act(&mut device.member, action, step).await) };
+        dies(&world, moment, acting).await;
+        world.state().losses = None;
+        if matches!(fault, Fault::FullDisk { .. }) {
+            device.member.free_disk();
+        }
+        device.member = device.member.restart();
+
+        let begun = device.name_operations(step);
+        if let Some(said) = &said {
+            let code = said.as_ref().err().map(Error::code);
+            if action == Action::Restore && matches!(code, None | Some(201 | 722)) {
+                (device.may_be_stale, device.has_twin) = (false, false);
+            } else if action == Action::Check && code.is_none() && fault == Fault::None {
+                self.judge_check(&device);
+            } else if !matches!(action, Action::Resume | Action::Check | Action::Restore) {
+                judge::what_was_said(said, &begun, before, device.member.holds());
+            }
+        }
+        for payment in begun.iter().filter(|operation| operation.kind == Kind::Send) {
+            let token = device.member.token(payment.number).unwrap();
+            self.outgoing.insert(device.names[&payment.number], token);
+        }
+        self.devices.insert(index, device);
+    }
+
+    async fn act(&mut self, member: &mut Member, action: Action, step: u8) -> Result<(), Error> {
+        let (network, amount) = (self.world.honest(), Amount(self.rng.random_range(1..400)));
+        match action {
+            Action::Deposit => member.deposit(&network, Amount(3 * amount.0)).await.map(drop),
+            Action::Receive => member.receive(&network, &self.payment()).await.map(drop),
+            Action::ReceiveOffline => member.receive_offline(&self.payment()).map(drop),
+            Action::Accept => {
+                let payee = member.payee()?;
+                let notes = vec![locked::note(&self.world, &payee, step, 6, 6)];
+                self.incoming_locked.push(LockedToken { payee, notes });
+                member.accept(&network, self.incoming_locked.last().unwrap()).await.map(drop)
+            }
+            Action::Send => {
+                member.make_change(&network, Amount(amount.0 + 3)).await?;
+                member.send(Amount(amount.0 + 3)).map(drop)
+            }
+            Action::TakeBack => {
+                let history = member.history(u32::MAX)?;
+                let payment = history.iter().find(|op| op.status == Status::Unclaimed);
+                member.take_back(&network, payment.map_or(0, |op| op.number)).await.map(drop)
+            }
+            Action::Lock => member.lock(&network, amount, self.shop).await.map(drop),
+            Action::Redeem => {
+                let account = Account(self.rng.random());
+                let amount = if self.rng.random() { amount } else { member.holds().spendable };
+                let said = member.redeem(&network, amount, Address(account)).await;
+                if !said.as_ref().is_err_and(|error| error.unfinished().is_some()) {
+                    self.told.push((account, said.is_ok().then_some(amount)));
+                }
+                said.map(drop)
+            }
+            Action::Resume => member.resume(&network).await.map(drop),
+            Action::Check => {
+                member.resume(&network).await?;
+                if member.is_overtaken(&network).await? {
+                    member.check_held(&network).await?;
+                }
+                member.check_sent(&network).await.map(drop)
+            }
+            Action::Restore => member.restore(&network, Some(self.shop)).await.map(drop),
+        }
+    }
+
+    /// A new token, or one of the last that any device was shown.
+    fn payment(&mut self) -> Token {
+        if self.incoming.is_empty() || self.rng.random() {
+            let exponents: Vec<_> = (0..self.rng.random_range(1..4)).map(|more| 4 + more).collect();
+            self.incoming.push(token(&self.world, &exponents));
+        }
+        self.incoming.last().unwrap().clone()
+    }
+
+    /// A request or a transfer that the network has kept arrives now.
+    async fn deliver_late(&mut self) {
+        let (seen, transfers) = {
+            let state = self.world.state();
+            (state.seen.clone(), state.transfers.clone())
+        };
+        for request in seen.into_iter().rev().take(6).filter(|_| self.rng.random()) {
+            self.world.order(request).unwrap();
+        }
+        _ = self.world.reserve.transfer(*transfers.last().unwrap()).await;
+    }
+
+    /// A payee spends some or all of the member's token, or a payer some of its own.
+    fn spend_a_token(&mut self) {
+        let tokens: Vec<_> = self.outgoing.values().rev().take(4).collect();
+        if let Some(notes) = tokens.choose(&mut self.rng).map(|token| token.plain_notes()) {
+            let count = self.rng.random_range(1..=2 * notes.len()).min(notes.len());
+            self.claimed += self.spend(&notes[..count]);
+        }
+        if let Some(token) = self.incoming.last().filter(|_| self.rng.random()) {
+            self.spend(&token.plain_notes()[..1]);
+        }
+        let device = &self.devices.choose(&mut self.rng).unwrap().member;
+        let last = device.history(1).unwrap().pop();
+        if let Some(token) = last.and_then(|op| device.locked_token(op.number).ok()) {
+            self.claimed += self.spend(&token.plain_notes());
+        }
+    }
+
+    /// What those of `notes` were worth that were not spent before.
+    fn spend(&self, notes: &[Note]) -> u64 {
+        let mut state = self.world.state();
+        judge::worth(notes.iter().filter(|note| state.spent.insert(note.serial.ledger_key())))
+    }
+
+    fn copy(&mut self, index: usize) {
+        let device = &mut self.devices[index];
+        (device.may_be_stale, device.has_twin) = (true, true);
+        let pending = device.member.pending().unwrap();
+        self.copied.extend(pending.iter().map(|operation| device.names[&operation.number]));
+        let (member, names) = (device.member.copy(), device.names.clone());
+        self.add(Device { member, names, may_be_stale: true, has_twin: true });
+    }
+
+    /// If there are too many, one is lost with whatever it was doing.
+    fn add(&mut self, device: Device) {
+        if self.devices.len() == DEVICES_MAX {
+            self.devices.remove(self.rng.random_range(0..DEVICES_MAX));
+        }
+        self.devices.push(device);
+    }
+}
+
+impl Device {
+    fn new(member: Member) -> Self {
+        let mut device =
+            Self { member, names: BTreeMap::new(), may_be_stale: false, has_twin: false };
+        device.name_operations(0);
+        device
+    }
+
+    /// Names the operations that are new, and returns them.
+    fn name_operations(&mut self, step: u8) -> Vec<Operation> {
+        let mut history = self.member.history(u32::MAX).unwrap();
+        history.retain(|operation| !self.names.contains_key(&operation.number));
+        self.names.extend(history.iter().map(|op| (op.number, (op.number, step))));
+        history
+    }
+}
