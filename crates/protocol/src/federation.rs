@@ -23,6 +23,10 @@ pub struct Federation {
     keysets: Vec<Keyset>,
 }
 
+/// A federation file from a stranger, of which only the form has been read.
+#[derive(Deserialize)]
+pub struct UncheckedFederation(File);
+
 byte_array! {
     /// Names a federation. It covers the roster, the rules and the founding keyset. It leaves out
     /// addresses and later keysets, so it does not vouch for a file: the fingerprint does.
@@ -159,10 +163,7 @@ impl Federation {
 
     /// The file with this fingerprint, if it is this one or this one before some moves.
     pub fn pinned_by(mut self, fingerprint: Digest) -> Option<Self> {
-        let mut former = mem::take(&mut self.file.former).into_iter().take(MOVES_MAX);
-        while self.fingerprint() != fingerprint {
-            self.file.relist(former.next()?)?;
-        }
+        self.file = self.file.pinned_by(fingerprint)?;
         Some(self)
     }
 
@@ -173,7 +174,7 @@ impl Federation {
 
     /// The hash of the whole file, addresses included, which an invite code pins.
     pub fn fingerprint(&self) -> Digest {
-        hash("harbormint/1/federation-file", &self.file)
+        self.file.fingerprint()
     }
 
     /// Everything but the keysets.
@@ -282,7 +283,26 @@ impl Default for EpochRules {
     }
 }
 
+impl UncheckedFederation {
+    /// [`Federation::pinned_by`]. The keys, which take seconds in a large file, are checked last.
+    pub fn pinned_by(self, fingerprint: Digest) -> Option<Result<Federation, FederationError>> {
+        self.0.pinned_by(fingerprint).map(Federation::try_from)
+    }
+}
+
 impl File {
+    fn fingerprint(&self) -> Digest {
+        hash("harbormint/1/federation-file", self)
+    }
+
+    fn pinned_by(mut self, fingerprint: Digest) -> Option<Self> {
+        let mut former = mem::take(&mut self.former).into_iter().take(MOVES_MAX);
+        while self.fingerprint() != fingerprint {
+            self.relist(former.next()?)?;
+        }
+        Some(self)
+    }
+
     /// Returns the entry that `guardian` replaces. Only addresses change, so the id does not.
     fn relist(&mut self, guardian: Guardian) -> Option<Guardian> {
         let is_it =

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbormint_protocol::{Digest, Federation, Invite};
+use harbormint_protocol::{Digest, Federation, Invite, UncheckedFederation};
 use harbormint_transport::{read_body, tls};
 
 use crate::{Error, Miss, Party, Routes, limits::FEDERATION_BYTES_MAX};
@@ -19,7 +19,7 @@ async fn fetch(url: &str, fingerprint: Digest) -> Result<Federation, Miss> {
     let mut response = http.get(url).send().await?.error_for_status()?;
     let file = read_body(&mut response, FEDERATION_BYTES_MAX).await?;
     let file = file.ok_or_else(|| Miss::new("the federation file is too large"))?;
-    let federation: Federation = serde_json::from_slice(&file)?;
+    let federation: UncheckedFederation = serde_json::from_slice(&file)?;
     let other = || Miss::new("the federation file is not the one that the invite names");
-    federation.pinned_by(fingerprint).ok_or_else(other)
+    Ok(federation.pinned_by(fingerprint).ok_or_else(other)??)
 }

@@ -5,6 +5,7 @@ use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 use axum::{Json, Router, routing::get};
 use harbormint_protocol::{Federation, Invite};
 use harbormint_wallet::{Seed, Wallet, fetch_federation};
+use serde_json::json;
 use tokio::net::TcpListener;
 
 use crate::{Member, fake::World};
@@ -36,10 +37,10 @@ fn a_wallet_is_private_has_one_user_and_is_never_replaced() {
     assert_eq!(join(&world).unwrap().seed().words(), words);
 }
 
-async fn serve(federation: Federation) -> String {
+async fn serve(file: serde_json::Value) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let routes = Router::new().route("/federation", get(async move || Json(federation)));
+    let routes = Router::new().route("/federation", get(async move || Json(file)));
     tokio::spawn(axum::serve(listener, routes).into_future());
     url
 }
@@ -50,13 +51,30 @@ async fn only_the_file_that_the_invite_pins_is_taken() {
     let mut charter = federation.charter().clone();
     charter.reserve.url = "http://elsewhere".into();
     let altered = Federation::new(charter, federation.keyset_specs().to_vec()).unwrap();
-    let (liar, fingerprint) = (serve(altered).await, federation.fingerprint());
+    let (liar, fingerprint) = (serve(json!(altered)).await, federation.fingerprint());
 
     let mut invite = Invite { fingerprint, gateways: vec![liar, "junk".into()], guardians: vec![] };
     assert_eq!(fetch_federation(&invite, Duration::from_secs(1)).await.unwrap_err().code(), 721);
-    invite.guardians.push(serve(federation).await);
+    invite.guardians.push(serve(json!(federation)).await);
     let fetched = fetch_federation(&invite, Duration::from_secs(60)).await.unwrap();
     assert_eq!(fetched.fingerprint(), fingerprint);
+}
+
+/// A false file can have 20,000 keys, and checking them takes seconds from the honest gateways' time.
+#[tokio::test]
+async fn no_key_of_a_false_file_is_looked_at() {
+    let federation = World::new(1).dealt.federation.clone();
+    let mut file = serde_json::to_value(&federation).unwrap();
+    file["keysets"][0]["denominations"][0]["mint"] = "00".repeat(96).into();
+    let (gateways, fingerprint) = (vec![serve(file).await], federation.fingerprint());
+    let invite = Invite { fingerprint, gateways, guardians: vec![] };
+    // A busy machine may need more than one try to hear the answer at all.
+    for seconds in 1.. {
+        let said = fetch_federation(&invite, Duration::from_secs(seconds)).await.unwrap_err();
+        if !said.to_string().contains("time ran out") {
+            return assert!(said.to_string().contains("not the one that the invite"), "{said}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,7 +17,13 @@ use harbormint_wallet::{Error, Kind, Operation, Status};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha20Rng;
 
-use crate::{Member, fake::World, locked, restores::dies, token};
+use crate::{
+    Member,
+    fake::{Call, World},
+    locked,
+    restores::dies,
+    token,
+};
 
 const STEPS: u8 = 120;
 const DEVICES_MAX: usize = 3;
@@ -89,8 +95,14 @@ enum Action {
 enum Fault {
     None,
     LostCalls,
-    Killed { moment: usize },
-    FullDisk { writes: usize },
+    /// The mint answers questions, but orders nothing.
+    Halted,
+    Killed {
+        moment: usize,
+    },
+    FullDisk {
+        writes: usize,
+    },
 }
 
 impl Day {
@@ -119,10 +131,14 @@ impl Day {
     async fn step(&mut self, seed: u64, step: u8) {
         use Action::*;
         let index = self.rng.random_range(0..self.devices.len());
+        // Copies and restores are hardest beside pending work. But only a history without them adds up.
+        let is_busy = step > STEPS / 3 && !self.devices[index].member.pending().unwrap().is_empty();
         let action = match self.rng.random_range(0..100) {
             0..8 => return self.deliver_late().await,
             8..16 => return self.spend_a_token(),
             16..18 => return self.copy(index),
+            42..48 if is_busy => return self.copy(index),
+            48..60 if is_busy => Restore,
             18..20 => {
                 let heir = Member::with_seed(&self.world, self.devices[0].member.seed());
                 return self.add(Device::new(heir));
@@ -145,11 +161,12 @@ impl Day {
             .choose(&mut self.rng)
             .unwrap(),
         };
-        let fault = match self.rng.random_range(0..10) {
+        let fault = match self.rng.random_range(0..12) {
             0..2 => Fault::LostCalls,
             2..4 if action == Restore => Fault::Killed { moment: self.rng.random_range(0..30) },
             2..4 => Fault::Killed { moment: self.rng.random_range(0..6) },
             4..6 => Fault::FullDisk { writes: 1 << self.rng.random_range(0..7) },
+            6..8 => Fault::Halted,
             _ => Fault::None,
         };
         println!("seed {seed}, step {step}: {action:?} on device {index}, with {fault:?}");
@@ -169,6 +186,7 @@ impl Day {
         let mut moment = usize::MAX;
         match fault {
             Fault::None => {}
+            Fault::Halted => world.state().stuck.push(Call::Submit),
             Fault::LostCalls => world.state().losses = Some(ChaCha20Rng::from_rng(&mut self.rng)),
             Fault::Killed { moment: at } => moment = at,
             Fault::FullDisk { writes } => device.member.fill_disk_after(writes),
@@ -176,6 +194,7 @@ impl Day {
         let acting = async { said = Some(self.act(&mut device.member, action, step).await) };
         dies(&world, moment, acting).await;
         world.state().losses = None;
+        world.state().stuck.clear();
         if matches!(fault, Fault::FullDisk { .. }) {
             device.member.free_disk();
         }
