@@ -31,7 +31,7 @@ const FUNDS: u64 = 1 << 20;
 
 #[tokio::test(start_paused = true)]
 async fn all_that_the_wallets_show_is_true_at_every_step() {
-    let seeds = env::var("WALLET_SEEDS").unwrap_or("0..6".into());
+    let seeds = env::var("WALLET_SEEDS").unwrap_or("0..7".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         let mut day = Day::new(seed).await;

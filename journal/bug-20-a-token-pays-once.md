@@ -1,0 +1,48 @@
+# Bug 20: One token pays two tills that share words
+
+**Mended.**
+
+## How it showed
+
+A payer held back one request of a till, so that the till met its own tag and drew a new series of counters. He repeated that until it
+stood where another till had stood, and handed it the token that the other had been paid with. Both said that they were paid.
+The same could happen by chance, one time in 1,023, and always between a wallet and a copy of its files.
+
+## The cause
+
+All that a request holds followed from the words, the counter and the token. So two devices at one counter made the very same request,
+and the mint took the second for a retry. [Series](restore.md#what-we-got-wrong) only made that unlikely.
+
+## The fix
+
+The two requests must differ in something that the device draws, and a restore must still rebuild the outputs from the record.
+
+| option | |
+|---|---|
+| Draw no new series for one's own tag. | Stops this payer, and leaves chance and copies. |
+| Ask first whether the token is spent. | The payer holds both requests until both have asked. |
+| Random blinding, which a restore guesses against the record's id. | Each bit doubles the restore's work, so chance stays. |
+| A random field in the terms. | Every record in the ledger must keep it. |
+| **A random salt in the inputs digest.** | The record has that digest already, and a restore never needs what is behind it. |
+
+So `Inputs` has a [third case](../docs/protocol.md#requests): notes and 16 random bytes. Wallets use it for every request that hands in notes.
+Of two devices, one gets the receipt and the other error 201, whatever their counters. The ledger, its records and the derivation of secrets are as before.
+
+Counters now carry no money, so error 202 draws no series: the wallet takes the next counter. That ends the loop in which a till used up all series.
+Requests that are under way together get a counter each. One that has timed out may share its counter with the next, and the loser is asked for again.
+
+A deposit's claim has no salt, since a restore knows a claimed deposit by its digest. Two restores can make the same claim, so
+the notes of a deposit that a restore finds are [reissued](bug-21-counted-twice.md) before they count.
+
+## The tests
+
+[`tills.rs`](../crates/wallet/tests/wallet/tills.rs) has two tills at the same counter whose requests are both held, two copies that redeem alike, and a till that
+meets its own tag. All three failed before the fix. The first review's test, which walks one till into the other's series, already passed before it:
+a till with few counters left [asks first](linking.md#tags) whether a token is spent. That left the race, which the first test here wins, so we kept that one.
+
+## Cost, and what is left
+
+A change of the protocol: 16 more bytes in a wallet's request, and guardians from before it refuse those as malformed. Old requests are still valid.
+A device that shares a series catches up by one refusal for each counter that the other has used.
+
+A *locked* token that is accepted with no network can still be shown to a copy of the wallet's files, since neither can ask anyone. A restore ends that.

@@ -1,0 +1,38 @@
+# Bug 21: A restore counts a request in flight twice
+
+**Mended.**
+
+## How it showed
+
+A phone was killed in a `receive` of 1,000, after the mint's yes. The member restored on a laptop, and then on the phone, which showed 2,000.
+
+## The cause
+
+The search left a request in flight to its operation, which later stored the new notes as spendable, though the laptop had spent them.
+
+## The fix
+
+A restore first tries to settle every request in flight. Waiting until all are settled would let one stuck redemption block it for ever. So an
+operation that is still unfinished is marked as *shared*, and whatever it would put in the balance is reissued first
+([`restore.rs`](../crates/wallet/src/restore.rs)). That also covers a copy of the files that has the same request. After a restore, the balance holds only notes from salted requests
+that this device has made since.
+
+The phone could also believe in those notes with no restore of its own, if a newer note had come in first and become its [sentinel](../docs/wallet.md#overtaken).
+The sentinel is now the oldest note by the ledger's positions.
+
+## The tests
+
+In [`restores.rs`](../crates/wallet/tests/wallet/restores.rs), `a_restore_does_not_count_a_request_in_flight…` showed 128 for 64 before the fix. `what_a_request_brings_after_a_restore…` and
+`a_late_answer_whose_notes…` failed too. `a_deposit_that_two_restores_claim_alike…` fails if shared notes are not reissued. The scripted case now passes.
+
+[`random/`](../crates/wallet/tests/wallet/random/mod.rs) is the test for the whole family. Up to three devices on the same words take 120 random steps, with copies, restores, lost and late calls, a halted
+mint, kills and a disk that fills at any write. After each step, every status and balance is held against the ledger. CI runs seven seeds. We ran RANDOM_SEEDS.
+We also took out seven parts of these fixes, one at a time. Each failed a test of its own, and five of them failed the random test's seven seeds.
+Those seeds missed the sentinel's order, and the deposit that [counted twice](bug-19-failed-but-paid.md).
+
+## Cost, and what is left
+
+One more request, and its fees, for each shared operation and each deposit that a restore finds. The wallet's file is now of version 3, and older ones are upgraded.
+
+If a payment is pending when the files are copied, one copy may make it while the other gets error 201. No wallet can tell that from other spending, so it
+tells the member to ask the payee before paying again.

@@ -1,0 +1,31 @@
+# Bug 30: The wallets' habits link issue and spend
+
+**Partly mended.**
+
+## How it showed, and the fix
+
+Denominations alone found the payer of 99 locked payments in 100, a deposit showed what had been paid away, and spent tokens made a wallet use a tag again.
+[Earlier work](linking.md) changed the three habits, and kept the experiment as a test. We ran it again. Of 100 members it finds:
+
+| | with the old rules | now |
+|---|---|---|
+| a locked payment to a shop, or to a payee who has deposited | 99.4 | 7.9, 6.8 |
+| the same, if the payee has paid three times since | 99.7 | 12.4 |
+| one payment, or three, and then a deposit | 41.3, 98.8 | 1.0, 1.8 |
+| one payment, or three, and then a token received | 13.5, 98.0 | 1.0, 2.4 |
+
+[`privacy.rs`](../crates/wallet/tests/wallet/privacy.rs) has the tests of the tags.
+
+## A leak that a fix had added
+
+To [notice a restore](what-wallets-know.md#noticing-a-restore), nearly every command asked about the same note, and then sent its request. A separate review pointed out that a deposit or a
+redemption thereby gave that mark a name. Now only `balance`, `check` and `send` ask, and `lock` and `redeem` after the mint has refused their notes.
+`a_command_that_names_the_account_asks_about_no_note…`, in [`reports.rs`](../crates/harbormint/tests/wallet/reports.rs), failed before that change.
+
+The price is that an overtaken wallet's other commands show its old balance, until one of those asks.
+
+## What is left
+
+The experiment still finds 99 in 100 who lock to an empty wallet or redeem all the rest, 61 at a fee of 10, 52 by an odd deposit and ten payments, and 16 by a redemption. The test
+`some_leaks_stay_open` holds these figures. An amount that goes in or out whole is public in any mint that shows denominations, and an empty wallet has nothing to hide a token among. The gateway can still group the commands that ask about the sentinel.
+[Security](../docs/security.md#what-can-still-be-learned) has the list.
