@@ -37,8 +37,9 @@ the notes of a deposit that a restore finds are [reissued](bug-21-counted-twice.
 ## The tests
 
 [`tills.rs`](../crates/wallet/tests/wallet/tills.rs) has two tills at the same counter whose requests are both held, two copies that redeem alike, and a till that
-meets its own tag. All three failed before the fix. The first review's test, which walks one till into the other's series, already passed before it:
+meets its own tag. All three failed before the fix. A separate review's test, which walks one till into the other's series, already passed before it:
 a till with few counters left [asks first](linking.md#tags) whether a token is spent. That left the race, which the first test here wins, so we kept that one.
+The probe's `two_tills` passes, as it did just before this fix.
 
 ## Cost, and what is left
 

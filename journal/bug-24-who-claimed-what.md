@@ -18,7 +18,7 @@ It said more than it knew. [Earlier work](what-wallets-know.md) mended the first
 ## The tests
 
 `a_token_that_is_partly_spent…` and `a_payment_is_not_called_returned…` in [`outcomes.rs`](../crates/wallet/tests/wallet/outcomes.rs), and one of the commands' words in
-[`reports.rs`](../crates/harbormint/tests/wallet/reports.rs). All three failed before the fix. The probe's `wallet_words` OLD_WORDS passes now.
+[`reports.rs`](../crates/harbormint/tests/wallet/reports.rs). All three failed before the fix. The probe's `wallet_words` fails with the program of `4fccf01`, and passes now.
 
 ## Cost, and what is left
 

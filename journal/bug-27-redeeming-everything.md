@@ -5,7 +5,7 @@
 With a fee and more than 256 notes, the wallet paid to merge them, and then lacked that fee. [Earlier work](what-wallets-know.md#redeeming-many-notes) mended it: such a redemption
 goes in parts, which cost nothing, and any other payment is refused at once unless it can afford its merges.
 
-The tests are in [`fees.rs`](../crates/wallet/tests/wallet/fees.rs). The probe's `redeem_all_with_a_fee` OLD_REDEEM passes now. We added
+The tests are in [`fees.rs`](../crates/wallet/tests/wallet/fees.rs). The probe's `redeem_all_with_a_fee` fails with the program of `4fccf01`, and passes now. We added
 `a_payment_that_has_paid_for_change_is_made`, which tries each of the 26 prices just below the balance of a till with 260 notes. It passed with no further fix.
 
 A redemption in parts can stop halfway, if another device spends a note between two parts or the keyset is closed. Error 723 then says how much was paid.
