@@ -1,7 +1,7 @@
 //! Why ordering stopped, or would not start.
 
 use commonware_runtime::Error as RuntimeError;
-use harbormint_disk::Error as FileError;
+use harbormint_disk::{Error as FileError, Partition, Quarantine};
 
 /// Ordering cannot go on. The guardian should stop and show this to its operator.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -9,7 +9,7 @@ pub enum Error {
     /// The configuration makes no sense.
     #[error("ordering is misconfigured: {0}")]
     Config(&'static str),
-    /// A read, write or fsync failed.
+    /// A write or an fsync failed.
     #[error("ordering could not use its disk (is it full?): {0}")]
     Disk(String),
     /// Something that was fsynced no longer reads back.
@@ -37,11 +37,22 @@ impl Error {
     }
 
     /// Tells bad contents, which cost this guardian its vote for a while, from a failing system.
-    pub(crate) fn reading(what: &str, cause: RuntimeError) -> Self {
-        if FileError::is_damage(&cause) {
-            return Self::damaged(what, cause);
+    pub(crate) fn reading(partition: Partition, cause: RuntimeError) -> Self {
+        if let RuntimeError::Io(error) = &cause
+            && let Some(named) = error.get_ref().and_then(|it| it.downcast_ref::<FileError>())
+        {
+            return named.clone().into();
         }
-        Self::disk(format_args!("{what}: {cause}"))
+        // Opening a journal writes too, so the disk may as well be full.
+        partition.error(&[], cause).into()
+    }
+
+    /// Takes a bad sector for damage.
+    pub(crate) fn judged(self, quarantine: &Quarantine) -> Self {
+        match self {
+            Self::File(error) => quarantine.judge(error).into(),
+            _ => self,
+        }
     }
 
     pub(crate) fn damaged(what: &str, cause: impl std::fmt::Display) -> Self {
@@ -67,4 +78,20 @@ pub enum AppendError {
     /// [`Events::recv`](crate::Events::recv) says why.
     #[error("ordering has stopped")]
     Stopped,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_disk_is_blamed_for_a_failed_write_and_never_for_a_failed_read() {
+        let words = |cause| Error::reading(Partition::VOTES, cause).to_string();
+        let [write, read] = [RuntimeError::WriteFailed, RuntimeError::ReadFailed].map(words);
+        assert!(write.contains("full?") && !write.contains("empty one"), "{write}");
+        assert!(
+            read.starts_with("cannot read ordering-votes/") && !read.contains("full?"),
+            "{read}"
+        );
+    }
 }
