@@ -32,7 +32,6 @@ pub struct Operation {
     #[borsh(serialize_with = "write_few", deserialize_with = "read_few")]
     pub(crate) in_flight: Vec<InFlight>,
     /// A restore has met it unfinished, so another device may know the notes that it ends with.
-    #[borsh(deserialize_with = "read_flag")]
     pub(crate) is_shared: bool,
 }
 
@@ -169,10 +168,4 @@ fn write_few(requests: &[InFlight], writer: &mut impl io::Write) -> io::Result<(
 
 fn read_few(reader: &mut impl io::Read) -> io::Result<Vec<InFlight>> {
     (0..u8::deserialize_reader(reader)?).map(|_| InFlight::deserialize_reader(reader)).collect()
-}
-
-/// Files of version 2 end before it.
-fn read_flag(reader: &mut impl io::Read) -> io::Result<bool> {
-    let mut flag = [0];
-    Ok(reader.read(&mut flag)? == 1 && flag == [1])
 }

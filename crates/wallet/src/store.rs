@@ -91,11 +91,12 @@ const SCHEMA_2: &str = "
     CREATE TABLE locked_tokens (operation INTEGER PRIMARY KEY, token BLOB NOT NULL) STRICT;
 ";
 /// `position` is that of the note's receipt. `payment` is the one whose token has the note, until the
-/// note is seen spent.
+/// note is seen spent. An operation gains a last byte, for whether it is shared.
 const SCHEMA_3: &str = "
     ALTER TABLE notes ADD COLUMN position INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE notes ADD COLUMN payment INTEGER;
     UPDATE notes SET payment = operation WHERE state = 3;
+    UPDATE operations SET operation = unhex(hex(operation) || '00');
 ";
 
 impl Store {

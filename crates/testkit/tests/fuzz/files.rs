@@ -82,7 +82,7 @@ fn recovery_words() {
 fn wallet_operations() {
     let row = |kind: Kind, in_flight: Option<(u64, Arc<Request>)>| {
         let (amount, receipts) = (Amount(3), vec![certify(acceptance())]);
-        (1u64, 2u64, kind, amount, Status::Spent, amount, amount, receipts, in_flight)
+        (1u64, 2u64, kind, amount, Status::Spent, amount, amount, receipts, in_flight, true)
     };
     let seeds = [row(Kind::Receive, Some((1, spend()))), row(Kind::Restore(Some(payee())), None)];
     target("wallet operation", seeds).run(canonical, |it: Operation| drop(it.failure()));
