@@ -1,8 +1,9 @@
 import { useEffect, useState } from "preact/hooks";
 import { BrowserCrew, InviteText, Wallet, type Overview } from "../core/index.ts";
-import { useIsVisible, useRepeatedly, useRoute } from "./hooks.ts";
+import { useIsVisible, useRegularly, useRepeatedly, useRoute } from "./hooks.ts";
 import { Details } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
+import { Invited } from "./screens/invited.tsx";
 import { Address, Receive } from "./screens/receive.tsx";
 import { Deposit, Redeem } from "./screens/reserve.tsx";
 import { Send } from "./screens/send.tsx";
@@ -15,7 +16,7 @@ export interface Props extends Overview {
   wallet: Wallet;
 }
 
-const RESUME_PAUSE_MS = 3000;
+const RESUME_INTERVAL_MS = 3000;
 const SENTINEL_PAUSE_MS = 60_000;
 const crew = new BrowserCrew("crew.js");
 
@@ -54,7 +55,7 @@ function Screens(given: {
     refresh();
     return store.watch(refresh);
   }, [wallet]);
-  useRepeatedly(() => wallet.resume(), RESUME_PAUSE_MS, [wallet]);
+  const trouble = useRegularly(() => wallet.resume(), RESUME_INTERVAL_MS, [wallet]);
   const isVisible = useIsVisible();
   const check = async () => isVisible && wallet.checkOvertaken();
   useRepeatedly(check, SENTINEL_PAUSE_MS, [wallet, isVisible]);
@@ -71,5 +72,7 @@ function Screens(given: {
   if (name === "deposit") return <Deposit {...props} />;
   if (name === "redeem") return <Redeem {...props} />;
   if (name === "settings") return <Settings {...props} join={join} />;
-  return <Home {...props} />;
+  const home = <Home {...props} trouble={trouble} />;
+  if (!InviteText.matches(route)) return home;
+  return <Invited key={route} {...{ wallet, join }} invite={route} otherwise={home} />;
 }

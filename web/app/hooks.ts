@@ -31,26 +31,55 @@ export function useRepeatedly(
   }, [isOnline, ...inputs]);
 }
 
+/** Begins `work` now and at every interval, even if the last has not ended. Returns its latest error. */
+export function useRegularly(work: () => Promise<unknown>, intervalMs: number, inputs: unknown[]) {
+  const [error, setError] = useState<unknown>();
+  const isOnline = useIsOnline();
+  useEffect(() => {
+    if (!isOnline) return;
+    const begin = () => void work().then(() => setError(undefined), setError);
+    begin();
+    const timer = setInterval(begin, intervalMs);
+    return () => clearInterval(timer);
+  }, [isOnline, ...inputs]);
+  return error;
+}
+
 export interface Task {
   isBusy: boolean;
   error: Error | undefined;
-  run(work: () => Promise<unknown>): void;
+  /** The signal is aborted when the member leaves the screen, or the page is hidden. */
+  run(work: (signal: AbortSignal) => Promise<unknown>): void;
+  /** Like `go`, unless the member has left the screen since the task began. */
+  go: typeof go;
 }
 
 /** One thing at a time that the member has asked for, so that a double tap does not pay twice. */
 export function useTask(): Task {
   const [state, setState] = useState<{ isBusy: boolean; error?: Error }>({ isBusy: false });
-  const [guard] = useState({ isBusy: false });
-  const end = (error?: Error) => ((guard.isBusy = false), setState({ isBusy: false, error }));
+  const [guard] = useState({ isBusy: false, isLeft: false });
   return {
     isBusy: state.isBusy,
     error: state.error,
+    go: (...where) => void (guard.isLeft || go(...where)),
     run(work) {
       if (guard.isBusy) return;
-      guard.isBusy = true;
+      Object.assign(guard, { isBusy: true, isLeft: false });
       setState({ isBusy: true });
+      const [waiting, listening] = [new AbortController(), new AbortController()];
+      const giveUp = () => waiting.abort(new Error("You left this screen, so it was not done."));
+      const { signal } = listening;
+      addEventListener("hashchange", () => ((guard.isLeft = true), giveUp()), { signal });
+      addEventListener("visibilitychange", () => document.hidden && giveUp(), { signal });
+      // The back button can bring a page out of the browser's cache, with all that it was doing.
+      addEventListener("pagehide", giveUp, { signal });
+      const end = (error?: Error) => {
+        listening.abort();
+        guard.isBusy = false;
+        setState({ isBusy: false, error });
+      };
       // The spinner is drawn first, since verifying notes keeps the page busy.
-      setTimeout(() => work().then(() => end(), end), 30);
+      setTimeout(() => work(waiting.signal).then(() => end(), end), 30);
     },
   };
 }

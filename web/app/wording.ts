@@ -1,6 +1,14 @@
 // How amounts and operations are put to a member.
 
-import { cashedOut, Code, paidOut, Problem, type Operation } from "../core/index.ts";
+import {
+  cashedOut,
+  Code,
+  mayBeDoneElsewhere,
+  paidOut,
+  Problem,
+  worth,
+  type Operation,
+} from "../core/index.ts";
 
 export interface Wording {
   title: string;
@@ -36,15 +44,19 @@ export function parseAmount(typed: string): bigint {
 }
 
 export function wordingOf(operation: Operation): Wording {
-  const { kind, status, amount, lost, problem } = operation;
+  const { kind, status, amount, lost, known = 0n, seenSpent, problem } = operation;
   const { title, sign, pending, done } = KINDS[kind];
-  const change = sign * (kind === "send" ? amount : amount - lost);
+  const change = sign * (kind === "send" ? amount : amount - known - lost);
+  if (problem && mayBeDoneElsewhere(operation)) {
+    const explanation = problem.message;
+    return { title, badge: "Not known", tone: "wait", explanation, change: leftBy(operation) };
+  }
   if (problem) {
     const failed = {
       badge: "Failed",
       tone: "bad",
       explanation: problem.message,
-      change: -paidOut(operation),
+      change: leftBy(operation),
     } as const;
     return { title: title === "Received" ? "Not received" : title, ...failed };
   }
@@ -71,8 +83,8 @@ export function wordingOf(operation: Operation): Wording {
       "The token came back to this wallet. What that brought has its own line in the history.";
     return { title, badge: "Returned", tone: "plain", explanation, change };
   }
-  if (status === "unclaimed" && operation.isPartlySpent) {
-    const explanation = "Some of this token is spent, so it no longer pays the whole amount.";
+  if (status === "unclaimed" && seenSpent) {
+    const explanation = `${figure(seenSpent)} of ${figure(amount)} is spent, by the payee or by anyone else who saw the token. You can take back no more than ${figure(amount - seenSpent)}.`;
     return { title, badge: "Partly spent", tone: "bad", explanation, change };
   }
   if (status === "unclaimed") {
@@ -88,11 +100,29 @@ export function wordingOf(operation: Operation): Wording {
     const explanation = `Another device with your 12 words has taken ${figure(amount)}, by a restore or a payment. ${done}`;
     return { title, badge: "Gone", tone: "bad", explanation, change };
   }
+  if (kind === "restore" && amount === 0n) {
+    const explanation = "The mint has no unspent notes for this wallet's 12 words to take back.";
+    return { title: "Restore", badge: "No notes found", tone: "plain", explanation, change };
+  }
   if (lost > 0n) {
     const explanation = `Of ${figure(amount)}, ${figure(lost)} was already spent. You got the rest.`;
     return { title, badge: "Partly spent", tone: "bad", explanation, change };
   }
   return { title, tone: "good", explanation: done, change };
+}
+
+/** Of a token whose notes were unspent. Of a locked one, the wallet asks about the largest only. */
+export function unspentWording({ kind }: Operation): string {
+  return kind === "lock"
+    ? "The payee had not claimed all of it when you asked."
+    : "Nobody had claimed it when you asked.";
+}
+
+/** What a failed operation did to the balance, fees aside. */
+function leftBy(operation: Operation): bigint {
+  const { kind, amount, lost, known = 0n, notes } = operation;
+  const brought = KINDS[kind].sign > 0n && kind !== "deposit" ? amount - known : 0n;
+  return brought - lost - paidOut(operation) - worth(notes);
 }
 
 const WAITING = {

@@ -35,11 +35,7 @@ describe("the library", () => {
       await wallet.faucet(1000n);
       let deposited = 0n;
       for (let writes = 0, hasCrashed = true; hasCrashed; writes++) {
-        const doomed = (await Wallet.open(crashing(store, writes, isWritten), patiently))!;
-        hasCrashed = await doomed.deposit(20n).then(
-          () => false,
-          (error) => (assert.equal(error, CRASH), true),
-        );
+        hasCrashed = await crashes(store, writes, isWritten, (doomed) => doomed.deposit(20n));
         await wallet.resume();
         deposited = 1000n - (await wallet.reserveBalance());
         assert.equal(await heldOrPaidInFees(wallet), deposited);
@@ -52,11 +48,8 @@ describe("the library", () => {
     const payer = await member(1000n);
     for (let [crash, hasCrashed] = [0, true]; hasCrashed; crash++) {
       const [writes, isWritten] = [crash >> 1, crash % 2 === 1];
-      const dies = async (store: Store, work: (wallet: Wallet) => Promise<unknown>) =>
-        work((await Wallet.open(crashing(store, writes, isWritten), patiently))!).then(
-          () => false,
-          (error) => (assert.equal(error, CRASH), true),
-        );
+      const dies = (store: Store, work: (wallet: Wallet) => Promise<unknown>) =>
+        crashes(store, writes, isWritten, work);
       const [old, fresh] = [new MemoryStore(), new MemoryStore()];
       const till = await member(0n, old);
       const { token } = await payer.lock(16n, (await till.overview()).address);
@@ -253,8 +246,8 @@ describe("the library", () => {
     const ada = await member(102n, store);
     const [twin, payment] = [await copyOf(store), await ada.send(96n)];
     await twin.redeem(64n);
-    const { status, isPartlySpent } = await ada.checkClaimed(payment);
-    assert.deepEqual([status, isPartlySpent], ["unclaimed", true]);
+    const { status, seenSpent } = await ada.checkClaimed(payment);
+    assert.deepEqual([status, seenSpent], ["unclaimed", 64n]);
   });
 
   test("no token is made that the fee would take all of", async () => {
@@ -276,7 +269,7 @@ describe("the library", () => {
     const { token } = await ada.lock(16n, address);
     await ada.faucet(36n);
     const { spendable } = (await ada.overview()).balance;
-    await assert.rejects((await Wallet.open(crashing(store, 1, false), patiently))!.deposit(36n));
+    assert(await crashes(store, 1, false, (doomed) => doomed.deposit(36n)));
 
     const again = await Wallet.join(new MemoryStore(), mint.invite, {
       ...patiently,
@@ -284,7 +277,11 @@ describe("the library", () => {
     });
     await again.restore([address]);
     assert.equal(await heldOrPaidInFees(again), spendable + 36n);
-    assert.equal((await again.overview()).operations.at(-1)?.token, token);
+    const locks = (await again.overview()).operations.filter(({ kind }) => kind === "lock");
+    assert.deepEqual(
+      locks.map((it) => it.token),
+      [token],
+    );
   });
 });
 
@@ -319,14 +316,23 @@ async function heldOrPaidInFees(wallet: Wallet): Promise<bigint> {
 
 const CRASH = new Error("the power is cut");
 
-/** Lets `writes` through, and crashes at the next. */
-function crashing(store: Store, writes: number, isWritten: boolean): Store {
-  return {
+/** Lets `writes` through, and fails the next and all after it. Returns whether the work got that far. */
+async function crashes(
+  store: Store,
+  writes: number,
+  isWritten: boolean,
+  work: (wallet: Wallet) => Promise<unknown>,
+): Promise<boolean> {
+  const crashing: Store = {
     read: () => store.read(),
     async write(change: (purse: Purse | undefined) => Purse) {
-      const isLast = writes-- <= 0;
-      if (!isLast || isWritten) await store.write(change);
-      if (isLast) throw CRASH;
+      const left = writes--;
+      if (left > 0 || (left === 0 && isWritten)) await store.write(change);
+      if (left <= 0) throw CRASH;
     },
   };
+  await work((await Wallet.open(crashing, patiently))!).catch((error) =>
+    assert.equal(error, CRASH),
+  );
+  return writes < 0;
 }

@@ -116,7 +116,8 @@ async function act(member: Wallet, other: Wallet, verb: string, amount: bigint):
 }
 
 function shape({ inputs, terms }: Request): string {
-  const notes = inputs.kind === "notes" ? inputs.value : [];
+  assert.notEqual(inputs.kind, "notes", "a request without a salt would stand out");
+  const notes = inputs.kind === "salted" ? inputs.value.notes : [];
   const serials = notes.map(({ serial }) => serial);
   assert.deepEqual(serials, serials.toSorted());
   const ascending = notes.toSorted((a, b) => a.denomination - b.denomination);

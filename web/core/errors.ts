@@ -16,6 +16,7 @@ export const Code = {
   payoutsBacklogged: 303,
   noWallet: 701,
   otherMintsWallet: 702,
+  storage: 704,
   otherWords: 705,
   badAmount: 711,
   notEnough: 712,
@@ -27,6 +28,7 @@ export const Code = {
   lockedToEarlierAddress: 718,
   badWords: 719,
   noAnswer: 721,
+  unfinished: 722,
   partlyPaid: 723,
   changeUnfinished: 724,
 } as const;

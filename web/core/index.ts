@@ -8,12 +8,19 @@ export type { Crew } from "./crew.ts";
 export { Code, Problem } from "./errors.ts";
 export type { Connection } from "./net/http.ts";
 export type { Federation } from "./protocol/federation.ts";
+export { worth } from "./protocol/notes.ts";
 export { Joiner, split } from "./protocol/parts.ts";
 export { Receipt } from "./protocol/statements.ts";
 export { AccountText, InviteText, PayeeText } from "./protocol/text.ts";
 export type { Backup } from "./wallet/backup.ts";
 export { BrowserStore } from "./wallet/browser-store.ts";
-export { paidOut, type Balance, type Operation, type Purse } from "./wallet/purse.ts";
+export {
+  mayBeDoneElsewhere,
+  paidOut,
+  type Balance,
+  type Operation,
+  type Purse,
+} from "./wallet/purse.ts";
 export { Repeated } from "./wallet/repeats.ts";
 export { MemoryStore, type Store } from "./wallet/store.ts";
 export { canTakeBack, Wallet, type Options, type Overview } from "./wallet/wallet.ts";

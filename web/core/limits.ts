@@ -36,6 +36,8 @@ export const PATIENCE_MS = 30_000;
 export const SENTINEL_WAIT_MS = 2000;
 export const READS_AT_ONCE_MAX = 12;
 export const COLLECTIONS_AT_ONCE_MAX = 32;
+/** Of those that wait for the same party. */
+export const OPERATIONS_AT_ONCE_MAX = 8;
 export const CREW_WORKERS_MAX = 16;
 /** Fewer are not worth a job of their own. */
 export const PART_NOTES_MIN = 8;
@@ -46,3 +48,6 @@ export const CHANGE_ROUNDS_MAX = 64;
 
 /** Changes of address that a federation file remembers. */
 export const MOVES_MAX = 64;
+/** As JSON. That is room for four keysets of the largest federation. */
+export const FEDERATION_BYTES_MAX = 2 ** 20;
+export const CHARTER_BYTES_MAX = 2 ** 16;

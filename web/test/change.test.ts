@@ -1,11 +1,18 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { RESTORE_GAP_TAGS } from "../core/limits.ts";
+import {
+  CHANGE_ROUNDS_MAX,
+  INPUT_NOTES_MAX,
+  RESTORE_GAP_TAGS,
+  TOKEN_NOTES_MAX,
+} from "../core/limits.ts";
 import { worth } from "../core/protocol/notes.ts";
 import { atLeast, fewest, firstTooLarge, upTo } from "../core/wallet/change.ts";
 import { areScarce, markFiled, startOf, takeContested, takeOwn } from "../core/wallet/counters.ts";
+import { changeFor, choose } from "../core/wallet/needs.ts";
 import { outputsFor, toTidy } from "../core/wallet/plan.ts";
+import type { Held, Purse } from "../core/wallet/purse.ts";
 
 const notes = (denominations: number[]) => denominations.map((denomination) => ({ denomination }));
 
@@ -29,6 +36,33 @@ test("a fresh deposit pays any three prices of up to a sixth of it", () => {
       const paid = upTo(held, price);
       assert.equal(worth(paid), price);
       held = held.filter((note) => !paid.includes(note));
+    }
+  }
+});
+
+test("a payment that the wallet cannot afford is refused before any fee is paid", () => {
+  const piles = [[], [3], [0, 0], [5, 2], [9]].flatMap((few) =>
+    [0, 1, 127, 129, 300].flatMap((count) =>
+      [0, 2, 4].map((it) => [...few, ...Array(count).fill(it)]),
+    ),
+  );
+  for (const [pile, fee] of piles.flatMap((it) => [1n, 2n, 10n].map((fee) => [it, fee] as const))) {
+    const whole = worth(notes(pile));
+    for (let spare = 0n; spare < whole; spare += 1n + spare / 8n) {
+      for (const countMax of [INPUT_NOTES_MAX, TOKEN_NOTES_MAX]) {
+        const purse = { notes: notes(pile), operations: [] } as unknown as Purse;
+        const need = { amount: whole - spare, isExact: true, countMax };
+        for (let round = 0; !choose(purse.notes, need); assert(++round < CHANGE_ROUNDS_MAX)) {
+          try {
+            purse.notes.push(
+              ...(notes(changeFor(purse, need, fee, round === 0).wanted!) as Held[]),
+            );
+          } catch {
+            assert.equal(round, 0, `${need.amount} of ${whole} in ${pile.length} notes at ${fee}`);
+            break;
+          }
+        }
+      }
     }
   }
 });

@@ -3,6 +3,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 import { PATIENCE_MS } from "../core/limits.ts";
 import { ask, utf8 } from "../core/net/http.ts";
+import { Simulation } from "./simulation.ts";
 
 const LIARS: Record<string, () => Promise<Response>> = {
   busy: async () => new Response('{"retry_after_ms": 999999}', { status: 503 }),
@@ -21,6 +22,25 @@ for (const liar of Object.keys(LIARS)) {
     assert.deepEqual(second, { answer: "honest", asked: ["honest"], askedAfterAnswer: [] });
   });
 }
+
+test("lies that are slow to see through do not use up the honest gateway's time", async (t) => {
+  const world = new Simulation(t);
+  const urls = [...Array.from({ length: 20 }, (_, i) => `liar ${i}`), "honest"];
+  const verify = (answer: Uint8Array) => {
+    if (utf8(answer) === "honest") return true;
+    t.mock.timers.setTime(Date.now() + PATIENCE_MS / 10);
+    throw new Error("a lie");
+  };
+  const fetch = async (url: unknown) => {
+    await new Promise((resolve) => setTimeout(resolve, 100));
+    return new Response(String(url));
+  };
+  const connection = { fetch, patienceMs: PATIENCE_MS, isOffline: () => false };
+  assert(await world.run(ask(connection, urls, { path: "", verify })));
+  await assert.rejects(world.run(ask(connection, urls.slice(1), { path: "", verify })), {
+    code: 721,
+  });
+});
 
 test("a redemption is told of a backlog of payouts once no gateway is left to ask", async () => {
   const backlog = () => new Response('{"code": 303, "retry_after_ms": 1}', { status: 503 });

@@ -83,6 +83,13 @@ test("a request's id and witnesses", () => {
   assert.deepEqual(witnesses, [sign(repeated("22"), id), sign(repeated("21"), id)]);
 });
 
+test("a salted request's id", () => {
+  const { inputs, terms } = read(Request, "salted.request");
+  assert.equal(inputsDigest(inputs), vector("salted.inputs_digest"));
+  const id = requestId(mint.id, { inputsDigest: inputsDigest(inputs), terms });
+  assert.equal(id, vector("salted.id"));
+});
+
 test("a deposit's id and certificate", () => {
   const { inputs, terms } = read(Request, "deposit.request");
   assert.equal(

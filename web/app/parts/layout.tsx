@@ -26,7 +26,7 @@ export function Form(props: {
   task: Task;
   action: string;
   isMinor?: boolean;
-  onSubmit(): Promise<unknown>;
+  onSubmit(signal: AbortSignal): Promise<unknown>;
   children?: ComponentChildren;
 }) {
   const { task, action, isMinor, onSubmit, children } = props;

@@ -13,7 +13,7 @@ import type { Props } from "../app.tsx";
 import { useTask } from "../hooks.ts";
 import { Copy, Form, Icon, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
-import { figure, signed, when, wordingOf } from "../wording.ts";
+import { figure, signed, unspentWording, when, wordingOf } from "../wording.ts";
 
 export function Details({ wallet, operation }: Props & { operation: Operation }) {
   const { title, badge, tone, explanation, warning, change } = wordingOf(operation);
@@ -24,8 +24,8 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
   // Asking shows the gateway who paid with these notes, so it is left to the member.
   const check = async () => {
     setIsStillThere(false);
-    const { status, isPartlySpent } = await wallet.checkClaimed(operation);
-    setIsStillThere(status === "unclaimed" && !isPartlySpent);
+    const { status, seenSpent } = await wallet.checkClaimed(operation);
+    setIsStillThere(status === "unclaimed" && !seenSpent);
   };
   return (
     <Screen title={title}>
@@ -48,7 +48,7 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
       {token && <Copy label="Token" text={token} />}
       {token && (
         <Form task={checking} action="See if it is claimed" isMinor onSubmit={check}>
-          {isStillThere && <small class="centred">Nobody had claimed it when you asked.</small>}
+          {isStillThere && <small class="centred">{unspentWording(operation)}</small>}
         </Form>
       )}
       {canTakeBack(operation) && (
@@ -56,7 +56,7 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
           task={takingBack}
           action="Take it back"
           isMinor
-          onSubmit={() => wallet.takeBack(operation)}
+          onSubmit={(signal) => wallet.takeBack(operation, signal)}
         />
       )}
       {receipts.map((receipt) => (

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import type { Operation } from "../../core/index.ts";
+import { Code, Problem, type Operation } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useIsOnline, useTask } from "../hooks.ts";
 import { Icon, Offline } from "../parts/layout.tsx";
@@ -8,7 +8,8 @@ import { figure, signed, when, wordingOf } from "../wording.ts";
 const PAGE_ROWS = 30;
 const ACTIONS = { send: "Send", receive: "Receive", deposit: "Deposit", redeem: "Redeem" } as const;
 
-export function Home({ wallet, balance, operations, isRestoring }: Props) {
+export function Home(props: Props & { trouble: unknown }) {
+  const { wallet, balance, operations, isRestoring, isSeekingDeposits, trouble } = props;
   const [rows, setRows] = useState(PAGE_ROWS);
   const history = operations.filter(isWorthShowing).reverse();
   // Asking shows the mint who paid with these notes, so it is left to the member.
@@ -30,6 +31,7 @@ export function Home({ wallet, balance, operations, isRestoring }: Props) {
         <small>You can spend</small>
         <output aria-label="Balance">{figure(balance.spendable)}</output>
         {isRestoring && <p>Looking for your money…</p>}
+        {!isRestoring && isSeekingDeposits && <p>Asking the reserve about your deposits…</p>}
         {balance.pending > 0n && <p>{figure(balance.pending)} more is waiting for an answer</p>}
         {balance.locked > 0n && (
           <p>{figure(balance.locked)} more is locked to you, and not in your backup yet</p>
@@ -46,6 +48,9 @@ export function Home({ wallet, balance, operations, isRestoring }: Props) {
           ))}
         </nav>
       </section>
+      {trouble instanceof Problem && trouble.code === Code.storage && (
+        <p class="notice bad">{trouble.message} What is waiting goes on once it can.</p>
+      )}
       <Overtaken operations={operations} />
       <header>
         <h2>History</h2>
@@ -104,7 +109,8 @@ function Row({ operation }: { operation: Operation }) {
   );
 }
 
-function isWorthShowing({ kind, status, fee }: Operation): boolean {
+function isWorthShowing({ kind, status, fee, lost, sequelOf }: Operation): boolean {
   if (kind === "change") return status === "failed" || fee > 0n;
+  if (sequelOf !== undefined) return status !== "done" || fee + lost > 0n;
   return kind !== "faucet" || status !== "done";
 }

@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import { Code, Problem, Repeated, type Operation } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { go, useTask } from "../hooks.ts";
+import { useTask, type Task } from "../hooks.ts";
 import { CodeField } from "../parts/fields.tsx";
 import { Copy, Form, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
@@ -9,7 +9,7 @@ import { Qr } from "../parts/qr.tsx";
 export function Receive({ wallet }: Props) {
   const [token, setToken] = useState("");
   const [task, recovery] = [useTask(), useTask()];
-  const show = ({ number }: Operation) => go(`history/${number}`, "replace");
+  const show = (by: Task, { number }: Operation) => by.go(`history/${number}`, "replace");
   const receive = async (text: string) => {
     const operation = await wallet.accept(text);
     // With a network the member sees the outcome, and not a moment of "not final" before it.
@@ -17,7 +17,7 @@ export function Receive({ wallet }: Props) {
       wallet.finish(operation),
       new Promise((resolve) => setTimeout(resolve, OUTCOME_WAIT_MS)),
     ]);
-    show(operation);
+    show(task, operation);
   };
   const canRecover =
     task.error instanceof Problem && task.error.code === Code.lockedToEarlierAddress;
@@ -42,7 +42,7 @@ export function Receive({ wallet }: Props) {
           task={recovery}
           action="Recover it"
           isMinor
-          onSubmit={() => wallet.recover(token).then(show)}
+          onSubmit={() => wallet.recover(token).then((it) => show(recovery, it))}
         >
           <small>If it was paid to a device that you have lost, you can still get the money.</small>
         </Form>

@@ -2,7 +2,7 @@
 
 import { useState } from "preact/hooks";
 import type { Props } from "../app.tsx";
-import { go, useIsOnline, useRepeatedly, useTask } from "../hooks.ts";
+import { useIsOnline, useRepeatedly, useTask } from "../hooks.ts";
 import { AmountField, CodeField } from "../parts/fields.tsx";
 import { Copy, Form, Screen } from "../parts/layout.tsx";
 import { figure, parseAmount } from "../wording.ts";
@@ -13,8 +13,10 @@ const BALANCE_PAUSE_MS = 2000;
 export function Deposit({ wallet, operations }: Props) {
   const [amount, setAmount] = useState("");
   const [task, faucet] = [useTask(), useTask()];
-  const deposit = async () =>
-    go(`history/${(await wallet.deposit(parseAmount(amount))).number}`, "replace");
+  const deposit = async (signal: AbortSignal) => {
+    const { number } = await wallet.deposit(parseAmount(amount), signal);
+    task.go(`history/${number}`, "replace");
+  };
   const { noteFee } = wallet.mint;
   return (
     <Screen title="Deposit">
@@ -43,9 +45,10 @@ export function Redeem({ wallet, balance, operations }: Props) {
   const [amount, setAmount] = useState("");
   const [account, setAccount] = useState("");
   const task = useTask();
-  const redeem = async () => {
-    const { number } = await wallet.redeem(parseAmount(amount), account.trim() || wallet.account);
-    go(`history/${number}`, "replace");
+  const redeem = async (signal: AbortSignal) => {
+    const to = account.trim() || wallet.account;
+    const { number } = await wallet.redeem(parseAmount(amount), to, signal);
+    task.go(`history/${number}`, "replace");
   };
   const { noteFee } = wallet.mint;
   return (

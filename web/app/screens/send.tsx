@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import type { Props } from "../app.tsx";
-import { go, useTask } from "../hooks.ts";
+import { useTask } from "../hooks.ts";
 import { AmountField, CodeField } from "../parts/fields.tsx";
 import { Form, Screen } from "../parts/layout.tsx";
 import { figure, parseAmount } from "../wording.ts";
@@ -11,11 +11,11 @@ export function Send({ wallet, balance, operations }: Props) {
   const [isLocked, setIsLocked] = useState(false);
   const [address, setAddress] = useState("");
   const task = useTask();
-  const send = async () => {
+  const send = async (signal: AbortSignal) => {
     const payment = isLocked
-      ? wallet.lock(parseAmount(amount), address)
-      : wallet.send(parseAmount(amount));
-    go(`history/${(await payment).number}`, "replace");
+      ? wallet.lock(parseAmount(amount), address, signal)
+      : wallet.send(parseAmount(amount), signal);
+    task.go(`history/${(await payment).number}`, "replace");
   };
   const { noteFee } = wallet.mint;
   return (

@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import type { Backup } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { go, useTask } from "../hooks.ts";
+import { useTask } from "../hooks.ts";
 import { CodeField } from "../parts/fields.tsx";
 import { Copy, Form, Screen } from "../parts/layout.tsx";
 import { figure } from "../wording.ts";
@@ -15,7 +15,8 @@ export function Settings({
   const [payees, setPayees] = useState("");
   const [restoring, joining] = [useTask(), useTask()];
   const { charter, fingerprint, n, t, noteFee } = wallet.mint;
-  const restore = () => wallet.restore(payees.split(/\s+/).filter(Boolean)).then(() => go(""));
+  const restore = () =>
+    wallet.restore(payees.split(/\s+/).filter(Boolean)).then(() => restoring.go(""));
   return (
     <Screen title="Backup and settings">
       <BackupCard wallet={wallet} balance={balance} />
@@ -23,9 +24,14 @@ export function Settings({
         <summary>Restore this wallet</summary>
         <Form task={restoring} action="Restore" isMinor onSubmit={restore}>
           <small>
-            Do this if you have used your words on another device. It moves the money here and
-            changes your address. The guardians will see that all your past payments were one
-            person's.
+            Do this if you have used this wallet's 12 words on another device, or have put back a
+            copy of the browser's data. It moves the money here, reissues all of it
+            {noteFee > 0n && " for the usual fee"}, and changes your address. The guardians will see
+            that all your past payments were one person's.
+          </small>
+          <small>
+            It does not look under any other words. To use other words, open this site in another
+            browser. Or, if this wallet is empty or backed up, clear the site's data.
           </small>
           <CodeField
             label="Payees whose locked tokens you lost, if any"
@@ -54,7 +60,7 @@ export function Settings({
           task={joining}
           action="Use this invite"
           isMinor
-          onSubmit={() => join(invite).then(() => go(""))}
+          onSubmit={() => join(invite).then(() => joining.go(""))}
         >
           <CodeField
             label="Its new invite code"

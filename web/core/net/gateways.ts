@@ -2,7 +2,7 @@
 
 import { ALONE, atOnce, type Crew } from "../crew.ts";
 import { believe, Code, Problem } from "../errors.ts";
-import { READ_ITEMS_MAX, READS_AT_ONCE_MAX } from "../limits.ts";
+import { FEDERATION_BYTES_MAX, READ_ITEMS_MAX, READS_AT_ONCE_MAX } from "../limits.ts";
 import { bytes32, decode, list, random32, struct, type Hex } from "../protocol/borsh.ts";
 import { pinnedBy, type Federation } from "../protocol/federation.ts";
 import type { Question } from "../protocol/readings.ts";
@@ -40,6 +40,7 @@ export class Gateways {
     const mint = await ask(connection, gateways, {
       path: "/federation",
       verify(answer) {
+        believe(answer.length <= FEDERATION_BYTES_MAX, "it is too long");
         const mint = pinnedBy(fingerprint, utf8(answer));
         believe(mint !== undefined, "another federation's file");
         return mint;

@@ -27,11 +27,19 @@ export interface Call<T> {
  * Makes a call that is safe to repeat. Each URL is tried again and again, and the next joins in when
  * the one before fails or has been silent for a while. The one that answers moves to the front of
  * `urls`. Error 721 says that the outcome is unknown, and 303 that a redemption must wait.
+ *
+ * A lie can be slow to see through, and holds the processor meanwhile. That time is not taken from the
+ * others' patience, and the liar pauses for so long that all lies together leave them half of it.
  */
 export async function ask<T>(connection: Connection, urls: string[], call: Call<T>): Promise<T> {
   const end = new AbortController();
   const { signal } = end;
-  const timer = setTimeout(() => end.abort(), connection.patienceMs);
+  let owedMs = 0;
+  const expire = () => {
+    if (owedMs < 1) return end.abort();
+    [timer, owedMs] = [setTimeout(expire, owedMs), 0];
+  };
+  let timer = setTimeout(expire, connection.patienceMs);
   let tries = 0;
   let quietUntil = 0;
   const answered = new Set<string>();
@@ -41,10 +49,15 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
 
   const pursue = async (url: string, onFailure: () => void) => {
     for (let pauseMs = RETRY_MS_MIN; !signal.aborted && !connection.isOffline();) {
+      let heldMs = 0;
       try {
         const bytes = await fetchOnce(connection, url, call, tries++ > 0, signal);
         answered.add(url);
-        const answer = await call.verify(bytes);
+        const start = performance.now();
+        const answer = await (async () => call.verify(bytes))().catch((error) => {
+          owedMs += heldMs = performance.now() - start;
+          throw error;
+        });
         urls.unshift(...urls.splice(urls.indexOf(url), 1));
         return answer;
       } catch (error) {
@@ -57,7 +70,8 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
         if (urls.every((url) => backlogged.has(url))) end.abort();
         onFailure();
       }
-      await sleep(Math.max(jitter(pauseMs), quietUntil - performance.now()), signal);
+      const fairMs = 2 * urls.length * heldMs;
+      await sleep(Math.max(jitter(pauseMs), fairMs, quietUntil - performance.now()), signal);
       pauseMs = Math.min(2 * pauseMs, RETRY_MS_MAX);
     }
     onFailure();

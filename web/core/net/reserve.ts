@@ -1,12 +1,21 @@
 // The ledger that holds the backing asset, as in `docs/reserve.md`. Its answers are signed too.
 
 import { believe } from "../errors.ts";
-import { bytes32, decodeJson, list, named, option, struct, u64 } from "../protocol/borsh.ts";
+import {
+  bytes32,
+  decodeJson,
+  list,
+  named,
+  option,
+  random32,
+  struct,
+  u64,
+} from "../protocol/borsh.ts";
 import type { Codec, Hex, Value } from "../protocol/borsh.ts";
 import { hash, isSigned, sign, Signature } from "../protocol/signing.ts";
 import { ask, utf8, type Connection } from "./http.ts";
 
-const Transfer = struct({
+export const Transfer = struct({
   from: option(bytes32),
   to: bytes32,
   amount: u64,
@@ -26,9 +35,14 @@ const REFUSALS = {
 const REFUSAL_NAMES = Object.keys(REFUSALS) as (keyof typeof REFUSALS)[];
 const PAGE_TRANSFERS_MAX = 256;
 
-const Verdict = struct({ transfer: bytes32, refusal: option(named(...REFUSAL_NAMES)) });
-const Balance = struct({ account: bytes32, amount: u64, length: u64 });
-const Transfers = struct({ account: bytes32, after: u64, transfers: list(Transfer) });
+export const Verdict = struct({ transfer: bytes32, refusal: option(named(...REFUSAL_NAMES)) });
+export const Balance = struct({ account: bytes32, amount: u64, length: u64 });
+export const Transfers = struct({
+  account: bytes32,
+  after: u64,
+  transfers: list(Transfer),
+  length: u64,
+});
 
 export class Reserve {
   constructor(
@@ -62,13 +76,12 @@ export class Reserve {
   }
 
   async balance(account: Hex): Promise<bigint> {
-    return (
-      await this.#ask(`/accounts/${account}`, "balance", Balance, (it) => it.account === account)
-    ).amount;
+    return (await this.#balance(account, await this.#length())).amount;
   }
 
-  /** Every transfer that was made from the account. */
+  /** Every transfer that was made from the account before this call. */
   async transfersFrom(account: Hex): Promise<Transfer[]> {
+    const length = await this.#length();
     for (const all: Transfer[] = []; ;) {
       const after = BigInt(all.length);
       const path = `/accounts/${account}/transfers?after=${after}`;
@@ -76,11 +89,22 @@ export class Reserve {
         path,
         "transfers",
         Transfers,
-        (it) => it.account === account && it.after === after,
+        (it) => it.account === account && it.after === after && it.length >= length,
       );
       all.push(...page.transfers);
       if (page.transfers.length < PAGE_TRANSFERS_MAX) return all;
     }
+  }
+
+  /** The journal's length as of now, since nobody can have recorded an answer about a random account. */
+  async #length(): Promise<bigint> {
+    return (await this.#balance(random32(), 0n)).length;
+  }
+
+  #balance(account: Hex, lengthMin: bigint) {
+    const isAnswer = (it: Value<typeof Balance>) =>
+      it.account === account && it.length >= lengthMin;
+    return this.#ask(`/accounts/${account}`, "balance", Balance, isAnswer);
   }
 
   #ask<T>(

@@ -1,7 +1,13 @@
 // The federation file: the one thing that a wallet trusts, because its invite code pins it.
 
 import { Code, Problem } from "../errors.ts";
-import { DENOMINATIONS, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX } from "../limits.ts";
+import {
+  CHARTER_BYTES_MAX,
+  DENOMINATIONS,
+  GUARDIANS_MAX,
+  GUARDIANS_MIN,
+  MOVES_MAX,
+} from "../limits.ts";
 import {
   bytes,
   bytes32,
@@ -77,13 +83,19 @@ const Served: Pick<
   },
 };
 
-/** The served file if it has this fingerprint, or else the one that did before some moves. */
+/**
+ * The served file if it has this fingerprint, or else the one that did before some moves. Anyone can
+ * make up the moves, so each costs one hash, of a bounded length.
+ */
 export function pinnedBy(fingerprint: Hex, json: string): Federation | undefined {
   const { file, former } = decodeJson(Served, json);
   const [{ guardians }, moves] = [file.charter, former.slice(0, MOVES_MAX)];
+  const [version, keysets] = [u32.write(file.version), list(Keyset).write(file.keysets)];
   for (;;) {
-    const mint = new Federation(file);
-    if (mint.fingerprint === fingerprint) return mint;
+    const charter = Charter.write(file.charter);
+    if (charter.length > CHARTER_BYTES_MAX) return undefined;
+    if (hash("federation-file", version, charter, keysets) === fingerprint)
+      return new Federation(file);
     const was = moves.shift();
     const at = guardians.findIndex((it) => it.identity === was?.identity && it.name === was.name);
     if (!was || at < 0) return undefined;

@@ -1,14 +1,19 @@
 // The one shape that reissues, deposits and redeems, and the mint's answer to it.
 
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { bytes32, list, oneOf, option, struct, type Hex, type Value } from "./borsh.ts";
+import { bytes, bytes32, list, oneOf, option, struct, type Hex, type Value } from "./borsh.ts";
 import { KeysetId } from "./federation.ts";
 import { signLocked } from "./locks.ts";
 import { Denomination, G1, Note } from "./notes.ts";
 import { hash, sign, Signature } from "./signing.ts";
 import { AttestedDeposit, Deposit, FinalRefusal, Payout, Receipt } from "./statements.ts";
 
-const Inputs = oneOf({ notes: list(Note), deposit: AttestedDeposit });
+const Salt = bytes(16);
+const Inputs = oneOf({
+  notes: list(Note),
+  deposit: AttestedDeposit,
+  salted: struct({ notes: list(Note), salt: Salt }),
+});
 const Output = struct({ denomination: Denomination, blinded: G1 });
 const Terms = struct({
   tag: bytes32,
@@ -29,6 +34,10 @@ export type Issued = Value<typeof Issued>;
 const Spend = struct({ keyset: KeysetId, denomination: Denomination, serial: bytes32 });
 
 export function inputsDigest(inputs: Inputs): Hex {
+  if (inputs.kind === "salted") {
+    const { notes, salt } = inputs.value;
+    return hash("inputs/salted", list(Spend).write(notes), Salt.write(salt));
+  }
   return inputs.kind === "notes"
     ? hash("inputs/notes", list(Spend).write(inputs.value))
     : hash("inputs/deposit", Deposit.write(inputs.value.fact));

@@ -11,12 +11,14 @@ export interface Backup {
   payees: string[];
 }
 
-export function backupOf(mint: Federation, { words, gateways, operations }: Purse): Backup {
+export function backupOf(mint: Federation, purse: Purse): Backup {
+  const { words, gateways, operations, restoring } = purse;
   // One of f+1 guardians is honest and up. A browser cannot use them, but the command line can.
   const guardians = mint.charter.guardians.slice(0, mint.f + 1).map(({ url }) => url);
   const payees = operations.flatMap(({ payee, status }) =>
     payee && (status === "unclaimed" || status === "pending") ? [PayeeText.format(payee)] : [],
   );
+  payees.push(...(restoring?.payees ?? []).map(PayeeText.format));
   const invite = InviteText.format({ fingerprint: mint.fingerprint, gateways, guardians });
   return { words, invite, payees: [...new Set(payees)] };
 }

@@ -1,3 +1,4 @@
+import { Code, Problem } from "../errors.ts";
 import type { Purse } from "./purse.ts";
 import type { Store } from "./store.ts";
 
@@ -23,19 +24,24 @@ export class BrowserStore implements Store {
       // Without "strict" a browser reports success before the bytes are on disk.
       const transaction = this.database.transaction(TABLE, "readwrite", { durability: "strict" });
       transaction.oncomplete = () => resolve();
-      transaction.onabort = () => reject(transaction.error);
+      transaction.onabort = () => reject(unwritable());
       const table = transaction.objectStore(TABLE);
       const reading = table.get(KEY);
       reading.onsuccess = () => {
+        let purse;
         try {
-          table.put(change(reading.result), KEY);
+          table.put((purse = change(reading.result)), KEY);
         } catch (error) {
-          reject(error);
+          reject(purse ? unwritable() : error);
           transaction.abort();
         }
       };
     });
   }
+}
+
+function unwritable(): Problem {
+  return new Problem(Code.storage, "The browser cannot save the wallet. Its storage may be full.");
 }
 
 function resultOf<T>(request: IDBRequest<T>): Promise<T> {

@@ -1,6 +1,7 @@
 // Asking the mint which notes are spent. It learns that the notes in one question belong together.
 
 import { SENTINEL_WAIT_MS } from "../limits.ts";
+import { worth } from "../protocol/notes.ts";
 import { writeOff, type Held, type Operation } from "./purse.ts";
 import type { Context } from "./steps.ts";
 import { existing, update } from "./store.ts";
@@ -33,13 +34,15 @@ export async function checkPayment(
   { store, gateways }: Context,
   { number, serials = [] }: Operation,
 ): Promise<Operation> {
-  const { size } = await gateways.spent(serials);
-  if (size === 0) return existing(await store.read()).operations[number]!;
+  const spent = await gateways.spent(serials);
+  if (spent.size === 0) return existing(await store.read()).operations[number]!;
   return update(store, ({ operations }) => {
     const payment = operations[number]!;
     if (payment.status !== "unclaimed") return payment;
-    if (size === serials.length) return closePayment(payment, "done");
-    return Object.assign(payment, { isPartlySpent: true });
+    if (spent.size === serials.length) return closePayment(payment, "done");
+    const seenSpent = worth(payment.notes.filter(({ serial }) => spent.has(serial)));
+    // Of two answers, the earlier may be the later to arrive.
+    return seenSpent > (payment.seenSpent ?? 0n) ? Object.assign(payment, { seenSpent }) : payment;
   });
 }
 

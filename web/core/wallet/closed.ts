@@ -2,7 +2,7 @@
 
 import { Code } from "../errors.ts";
 import type { Payout } from "../protocol/statements.ts";
-import { paidOut, type Draft, type Operation, type Purse } from "./purse.ts";
+import { paidOut, release, type Draft, type Operation, type Purse } from "./purse.ts";
 
 /**
  * Acts on a refusal with error 203 or 204.
@@ -15,22 +15,26 @@ export function meetClosedKeyset(
   draft: Draft,
   code: number,
   payout: Payout,
-  takeCounter: (purse: Purse, operation: Operation) => number,
+  distinction: (purse: Purse, operation: Operation) => Pick<Draft, "counter" | "salt">,
 ) {
   return (purse: Purse, operation: Operation): void => {
-    purse.notes.push(...(operation.padding ?? []));
+    release(purse, operation, operation.padding ?? []);
     delete operation.padding;
     if (code === Code.keysetClosed && !OWN_NOTES.includes(operation.kind)) {
       operation.draft = {
         ...draft,
-        counter: takeCounter(purse, operation),
+        ...distinction(purse, operation),
         denominations: [],
         payout,
       };
       return;
     }
     // A locked note's secret is the payee's key, so it must never get into a token.
-    purse.notes.push(...operation.notes.filter(({ tweak }) => !tweak));
+    release(
+      purse,
+      operation,
+      operation.notes.filter(({ tweak }) => !tweak),
+    );
     operation.notes = operation.notes.filter(({ tweak }) => tweak);
     delete operation.draft;
     delete operation.token;

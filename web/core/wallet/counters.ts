@@ -1,7 +1,6 @@
 // Which counter, and so which tag and which secrets, a request gets. See "Counters" in `docs/wallet.md`.
 //
-// Two devices that gave one token the same counter would make the very same request, and both would
-// be told that they were paid. So each device counts in a series of its own.
+// A tag serves one request, so each device counts in a series of its own and keeps off the others'.
 //
 // A payer who causes enough refusals forces a counter to be used again, and recognizes that request.
 // It must never be one that names the member's account or hands in the member's own notes.
@@ -52,19 +51,11 @@ export function areScarce(counters: Counters): boolean {
   return last(counters, COUNTER_GAP_MAX) - counters.nextCounter + 1 < FRESH_COUNTERS_MIN;
 }
 
-/** Our request with this counter is in the ledger. It may be from a series that we have left. */
+/** A request with this counter is in the ledger. It may be from a series that we have left. */
 export function markFiled(counters: Counters, counter: number): void {
   if (seriesOf(counter) !== seriesOf(counters.nextCounter)) return;
   counters.filedCounter = Math.max(counters.filedCounter, counter);
   counters.nextCounter = Math.max(counters.nextCounter, counter + 1);
-}
-
-/** Another request has this counter, so another device may share our series. */
-export function giveWay(counters: Counters, counter: number): void {
-  const ours = seriesOf(counters.nextCounter);
-  // Staying in series 0 always leads to a free counter, even once no series is free.
-  if (ours === 0) markFiled(counters, counter);
-  else if (ours === seriesOf(counter)) Object.assign(counters, drawSeries(new Set([ours])));
 }
 
 function pass(counters: Counters, counter: number): number {

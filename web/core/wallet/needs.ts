@@ -5,12 +5,27 @@ import { INPUT_NOTES_MAX } from "../limits.ts";
 import { worth } from "../protocol/notes.ts";
 import { atLeast, fewest, upTo } from "./change.ts";
 import { split, type Plan } from "./plan.ts";
-import { begin, withdraw, type Held, type Operation, type Purse } from "./purse.ts";
+import { balanceOf, begin, withdraw, type Held, type Operation, type Purse } from "./purse.ts";
 
 export interface Need {
   amount: bigint;
   isExact: boolean;
   countMax: number;
+  /** Ends the need, when the member no longer waits. */
+  signal?: AbortSignal;
+}
+
+/**
+ * Which pending operations, here or in another tab, a payment waits for: change, which may be the very
+ * notes that it needs, and the others only if it cannot do without what they bring.
+ */
+export function mayBring(purse: Purse, { amount }: Need): (operation: Operation) => boolean {
+  const { spendable, locked, unconfirmed } = balanceOf(purse);
+  const changes = purse.operations.filter((it) => it.kind === "change" && it.status === "pending");
+  const own = spendable + worth(changes.flatMap(({ notes }) => notes));
+  return ({ status, kind, transfer, payout }) =>
+    status === "pending" &&
+    (kind === "change" || own + (transfer || payout ? locked + unconfirmed : 0n) < amount);
 }
 
 export function choose(held: Held[], { amount, isExact, countMax }: Need): Held[] | undefined {

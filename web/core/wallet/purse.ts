@@ -15,9 +15,11 @@ export interface Purse extends Counters {
   gateways: string[];
   /** Of this device's address for locked notes. */
   salt: Hex;
-  /** A restore has begun, and has not yet written down what it found. */
-  isRestoring: boolean;
-  /** What can be spent, oldest first. Every other note belongs to an operation. */
+  /** A restore has begun, and has not yet written down the notes that it found. */
+  restoring?: Restoring;
+  /** A restore has yet to learn from the reserve whether a deposit was never claimed. */
+  isSeekingDeposits?: boolean;
+  /** What can be spent, oldest first. Every other note belongs to an operation or to `restoring`. */
   notes: Held[];
   /** The serial of every note that this wallet has had. */
   seen: Set<Hex>;
@@ -25,10 +27,19 @@ export interface Purse extends Counters {
   operations: Operation[];
 }
 
+export interface Restoring {
+  /** What the balance held. A copy of this purse may have paid with them, so they are reissued too. */
+  notes: Held[];
+  /** Those whose locked tokens are looked for. */
+  payees: Payee[];
+}
+
 /** A note and the means to spend it. With a tweak it is locked, and the secret is the payee's. */
 export interface Held extends Note {
   secret: Hex;
   tweak?: Hex;
+  /** Of the request that issued it, if that was this wallet's. */
+  position?: bigint;
 }
 
 export interface Operation {
@@ -54,6 +65,12 @@ export interface Operation {
   status: "pending" | "unclaimed" | "done" | "takenBack" | "returned" | "failed";
   /** When it was last tried, the mint had no room for its payout. */
   isBacklogged?: boolean;
+  /** It was pending when a restore began, so a copy of this purse may know its notes and its draft. */
+  isShared?: boolean;
+  /** The shared operation whose notes this restore reissues. */
+  sequelOf?: number;
+  /** The part of its amount that did not move the balance when a restore began it. */
+  known?: bigint;
   timeMs: number;
   amount: bigint;
   fee: bigint;
@@ -66,8 +83,8 @@ export interface Operation {
   token?: string;
   /** The serials of the token that show whether it is spent. */
   serials?: Hex[];
-  /** Some notes of its unclaimed token have been seen spent. */
-  isPartlySpent?: boolean;
+  /** The worth of those notes of its unclaimed token that have been seen spent. */
+  seenSpent?: bigint;
   /** Of the token that it received. */
   tokenId?: Hex;
   transfer?: Transfer;
@@ -83,6 +100,8 @@ export interface Operation {
 /** With the operation and the 12 words, this fixes every byte of a request. */
 export interface Draft {
   counter: number;
+  /** It is random, so no other device makes this request, even with the same notes and counter. */
+  salt: Hex;
   keyset: Hex;
   /** Either the deposit, or this many of the operation's first notes, with its padding. */
   inputs: AttestedDeposit | number;
@@ -116,7 +135,7 @@ export function newPurse(
     gateways,
     salt: newSalt(),
     ...counters,
-    isRestoring,
+    restoring: isRestoring ? { notes: [], payees: [] } : undefined,
     notes: [],
     seen: new Set(),
     operations: [],
@@ -144,6 +163,18 @@ export function withdraw(purse: Purse, notes: Held[]): Held[] {
   return notes;
 }
 
+/** Adds an operation's notes to the balance. If a copy may know them, they are reissued first. */
+export function release(purse: Purse, { isShared, number }: Operation, notes: Held[]): void {
+  if (notes.length === 0) return;
+  const amount = worth(notes);
+  if (isShared) begin(purse, { kind: "restore", amount, known: amount, notes, sequelOf: number });
+  else {
+    // An answer may come late, so the order of arrival would not do for the sentinel.
+    const age = ({ position }: Held) => Number(position ?? Number.MAX_SAFE_INTEGER);
+    purse.notes = [...purse.notes, ...notes].sort((a, b) => age(a) - age(b));
+  }
+}
+
 /** Drops own notes that another device has spent, with a line in the history if there are any. */
 export function writeOff(purse: Purse, gone: Held[]): void {
   if (gone.length > 0)
@@ -153,6 +184,11 @@ export function writeOff(purse: Purse, gone: Held[]): void {
 /** Returns the notes that are new to the wallet, and remembers them. */
 export function admit(purse: Purse, notes: Held[]): Held[] {
   return notes.filter(({ serial }) => !purse.seen.has(serial) && purse.seen.add(serial));
+}
+
+/** It was pending when a restore began, and has lost its notes, perhaps to its twin in the original. */
+export function mayBeDoneElsewhere({ kind, isShared, lost }: Operation): boolean {
+  return !!isShared && lost > 0n && kind !== "change" && kind !== "restore";
 }
 
 /** What the accepted requests of a redemption have told the reserve to pay. */
@@ -172,6 +208,7 @@ export function balanceOf(purse: Purse): Balance {
     else if (kind === "redeem") balance.pending += worth(notes) - (amount - paidOut(operation));
     else balance.pending += worth(notes) - (kind === "lock" ? amount : 0n);
   }
+  balance.unconfirmed += worth(purse.restoring?.notes ?? []);
   for (const { padding = [] } of purse.operations) balance.pending += worth(padding);
   return balance;
 }

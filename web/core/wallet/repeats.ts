@@ -3,7 +3,7 @@
 import { Code, Problem } from "../errors.ts";
 import { bytes32, type Hex } from "../protocol/borsh.ts";
 import { hash } from "../protocol/signing.ts";
-import type { Held, Operation, Purse } from "./purse.ts";
+import { mayBeDoneElsewhere, type Held, type Operation, type Purse } from "./purse.ts";
 
 /** Error 715 for a whole token that the wallet has taken before, with the operation that took it. */
 export class Repeated extends Problem {
@@ -27,7 +27,9 @@ export function refuseRepeat({ operations }: Purse, notes: Held[]): void {
   if (first) throw new Repeated(first);
 }
 
-function outcomeOf({ kind, status, amount, lost }: Operation): string {
+function outcomeOf(first: Operation): string {
+  const { kind, status, amount, lost } = first;
+  if (mayBeDoneElsewhere(first)) return "found it spent, perhaps by a copy of this wallet";
   if (status === "failed") return "got nothing for it";
   if (lost > 0n) return `found ${lost} of its ${amount} already spent`;
   if (status !== "pending") return "received the money then";

@@ -8,7 +8,7 @@ export interface Store {
 
   /**
    * Replaces the purse with what `change` makes of a copy. It must resolve only once that would
-   * survive a crash, change nothing if `change` throws, and let no other write come between.
+   * survive a power cut, change nothing if it rejects, and let no other write come between.
    */
   write(change: (purse: Purse | undefined) => Purse): Promise<void>;
 }

@@ -15,7 +15,7 @@ import { Federation } from "../protocol/federation.ts";
 import { worth } from "../protocol/notes.ts";
 import { publicKey } from "../protocol/signing.ts";
 import type { Payout } from "../protocol/statements.ts";
-import { AccountText, PayeeText } from "../protocol/text.ts";
+import { AccountText, InviteText, PayeeText } from "../protocol/text.ts";
 import { backupOf, type Backup } from "./backup.ts";
 import { ascending, price, upTo } from "./change.ts";
 import {
@@ -26,15 +26,24 @@ import {
   dropSpent,
 } from "./checks.ts";
 import { hasMetClosedKeyset } from "./closed.ts";
-import { beginChange, changeFor, choose, noneLeftForFee, notEnough, type Need } from "./needs.ts";
+import {
+  beginChange,
+  changeFor,
+  choose,
+  mayBring,
+  noneLeftForFee,
+  notEnough,
+  type Need,
+} from "./needs.ts";
 import { toTidy } from "./plan.ts";
 import { admit, balanceOf, begin, newPurse, withdraw } from "./purse.ts";
 import type { Balance, Held, Operation, Purse } from "./purse.ts";
 import { refuseRepeat, tokenId } from "./repeats.ts";
-import { beginRestore, search } from "./restore.ts";
+import { beginRestore } from "./restore.ts";
+import { allOf, awaited, Runner } from "./runner.ts";
 import { newWords, parseWords, Secrets } from "./secrets.ts";
-import { step, type Context } from "./steps.ts";
-import { existing, update, type Store } from "./store.ts";
+import type { Context } from "./steps.ts";
+import type { Store } from "./store.ts";
 import { handOver, openToken, parsePayee } from "./tokens.ts";
 
 export interface Options extends Partial<Connection> {
@@ -49,18 +58,23 @@ export interface Overview {
   /** This device's address for locked notes. A restore changes it. */
   address: string;
   isRestoring: boolean;
+  /** A restore has found the notes, and waits for the reserve to look for deposits. */
+  isSeekingDeposits: boolean;
 }
 
 /**
  * One member's money at one mint. Any number of these may share a store.
  *
- * A call that throws a `Problem` has paid nobody. One that returns an operation has written it down,
+ * A call that throws has paid nobody, and never will. One that returns an operation has written it down,
  * and its `status` says how far it got. Never repeat one that is `pending`: `resume` carries it on.
+ *
+ * A payment may wait for the network before it is written down, and no history shows it until then. Abort
+ * its `signal` when the member stops waiting: it then throws the signal's reason, unless it is written.
  */
 export class Wallet {
   readonly mint: Federation;
   readonly #context: Context;
-  readonly #running = new Map<number, Promise<Operation>>();
+  readonly #runner: Runner;
 
   private constructor(store: Store, purse: Purse, { crew = ALONE, ...given }: Options) {
     const connection = { ...USUAL_CONNECTION, ...given };
@@ -73,6 +87,7 @@ export class Wallet {
       gateways: new Gateways(connection, mint, purse.gateways, crew),
       reserve: new Reserve(connection, mint.charter.reserve),
     };
+    this.#runner = new Runner(this.#context);
   }
 
   /** The wallet in the store, if there is one. It needs no network. */
@@ -103,13 +118,16 @@ export class Wallet {
   }
 
   async overview(): Promise<Overview> {
+    // A member whose disk is full must still get to the backup.
+    await this.#runner.sync().catch(() => {});
     const purse = await this.#read();
     const address = PayeeText.format(this.#context.secrets.address(purse.salt));
     return {
       balance: balanceOf(purse),
       operations: purse.operations,
       address,
-      isRestoring: purse.isRestoring,
+      isRestoring: !!purse.restoring,
+      isSeekingDeposits: !!purse.isSeekingDeposits,
     };
   }
 
@@ -120,6 +138,13 @@ export class Wallet {
   /** All that a restore needs. */
   async backup(): Promise<Backup> {
     return backupOf(this.mint, await this.#read());
+  }
+
+  /** Whether `join` with this invite would change nothing. */
+  async uses(invite: string): Promise<boolean> {
+    const [{ fingerprint, gateways }, purse] = [InviteText.parse(invite), await this.#read()];
+    const named = (urls: string[]) => urls.toSorted().join();
+    return fingerprint === this.mint.fingerprint && named(gateways) === named(purse.gateways);
   }
 
   /** The member's account at the reserve. */
@@ -139,26 +164,26 @@ export class Wallet {
   }
 
   /** Turns money in the account into notes. */
-  async deposit(amount: bigint): Promise<Operation> {
+  async deposit(amount: bigint, signal?: AbortSignal): Promise<Operation> {
     checkAmount(amount, 2n * this.mint.noteFee + 1n);
     await this.#context.gateways.ping();
     const nonce = random32();
     const claim = publicKey(this.#context.secrets.claim(nonce));
     const transfer = { from: this.#account, to: this.mint.id, amount, claim, nonce };
-    return this.#run((purse) => begin(purse, { kind: "deposit", amount, transfer }));
+    return this.#run((purse) => begin(purse, { kind: "deposit", amount, transfer }), signal);
   }
 
   /** Makes a token that anyone can claim. It needs a network only if it must make change. */
-  async send(amount: bigint): Promise<Operation> {
+  async send(amount: bigint, signal?: AbortSignal): Promise<Operation> {
     checkAmount(amount, this.mint.noteFee + 1n);
     await checkOvertakenBriefly(this.#context);
     const pay = (purse: Purse, notes: Held[]) =>
       begin(purse, { kind: "send", amount, ...handOver(this.mint, notes) });
-    return this.#withNotes({ amount, isExact: true, countMax: TOKEN_NOTES_MAX }, pay);
+    return this.#withNotes({ amount, isExact: true, countMax: TOKEN_NOTES_MAX, signal }, pay);
   }
 
   /** Makes a token that only the payee can claim, and that cannot be taken back. */
-  async lock(amount: bigint, address: string): Promise<Operation> {
+  async lock(amount: bigint, address: string, signal?: AbortSignal): Promise<Operation> {
     checkAmount(amount, this.mint.noteFee + 1n);
     const payee = parsePayee(this.mint, address);
     await this.#context.gateways.ping();
@@ -166,6 +191,7 @@ export class Wallet {
       amount: price(amount, this.mint.noteFee),
       isExact: true,
       countMax: INPUT_NOTES_MAX,
+      signal,
     };
     const { spendable } = balanceOf(await this.#read());
     if (amount <= spendable && spendable < need.amount) throw noneLeftForFee();
@@ -180,16 +206,16 @@ export class Wallet {
    * Has the reserve pay all of the amount, or nothing. Where merging would cost a fee or is refused, notes
    * that fill several requests are paid out in parts, and another device could spend some in between (723).
    */
-  async redeem(amount: bigint, to = this.account): Promise<Operation> {
+  async redeem(amount: bigint, to = this.account, signal?: AbortSignal): Promise<Operation> {
     checkAmount(amount);
     const payout = { account: AccountText.parse(to), amount };
     if (payout.account === this.mint.id)
       throw new Problem(Code.badPayout, "That is the mint's own account.");
     await this.#context.gateways.ping();
     const countMax = this.mint.noteFee > 0n ? Infinity : INPUT_NOTES_MAX;
-    return this.#payOut(payout, { amount, isExact: false, countMax }).catch((error) => {
+    return this.#payOut(payout, { amount, isExact: false, countMax, signal }).catch((error) => {
       if (!(error instanceof Problem && error.code === Code.keysetClosed)) throw error;
-      return this.#payOut(payout, { amount, isExact: true, countMax: Infinity });
+      return this.#payOut(payout, { amount, isExact: true, countMax: Infinity, signal });
     });
   }
 
@@ -242,9 +268,9 @@ export class Wallet {
   }
 
   /** Ends as `takenBack`, or as `done` if the token was spent first. */
-  async takeBack({ number }: Operation): Promise<Operation> {
+  async takeBack({ number }: Operation, signal?: AbortSignal): Promise<Operation> {
     await this.#context.gateways.ping();
-    return this.#run((purse) => startTakingBack(purse.operations[number]));
+    return this.#run((purse) => startTakingBack(purse.operations[number]), signal);
   }
 
   /** Asks whether a payment's token is spent. That shows the mint that its notes belong together. */
@@ -257,56 +283,62 @@ export class Wallet {
     return checkOvertaken(this.#context);
   }
 
-  /** Finds all that the 12 words own, and the unclaimed tokens that were locked to these addresses. */
+  /**
+   * Finds all that the 12 words own, and the unclaimed tokens that were locked to these addresses, and
+   * reissues it together with the balance. Error 722 says that it has begun, and `resume` carries it on.
+   */
   async restore(addresses: string[] = []): Promise<void> {
     const payees = addresses.map((address) => parsePayee(this.mint, address));
     await this.#context.gateways.ping();
-    await this.#update(beginRestore);
-    await inTurn(this.#context.store, () => search(this.#context, payees));
-    await this.#finishAll();
+    await this.#update((purse) => beginRestore(purse, payees));
+    await allOf([this.#runner.restore(), this.#runner.finishAll()]).catch(({ message }: Error) => {
+      const rest = "The restore is not finished, and the wallet carries on with it.";
+      throw new Problem(Code.unfinished, `${message} ${rest}`);
+    });
   }
 
-  /** Carries on with all that is pending, makes the small notes that paying offline needs, and merges spare ones. */
+  /**
+   * Carries on with all that is pending, makes the small notes that paying offline needs, and merges
+   * spare ones. It ends when the slowest has, so call it again without waiting for that.
+   */
   async resume(): Promise<void> {
-    await inTurn(this.#context.store, async () => {
-      if ((await this.#read()).isRestoring) await search(this.#context, []);
-    });
-    if (!(await this.#finishAll())) return;
-    if (hasMetClosedKeyset(await this.#read())) return;
+    const runner = this.#runner;
+    const needsMintAlone = (operation: Operation) => awaited(operation) === "mint";
+    const { operations } = await this.#read();
+    const left = operations.filter((it) => it.draft && !runner.isRunning(it));
+    // While their answers were lost, a restore elsewhere may have taken the new notes.
+    const finishLeft = async (operation: Operation) => {
+      if ((await runner.finish(operation)).status === "done")
+        await runner.once("sentinel", () => this.checkOvertaken());
+    };
+    const restock = async () => {
+      if (await runner.finishAll(needsMintAlone)) await runner.once("tidy", () => this.#tidy());
+    };
+    await allOf([runner.restore(), runner.finishAll(), ...left.map(finishLeft), restock()]);
+    await restock();
+  }
+
+  /** Takes an operation as far as it will go. It is still `pending` if no answer came, or none could be stored. */
+  finish(operation: Operation): Promise<Operation> {
+    return this.#runner.finish(operation).catch(() =>
+      this.#read().then(
+        ({ operations }) => operations[operation.number]!,
+        () => operation,
+      ),
+    );
+  }
+
+  async #tidy(): Promise<void> {
     // Where notes cost a fee, the wallet does not spend it unasked.
-    while (this.mint.noteFee === 0n && toTidy((await this.#read()).notes)) {
+    if (this.mint.noteFee > 0n || hasMetClosedKeyset(await this.#read())) return;
+    while (toTidy((await this.#read()).notes)) {
       await this.#context.gateways.ping();
       const change = await this.#update((purse) => {
         const plan = toTidy(purse.notes);
         return plan && beginChange(purse, plan);
       });
-      if (!change || (await this.finish(change)).status !== "done") return;
+      if (!change || (await this.#runner.finish(change)).status !== "done") return;
     }
-  }
-
-  /** Takes an operation as far as it will go. It is still `pending` if the mint gave no answer. */
-  finish(operation: Operation): Promise<Operation> {
-    const { number } = operation;
-    const run = async () => {
-      // The caller's copy may be old, or may have been changed.
-      let current = (await this.#read()).operations[number]!;
-      try {
-        while (current.status === "pending") current = await step(this.#context, current);
-      } catch (error) {
-        if (error instanceof Problem && error.code === Code.payoutsBacklogged)
-          return this.#update((purse) =>
-            Object.assign(purse.operations[number]!, { isBacklogged: true }),
-          );
-        if (!(error instanceof Problem && error.code === Code.noAnswer)) throw error;
-      }
-      return current;
-    };
-    if (!this.#running.has(number))
-      this.#running.set(
-        number,
-        run().finally(() => this.#running.delete(number)),
-      );
-    return this.#running.get(number)!;
   }
 
   /** Hands `use` the notes that it needs, after making change or merging notes if it must. */
@@ -321,7 +353,7 @@ export class Wallet {
         if (spendable + pending + locked + unconfirmed < need.amount) throw notEnough(purse);
         const notes = choose(purse.notes, need);
         return notes && use(purse, withdraw(purse, notes));
-      });
+      }, need.signal);
       if (operation) return operation;
 
       await this.#context.gateways.ping().catch(async () => {
@@ -331,15 +363,15 @@ export class Wallet {
         const message = `You lack the exact notes, and making change needs a network. You can pay ${nearest} now.`;
         throw new Problem(Code.noExactNotes, message);
       });
+      const isAwaited = mayBring(await this.#read(), need);
       const change = await this.#update((purse) => {
-        // What is pending, here or in another tab, may bring the very notes that are needed.
-        const shouldWait = mayWait && purse.operations.some(({ status }) => status === "pending");
+        const shouldWait = mayWait && purse.operations.some(isAwaited);
         return shouldWait || choose(purse.notes, need)
           ? undefined
           : changeFor(purse, need, this.mint.noteFee, isFirst);
-      });
+      }, need.signal);
       if (!change) {
-        mayWait &&= await this.#finishAll();
+        mayWait &&= await this.#runner.finishAll(isAwaited);
         continue;
       }
       isFirst = false;
@@ -365,26 +397,17 @@ export class Wallet {
     return beginTaking(purse, kind, notes);
   }
 
-  /** Returns whether all of them ended. */
-  async #finishAll(): Promise<boolean> {
-    let haveEnded = true;
-    for (const operation of (await this.#read()).operations) {
-      if (operation.status === "pending" && (await this.finish(operation)).status === "pending")
-        haveEnded = false;
-    }
-    return haveEnded;
+  async #run(start: (purse: Purse) => Operation, signal?: AbortSignal): Promise<Operation> {
+    return this.finish(await this.#update(start, signal));
   }
 
-  async #run(start: (purse: Purse) => Operation): Promise<Operation> {
-    return this.finish(await this.#update(start));
+  /** The signal is tested inside the write, so what the member has left is either written by then or never. */
+  #update<T>(change: (purse: Purse) => T, signal?: AbortSignal): Promise<T> {
+    return this.#runner.update((purse) => (signal?.throwIfAborted(), change(purse)));
   }
 
-  #update<T>(change: (purse: Purse) => T): Promise<T> {
-    return update(this.#context.store, change);
-  }
-
-  async #read(): Promise<Purse> {
-    return existing(await this.#context.store.read());
+  #read(): Promise<Purse> {
+    return this.#runner.read();
   }
 
   get #account() {
@@ -401,15 +424,6 @@ const USUAL_CONNECTION: Connection = {
   patienceMs: PATIENCE_MS,
   isOffline: () => globalThis.navigator?.onLine === false,
 };
-
-const searches = new WeakMap<Store, Promise<void>>();
-
-/** Two searches at once would be safe, but would each take twice as long. */
-function inTurn(store: Store, work: () => Promise<void>): Promise<void> {
-  const turn = (searches.get(store) ?? Promise.resolve()).then(work, work);
-  searches.set(store, turn);
-  return turn;
-}
 
 function startTakingBack(operation: Operation | undefined): Operation {
   if (!operation || !canTakeBack(operation))

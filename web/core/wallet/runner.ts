@@ -1,0 +1,157 @@
+// Carrying on with what is pending. Nothing that is stuck holds up what does not depend on it.
+
+import { atOnce } from "../crew.ts";
+import { Code, Problem } from "../errors.ts";
+import { OPERATIONS_AT_ONCE_MAX } from "../limits.ts";
+import type { Outline } from "./outputs.ts";
+import type { Operation, Purse } from "./purse.ts";
+import { findDeposits, findNotes } from "./restore.ts";
+import { step, type Context } from "./steps.ts";
+import { existing, update } from "./store.ts";
+
+export class Runner {
+  /** By the name of a job, or the number of an operation. */
+  readonly #running = new Map<string | number, Promise<unknown>>();
+  /** The operations that wait for a counter. */
+  readonly #queued = new Set<number>();
+  #isSynced = false;
+
+  constructor(private readonly context: Context) {}
+
+  async read(): Promise<Purse> {
+    return existing(await this.context.store.read());
+  }
+
+  async update<T>(change: (purse: Purse) => T): Promise<T> {
+    const result = await update(this.context.store, change);
+    this.#isSynced = true;
+    return result;
+  }
+
+  /**
+   * Makes sure that what is read is on disk. If an earlier run was killed in a write, that write can
+   * be read, and yet a power cut would undo it.
+   */
+  async sync(): Promise<void> {
+    if (!this.#isSynced) await this.update(() => {});
+  }
+
+  isRunning({ number }: Operation): boolean {
+    return this.#running.has(number);
+  }
+
+  /** Takes an operation as far as it will go. It throws if the store fails, and is then still pending. */
+  finish({ number }: Operation): Promise<Operation> {
+    return this.once(number, async () => {
+      await this.sync();
+      // The caller's copy may be old, or may have been changed.
+      let current = (await this.read()).operations[number]!;
+      try {
+        while (current.status === "pending")
+          current = await this.#record(number, await step(this.context, current));
+      } catch (error) {
+        if (error instanceof Problem && error.code === Code.payoutsBacklogged)
+          return this.update((purse) =>
+            Object.assign(purse.operations[number]!, { isBacklogged: true }),
+          );
+        if (!(error instanceof Problem && error.code === Code.noAnswer)) throw error;
+      }
+      return current;
+    });
+  }
+
+  /** Gives every pending operation that is wanted its turn. Returns whether all of them ended. */
+  async finishAll(isWanted: (operation: Operation) => boolean = () => true): Promise<boolean> {
+    const pending = (await this.read()).operations.filter(
+      (operation) => operation.status === "pending" && isWanted(operation),
+    );
+    const queues = [...new Set(pending.map(awaited))].map((party) =>
+      pending.filter((operation) => awaited(operation) === party),
+    );
+    const errors: unknown[] = [];
+    const finish = async (operation: Operation) => {
+      const { status, isShared, number } = await this.finish(operation);
+      const haveEnded = !isShared || (await this.finishAll((it) => it.sequelOf === number));
+      return haveEnded && status !== "pending";
+    };
+    const haveEnded = await Promise.all(
+      queues.map((queue) =>
+        atOnce(OPERATIONS_AT_ONCE_MAX, queue, (it) =>
+          finish(it).catch((error) => (errors.push(error), false)),
+        ),
+      ),
+    );
+    if (errors.length > 0) throw errors[0];
+    return haveEnded.flat().every(Boolean);
+  }
+
+  /** Carries on with a restore, if one has begun: its notes first, and its deposits beside their reissue. */
+  async restore(): Promise<void> {
+    const { restoring, isSeekingDeposits, operations } = await this.read();
+    if (!restoring && !isSeekingDeposits) return;
+    await this.sync();
+    let filed: Outline[] = [];
+    while ((await this.read()).restoring)
+      filed = await this.once("notes", () => findNotes(this.context));
+    const isNew = ({ number }: Operation) => number >= operations.length;
+    const claimDeposits = async () => {
+      while ((await this.read()).isSeekingDeposits)
+        await this.once("deposits", () => findDeposits(this.context, filed));
+      await this.finishAll(isNew);
+    };
+    await allOf([this.finishAll(isNew), claimDeposits()]);
+  }
+
+  /** Does the work, or joins it if it is under way. */
+  once<T>(name: string | number, work: () => Promise<T>): Promise<T> {
+    if (!this.#running.has(name))
+      this.#running.set(
+        name,
+        work().finally(() => this.#running.delete(name)),
+      );
+    return this.#running.get(name) as Promise<T>;
+  }
+
+  /**
+   * Writes down a step. If that would give it the counter of a request that is under way, one of the
+   * two would be refused, so it first waits until that one has its answer or has timed out.
+   */
+  async #record(number: number, record: (purse: Purse) => Operation): Promise<Operation> {
+    const waitedFor = new Set<number>();
+    for (let rival: Operation | undefined; ; rival = undefined) {
+      try {
+        return await this.update((purse) => {
+          const current = record(purse);
+          rival = purse.operations.find(
+            (it) =>
+              it !== current &&
+              it.draft &&
+              it.draft.counter === current.draft?.counter &&
+              this.isRunning(it) &&
+              !this.#queued.has(it.number) &&
+              !waitedFor.has(it.number),
+          );
+          if (!rival) return current;
+          this.#queued.add(number);
+          throw new Error("the counter is taken");
+        });
+      } catch (error) {
+        if (!rival) throw error;
+        waitedFor.add(rival.number);
+        await this.#running.get(rival.number)?.catch(() => {});
+        this.#queued.delete(number);
+      }
+    }
+  }
+}
+
+/** Whose silence would keep an operation waiting. A redemption needs room for its payout. */
+export function awaited({ transfer, payout }: Operation): "reserve" | "payouts" | "mint" {
+  return transfer ? "reserve" : payout ? "payouts" : "mint";
+}
+
+/** Unlike `Promise.all`, it throws only once all have ended. */
+export async function allOf(jobs: Promise<unknown>[]): Promise<void> {
+  for (const outcome of await Promise.allSettled(jobs))
+    if (outcome.status === "rejected") throw outcome.reason;
+}

@@ -1,0 +1,216 @@
+// A mint and its reserve in memory, whose ledger a test can read. It decides requests by the rules of
+// `docs/protocol.md`, and takes their signatures on trust.
+
+import assert from "node:assert/strict";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { JOBS, type Crew } from "../core/crew.ts";
+import { Code } from "../core/errors.ts";
+import { Balance, Reserve, Transfer, Transfers, Verdict } from "../core/net/reserve.ts";
+import { bytes32, decode, decodeJson, list, struct, u64, u8 } from "../core/protocol/borsh.ts";
+import type { Codec, Hex } from "../core/protocol/borsh.ts";
+import { Federation } from "../core/protocol/federation.ts";
+import { lock } from "../core/protocol/locks.ts";
+import { expand, hashToG1, toG1, worth } from "../core/protocol/notes.ts";
+import { Answer, inputsDigest, Issued, Request } from "../core/protocol/request.ts";
+import { requestId, Summary } from "../core/protocol/request.ts";
+import { hash, publicKey, sign, Signature } from "../core/protocol/signing.ts";
+import { Attested, AttestedDeposit, Statement, type Record } from "../core/protocol/statements.ts";
+import { InviteText } from "../core/protocol/text.ts";
+import { exampleMint, repeated } from "./example.ts";
+
+export class MemoryMint {
+  readonly federation: Federation;
+  readonly invite: string;
+  /** By their tags. */
+  readonly records = new Map<Hex, Record>();
+  /** By their serials, which `HASTY` does not hide. */
+  readonly issued = new Map<Hex, { denomination: number; tag: Hex; isLocked: boolean }>();
+  /** For each spent serial and credited transfer, the id of the request that handed it in. */
+  readonly spent = new Map<Hex, Hex>();
+  /** Those that were made, by their ids. */
+  readonly transfers = new Map<Hex, Transfer>();
+  readonly #refusedTransfers = new Set<Hex>();
+  readonly #balances = new Map<Hex, bigint>();
+  #movements = 0n;
+
+  constructor(noteFee = 0n) {
+    const reserve = { identity: publicKey(RESERVE_SECRET), url: "reserve" };
+    const charter = { ...EXAMPLE.file.charter, reserve, note_fee: noteFee };
+    this.federation = new Federation({ ...EXAMPLE.file, charter });
+    const { fingerprint } = this.federation;
+    this.invite = InviteText.format({ fingerprint, gateways: ["gateway"], guardians: [] });
+  }
+
+  balance(account: Hex): bigint {
+    return this.#balances.get(account) ?? 0n;
+  }
+
+  answer(url: string, body: unknown): Uint8Array {
+    const [party, path, account, query] = url.split("/");
+    if (party === "reserve") {
+      if (path === "transfers") return this.#transfer(body as string);
+      return query ? this.#page(account!, Number(query.split("=")[1])) : this.#balance(account!);
+    }
+    const bytes = body as Uint8Array;
+    if (path === "federation") return json(this.federation.file);
+    if (path === "submit") return Answer.write(this.#submit(decode(Request, bytes)));
+    if (path === "collect") return Issued.write(this.#issue(decode(Summary, bytes)));
+    if (path === "attest-deposit") return this.#attest(decode(bytes32, bytes));
+    const { nonce, keys } = decode(struct({ nonce: bytes32, keys: list(bytes32) }), bytes);
+    const reading = <T>(find: (key: Hex) => T) => {
+      return { nonce, position: 0n, items: keys.map((key) => ({ key, answer: find(key) })) };
+    };
+    return Statement.write(
+      path === "check"
+        ? { kind: "checked", value: reading((serial) => this.spent.has(serial)) }
+        : { kind: "found", value: reading((tag) => this.records.get(tag) ?? null) },
+    );
+  }
+
+  #submit({ inputs, terms }: Request): ReturnType<typeof Answer.read> {
+    const summary = { inputsDigest: inputsDigest(inputs), terms };
+    const [id, { tag, keyset, outputs, payout }] = [requestId(this.federation.id, summary), terms];
+    const notes = notesIn(inputs);
+    const [handedIn, total, items] =
+      inputs.kind === "deposit"
+        ? [[inputs.value.fact.transfer], inputs.value.fact.amount, outputs.length + 1]
+        : [notes.map(({ serial }) => serial), worth(notes), outputs.length];
+    const { noteFee } = this.federation;
+    const overpaid = total - worth(outputs) - (payout?.amount ?? 0n) - noteFee * BigInt(items);
+    const isWhole = total > 0n && new Set(handedIn).size === handedIn.length;
+    assert(isWhole && overpaid >= 0n && overpaid <= noteFee, "the wallet sent an invalid request");
+
+    if (this.records.get(tag)?.acceptance.id !== id) {
+      const isSpent = handedIn.some((it) => this.spent.has(it));
+      if (isSpent || this.records.has(tag)) {
+        const fact = { id, conflict: isSpent ? Code.spent : Code.tagUsed };
+        const attestations = this.#sign({ kind: "refused", value: fact });
+        return { kind: "refused", value: { fact, attestations } };
+      }
+      const acceptance = { id, position: BigInt(this.records.size + 1), payout };
+      const denominations = outputs.map(({ denomination }) => denomination);
+      this.records.set(tag, { ...summary, acceptance, keyset, denominations });
+      for (const it of handedIn) this.spent.set(it, id);
+      for (const { denomination, blinded } of outputs)
+        this.issued.set(blinded.slice(0, 64), {
+          denomination,
+          tag,
+          isLocked: blinded.endsWith("1"),
+        });
+      if (payout) this.#move(this.federation.id, payout.account, payout.amount);
+    }
+    return { kind: "issued", value: this.#issue(summary) };
+  }
+
+  #issue({ terms }: Summary): Issued {
+    const receipt = { fact: this.records.get(terms.tag)!.acceptance, attestations: [] };
+    return { receipt, signatures: terms.outputs.map(({ blinded }) => blinded) };
+  }
+
+  #attest(transfer: Hex): Uint8Array {
+    const { amount, claim } = this.transfers.get(transfer)!;
+    const fact = { transfer, amount, claim: claim! };
+    const attestations = this.#sign({ kind: "deposited", value: fact });
+    return AttestedDeposit.write({ fact, attestations });
+  }
+
+  #sign(statement: Statement): Attested["attestation"][] {
+    const [head, root] = [repeated("00"), hash("leaf", Statement.write(statement))];
+    return GUARDIAN_SECRETS.slice(0, this.federation.t).map((secret, guardian) => {
+      const signed = [hexToBytes(this.federation.id), u8.write(guardian), u64.write(0n)];
+      const signature = sign(secret, hash("bulletin", ...signed, hexToBytes(head + root)));
+      return { header: { guardian, position: 0n, head }, path: [], signature };
+    });
+  }
+
+  #transfer(body: string): Uint8Array {
+    const { transfer } = decodeJson(struct({ transfer: Transfer, signature: Signature }), body);
+    const id = new Reserve(undefined!, this.federation.charter.reserve).transferId(transfer);
+    const { from, to, amount } = transfer;
+    if (!this.transfers.has(id) && !this.#refusedTransfers.has(id)) {
+      if (from && this.balance(from) < amount) this.#refusedTransfers.add(id);
+      else (this.transfers.set(id, transfer), this.#move(from, to, amount));
+    }
+    const refusal = this.transfers.has(id) ? null : "insufficient_funds";
+    return signedByReserve("verdict", Verdict, { transfer: id, refusal });
+  }
+
+  #move(from: Hex | null, to: Hex, amount: bigint): void {
+    if (from) this.#balances.set(from, this.balance(from) - amount);
+    this.#balances.set(to, this.balance(to) + amount);
+    this.#movements++;
+  }
+
+  #balance(account: Hex): Uint8Array {
+    const [amount, length] = [this.balance(account), this.#movements];
+    return signedByReserve("balance", Balance, { account, amount, length });
+  }
+
+  #page(account: Hex, after: number): Uint8Array {
+    const all = [...this.transfers.values()].filter(({ from }) => from === account);
+    const [transfers, length] = [all.slice(after, after + 256), this.#movements];
+    const page = { account, after: BigInt(after), transfers, length };
+    return signedByReserve("transfers", Transfers, page);
+  }
+}
+
+export function notesIn({ kind, value }: Request["inputs"]) {
+  return kind === "salted" ? value.notes : kind === "notes" ? value : [];
+}
+
+/** A crew for this mint alone. It blinds nothing, believes every answer, and signs its own notes. */
+export const HASTY: Crew = {
+  size: 1,
+  run: (async (job, ...values) => Reflect.apply(HASTY_JOBS[job], undefined, values)) as Crew["run"],
+};
+
+const HASTY_JOBS: typeof JOBS = {
+  publicKeys: async (secrets) => secrets.map(knownKey),
+  serialsOf: async (seeds) => seeds.map((seed) => knownKey(expand(seed).secret)),
+  blindAll: async (outputs, keyset, payee) =>
+    outputs.map(({ seed, denomination }) => {
+      const { secret, factor } = expand(seed);
+      const locked = payee && lock(payee, { keyset, denomination, nonce: secret });
+      const serial = locked?.serial ?? knownKey(secret);
+      const [hashed, blinded] = [{ x: 0n, y: 0n }, serial.padEnd(192, payee ? "1" : "0")];
+      return { denomination, secret, serial, hashed, factor, blinded };
+    }),
+  unblindAll: (outputs) =>
+    outputs.map(({ serial, denomination }) =>
+      toG1(
+        bls12_381.G1.Point.fromAffine(hashToG1(serial)).multiplyUnsafe(BigInt(1000 + denomination)),
+      ),
+    ),
+  signAll: (signers) => signers.map(() => "00".repeat(64)),
+  readCheck: (_mint, _question, bytes) => answersIn(bytes),
+  readFind: (_mint, _question, bytes) => answersIn(bytes),
+  verifyReceipt: () => {},
+};
+
+function answersIn<T>(bytes: Uint8Array): T[] {
+  const { items } = decode(Statement, bytes).value as unknown as { items: { answer: T }[] };
+  return items.map(({ answer }) => answer);
+}
+
+const keys = new Map<Hex, Hex>();
+
+function knownKey(secret: Hex): Hex {
+  return keys.get(secret) ?? keys.set(secret, publicKey(secret)).get(secret)!;
+}
+
+function signedByReserve<T>(name: string, codec: Codec<T>, statement: T): Uint8Array {
+  const signature = sign(RESERVE_SECRET, hash(`reserve/${name}`, codec.write(statement)));
+  return json({ statement, signature });
+}
+
+export function json(value: unknown): Uint8Array {
+  const text = JSON.stringify(value, (_, it) => (typeof it === "bigint" ? Number(it) : it));
+  return new TextEncoder().encode(text);
+}
+
+const EXAMPLE = exampleMint();
+const RESERVE_SECRET = repeated("05");
+const GUARDIAN_SECRETS = EXAMPLE.charter.guardians.map(({ identity }) =>
+  ["01", "02", "03", "04"].map(repeated).find((it) => publicKey(it) === identity)!,
+);

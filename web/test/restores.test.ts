@@ -1,0 +1,131 @@
+// After a restore, the balance is money that only this wallet can spend.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { wordingOf } from "../app/wording.ts";
+import { AccountText } from "../core/protocol/text.ts";
+import { SILENCE, Simulation, SOUND, UNANSWERED, without, type Device } from "./simulation.ts";
+
+test("a request that was in flight beside a restore elsewhere is counted once", async (t) => {
+  const world = new Simulation(t);
+  const [phone] = await overtakenInFlight(world);
+  // The answer is lost once more, so the search ends before the request does.
+  phone.network = (call) =>
+    call.body instanceof Uint8Array && call.body.join() === lost ? SILENCE : SOUND(call);
+  await world.run(phone.wallet.restore());
+  phone.network = SOUND;
+  await world.run(phone.wallet.resume());
+  assert.equal(await phone.spendable(), 100n);
+});
+
+test("notes that come after a restore elsewhere has taken them are not counted", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = await overtakenInFlight(world);
+  phone.network = SOUND;
+  await world.run(phone.wallet.receive((await world.run(payer.wallet.send(7n))).token!));
+  await world.run(phone.wallet.resume());
+  assert.equal(await phone.spendable(), 7n);
+});
+
+test("a backup that is restored shares no note with a token that it has forgotten", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(100n), await world.member()];
+  const backup = await world.copyOf(ada);
+  const { token } = await world.run(ada.wallet.send(60n));
+  await world.run(backup.wallet.restore());
+  assert.equal((await world.run(bo.wallet.receive(token!))).problem?.code, 201);
+  assert.equal(await backup.spendable(), 100n);
+});
+
+test("nor while its search gets no answer", async (t) => {
+  const world = new Simulation(t);
+  const backup = await world.copyOf(await world.member(100n));
+  backup.network = without(/find/);
+  await world.run(backup.wallet.restore()).catch(() => {});
+  await assert.rejects(world.run(backup.wallet.send(60n)), { code: 712 });
+  backup.network = SOUND;
+  await world.run(backup.wallet.resume());
+  assert.equal(await backup.spendable(), 100n);
+});
+
+test("nor does a request that the backup has in flight", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(), await world.member()];
+  await world.run(ada.wallet.faucet(100n));
+  ada.network = UNANSWERED;
+  await world.run(ada.wallet.deposit(100n));
+  const backup = await world.copyOf(ada);
+  ada.network = SOUND;
+  await world.run(ada.wallet.resume());
+  const { token } = await world.run(ada.wallet.send(60n));
+
+  await world.run(backup.wallet.restore());
+  assert.equal((await world.run(bo.wallet.receive(token!))).problem?.code, 201);
+  assert.equal(await backup.spendable(), 100n);
+});
+
+test("a backup does not call a payment failed that the original has completed", async (t) => {
+  const world = new Simulation(t);
+  const [payer, shop] = [await world.member(100n), await world.member()];
+  const { number } = await shop.wallet.accept((await world.run(payer.wallet.send(7n))).token!);
+  const backup = await world.copyOf(shop);
+  await world.run(shop.wallet.resume());
+  await world.run(backup.wallet.restore());
+  assert.equal(wordingOf((await backup.purse()).operations[number]!).badge, "Not known");
+  assert.equal(await backup.spendable(), 7n);
+});
+
+test("old answers of the reserve hide no deposit, and are not shown as the balance", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member();
+  const account = `reserve/accounts/${AccountText.parse(ada.wallet.account)}`;
+  await world.run(ada.wallet.faucet(100n));
+  const urls = [account, `${account}/transfers?after=0`];
+  const old = new Map(urls.map((url) => [url, world.mint.answer(url, undefined)]));
+  ada.network = without(/attest/);
+  await world.run(ada.wallet.deposit(100n));
+
+  const heir = await world.device(await ada.wallet.words());
+  heir.network = async (call) => old.get(call.url) ?? SOUND(call);
+  await assert.rejects(world.run(heir.wallet.restore()), { code: 722, message: /reserve/ });
+  await assert.rejects(world.run(heir.wallet.reserveBalance()), { code: 721 });
+  heir.network = SOUND;
+  await world.run(heir.wallet.resume());
+  assert.equal(await heir.spendable(), 100n);
+});
+
+test("a restore that is cut short still looks for the locked tokens", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(100n), await world.member()];
+  const { address } = await bo.wallet.overview();
+  const { token } = await world.run(ada.wallet.lock(16n, address));
+  const heir = await world.device(await ada.wallet.words());
+  heir.network = without(/find/);
+  await world.run(heir.wallet.restore([address])).catch(() => {});
+  heir.network = SOUND;
+  await world.run((await heir.start()).wallet.resume());
+  assert((await heir.purse()).operations.some((it) => it.token === token));
+});
+
+test("a restore that finds nothing says so", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member();
+  await world.run(ada.wallet.restore());
+  const badges = (await ada.purse()).operations.map((it) => wordingOf(it).badge);
+  assert.deepEqual(badges, ["No notes found"]);
+});
+
+/** The request whose answer `overtakenInFlight` has lost. */
+let lost: string;
+
+/** A phone has had no answer for a token of 100, and a restore on a laptop has taken the new notes. */
+async function overtakenInFlight(world: Simulation): Promise<[Device, Device]> {
+  const [phone, payer] = [await world.member(), await world.member(1000n)];
+  const { token } = await world.run(payer.wallet.send(100n));
+  phone.network = (call) => ((lost = (call.body as Uint8Array).join()), UNANSWERED(call));
+  assert.equal((await world.run(phone.wallet.receive(token!))).status, "pending");
+  const laptop = await world.device(await phone.wallet.words());
+  await world.run(laptop.wallet.resume());
+  assert.equal(await laptop.spendable(), 100n);
+  return [phone, payer];
+}
