@@ -27,6 +27,18 @@ test("outputs always leave a fee that the mint allows, and fit in a request", ()
   }
 });
 
+test("a stock costs at most 1% of its budget more than the fewest notes would", () => {
+  for (const fee of [1n, 2n, 10n, 1000n]) {
+    for (const budget of [
+      1034n,
+      ...Array.from({ length: 600 }, (_, i) => BigInt(i * i) * fee + 7n),
+    ]) {
+      const cost = worth(notes(fewest(budget, fee))) - worth(notes(outputsFor(budget, fee, [])));
+      assert(100n * cost <= budget, `${cost} of ${budget} at ${fee}`);
+    }
+  }
+});
+
 test("a fresh deposit pays any three prices of up to a sixth of it", () => {
   for (let seed = 1; seed < 500; seed++) {
     let held = notes(outputsFor(6000n, 0n, []));
@@ -54,9 +66,8 @@ test("a payment that the wallet cannot afford is refused before any fee is paid"
         const need = { amount: whole - spare, isExact: true, countMax };
         for (let round = 0; !choose(purse.notes, need); assert(++round < CHANGE_ROUNDS_MAX)) {
           try {
-            purse.notes.push(
-              ...(notes(changeFor(purse, need, fee, round === 0).wanted!) as Held[]),
-            );
+            const { wanted } = changeFor(purse, need, fee);
+            purse.notes.push(...(notes(wanted!) as Held[]));
           } catch {
             assert.equal(round, 0, `${need.amount} of ${whole} in ${pile.length} notes at ${fee}`);
             break;

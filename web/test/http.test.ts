@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
-import { PATIENCE_MS } from "../core/limits.ts";
+import { PATIENCE_MS, RETRY_MS_MIN } from "../core/limits.ts";
 import { ask, utf8 } from "../core/net/http.ts";
 import { Simulation } from "./simulation.ts";
 
@@ -18,8 +18,14 @@ for (const liar of Object.keys(LIARS)) {
     assert.equal(first.answer, "honest");
     assert.equal(first.asked.filter((url) => url === "honest").length, 1);
     assert.deepEqual(first.askedAfterAnswer, []);
+    assert(first.isPrompt);
     const second = await call(t, urls);
-    assert.deepEqual(second, { answer: "honest", asked: ["honest"], askedAfterAnswer: [] });
+    assert.deepEqual(second, {
+      answer: "honest",
+      asked: ["honest"],
+      askedAfterAnswer: [],
+      isPrompt: true,
+    });
   });
 }
 
@@ -52,20 +58,22 @@ test("a redemption is told of a backlog of payouts once no gateway is left to as
   assert.equal(await redeem(["full", "honest"]), "paid");
 });
 
-/** One call in simulated time: its answer, and whom it asked before and after it had that. */
+/** One call in simulated time: its answer, whether that came at once, and whom it asked before and after. */
 async function call(t: TestContext, urls: string[]) {
   const asked: string[] = [];
   const askedAfterAnswer: string[] = [];
   let answer: string | undefined;
+  let [honestAskedMs, isPrompt] = [0, false];
   const fetch = async (url: unknown) => {
     (answer === undefined ? asked : askedAfterAnswer).push(String(url));
+    if (url === "honest") honestAskedMs = Date.now();
     return LIARS[String(url)]?.() ?? new Response(String(url));
   };
   const connection = { fetch, patienceMs: PATIENCE_MS, isOffline: () => false };
   ask(connection, urls, { path: "", verify: utf8 }).then(
-    (text) => (answer = text),
+    (text) => ([answer, isPrompt] = [text, Date.now() - honestAskedMs <= RETRY_MS_MIN]),
     () => {},
   );
   for (let ms = 0; ms <= PATIENCE_MS; ms += 50) t.mock.timers.tick((await turn(), 50));
-  return { answer, asked, askedAfterAnswer };
+  return { answer, asked, askedAfterAnswer, isPrompt };
 }

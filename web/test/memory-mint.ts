@@ -39,7 +39,7 @@ export class MemoryMint {
     const charter = { ...EXAMPLE.file.charter, reserve, note_fee: noteFee };
     this.federation = new Federation({ ...EXAMPLE.file, charter });
     const { fingerprint } = this.federation;
-    this.invite = InviteText.format({ fingerprint, gateways: ["gateway"], guardians: [] });
+    this.invite = InviteText.format({ fingerprint, gateways: ["first", "second"], guardians: [] });
   }
 
   balance(account: Hex): bigint {

@@ -27,6 +27,21 @@ test("notes that come after a restore elsewhere has taken them are not counted",
   assert.equal(await phone.spendable(), 7n);
 });
 
+test("the gateway that carries a wallet's requests is not shown its sentinel", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member(100n);
+  const sentinel = Buffer.from((await ada.purse()).notes[0]!.serial, "hex");
+  const shown: string[] = [];
+  ada.network = (call) => {
+    const isSentinel = Buffer.from(call.body as Uint8Array).includes(sentinel);
+    if (isSentinel || call.url.endsWith("/submit")) shown.push(call.url);
+    return SOUND(call);
+  };
+  await world.run(ada.wallet.checkOvertaken());
+  await world.run(ada.wallet.redeem(16n));
+  assert.deepEqual(shown, ["second/check", "first/submit"]);
+});
+
 test("a backup that is restored shares no note with a token that it has forgotten", async (t) => {
   const world = new Simulation(t);
   const [ada, bo] = [await world.member(100n), await world.member()];

@@ -51,10 +51,10 @@ export function closePayment(payment: Operation, status: "done" | "returned"): O
 }
 
 /** The sentinel is the oldest note. A restore that found any of the wallet's notes found this one. */
-async function isSentinelSpent({ store, gateways }: Context): Promise<boolean> {
+async function isSentinelSpent({ store, otherGateways }: Context): Promise<boolean> {
   const held = async () => existing(await store.read()).notes;
   const serial = (await held())[0]?.serial;
-  if (!serial || (await gateways.spent([serial])).size === 0) return false;
+  if (!serial || (await otherGateways.spent([serial])).size === 0) return false;
   // Another tab may have spent it since.
   return (await held()).some((note) => note.serial === serial);
 }

@@ -1,10 +1,10 @@
 // Getting the notes that a payment needs: choosing them, or else the reissue that comes nearer.
 
 import { Code, Problem } from "../errors.ts";
-import { INPUT_NOTES_MAX } from "../limits.ts";
+import { CHANGE_ROUNDS_MAX, INPUT_NOTES_MAX } from "../limits.ts";
 import { worth } from "../protocol/notes.ts";
-import { atLeast, fewest, upTo } from "./change.ts";
-import { split, type Plan } from "./plan.ts";
+import { atLeast, fewest, upTo, type Coin } from "./change.ts";
+import { coins, split, without, type Plan } from "./plan.ts";
 import { balanceOf, begin, withdraw, type Held, type Operation, type Purse } from "./purse.ts";
 
 export interface Need {
@@ -28,7 +28,10 @@ export function mayBring(purse: Purse, { amount }: Need): (operation: Operation)
     (kind === "change" || own + (transfer || payout ? locked + unconfirmed : 0n) < amount);
 }
 
-export function choose(held: Held[], { amount, isExact, countMax }: Need): Held[] | undefined {
+export function choose<T extends Coin>(
+  held: T[],
+  { amount, isExact, countMax }: Need,
+): T[] | undefined {
   const below = upTo(held, amount);
   const choices = [
     worth(below) === amount ? below : undefined,
@@ -37,30 +40,20 @@ export function choose(held: Held[], { amount, isExact, countMax }: Need): Held[
   return choices.find((notes) => notes && notes.length <= countMax);
 }
 
-/** Begins a reissue that breaks a large note, or merges small ones. It may be the first of several. */
-export function changeFor(purse: Purse, need: Need, fee: bigint, isFirst: boolean): Operation {
-  const { amount, countMax } = need;
-  const merge = (notes: Held[]) => {
-    // Or else the wallet could pay for a merge, and then lack that very fee.
-    if (isFirst && worth(purse.notes) < amount + mergingFeesMax(purse.notes, fee))
-      throw noneLeftForFee();
-    return beginMerging(purse, notes, fee);
-  };
-  const below = upTo(purse.notes, amount);
-  if (worth(purse.notes) < amount) throw notEnough(purse);
-  if (below.length >= countMax) return merge(below);
-
-  // It is cheapest to buy only what is missing. But the other notes may not cover its fees.
-  const others = purse.notes.filter((note) => !below.includes(note));
-  for (const [missing, from] of [
-    [amount - worth(below), others],
-    [amount, purse.notes],
-  ] as const) {
-    const plan = missing > 0n ? split(from, missing, amount, fee) : undefined;
-    if (!plan) continue;
-    return plan.inputs.length > INPUT_NOTES_MAX ? merge(plan.inputs) : beginChange(purse, plan);
+/**
+ * Begins a reissue that breaks a large note, or merges small ones. It may be the first of several, so
+ * all are played through first. Or else the wallet could pay for one, and then lack that very fee.
+ */
+export function changeFor(purse: Purse, need: Need, fee: bigint): Operation {
+  if (worth(purse.notes) < need.amount) throw notEnough(purse);
+  let held: Coin[] = purse.notes;
+  for (let round = 1; !choose(held, need); round++) {
+    const plan = nextPlan(held, need, fee);
+    if (!plan || (fee > 0n && round >= CHANGE_ROUNDS_MAX - 1)) throw noneLeftForFee();
+    if (fee === 0n) break;
+    held = [...without(held, plan.inputs), ...coins(plan.outputs)];
   }
-  throw noneLeftForFee();
+  return beginChange(purse, nextPlan(purse.notes, need, fee)!);
 }
 
 export function beginChange(purse: Purse, { inputs, outputs }: Plan<Held>): Operation {
@@ -83,13 +76,23 @@ export function noneLeftForFee(): Problem {
   return new Problem(Code.notEnough, "You cannot pay that much and the mint's fee as well.");
 }
 
-/** A merge buys each denomination at most once, and so at least halves a full request. */
-function mergingFeesMax(held: Held[], fee: bigint): bigint {
-  const requests = Math.ceil(held.length / (INPUT_NOTES_MAX / 2)) + 1;
-  return fee * BigInt(requests * (worth(held).toString(2).length + 1));
-}
+function nextPlan<T extends Coin>(held: T[], need: Need, fee: bigint): Plan<T> | undefined {
+  const { amount, countMax } = need;
+  const merge = (largestFirst: T[]) => {
+    const inputs = largestFirst.slice(-INPUT_NOTES_MAX);
+    return { inputs, outputs: fewest(worth(inputs), fee) };
+  };
+  if (worth(held) < amount) return undefined;
+  const below = upTo(held, amount);
+  if (below.length >= countMax) return merge(below);
 
-function beginMerging(purse: Purse, largestFirst: Held[], fee: bigint): Operation {
-  const notes = largestFirst.slice(-INPUT_NOTES_MAX);
-  return beginChange(purse, { inputs: notes, outputs: fewest(worth(notes), fee) });
+  // It is cheapest to buy only what is missing. But the other notes may not cover its fees.
+  for (const [missing, from] of [
+    [amount - worth(below), without(held, below)],
+    [amount, held],
+  ] as const) {
+    const plan = missing > 0n ? split(from, missing, amount, fee) : undefined;
+    if (plan) return plan.inputs.length > INPUT_NOTES_MAX ? merge(plan.inputs) : plan;
+  }
+  return undefined;
 }

@@ -87,18 +87,23 @@ function stock(budget: bigint, fee: bigint): number[] {
   return outputs.length <= REQUEST_NOTES_MAX ? outputs : fewest(budget, fee);
 }
 
-/** Buys a stock of each denomination, from the smallest upwards. */
+/** Buys a stock of each denomination, from the smallest upwards, as far as its fees allow. */
 function smallNotes(budget: bigint, fee: bigint): { bought: number[]; rest: bigint } {
   const rounds = Array<number[]>(STOCK_PER_DENOMINATION).fill(ALL).flat();
   // If fees allow only a few, one of each pays more prices than several of the smallest.
   const order = fee > 0n ? rounds : rounds.sort((a, b) => a - b);
   const [bought, countMax] = [[] as number[], affordable(budget, fee)];
+  let rest = budget;
   for (const denomination of order) {
-    if (bought.length >= countMax || budget < value(denomination) + fee) continue;
+    if (bought.length >= countMax || rest < value(denomination) + fee) continue;
     bought.push(denomination);
-    budget -= value(denomination) + fee;
+    rest -= value(denomination) + fee;
   }
-  return { bought, rest: budget };
+  // The rest may fall into more pieces than the whole budget would, and each costs a fee too.
+  const worthMin = worth(coins(fewest(budget, fee))) - budget / STOCK_FEE_PARTS;
+  while (worth(coins([...bought, ...fewest(rest, fee)])) < worthMin)
+    rest += value(bought.pop()!) + fee;
+  return { bought, rest };
 }
 
 /** How many notes a request for `amount` may have beyond those that it needs. */
@@ -124,6 +129,7 @@ function spare<T extends Coin>(notes: T[], countMax: number): T[] {
 }
 
 const ALL = Array.from({ length: DENOMINATIONS }, (_, denomination) => denomination);
-const coins = (denominations: number[]) => denominations.map((denomination) => ({ denomination }));
+export const coins = (denominations: number[]) =>
+  denominations.map((denomination) => ({ denomination }));
 const least = (a: bigint, b: bigint) => (a < b ? a : b);
-const without = <T>(notes: T[], taken: T[]) => notes.filter((note) => !taken.includes(note));
+export const without = <T>(notes: T[], taken: T[]) => notes.filter((note) => !taken.includes(note));

@@ -85,6 +85,7 @@ export class Wallet {
       mint,
       secrets: new Secrets(purse.words, mint.id),
       gateways: new Gateways(connection, mint, purse.gateways, crew),
+      otherGateways: new Gateways(connection, mint, purse.gateways.toReversed(), crew),
       reserve: new Reserve(connection, mint.charter.reserve),
     };
     this.#runner = new Runner(this.#context);
@@ -346,7 +347,7 @@ export class Wallet {
     need: Need,
     use: (purse: Purse, notes: Held[]) => Operation,
   ): Promise<Operation> {
-    let [mayWait, isFirst] = [true, true];
+    let mayWait = true;
     for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
       const operation = await this.#update((purse) => {
         const { spendable, pending, locked, unconfirmed } = balanceOf(purse);
@@ -368,13 +369,12 @@ export class Wallet {
         const shouldWait = mayWait && purse.operations.some(isAwaited);
         return shouldWait || choose(purse.notes, need)
           ? undefined
-          : changeFor(purse, need, this.mint.noteFee, isFirst);
+          : changeFor(purse, need, this.mint.noteFee);
       }, need.signal);
       if (!change) {
         mayWait &&= await this.#runner.finishAll(isAwaited);
         continue;
       }
-      isFirst = false;
       const { status, problem } = await this.finish(change);
       if (problem) throw new Problem(problem.code, problem.message);
       if (status === "pending") break;
