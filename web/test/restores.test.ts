@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { wordingOf } from "../app/wording.ts";
 import { AccountText } from "../core/protocol/text.ts";
+import { startOf } from "../core/wallet/counters.ts";
 import { SILENCE, Simulation, SOUND, UNANSWERED, without, type Device } from "./simulation.ts";
 
 test("a request that was in flight beside a restore elsewhere is counted once", async (t) => {
@@ -16,6 +17,36 @@ test("a request that was in flight beside a restore elsewhere is counted once", 
   phone.network = SOUND;
   await world.run(phone.wallet.resume());
   assert.equal(await phone.spendable(), 100n);
+});
+
+test("a request that is in flight beside the wallet's own restore has one line in the history", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = [await world.member(), await world.member(1000n)];
+  phone.network = UNANSWERED;
+  await world.run(phone.wallet.receive((await world.run(payer.wallet.send(100n))).token!));
+  await world.run(phone.wallet.restore());
+  phone.network = SOUND;
+  await world.run(phone.wallet.resume());
+  const changes = (await phone.purse()).operations.map((it) => wordingOf(it).change);
+  assert.deepEqual([changes.filter(Boolean), await phone.spendable()], [[100n], 100n]);
+});
+
+test("a deposit that two restores claim with the same request is counted once", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member();
+  await world.run(ada.wallet.faucet(100n));
+  ada.network = without(/attest/);
+  await world.run(ada.wallet.deposit(100n));
+  const words = await ada.wallet.words();
+  const heirs = [await world.device(words), await world.device(words)];
+  for (const heir of heirs) {
+    heir.network = without(/attest/);
+    await world.run(heir.wallet.resume());
+    await heir.disk.write((purse) => ({ ...purse!, ...startOf(7) }));
+    heir.network = SOUND;
+  }
+  for (const heir of heirs) await world.run(heir.wallet.resume());
+  assert.deepEqual(await Promise.all(heirs.map((heir) => heir.spendable())), [100n, 0n]);
 });
 
 test("notes that come after a restore elsewhere has taken them are not counted", async (t) => {
