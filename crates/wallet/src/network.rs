@@ -29,7 +29,7 @@ pub struct Network<M, R> {
 impl<M> Network<M, HttpReserve> {
     /// What an account at the reserve holds now.
     pub async fn reserve_balance(&self, Address(account): Address) -> Result<Amount, Error> {
-        self.reserve.ask(self.timeout, async |at| Ok(at.current_balance(account).await?)).await
+        self.reserve.ask(self.timeout, async |at| Ok(at.current_balance(account).await?.0)).await
     }
 }
 
