@@ -8,8 +8,9 @@ import { decode } from "../core/protocol/borsh.ts";
 import { Request } from "../core/protocol/request.ts";
 import { LocalFederation, PATIENCE_MS } from "./federation.ts";
 
-const mints = { "0": new LocalFederation(), "2": new LocalFederation() };
 const lives = readFileSync("../docs/wallet-vectors.txt", "utf8").split("\nmint ").slice(1);
+const fees = new Set(lives.map((life) => life.split("\n")[0]!));
+const mints = Object.fromEntries([...fees].map((fee) => [fee, new LocalFederation()]));
 
 describe("privacy", { concurrency: true }, () => {
   before(() => Promise.all(Object.entries(mints).map(([fee, it]) => it.start("--note-fee", fee))));
@@ -18,7 +19,7 @@ describe("privacy", { concurrency: true }, () => {
   for (const [index, life] of lives.entries()) {
     test(`the wallet makes the requests of vector ${index + 1}`, async () => {
       const [fee, ...expected] = life.trimEnd().split("\n");
-      const gateway = new Eavesdropper(mints[fee as keyof typeof mints]);
+      const gateway = new Eavesdropper(mints[fee!]!);
       const [ada, bob, made] = [await gateway.member(), await gateway.member(), [] as string[]];
       for (const step of expected.filter((line) => !line.startsWith(" "))) {
         const [who, verb, amount] = step.split(" ");
@@ -31,7 +32,7 @@ describe("privacy", { concurrency: true }, () => {
   }
 
   test("spent tokens do not make a wallet use a tag again", async () => {
-    const gateway = new Eavesdropper(mints[0]);
+    const gateway = new Eavesdropper(mints[0]!);
     const [payer, shop] = [await gateway.member(), await gateway.member()];
     await act(payer, shop, "deposit", 1n);
     for (let count = 0; count < 70; count++) {
@@ -45,7 +46,7 @@ describe("privacy", { concurrency: true }, () => {
   });
 
   test("padding waits for the mint, and fails no payment if it is spent", async () => {
-    const gateway = new Eavesdropper(mints[0]);
+    const gateway = new Eavesdropper(mints[0]!);
     const [payer, shop] = [await gateway.member(), await gateway.member()];
     for (const member of [payer, shop]) await act(member, member, "deposit", 99n);
     const { token } = await payer.lock(16n, (await shop.overview()).address);

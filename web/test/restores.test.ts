@@ -1,11 +1,13 @@
 // After a restore, the balance is money that only this wallet can spend.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { wordingOf } from "../app/wording.ts";
 import { AccountText } from "../core/protocol/text.ts";
 import { startOf } from "../core/wallet/counters.ts";
-import { SILENCE, Simulation, SOUND, UNANSWERED, without, type Device } from "./simulation.ts";
+import { fails } from "./known-bug.ts";
+import { SILENCE, Simulation, SOUND, UNANSWERED, without } from "./simulation.ts";
+import type { Device, Network } from "./simulation.ts";
 
 test("a request that was in flight beside a restore elsewhere is counted once", async (t) => {
   const world = new Simulation(t);
@@ -59,19 +61,16 @@ test("notes that come after a restore elsewhere has taken them are not counted",
 });
 
 test("the gateway that carries a wallet's requests is not shown its sentinel", async (t) => {
-  const world = new Simulation(t);
-  const ada = await world.member(100n);
-  const sentinel = Buffer.from((await ada.purse()).notes[0]!.serial, "hex");
-  const shown: string[] = [];
-  ada.network = (call) => {
-    const isSentinel = Buffer.from(call.body as Uint8Array).includes(sentinel);
-    if (isSentinel || call.url.endsWith("/submit")) shown.push(call.url);
-    return SOUND(call);
-  };
-  await world.run(ada.wallet.checkOvertaken());
-  await world.run(ada.wallet.redeem(16n));
-  assert.deepEqual(shown, ["second/check", "first/submit"]);
+  assert.deepEqual(await sentinelAndRequest(t, SOUND), ["second/check", "first/submit"]);
 });
+
+test(
+  "nor is it if it is the only one that answers",
+  fails(30, "sees both", async (t) => {
+    const shown = await sentinelAndRequest(t, without(/^second/));
+    assert(!shown.includes("first/check"), "one gateway sees both");
+  }),
+);
 
 test("a backup that is restored shares no note with a token that it has forgotten", async (t) => {
   const world = new Simulation(t);
@@ -160,6 +159,22 @@ test("a restore that finds nothing says so", async (t) => {
   const badges = (await ada.purse()).operations.map((it) => wordingOf(it).badge);
   assert.deepEqual(badges, ["No notes found"]);
 });
+
+/** The calls that show the sentinel or a redemption, when a wallet is opened and redeems. */
+async function sentinelAndRequest(t: TestContext, network: Network): Promise<string[]> {
+  const world = new Simulation(t);
+  const ada = await world.member(100n);
+  const sentinel = Buffer.from((await ada.purse()).notes[0]!.serial, "hex");
+  const shown: string[] = [];
+  ada.network = (call) => {
+    const isSentinel = Buffer.from(call.body as Uint8Array).includes(sentinel);
+    if (isSentinel || call.url.endsWith("/submit")) shown.push(call.url);
+    return network(call);
+  };
+  await world.run(ada.wallet.checkOvertaken());
+  await world.run(ada.wallet.redeem(16n));
+  return shown;
+}
 
 /** The request whose answer `overtakenInFlight` has lost. */
 let lost: string;
