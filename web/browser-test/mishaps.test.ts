@@ -148,6 +148,27 @@ describe("mishaps", () => {
     assert(!invitesRepeat, shown);
   });
 
+  test("with a storage that stays full, a new payment is refused and an old one waits", async () => {
+    const ada = await member();
+    const put = await ada.page.evaluateHandle(() => IDBObjectStore.prototype.put);
+    const fill = () =>
+      ada.page.evaluate(() => {
+        IDBObjectStore.prototype.put = () => {
+          throw new DOMException("The quota has been exceeded.", "QuotaExceededError");
+        };
+      });
+    await ada.page.route("**/submit", (route) => fill().then(() => route.continue()), { times: 1 });
+    await redeem(ada);
+    await ada.sees("Waiting");
+    await redeem(ada);
+    await ada.sees(/^The browser cannot save the wallet/);
+    await ada.go();
+    await ada.sees(/What is waiting goes on once it can/);
+    await put.evaluate((put) => void (IDBObjectStore.prototype.put = put));
+    await ada.page.getByText("Waiting", { exact: true }).waitFor({ state: "detached" });
+    await ada.holds("4,700");
+  });
+
   test("a token that the member has taken back is not said to be claimed by the payee", async () => {
     const ada = await member();
     await ada.receive(await ada.send("40"), /Done|Taken back/);
