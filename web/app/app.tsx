@@ -1,6 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import { BrowserCrew, InviteText, Wallet, type Overview } from "../core/index.ts";
-import { useIsVisible, useRegularly, useRepeatedly, useRoute } from "./hooks.ts";
+import { useRegularly, useRoute } from "./hooks.ts";
 import { Details } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
 import { Invited } from "./screens/invited.tsx";
@@ -8,6 +8,7 @@ import { Address, Receive } from "./screens/receive.tsx";
 import { Deposit, Redeem } from "./screens/reserve.tsx";
 import { Send } from "./screens/send.tsx";
 import { Settings } from "./screens/settings.tsx";
+import { Unsaved } from "./screens/unsaved.tsx";
 import { Welcome } from "./screens/welcome.tsx";
 import type { WatchedStore } from "./watched-store.ts";
 
@@ -17,7 +18,6 @@ export interface Props extends Overview {
 }
 
 const RESUME_INTERVAL_MS = 3000;
-const SENTINEL_PAUSE_MS = 60_000;
 const crew = new BrowserCrew("crew.js");
 
 export function App({ store }: { store: WatchedStore }) {
@@ -50,17 +50,15 @@ function Screens(given: {
 }) {
   const { store, wallet, route, join } = given;
   const [overview, setOverview] = useState<Overview>();
+  const [unsaved, setUnsaved] = useState<Error | null>(null);
+  const refresh = () => wallet.overview().then(setOverview, setUnsaved);
   useEffect(() => {
-    const refresh = () => void wallet.overview().then(setOverview);
-    refresh();
+    void refresh();
     return store.watch(refresh);
   }, [wallet]);
   const trouble = useRegularly(() => wallet.resume(), RESUME_INTERVAL_MS, [wallet]);
-  const isVisible = useIsVisible();
-  const check = async () => isVisible && wallet.checkOvertaken();
-  useRepeatedly(check, SENTINEL_PAUSE_MS, [wallet, isVisible]);
 
-  if (!overview) return null;
+  if (!overview) return unsaved && <Unsaved wallet={wallet} error={unsaved} retry={refresh} />;
   const props = { wallet, ...overview };
   const [name, number] = route.split("/");
   const operation = overview.operations[Number(number)];

@@ -8,7 +8,6 @@ export function go(route: string, how: "push" | "replace" = "push"): void {
 
 export const useRoute = () => useWindow(() => location.hash.slice(1), ["hashchange"]);
 export const useIsOnline = () => useWindow(() => navigator.onLine, ["online", "offline"]);
-export const useIsVisible = () => useWindow(() => !document.hidden, ["visibilitychange"]);
 
 /** Does `work` now, and again some time after each end, while the screen shows and is online. */
 export function useRepeatedly(

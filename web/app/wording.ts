@@ -58,7 +58,12 @@ export function wordingOf(operation: Operation): Wording {
       explanation: problem.message,
       change: leftBy(operation),
     } as const;
-    return { title: title === "Received" ? "Not received" : title, ...failed };
+    // A page that is put back from a backup carries on before anyone can tell it so.
+    const warning =
+      kind === "receive" && lost > 0n
+        ? "If this browser's data was copied while the token waited here, the other copy may have received it."
+        : undefined;
+    return { title: title === "Received" ? "Not received" : title, warning, ...failed };
   }
   const out = cashedOut(operation);
   if (out > 0n && status !== "pending") {

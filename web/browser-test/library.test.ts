@@ -158,6 +158,27 @@ describe("the library", () => {
     assert.equal((await first.overview()).operations.at(-1)?.amount, 26n);
   });
 
+  test("the words of the command line bring all of its money here", async () => {
+    const cli = async (...command: string[]) =>
+      JSON.parse(await mint.wallet("lost", "--json", ...command));
+    const shop = await member(500n);
+    await cli("join", mint.invite);
+    await cli("faucet", "1000");
+    await cli("deposit", "1000");
+    await cli("receive", (await shop.send(100n)).token!);
+    await cli("redeem", "33");
+    const { address } = await shop.overview();
+    const locked = await cli("lock", "48", "--to", address);
+    await cli("send", "70");
+    const [{ balance }, { words }] = [await cli("balance"), await cli("words")];
+
+    const heir = await Wallet.join(new MemoryStore(), mint.invite, { ...patiently, words });
+    await heir.restore([address]);
+    assert.equal(await heldOrPaidInFees(heir), BigInt(balance.spendable) + 70n);
+    const { token } = (await heir.overview()).operations.find(({ kind }) => kind === "lock")!;
+    assert.equal(token, locked.token);
+  });
+
   test("an invite cannot bring in keys of its own", async () => {
     const store = new MemoryStore();
     const shop = await member(0n, store);

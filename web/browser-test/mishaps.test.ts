@@ -169,6 +169,29 @@ describe("mishaps", () => {
     await ada.holds("4,700");
   });
 
+  test("a page that is opened with a full storage shows the backup, and no token until it can write", async () => {
+    const ada = await member();
+    const token = await ada.send("40");
+    await ada.page.addInitScript(() => {
+      const { put } = IDBObjectStore.prototype;
+      IDBObjectStore.prototype.put = function (...values) {
+        if (!("hasRoom" in window)) throw new DOMException("It is full.", "QuotaExceededError");
+        return put.apply(this, values);
+      };
+    });
+    await ada.setOffline(true);
+    await ada.page.reload();
+    await ada.sees(/^The browser cannot save the wallet|^Not seen claimed/);
+    assert.equal(await ada.page.getByLabel("Token").count(), 0);
+    await ada.press("Show the backup");
+    await ada.page.getByLabel("Words").waitFor();
+
+    await ada.page.evaluate(() => void Object.assign(window, { hasRoom: true }));
+    await ada.press("Try again");
+    await ada.go(/^Sent/);
+    assert.equal(await ada.read("Token"), token);
+  });
+
   test("a token that the member has taken back is not said to be claimed by the payee", async () => {
     const ada = await member();
     await ada.receive(await ada.send("40"), /Done|Taken back/);

@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before, describe, test } from "node:test";
 import type { Browser } from "playwright-core";
-import { LocalFederation, until } from "./federation.ts";
+import type { Purse } from "../core/index.ts";
+import { SENTINEL_WAIT_MS } from "../core/limits.ts";
+import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
 import { launch, Phone, photograph } from "./phone.ts";
 
 const mint = new LocalFederation();
@@ -25,6 +27,9 @@ describe("what the screens say", () => {
     await bo.receive(await old.send("100"), "These notes were already spent.");
 
     await old.setOffline(false);
+    await old.go();
+    await old.sees(/^It is less if your 12 words/);
+    await old.press("Check");
     await old.holds("0");
     await old.sees(/Another device with your 12 words has taken 900/);
     await photograph(old.page, "overtaken");
@@ -36,17 +41,50 @@ describe("what the screens say", () => {
   test("a phone that has been online all along does not pay with spent notes", async () => {
     const old = await member("1,000");
     await mint.restore("newer", await wordsOf(old));
-    await old.go();
     // The wallet gives the question only a moment, which a busy machine may not fit into.
-    const refusal = old.page.getByText(/Another device with your 12 words/);
-    for (let tries = 0; !(await refusal.isVisible()); tries++) {
-      assert(tries < 3, "it pays with spent notes");
-      await old.go("Send");
-      await old.type("Amount", "1");
-      await old.press("Show the payment");
-      await old.page.getByLabel("Token").or(old.page.getByRole("alert")).waitFor();
-      await old.go();
+    await old.page.evaluate(
+      ([moment, patience]) => {
+        const usual = setTimeout;
+        const patient = (work: () => void, ms: number, ...values: []) =>
+          usual(work, ms === moment ? patience : ms, ...values);
+        Object.assign(window, { setTimeout: patient });
+      },
+      [SENTINEL_WAIT_MS, PATIENCE_MS],
+    );
+    await old.go("Send");
+    await old.type("Amount", "1");
+    await old.press("Show the payment");
+    await old.page.getByLabel("Token").or(old.page.getByRole("alert")).waitFor();
+    assert.equal(await old.page.getByLabel("Token").count(), 0, "it pays with spent notes");
+    await old.sees(/Another device with your 12 words/);
+  });
+
+  test("a phone that is opened, deposits and redeems shows no gateway a note that it keeps", async () => {
+    const ada = await member("1,000");
+    const sent: Buffer[] = [];
+    ada.page.on("request", (request) => sent.push(request.postDataBuffer() ?? Buffer.of()));
+    await ada.page.reload();
+    for (const action of ["Deposit", "Redeem"]) {
+      await ada.go(action);
+      await ada.type("Amount", "64");
+      await ada.press(action);
+      await ada.sees("Done");
     }
+    const kept = await ada.page.evaluate(async () => {
+      const result = <T>(request: IDBRequest<T>) =>
+        new Promise<T>((resolve) => (request.onsuccess = () => resolve(request.result)));
+      const table = (await result(indexedDB.open("harbormint"))).transaction("wallet");
+      const { notes }: Purse = await result(table.objectStore("wallet").get("purse"));
+      return notes.map(({ serial }) => serial);
+    });
+    const shown = () => kept.filter((serial) => Buffer.concat(sent).includes(serial, "hex"));
+    assert.deepEqual(shown(), []);
+
+    await ada.go();
+    await ada.press("Check");
+    await ada.sees("No restore had taken this when you asked.");
+    await until(() => shown().length > 0);
+    assert.deepEqual(shown(), kept.slice(0, 1));
   });
 
   test("the backup has all that a restore needs, and says what it leaves out", async () => {

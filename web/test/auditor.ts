@@ -19,8 +19,6 @@ export class Auditor {
   readonly #claims = new Map<Hex, string>();
   /** The serials that each operation began with. */
   readonly #inputs = new Map<string, Hex[]>();
-  /** Operations that were pending when a copy was taken. */
-  readonly #copied = new Set<string>();
   /** For each device, names for its operations that no other has, unless it is a copy. */
   readonly #names = new Map<Device, string[]>();
   readonly #endings = new Map<Device, string[]>();
@@ -30,9 +28,7 @@ export class Auditor {
   constructor(private readonly mint: MemoryMint) {}
 
   noteCopy(original: Device, copy: Device, { operations }: Purse): void {
-    const names = this.#names.get(original)!.slice(0, operations.length);
-    this.#names.set(copy, names);
-    for (const it of operations) if (it.status === "pending") this.#copied.add(names[it.number]!);
+    this.#names.set(copy, this.#names.get(original)!.slice(0, operations.length));
   }
 
   /** A call that throws must leave no payment, then or later. */
@@ -112,11 +108,7 @@ export class Auditor {
       const paid = this.mint.balance(payout.account);
       isTrue(paidOut(operation) <= paid && paid <= amount);
       if (status === "done") isTrue(paid === amount);
-      // An original cannot know that a copy of it has been put to use.
-      const isExcused = operation.isShared
-        ? wordingOf(operation).badge === "Not known"
-        : this.#copied.has(name);
-      if (status === "failed" && !isExcused) isTrue(paid === paidOut(operation));
+      if (wordingOf(operation).badge === "Failed") isTrue(paid === paidOut(operation));
     } else if (transfer) {
       const made = [...this.mint.transfers].find(([, it]) => it.nonce === transfer.nonce);
       if (status === "done") isTrue(made && (kind === "faucet" || ids[0] === spent.get(made[0])));

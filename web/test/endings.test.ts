@@ -80,6 +80,24 @@ for (const [kind, pay] of Object.entries(PAYMENTS)) {
   });
 }
 
+test("after a kill, a wallet whose disk is full vouches for nothing but its backup", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(100n), await world.member()];
+  const { token } = await world.run(ada.wallet.lock(16n, (await bo.wallet.overview()).address));
+  // Each is killed in a write, which can be read, but which a power cut would undo.
+  for (const it of [ada, bo]) it.write = (change) => it.disk.write(change).then(() => SILENCE);
+  void ada.wallet.send(5n);
+  void bo.wallet.accept(token!);
+  await world.pass(1000);
+  for (const it of [ada, bo]) {
+    it.write = (change) => it.purse().then((purse) => (change(purse), Promise.reject(FULL)));
+    await it.start();
+  }
+  await assert.rejects(bo.wallet.accept(token!), FULL, "it says that it has accepted the token");
+  await assert.rejects(ada.wallet.overview(), FULL, "it shows the token");
+  assert.equal((await ada.wallet.backup()).words, (await ada.purse()).words);
+});
+
 test("a payment with no network sets no note aside, and one whose change is late is not made", async (t) => {
   const world = new Simulation(t, { noteFee: 1n });
   const [ada] = await withOneNote(world);

@@ -72,6 +72,31 @@ test(
   }),
 );
 
+test("a wallet whose own notes are refused finds out what else is gone", async (t) => {
+  const world = new Simulation(t);
+  const phone = await overtaken(world);
+  assert.equal((await world.run(phone.wallet.redeem(16n))).problem?.code, 201);
+  await world.run((await phone.start()).wallet.resume());
+  assert.equal(await phone.spendable(), 0n);
+
+  // Having caught up, it asks no more.
+  await world.run(phone.wallet.faucet(100n));
+  await world.run(phone.wallet.deposit(100n));
+  phone.network = (call) => (world.fail(new Error(`it calls ${call.url}`)), SOUND(call));
+  await world.run(phone.wallet.resume());
+});
+
+test("a silent gateway does not hide from a payer that its token is worthless", async (t) => {
+  const world = new Simulation(t);
+  const phone = await overtaken(world);
+  phone.network = (call) =>
+    new Promise((resolve) => setTimeout(resolve, 100)).then(() => without(/^second/)(call));
+  const { number } = await world.run(phone.wallet.send(16n));
+  await world.pass(10_000);
+  assert.equal(wordingOf((await phone.purse()).operations[number]!).badge, "Spent");
+  assert.equal(await phone.spendable(), 0n);
+});
+
 test("a backup that is restored shares no note with a token that it has forgotten", async (t) => {
   const world = new Simulation(t);
   const [ada, bo] = [await world.member(100n), await world.member()];
@@ -120,6 +145,44 @@ test("a backup does not call a payment failed that the original has completed", 
   assert.equal(await backup.spendable(), 7n);
 });
 
+for (const [winner, loser] of [
+  ["original", "backup"],
+  ["backup", "original"],
+] as const)
+  for (const kind of ["redeem", "lock"] as const)
+    test(`the ${loser} does not call a ${kind} failed that the ${winner} has made`, async (t) => {
+      const world = new Simulation(t);
+      const [original, bo] = [await world.member(100n), await world.member()];
+      const { address } = await bo.wallet.overview();
+      // The page dies with the payment written down, and its request not yet drafted.
+      const { wallet, disk } = original;
+      original.write = (change) => disk.write(change).then(() => SILENCE);
+      void (kind === "lock" ? wallet.lock(16n, address) : wallet.redeem(16n, bo.wallet.account));
+      await world.pass(1000);
+      original.write = (change) => disk.write(change);
+      const devices = { original: await original.start(), backup: await world.copyOf(original) };
+
+      // A page carries on as soon as it is opened, before anyone can press Restore.
+      for (const name of [winner, loser]) await world.run(devices[name].wallet.resume());
+      const shown = async (device: Device) =>
+        wordingOf((await device.purse()).operations.find((it) => it.kind === kind)!);
+      assert.equal((await shown(devices[winner])).change, -16n);
+      assert.equal((await shown(devices[loser])).badge, "Not known");
+    });
+
+test("a backup that carries on unrestored does not blame the payer for what the original took", async (t) => {
+  const world = new Simulation(t);
+  const [payer, shop] = [await world.member(100n), await world.member()];
+  const { address } = await shop.wallet.overview();
+  for (const paying of [() => payer.wallet.send(7n), () => payer.wallet.lock(8n, address)])
+    await shop.wallet.accept((await world.run(paying())).token!);
+  const backup = await world.copyOf(shop);
+  for (const { wallet } of [shop, backup]) await world.run(wallet.resume());
+  const [unlocked, locked] = (await backup.purse()).operations.map(wordingOf);
+  assert.match(unlocked!.warning ?? "", /the other copy may have received it/);
+  assert.equal(locked!.badge, "Not known");
+});
+
 test("old answers of the reserve hide no deposit, and are not shown as the balance", async (t) => {
   const world = new Simulation(t);
   const ada = await world.member();
@@ -160,7 +223,7 @@ test("a restore that finds nothing says so", async (t) => {
   assert.deepEqual(badges, ["No notes found"]);
 });
 
-/** The calls that show the sentinel or a redemption, when a wallet is opened and redeems. */
+/** The calls that show the sentinel or a redemption, when a wallet makes a token and redeems. */
 async function sentinelAndRequest(t: TestContext, network: Network): Promise<string[]> {
   const world = new Simulation(t);
   const ada = await world.member(100n);
@@ -171,9 +234,16 @@ async function sentinelAndRequest(t: TestContext, network: Network): Promise<str
     if (isSentinel || call.url.endsWith("/submit")) shown.push(call.url);
     return network(call);
   };
-  await world.run(ada.wallet.checkOvertaken());
+  await world.run(ada.wallet.send(2n));
   await world.run(ada.wallet.redeem(16n));
   return shown;
+}
+
+/** A phone that shows 100, which a restore on a laptop has taken. */
+async function overtaken(world: Simulation): Promise<Device> {
+  const phone = await world.member(100n);
+  await world.run((await world.device(await phone.wallet.words())).wallet.resume());
+  return phone;
 }
 
 /** The request whose answer `overtakenInFlight` has lost. */

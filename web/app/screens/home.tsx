@@ -52,6 +52,7 @@ export function Home(props: Props & { trouble: unknown }) {
         <p class="notice bad">{trouble.message} What is waiting goes on once it can.</p>
       )}
       <Overtaken operations={operations} />
+      {balance.spendable > 0n && <Unchecked wallet={wallet} />}
       <header>
         <h2>History</h2>
         {unclaimed.length > 0 && isOnline && (
@@ -86,6 +87,27 @@ export function Overtaken({ operations }: Pick<Props, "operations">) {
   const last = operations.findLast(isWorthShowing);
   if (last?.kind !== "overtaken") return null;
   return <p class="notice bad">{wordingOf(last).explanation}</p>;
+}
+
+/** A gateway knows the wallet again by this question, so it is left to the member. */
+function Unchecked({ wallet }: Pick<Props, "wallet">) {
+  const [task, isOnline] = [useTask(), useIsOnline()];
+  const [isChecked, setIsChecked] = useState(false);
+  const check = () => wallet.checkOvertaken().then(() => setIsChecked(true));
+  if (isChecked) return <small class="centred">No restore had taken this when you asked.</small>;
+  return (
+    <small class="centred">
+      <span>
+        {task.error?.message ?? "It is less if your 12 words were used on another device."}
+      </span>{" "}
+      {isOnline && (
+        <button class="link" disabled={task.isBusy} onClick={() => task.run(check)}>
+          {task.isBusy && <span class="spinner" />}
+          Check
+        </button>
+      )}
+    </small>
+  );
 }
 
 function Row({ operation }: { operation: Operation }) {

@@ -19,7 +19,7 @@ export function Settings({
     wallet.restore(payees.split(/\s+/).filter(Boolean)).then(() => restoring.go(""));
   return (
     <Screen title="Backup and settings">
-      <BackupCard wallet={wallet} balance={balance} />
+      <BackupCard wallet={wallet} uncovered={balance.locked + balance.unconfirmed} />
       <details class="card">
         <summary>Restore this wallet</summary>
         <Form task={restoring} action="Restore" isMinor onSubmit={restore}>
@@ -75,9 +75,8 @@ export function Settings({
   );
 }
 
-function BackupCard({ wallet, balance }: Pick<Props, "wallet" | "balance">) {
+export function BackupCard({ wallet, uncovered }: Pick<Props, "wallet"> & { uncovered: bigint }) {
   const [backup, setBackup] = useState<Backup>();
-  const uncovered = balance.locked + balance.unconfirmed;
   return (
     <section class="card">
       <b>Your backup</b>

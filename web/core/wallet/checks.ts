@@ -8,16 +8,21 @@ import { existing, update } from "./store.ts";
 
 /** Drops what another device has spent, as a restore does. See "Overtaken" in `docs/wallet.md`. */
 export async function checkOvertaken(context: Context): Promise<void> {
+  const { mayBeOvertaken } = existing(await context.store.read());
   if (await isSentinelSpent(context)) await catchUp(context);
+  if (mayBeOvertaken) await update(context.store, (purse) => delete purse.mayBeOvertaken);
 }
 
 /** Before a payment. If the mint does not answer soon, the payment is made as if offline. */
 export async function checkOvertakenBriefly(context: Context): Promise<void> {
   let timer;
   const late = new Promise((resolve) => (timer = setTimeout(resolve, SENTINEL_WAIT_MS, false)));
-  const isSpent = await Promise.race([isSentinelSpent(context).catch(() => false), late]);
+  const answer = isSentinelSpent(context).catch(() => false);
+  const isSpent = await Promise.race([answer, late]);
   clearTimeout(timer);
-  if (isSpent) await catchUp(context);
+  if (isSpent) return catchUp(context);
+  // An answer that is too late to stop the payment can still show that its token is worthless.
+  answer.then((isSpent) => (isSpent ? catchUp(context) : undefined)).catch(() => {});
 }
 
 /** Drops those of the spendable `notes` that are spent, and says so in the history. */

@@ -19,6 +19,8 @@ export interface Purse extends Counters {
   restoring?: Restoring;
   /** A restore has yet to learn from the reserve whether a deposit was never claimed. */
   isSeekingDeposits?: boolean;
+  /** The mint has refused some of the wallet's own notes, and has not yet been asked about the others. */
+  mayBeOvertaken?: boolean;
   /** What can be spent, oldest first. Every other note belongs to an operation or to `restoring`. */
   notes: Held[];
   /** The serial of every note that this wallet has had. */
@@ -186,9 +188,13 @@ export function admit(purse: Purse, notes: Held[]): Held[] {
   return notes.filter(({ serial }) => !purse.seen.has(serial) && purse.seen.add(serial));
 }
 
-/** It was pending when a restore began, and has lost its notes, perhaps to its twin in the original. */
+/**
+ * It has lost its notes, perhaps to its twin in a copy of this purse. A purse cannot tell whether it has
+ * been copied, so that goes for all notes that only the 12 words can spend, and after a restore for any.
+ */
 export function mayBeDoneElsewhere({ kind, isShared, lost }: Operation): boolean {
-  return !!isShared && lost > 0n && kind !== "change" && kind !== "restore";
+  if (lost === 0n || kind === "change" || kind === "restore") return false;
+  return !!isShared || kind === "redeem" || kind === "lock" || kind === "receiveLocked";
 }
 
 /** What the accepted requests of a redemption have told the reserve to pay. */

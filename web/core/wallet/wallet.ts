@@ -38,7 +38,7 @@ import {
 import { toTidy } from "./plan.ts";
 import { admit, balanceOf, begin, newPurse, withdraw } from "./purse.ts";
 import type { Balance, Held, Operation, Purse } from "./purse.ts";
-import { refuseRepeat, tokenId } from "./repeats.ts";
+import { refuseRepeat, Repeated, tokenId } from "./repeats.ts";
 import { beginRestore } from "./restore.ts";
 import { allOf, awaited, Runner } from "./runner.ts";
 import { newWords, parseWords, Secrets } from "./secrets.ts";
@@ -118,9 +118,9 @@ export class Wallet {
     return (await Wallet.open(store, options))!;
   }
 
+  /** It throws while the store has taken no write, since a power cut might undo what it would show. */
   async overview(): Promise<Overview> {
-    // A member whose disk is full must still get to the backup.
-    await this.#runner.sync().catch(() => {});
+    await this.#runner.sync();
     const purse = await this.#read();
     const address = PayeeText.format(this.#context.secrets.address(purse.salt));
     return {
@@ -241,7 +241,7 @@ export class Wallet {
    */
   async accept(token: string): Promise<Operation> {
     const { notes, salt } = openToken(this.mint, this.#context.secrets, token);
-    return this.#update((purse) => {
+    const accepting = this.#update((purse) => {
       refuseRepeat(purse, notes);
       if (salt && salt !== purse.salt) {
         const message = "This token is for another address of your 12 words. It is no new payment.";
@@ -253,6 +253,11 @@ export class Wallet {
       const returned = beginTaking(purse, "receive", own.notes);
       closePayment(own, "returned");
       return returned;
+    });
+    return accepting.catch(async (error) => {
+      // A till may act on what became of the token the first time, so that must be on disk.
+      if (error instanceof Repeated) await this.#runner.sync();
+      throw error;
     });
   }
 
@@ -279,7 +284,10 @@ export class Wallet {
     return checkPayment(this.#context, payment);
   }
 
-  /** Drops the notes that a restore has moved to another device. Call it on coming online. */
+  /**
+   * Drops the notes that a restore has moved to another device. A gateway knows the wallet again by this
+   * question, so leave it to the member. `send` asks too, and `resume` once it has a reason.
+   */
   checkOvertaken(): Promise<void> {
     return checkOvertaken(this.#context);
   }
@@ -306,13 +314,14 @@ export class Wallet {
     const runner = this.#runner;
     const needsMintAlone = (operation: Operation) => awaited(operation) === "mint";
     const { operations } = await this.#read();
+    const check = () => runner.once("sentinel", () => this.checkOvertaken());
     const left = operations.filter((it) => it.draft && !runner.isRunning(it));
     // While their answers were lost, a restore elsewhere may have taken the new notes.
     const finishLeft = async (operation: Operation) => {
-      if ((await runner.finish(operation)).status === "done")
-        await runner.once("sentinel", () => this.checkOvertaken());
+      if ((await runner.finish(operation)).status === "done") await check();
     };
     const restock = async () => {
+      if ((await this.#read()).mayBeOvertaken) await check();
       if (await runner.finishAll(needsMintAlone)) await runner.once("tidy", () => this.#tidy());
     };
     await allOf([runner.restore(), runner.finishAll(), ...left.map(finishLeft), restock()]);

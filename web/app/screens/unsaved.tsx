@@ -1,0 +1,22 @@
+// A wallet that was opened and cannot be written. A power cut might undo what it holds, so none of that is shown.
+
+import type { Wallet } from "../../core/index.ts";
+import { useTask } from "../hooks.ts";
+import { Form } from "../parts/layout.tsx";
+import { BackupCard } from "./settings.tsx";
+
+export function Unsaved(props: { wallet: Wallet; error: Error; retry(): Promise<unknown> }) {
+  const { wallet, error, retry } = props;
+  return (
+    <main>
+      <Form task={useTask()} action="Try again" onSubmit={retry}>
+        <p class="notice bad">
+          {error.message} Make room on this device, but do not clear this site's data: the backup
+          does not cover what was received offline. Payments that were waiting will then go on, so
+          do not make them again.
+        </p>
+      </Form>
+      <BackupCard wallet={wallet} uncovered={0n} />
+    </main>
+  );
+}
