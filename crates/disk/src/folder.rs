@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
@@ -12,6 +13,9 @@ use crate::{Error, Partition, Quarantine};
 
 /// What the runtime puts before the contents of each file.
 const HEADER_BYTES: u64 = 4096;
+
+/// What the system says of a sector that the disk cannot read.
+const EIO: i32 = 5;
 
 /// Where a data folder lies. The default is for a simulated disk, whose files have no headers.
 ///
@@ -23,6 +27,11 @@ impl Folder {
     /// The folder that the runtime was given as its storage directory.
     pub fn at(path: impl Into<PathBuf>) -> Self {
         Self(Some(path.into()))
+    }
+
+    /// Where it lies, unless it is simulated.
+    pub fn path(&self) -> Option<&Path> {
+        self.0.as_deref()
     }
 
     /// Its quarantine.
@@ -48,18 +57,41 @@ impl Folder {
         Ok(())
     }
 
-    /// The sorted names of a partition's files, in a folder that the runtime will not list because
-    /// it holds other things too. `None` if the system will not list it either.
-    pub(crate) fn names_among_others(&self, partition: Partition<'_>) -> Option<Vec<Vec<u8>>> {
-        let entries = match fs::read_dir(self.0.as_ref()?.join(partition.name)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Some(Vec::new()),
-            entries => entries.ok()?,
+    /// Whether a new file beside `file` can be read. If so, `file`'s errors are its own.
+    pub(crate) fn reads_beside(&self, file: &str) -> bool {
+        let try_one = |path: &Path| {
+            // The runtime passes over a file with such a name.
+            let trial = path.with_added_extension("trial");
+            fs::write(&trial, [0; 2 * HEADER_BYTES as usize])?;
+            let read = read_through(&trial);
+            fs::remove_file(trial).and(read)
         };
-        let files = entries.flatten().filter(|it| it.file_type().is_ok_and(|kind| kind.is_file()));
-        let mut names: Vec<_> =
-            files.filter_map(|file| hex::decode(file.file_name().to_str()?).ok()).collect();
-        names.sort_unstable();
-        Some(names)
+        self.at_path(file, try_one).is_ok()
+    }
+
+    /// Whether reading `file` fails again as it does on a bad sector, on a disk that works otherwise.
+    pub(crate) fn has_bad_sector(&self, file: &str) -> bool {
+        let read = self.0.as_ref().map(|root| read_through(&root.join(file)));
+        matches!(read, Some(Err(error)) if error.raw_os_error() == Some(EIO))
+            && self.reads_beside(file)
+    }
+
+    /// Durably renames `file` to what `name_for` makes of its length and its inode's number.
+    pub(crate) fn rename(
+        &self,
+        file: &str,
+        name_for: impl FnOnce(u64, u64) -> String,
+    ) -> Result<String, Error> {
+        let (from, found) =
+            self.at_path(file, |path| Ok((path.to_owned(), fs::metadata(path)?)))?;
+        let name = name_for(found.len(), found.ino());
+        self.at_path(&name, |to| {
+            to.parent().map_or(Ok(()), fs::create_dir_all)?;
+            fs::rename(&from, to)?;
+            let mut folders = to.ancestors().skip(1).take(2).chain(from.parent());
+            folders.try_for_each(|path| File::open(path)?.sync_all())
+        })?;
+        Ok(name)
     }
 
     /// The length and hash of all of `file`, its header included.
@@ -88,11 +120,11 @@ impl Folder {
     /// not be opened yet. And it takes a header of a later layout for damage. But a header names
     /// its layout twice, by a letter and by a number, and no flipped bit changes both.
     fn has_header(&self, file: String) -> Result<bool, Error> {
-        if self.0.is_none() {
-            return Ok(true);
-        }
+        let Some(root) = &self.0 else { return Ok(true) };
         let mut header = Vec::new();
-        self.at_path(&file, |path| File::open(path)?.take(HEADER_BYTES).read_to_end(&mut header))?;
+        File::open(root.join(&file))
+            .and_then(|opened| opened.take(HEADER_BYTES).read_to_end(&mut header))
+            .map_err(|cause| Error::unreadable(&file, cause))?;
         match header[..] {
             [b'C', b'W', b'I', letter, 0, 2..=255, ..] if letter != b'K' => {
                 Err(Error::Layout { file })
@@ -109,4 +141,12 @@ impl Folder {
         let root = self.0.as_ref().ok_or_else(|| Error::failed(file, "its header is damaged"))?;
         work(&root.join(file)).map_err(|cause| Error::failed(file, cause))
     }
+}
+
+fn read_through(path: &Path) -> io::Result<()> {
+    let (file, mut buffer, mut offset) = (File::open(path)?, vec![0; 1 << 20], HEADER_BYTES);
+    while let len @ 1.. = file.read_at(&mut buffer, offset)? {
+        offset += len as u64;
+    }
+    Ok(())
 }

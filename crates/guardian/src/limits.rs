@@ -12,6 +12,8 @@ use harbormint_store::limits::FILE_BYTES_MAX;
 
 /// Clients connected at once, if the system allows as many. The longest silent makes way.
 pub const SESSIONS_MAX: usize = 16_384;
+/// Descriptors that no client gets: those of the segments, the journals and the peers.
+pub const OWN_DESCRIPTORS: usize = 384;
 /// Sessions that have been thrown out and are not yet closed.
 pub const SESSIONS_CLOSING_MAX: usize = 64;
 /// How long a session stays open to say why it is ending.
@@ -85,6 +87,10 @@ pub const BALANCE_AGE_MAX: Duration = Duration::from_secs(8);
 pub const PEER_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// and one that is more blocks behind than this as lagging.
 pub const PEER_LAG_BLOCKS_MAX: u64 = 64;
+/// With less disk left, `status` warns. Recent blocks alone may take 3 GB.
+pub const DISK_FREE_BYTES_MIN: u64 = 8_000_000_000;
+/// So it does with more memory in use. The index grows by a quarter at a time.
+pub const MEMORY_USED_PERCENT_MAX: u64 = 60;
 /// Guesses at the password are not slowed, so it has to be long.
 pub const PASSWORD_CHARS_MIN: usize = 16;
 
@@ -184,6 +190,8 @@ pub const WINDOW_BYTES_MIN: u64 = 64 << 20;
 pub const SIGNED_CHECKPOINTS_MAX: usize = 32;
 /// Endorsements that are remembered, for a guardian that reaches their epochs late.
 pub const ENDORSEMENTS_REMEMBERED_MAX: usize = 256;
+/// How long a start waits for the process before it to let go of the data folder.
+pub const FOLDER_LOCK_PATIENCE: Duration = Duration::from_secs(5);
 /// How often the quarantine is counted, and room is made in it.
 pub const QUARANTINE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -211,6 +219,8 @@ pub const JUMP_PATIENCE: Duration = Duration::from_secs(2);
 pub const JUMP_EPOCHS_MIN: u64 = 4;
 /// How long peers get to send a checkpoint, before the blocks get as long. It doubles each time.
 pub const OFFER_PATIENCE: Duration = Duration::from_secs(3);
+/// A fetch of its files is given up when no byte has come for this many times as long.
+pub const FETCH_OFFER_PATIENCES: u32 = 4;
 /// How long a fetch goes on once a newer checkpoint is known. It doubles each time that it runs out.
 pub const SUPERSEDED_PATIENCE: Duration = Duration::from_secs(1);
 /// A block this far below what is final gets no shares unasked. Under load that is about a second.

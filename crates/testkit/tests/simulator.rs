@@ -42,6 +42,11 @@ fn checkpoints_are_certified_without_the_cheat_though_one_guardian_lags() {
 }
 
 #[test]
+fn members_are_served_though_the_guardian_that_they_need_cannot_jump() {
+    endure(Ordeal::LongUnsigned, 6..7, "attack: BadCheckpoints false_heading");
+}
+
+#[test]
 fn two_twins_and_a_partition_cannot_fork_the_ledger() {
     endure(Ordeal::SplitBrain, 0..2, "fault: SplitBrain");
 }
@@ -79,6 +84,21 @@ fn no_vote_outlives_its_block() {
 #[test]
 fn wall_clocks_may_leap_by_a_day_also_across_restarts() {
     endure(Ordeal::Leaps, 0..6, "a wall clock leapt");
+}
+
+#[test]
+fn a_leader_halts_nothing_with_false_blocks() {
+    endure(Ordeal::Lures, 0..3, "attack: Juggle lured");
+}
+
+#[test]
+fn timeouts_grow_to_fit_a_far_guardian_that_cheats_make_needed() {
+    endure(Ordeal::FarVoter, 0..1, "attack: Abstain withheld_vote");
+}
+
+#[test]
+fn a_slow_disk_serves_through_a_long_storm() {
+    endure(Ordeal::SlowVoter, 0..1, "fault: LongAbsence");
 }
 
 #[test]
