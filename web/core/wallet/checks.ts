@@ -1,22 +1,28 @@
 // Asking the mint which notes are spent. It learns that the notes in one question belong together.
 
 import { SENTINEL_WAIT_MS } from "../limits.ts";
+import { worth } from "../protocol/notes.ts";
 import { writeOff, type Held, type Operation } from "./purse.ts";
 import type { Context } from "./steps.ts";
 import { existing, update } from "./store.ts";
 
 /** Drops what another device has spent, as a restore does. See "Overtaken" in `docs/wallet.md`. */
 export async function checkOvertaken(context: Context): Promise<void> {
+  const { mayBeOvertaken } = existing(await context.store.read());
   if (await isSentinelSpent(context)) await catchUp(context);
+  if (mayBeOvertaken) await update(context.store, (purse) => delete purse.mayBeOvertaken);
 }
 
 /** Before a payment. If the mint does not answer soon, the payment is made as if offline. */
 export async function checkOvertakenBriefly(context: Context): Promise<void> {
   let timer;
   const late = new Promise((resolve) => (timer = setTimeout(resolve, SENTINEL_WAIT_MS, false)));
-  const isSpent = await Promise.race([isSentinelSpent(context).catch(() => false), late]);
+  const answer = isSentinelSpent(context).catch(() => false);
+  const isSpent = await Promise.race([answer, late]);
   clearTimeout(timer);
-  if (isSpent) await catchUp(context);
+  if (isSpent) return catchUp(context);
+  // An answer that is too late to stop the payment can still show that its token is worthless.
+  answer.then((isSpent) => (isSpent ? catchUp(context) : undefined)).catch(() => {});
 }
 
 /** Drops those of the spendable `notes` that are spent, and says so in the history. */
@@ -33,13 +39,15 @@ export async function checkPayment(
   { store, gateways }: Context,
   { number, serials = [] }: Operation,
 ): Promise<Operation> {
-  const { size } = await gateways.spent(serials);
-  if (size === 0) return existing(await store.read()).operations[number]!;
+  const spent = await gateways.spent(serials);
+  if (spent.size === 0) return existing(await store.read()).operations[number]!;
   return update(store, ({ operations }) => {
     const payment = operations[number]!;
     if (payment.status !== "unclaimed") return payment;
-    if (size === serials.length) return closePayment(payment, "done");
-    return Object.assign(payment, { isPartlySpent: true });
+    if (spent.size === serials.length) return closePayment(payment, "done");
+    const seenSpent = worth(payment.notes.filter(({ serial }) => spent.has(serial)));
+    // Of two answers, the earlier may be the later to arrive.
+    return seenSpent > (payment.seenSpent ?? 0n) ? Object.assign(payment, { seenSpent }) : payment;
   });
 }
 
@@ -48,10 +56,10 @@ export function closePayment(payment: Operation, status: "done" | "returned"): O
 }
 
 /** The sentinel is the oldest note. A restore that found any of the wallet's notes found this one. */
-async function isSentinelSpent({ store, gateways }: Context): Promise<boolean> {
+async function isSentinelSpent({ store, otherGateways }: Context): Promise<boolean> {
   const held = async () => existing(await store.read()).notes;
   const serial = (await held())[0]?.serial;
-  if (!serial || (await gateways.spent([serial])).size === 0) return false;
+  if (!serial || (await otherGateways.spent([serial])).size === 0) return false;
   // Another tab may have spent it since.
   return (await held()).some((note) => note.serial === serial);
 }

@@ -1,0 +1,262 @@
+// After a restore, the balance is money that only this wallet can spend.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { wordingOf } from "../app/wording.ts";
+import { AccountText } from "../core/protocol/text.ts";
+import { startOf } from "../core/wallet/counters.ts";
+import { fails } from "./known-bug.ts";
+import { SILENCE, Simulation, SOUND, UNANSWERED, without } from "./simulation.ts";
+import type { Device, Network } from "./simulation.ts";
+
+test("a request that was in flight beside a restore elsewhere is counted once", async (t) => {
+  const world = new Simulation(t);
+  const [phone] = await overtakenInFlight(world);
+  // The answer is lost once more, so the search ends before the request does.
+  phone.network = (call) =>
+    call.body instanceof Uint8Array && call.body.join() === lost ? SILENCE : SOUND(call);
+  await world.run(phone.wallet.restore());
+  phone.network = SOUND;
+  await world.run(phone.wallet.resume());
+  assert.equal(await phone.spendable(), 100n);
+});
+
+test("a request that is in flight beside the wallet's own restore has one line in the history", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = [await world.member(), await world.member(1000n)];
+  phone.network = UNANSWERED;
+  await world.run(phone.wallet.receive((await world.run(payer.wallet.send(100n))).token!));
+  await world.run(phone.wallet.restore());
+  phone.network = SOUND;
+  await world.run(phone.wallet.resume());
+  const changes = (await phone.purse()).operations.map((it) => wordingOf(it).change);
+  assert.deepEqual([changes.filter(Boolean), await phone.spendable()], [[100n], 100n]);
+});
+
+test("a deposit that two restores claim with the same request is counted once", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member();
+  await world.run(ada.wallet.faucet(100n));
+  ada.network = without(/attest/);
+  await world.run(ada.wallet.deposit(100n));
+  const words = await ada.wallet.words();
+  const heirs = [await world.device(words), await world.device(words)];
+  for (const heir of heirs) {
+    heir.network = without(/attest/);
+    await world.run(heir.wallet.resume());
+    await heir.disk.write((purse) => ({ ...purse!, ...startOf(7) }));
+    heir.network = SOUND;
+  }
+  for (const heir of heirs) await world.run(heir.wallet.resume());
+  assert.deepEqual(await Promise.all(heirs.map((heir) => heir.spendable())), [100n, 0n]);
+});
+
+test("notes that come after a restore elsewhere has taken them are not counted", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = await overtakenInFlight(world);
+  phone.network = SOUND;
+  await world.run(phone.wallet.receive((await world.run(payer.wallet.send(7n))).token!));
+  await world.run(phone.wallet.resume());
+  assert.equal(await phone.spendable(), 7n);
+});
+
+test("the gateway that carries a wallet's requests is not shown its sentinel", async (t) => {
+  assert.deepEqual(await sentinelAndRequest(t, SOUND), ["second/check", "first/submit"]);
+});
+
+test(
+  "nor is it if it is the only one that answers",
+  fails(30, "sees both", async (t) => {
+    const shown = await sentinelAndRequest(t, without(/^second/));
+    assert(!shown.includes("first/check"), "one gateway sees both");
+  }),
+);
+
+test("a wallet whose own notes are refused finds out what else is gone", async (t) => {
+  const world = new Simulation(t);
+  const phone = await overtaken(world);
+  assert.equal((await world.run(phone.wallet.redeem(16n))).problem?.code, 201);
+  await world.run((await phone.start()).wallet.resume());
+  assert.equal(await phone.spendable(), 0n);
+
+  // Having caught up, it asks no more.
+  await world.run(phone.wallet.faucet(100n));
+  await world.run(phone.wallet.deposit(100n));
+  phone.network = (call) => (world.fail(new Error(`it calls ${call.url}`)), SOUND(call));
+  await world.run(phone.wallet.resume());
+});
+
+test("a silent gateway does not hide from a payer that its token is worthless", async (t) => {
+  const world = new Simulation(t);
+  const phone = await overtaken(world);
+  phone.network = (call) =>
+    new Promise((resolve) => setTimeout(resolve, 100)).then(() => without(/^second/)(call));
+  const { number } = await world.run(phone.wallet.send(16n));
+  await world.pass(10_000);
+  assert.equal(wordingOf((await phone.purse()).operations[number]!).badge, "Spent");
+  assert.equal(await phone.spendable(), 0n);
+});
+
+test("a backup that is restored shares no note with a token that it has forgotten", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(100n), await world.member()];
+  const backup = await world.copyOf(ada);
+  const { token } = await world.run(ada.wallet.send(60n));
+  await world.run(backup.wallet.restore());
+  assert.equal((await world.run(bo.wallet.receive(token!))).problem?.code, 201);
+  assert.equal(await backup.spendable(), 100n);
+});
+
+test("nor while its search gets no answer", async (t) => {
+  const world = new Simulation(t);
+  const backup = await world.copyOf(await world.member(100n));
+  backup.network = without(/find/);
+  await world.run(backup.wallet.restore()).catch(() => {});
+  await assert.rejects(world.run(backup.wallet.send(60n)), { code: 712 });
+  backup.network = SOUND;
+  await world.run(backup.wallet.resume());
+  assert.equal(await backup.spendable(), 100n);
+});
+
+test("nor does a request that the backup has in flight", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(), await world.member()];
+  await world.run(ada.wallet.faucet(100n));
+  ada.network = UNANSWERED;
+  await world.run(ada.wallet.deposit(100n));
+  const backup = await world.copyOf(ada);
+  ada.network = SOUND;
+  await world.run(ada.wallet.resume());
+  const { token } = await world.run(ada.wallet.send(60n));
+
+  await world.run(backup.wallet.restore());
+  assert.equal((await world.run(bo.wallet.receive(token!))).problem?.code, 201);
+  assert.equal(await backup.spendable(), 100n);
+});
+
+test("a backup does not call a payment failed that the original has completed", async (t) => {
+  const world = new Simulation(t);
+  const [payer, shop] = [await world.member(100n), await world.member()];
+  const { number } = await shop.wallet.accept((await world.run(payer.wallet.send(7n))).token!);
+  const backup = await world.copyOf(shop);
+  await world.run(shop.wallet.resume());
+  await world.run(backup.wallet.restore());
+  assert.equal(wordingOf((await backup.purse()).operations[number]!).badge, "Not known");
+  assert.equal(await backup.spendable(), 7n);
+});
+
+for (const [winner, loser] of [
+  ["original", "backup"],
+  ["backup", "original"],
+] as const)
+  for (const kind of ["redeem", "lock"] as const)
+    test(`the ${loser} does not call a ${kind} failed that the ${winner} has made`, async (t) => {
+      const world = new Simulation(t);
+      const [original, bo] = [await world.member(100n), await world.member()];
+      const { address } = await bo.wallet.overview();
+      // The page dies with the payment written down, and its request not yet drafted.
+      const { wallet, disk } = original;
+      original.write = (change) => disk.write(change).then(() => SILENCE);
+      void (kind === "lock" ? wallet.lock(16n, address) : wallet.redeem(16n, bo.wallet.account));
+      await world.pass(1000);
+      original.write = (change) => disk.write(change);
+      const devices = { original: await original.start(), backup: await world.copyOf(original) };
+
+      // A page carries on as soon as it is opened, before anyone can press Restore.
+      for (const name of [winner, loser]) await world.run(devices[name].wallet.resume());
+      const shown = async (device: Device) =>
+        wordingOf((await device.purse()).operations.find((it) => it.kind === kind)!);
+      assert.equal((await shown(devices[winner])).change, -16n);
+      assert.equal((await shown(devices[loser])).badge, "Not known");
+    });
+
+test("a backup that carries on unrestored does not blame the payer for what the original took", async (t) => {
+  const world = new Simulation(t);
+  const [payer, shop] = [await world.member(100n), await world.member()];
+  const { address } = await shop.wallet.overview();
+  for (const paying of [() => payer.wallet.send(7n), () => payer.wallet.lock(8n, address)])
+    await shop.wallet.accept((await world.run(paying())).token!);
+  const backup = await world.copyOf(shop);
+  for (const { wallet } of [shop, backup]) await world.run(wallet.resume());
+  const [unlocked, locked] = (await backup.purse()).operations.map(wordingOf);
+  assert.match(unlocked!.warning ?? "", /the other copy may have received it/);
+  assert.equal(locked!.badge, "Not known");
+});
+
+test("old answers of the reserve hide no deposit, and are not shown as the balance", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member();
+  const account = `reserve/accounts/${AccountText.parse(ada.wallet.account)}`;
+  await world.run(ada.wallet.faucet(100n));
+  const urls = [account, `${account}/transfers?after=0`];
+  const old = new Map(urls.map((url) => [url, world.mint.answer(url, undefined)]));
+  ada.network = without(/attest/);
+  await world.run(ada.wallet.deposit(100n));
+
+  const heir = await world.device(await ada.wallet.words());
+  heir.network = async (call) => old.get(call.url) ?? SOUND(call);
+  await assert.rejects(world.run(heir.wallet.restore()), { code: 722, message: /reserve/ });
+  await assert.rejects(world.run(heir.wallet.reserveBalance()), { code: 721 });
+  heir.network = SOUND;
+  await world.run(heir.wallet.resume());
+  assert.equal(await heir.spendable(), 100n);
+});
+
+test("a restore that is cut short still looks for the locked tokens", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await world.member(100n), await world.member()];
+  const { address } = await bo.wallet.overview();
+  const { token } = await world.run(ada.wallet.lock(16n, address));
+  const heir = await world.device(await ada.wallet.words());
+  heir.network = without(/find/);
+  await world.run(heir.wallet.restore([address])).catch(() => {});
+  heir.network = SOUND;
+  await world.run((await heir.start()).wallet.resume());
+  assert((await heir.purse()).operations.some((it) => it.token === token));
+});
+
+test("a restore that finds nothing says so", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member();
+  await world.run(ada.wallet.restore());
+  const badges = (await ada.purse()).operations.map((it) => wordingOf(it).badge);
+  assert.deepEqual(badges, ["No notes found"]);
+});
+
+/** The calls that show the sentinel or a redemption, when a wallet makes a token and redeems. */
+async function sentinelAndRequest(t: TestContext, network: Network): Promise<string[]> {
+  const world = new Simulation(t);
+  const ada = await world.member(100n);
+  const sentinel = Buffer.from((await ada.purse()).notes[0]!.serial, "hex");
+  const shown: string[] = [];
+  ada.network = (call) => {
+    const isSentinel = Buffer.from(call.body as Uint8Array).includes(sentinel);
+    if (isSentinel || call.url.endsWith("/submit")) shown.push(call.url);
+    return network(call);
+  };
+  await world.run(ada.wallet.send(2n));
+  await world.run(ada.wallet.redeem(16n));
+  return shown;
+}
+
+/** A phone that shows 100, which a restore on a laptop has taken. */
+async function overtaken(world: Simulation): Promise<Device> {
+  const phone = await world.member(100n);
+  await world.run((await world.device(await phone.wallet.words())).wallet.resume());
+  return phone;
+}
+
+/** The request whose answer `overtakenInFlight` has lost. */
+let lost: string;
+
+/** A phone has had no answer for a token of 100, and a restore on a laptop has taken the new notes. */
+async function overtakenInFlight(world: Simulation): Promise<[Device, Device]> {
+  const [phone, payer] = [await world.member(), await world.member(1000n)];
+  const { token } = await world.run(payer.wallet.send(100n));
+  phone.network = (call) => ((lost = (call.body as Uint8Array).join()), UNANSWERED(call));
+  assert.equal((await world.run(phone.wallet.receive(token!))).status, "pending");
+  const laptop = await world.device(await phone.wallet.words());
+  await world.run(laptop.wallet.resume());
+  assert.equal(await laptop.spendable(), 100n);
+  return [phone, payer];
+}
