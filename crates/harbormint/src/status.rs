@@ -174,6 +174,7 @@ mod fuzz {
             "outstanding":{"0011223344556677":4},"closed":[],"unpaid":0,"unpaid_amount":0,"convicted":[1]},
             "guardians":[{"name":"c","state":"up","lag_blocks":1,"silent_ms":2,"muted":true}],
             "backing":{"balance":4,"verdict":{"backed":4},"age_ms":2},
+            "headroom":{"disk_free_bytes":1,"memory_used_percent":99},
             "charges":[{"guardian":1,"offence":"d","deed":"e"}],
             "history":[{"decided_per_s":9,"turned_away_per_s":0,"order_mean_ms":7}]}"#;
         let target = Target::new("overview", [seed.replace("HASH", &"01".repeat(32))]).text();

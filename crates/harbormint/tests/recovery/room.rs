@@ -64,7 +64,14 @@ fn only_the_segments_grow_under_load_and_nothing_when_idle() {
             };
             (0..60).map(size).min().unwrap()
         };
-        let (before, height) = (least(stage), stage.status(3).unwrap().height);
+        // Copies of the last requests may still be on their way. A guardian whose batch has waited
+        // through all of this is not ready.
+        let (before, height) = stage.wait_for("the mint to be idle", |stage| {
+            let (height, before) = (stage.status(3)?.height, least(stage));
+            let is_idle =
+                |it| stage.status(it).is_some_and(|it| it.height == height && it.is_ready());
+            (0..4).all(is_idle).then_some((before, height))
+        });
         least(stage);
         let after = least(stage);
         assert_eq!(stage.status(3).unwrap().height, height);
