@@ -72,6 +72,22 @@ test(
   }),
 );
 
+test(
+  "a wallet that makes two tokens cannot be known again by what it asks",
+  fails(30, "the same note", async (t) => {
+    const world = new Simulation(t);
+    const ada = await world.member(100n);
+    const asked: string[] = [];
+    ada.network = (call) => {
+      // The keys follow the nonce.
+      if (call.url.endsWith("/check")) asked.push((call.body as Uint8Array).slice(32).join());
+      return SOUND(call);
+    };
+    for (const amount of [2n, 4n]) await world.run(ada.wallet.send(amount));
+    assert.equal(new Set(asked).size, asked.length, "it asks about the same note");
+  }),
+);
+
 test("a wallet whose own notes are refused finds out what else is gone", async (t) => {
   const world = new Simulation(t);
   const phone = await overtaken(world);

@@ -96,17 +96,17 @@ function Unchecked({ wallet }: Pick<Props, "wallet">) {
   const check = () => wallet.checkOvertaken().then(() => setIsChecked(true));
   if (isChecked) return <small class="centred">No restore had taken this when you asked.</small>;
   return (
-    <small class="centred">
-      <span>
+    <p class="pair">
+      <small>
         {task.error?.message ?? "It is less if your 12 words were used on another device."}
-      </span>{" "}
+      </small>
       {isOnline && (
         <button class="link" disabled={task.isBusy} onClick={() => task.run(check)}>
           {task.isBusy && <span class="spinner" />}
           Check
         </button>
       )}
-    </small>
+    </p>
   );
 }
 
