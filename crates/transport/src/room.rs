@@ -3,6 +3,9 @@
 //! To refuse newcomers when it is full would hand it to whoever came first and stays. So a place
 //! is taken from the source that holds the most, and it is the one that has been held the longest.
 //! An honest client's places are short-lived.
+//!
+//! A place that is taken away is free only once its holder has noticed. Whoever lets in more should
+//! wait while the room is [overfull](Room::is_overfull), or a burst outruns the evictions.
 
 use std::{
     cmp::Reverse,
@@ -14,7 +17,7 @@ use std::{
 use commonware_utils::sync::Mutex;
 use tokio::sync::Notify;
 
-use crate::source::Source;
+use crate::{limits::LEAVING_PARTS, source::Source};
 
 /// A budget. Clones share it.
 #[derive(Clone)]
@@ -34,11 +37,16 @@ pub struct Place {
 #[derive(Default)]
 struct Places {
     capacity: usize,
+    modest: usize,
     used: usize,
     next_number: u64,
     holdings: BTreeMap<Source, Holding>,
     /// The last is the next to lose a place.
     ranking: BTreeSet<(Rank, Source)>,
+    /// The sizes of the places that have been taken away and are not yet dropped, and their sum.
+    leaving: BTreeMap<u64, usize>,
+    leaving_sum: usize,
+    cleared: Arc<Notify>,
 }
 
 /// One source's places.
@@ -55,7 +63,15 @@ type Rank = (usize, Reverse<u64>);
 impl Room {
     /// An empty room.
     pub fn new(capacity: usize) -> Self {
-        Self(Arc::new(Mutex::new(Places { capacity, ..Places::default() })))
+        Self::with_modest(capacity, 0)
+    }
+
+    /// An empty room in which all sources that hold no more than `modest` rank alike.
+    ///
+    /// For a room that honest guests fill and then idle in. A newcomer who needs a little more than
+    /// each of them would otherwise be the one to go.
+    pub fn with_modest(capacity: usize, modest: usize) -> Self {
+        Self(Arc::new(Mutex::new(Places { capacity, modest, ..Places::default() })))
     }
 
     /// Gives `guest` a place of this size, at the cost of other places if need be.
@@ -64,6 +80,23 @@ impl Room {
             room: self.clone(),
             source: guest.0,
             number: self.0.lock().add(guest.clone(), size),
+        }
+    }
+
+    /// Whether much is still held by guests that have been evicted.
+    pub fn is_overfull(&self) -> bool {
+        self.0.lock().is_overfull()
+    }
+
+    /// Returns once it is not [overfull](Self::is_overfull).
+    pub async fn cleared(&self) {
+        let cleared = self.0.lock().cleared.clone();
+        loop {
+            let notified = cleared.notified();
+            if !self.is_overfull() {
+                return;
+            }
+            notified.await;
         }
     }
 }
@@ -89,6 +122,11 @@ impl Place {
     /// Makes the place larger, and no younger.
     pub fn grow(&self, more: usize) {
         let mut places = self.room.0.lock();
+        if let Some(size) = places.leaving.get_mut(&self.number) {
+            *size += more;
+            places.leaving_sum += more;
+            return;
+        }
         places.change(self.source, |holding| {
             if let Some((_, size)) = holding.taken.get_mut(&self.number) {
                 *size += more;
@@ -109,7 +147,11 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.room.0.lock().remove(self.source, self.number);
+        let mut places = self.room.0.lock();
+        match places.leaving.remove(&self.number) {
+            Some(size) => places.has_left(size),
+            None => _ = places.remove(self.source, self.number),
+        }
     }
 }
 
@@ -134,22 +176,36 @@ impl Places {
     fn make_room(&mut self) {
         while self.used > self.capacity
             && let Some(&((_, Reverse(oldest)), source)) = self.ranking.last()
-            && let Some((guest, _)) = self.remove(source, oldest)
+            && let Some((guest, size)) = self.remove(source, oldest)
         {
+            self.leaving.insert(oldest, size);
+            self.leaving_sum += size;
             guest.1.notify_one();
+        }
+    }
+
+    fn is_overfull(&self) -> bool {
+        self.leaving_sum > self.capacity / LEAVING_PARTS
+    }
+
+    fn has_left(&mut self, size: usize) {
+        let was_overfull = self.is_overfull();
+        self.leaving_sum -= size;
+        if was_overfull && !self.is_overfull() {
+            self.cleared.notify_waiters();
         }
     }
 
     /// Changes a source's holding, and keeps the sum and the ranking true of it.
     fn change<T>(&mut self, source: Source, change: impl FnOnce(&mut Holding) -> T) -> T {
         let holding = self.holdings.entry(source).or_default();
-        if let Some(rank) = holding.rank() {
+        if let Some(rank) = holding.rank(self.modest) {
             self.ranking.remove(&(rank, source));
         }
         self.used -= holding.used;
         let result = change(holding);
         self.used += holding.used;
-        match holding.rank() {
+        match holding.rank(self.modest) {
             Some(rank) => _ = self.ranking.insert((rank, source)),
             None => _ = self.holdings.remove(&source),
         }
@@ -158,8 +214,8 @@ impl Places {
 }
 
 impl Holding {
-    fn rank(&self) -> Option<Rank> {
-        Some((self.used, Reverse(*self.taken.keys().next()?)))
+    fn rank(&self, modest: usize) -> Option<Rank> {
+        Some((self.used.max(modest), Reverse(*self.taken.keys().next()?)))
     }
 }
 
@@ -182,6 +238,32 @@ mod tests {
         assert_eq!(evicted(), [false, false, true, false]);
         let _newcomer = room.take(&guest(4), 3);
         assert_eq!(evicted(), [true, false, false, false]);
+    }
+
+    #[test]
+    fn among_the_modest_the_oldest_makes_way_even_for_a_larger_newcomer() {
+        let (room, guests) = (Room::with_modest(6, 4), [1, 2, 3, 4].map(guest));
+        let evicted = || guests.each_ref().map(|guest| guest.evicted().now_or_never().is_some());
+        let held =
+            [(0, 2), (1, 2), (2, 1), (3, 3)].map(|(who, size)| room.take(&guests[who], size));
+        assert_eq!(evicted(), [true, false, false, false]);
+        held[3].grow(2);
+        assert_eq!(evicted(), [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_room_is_overfull_until_the_evicted_have_left() {
+        let room = Room::new(80);
+        let (first, second) = (room.take(&guest(1), 10), room.take(&guest(1), 70));
+        let _third = room.take(&guest(2), 10);
+        assert!(!room.is_overfull());
+        first.grow(1);
+        let mut cleared = room.cleared().boxed();
+        assert!(room.is_overfull() && (&mut cleared).now_or_never().is_none());
+        drop(second);
+        assert!(room.is_overfull());
+        drop(first);
+        assert!(cleared.now_or_never().is_some());
     }
 
     #[test]

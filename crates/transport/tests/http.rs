@@ -106,3 +106,102 @@ async fn long_pages_are_made_only_as_fast_as_they_are_paid_for() {
         assert!(f64::from(made) <= paid_for + 1.0, "{method}: {made} pages");
     }
 }
+
+async fn connect_from(host: u8, address: SocketAddr) -> TcpStream {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+    socket.connect(address).await.unwrap()
+}
+
+/// Each call of 12 bytes leaves 64 KiB unread, and they come to 25 times the room.
+#[tokio::test]
+async fn unread_answers_do_not_turn_out_a_slow_member_from_elsewhere() {
+    let router = Router::new().fallback(async |_: Bytes| vec![0; 64 << 10]);
+    let address = serve(router, 1 << 20, Duration::from_secs(10));
+    let mut member = connect_from(1, address).await;
+    member.write_all(b"POST / HTTP/1.1\r\ncontent-length: 2\r\n\r\n.").await.unwrap();
+
+    let no_window = frame(4, &[0, 4, 0, 0, 0, 0]);
+    let mut frames = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), no_window].concat();
+    frames.extend((0..100).flat_map(|it| [0, 0, 3, 1, 5, 0, 0, 0, 2 * it + 1, 0x82, 0x86, 0x84]));
+    for _ in 0..4 {
+        let mut stranger = connect_from(2, address).await;
+        stranger.write_all(&frames).await.unwrap();
+        _ = stranger.read_to_end(&mut Vec::new()).await;
+    }
+    let mut answer = [0; 12];
+    member.write_all(b".").await.unwrap();
+    member.read_exact(&mut answer).await.unwrap();
+    assert_eq!(&answer, b"HTTP/1.1 200");
+}
+
+/// Their buffers fill the room, and the newcomer's are larger than any one of theirs.
+#[tokio::test]
+async fn idle_connections_from_many_addresses_make_way_for_a_newcomer() {
+    let address = serve(Router::new(), 1 << 20, Duration::from_secs(1));
+    let mut idle = Vec::new();
+    for host in 2..80 {
+        let mut stream = connect_from(host, address).await;
+        stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        stream.read_u8().await.unwrap();
+        idle.push(stream);
+    }
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    let (mut newcomer, mut heard) = (connect_from(1, address).await, Vec::new());
+    newcomer.write_all(&[preface, frame(4, b"")].concat()).await.unwrap();
+    for ping in [b"let in 1", b"let in 2", b"still in"] {
+        newcomer.write_all(&frame(6, ping)).await.unwrap();
+        while !heard.ends_with(ping) {
+            heard.push(newcomer.read_u8().await.unwrap());
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let closed = timeout(Duration::from_secs(20), idle[0].read_to_end(&mut heard)).await;
+    assert!(closed.is_ok(), "the oldest connection is still open");
+}
+
+/// Counts its clones, of which the server makes one for each call that it takes in.
+struct Counting(Arc<AtomicU32>);
+
+impl Clone for Counting {
+    fn clone(&self) -> Self {
+        self.0.fetch_add(1, Relaxed);
+        Self(self.0.clone())
+    }
+}
+
+#[tokio::test]
+async fn few_calls_are_taken_in_ahead_of_what_is_paid_for() {
+    assert_taken_in_unpaid_at_most(350).await;
+}
+
+/// One read's price covers the decoding of about 16.
+#[test]
+fn no_more_calls_are_taken_in_than_their_read_has_paid_for() {
+    harbormint_known_bug::may_fail(64, || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        runtime.unwrap().block_on(assert_taken_in_unpaid_at_most(16));
+    });
+}
+
+async fn assert_taken_in_unpaid_at_most(calls: u32) {
+    let (listener, taken_in) = (http::listen(([127, 0, 0, 1], 0).into()).unwrap(), Arc::default());
+    let (address, count) = (listener.local_addr().unwrap(), Arc::<AtomicU32>::clone(&taken_in));
+    let (began, time_per_second) = (Instant::now(), price::MESSAGE * 25);
+    let capacity = Capacity { connections: 100, bytes: 1 << 30, time_per_second };
+    let greet = move |_, _: &_| Counting(count.clone());
+    tokio::spawn(http::serve(listener, Router::new(), capacity, greet));
+
+    let call =
+        |it: u32| [&[0, 0, 3, 1, 5], &(2 * it + 1).to_be_bytes()[..], b"\x82\x86\x84"].concat();
+    let mut frames = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), frame(4, b"")].concat();
+    frames.extend((0..1_000).flat_map(call));
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(&frames).await.unwrap();
+    while taken_in.load(Relaxed) == 0 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let (taken_in, paid_for) =
+        (taken_in.load(Relaxed), 25.0 * (1.0 + began.elapsed().as_secs_f64()));
+    assert!(f64::from(taken_in) < paid_for + f64::from(calls), "{taken_in} calls");
+}

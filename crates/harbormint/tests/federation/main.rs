@@ -8,6 +8,7 @@
 mod audit;
 mod backups;
 mod bad_input;
+mod bursts;
 mod crashes;
 mod crowds;
 mod dashboard;
@@ -27,7 +28,7 @@ mod relay;
 mod setup;
 mod shell;
 mod shortfall;
-mod siege;
 mod strangers;
 mod theft;
 mod versions;
+mod waiting;
