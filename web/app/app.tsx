@@ -1,12 +1,14 @@
 import { useEffect, useState } from "preact/hooks";
 import { BrowserCrew, InviteText, Wallet, type Overview } from "../core/index.ts";
-import { useIsVisible, useRepeatedly, useRoute } from "./hooks.ts";
+import { useRegularly, useRoute } from "./hooks.ts";
 import { Details } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
+import { Invited } from "./screens/invited.tsx";
 import { Address, Receive } from "./screens/receive.tsx";
 import { Deposit, Redeem } from "./screens/reserve.tsx";
 import { Send } from "./screens/send.tsx";
 import { Settings } from "./screens/settings.tsx";
+import { Unsaved } from "./screens/unsaved.tsx";
 import { Welcome } from "./screens/welcome.tsx";
 import type { WatchedStore } from "./watched-store.ts";
 
@@ -15,8 +17,7 @@ export interface Props extends Overview {
   wallet: Wallet;
 }
 
-const RESUME_PAUSE_MS = 3000;
-const SENTINEL_PAUSE_MS = 60_000;
+const RESUME_INTERVAL_MS = 3000;
 const crew = new BrowserCrew("crew.js");
 
 export function App({ store }: { store: WatchedStore }) {
@@ -49,17 +50,15 @@ function Screens(given: {
 }) {
   const { store, wallet, route, join } = given;
   const [overview, setOverview] = useState<Overview>();
+  const [unsaved, setUnsaved] = useState<Error | null>(null);
+  const refresh = () => wallet.overview().then(setOverview, setUnsaved);
   useEffect(() => {
-    const refresh = () => void wallet.overview().then(setOverview);
-    refresh();
+    void refresh();
     return store.watch(refresh);
   }, [wallet]);
-  useRepeatedly(() => wallet.resume(), RESUME_PAUSE_MS, [wallet]);
-  const isVisible = useIsVisible();
-  const check = async () => isVisible && wallet.checkOvertaken();
-  useRepeatedly(check, SENTINEL_PAUSE_MS, [wallet, isVisible]);
+  const trouble = useRegularly(() => wallet.resume(), RESUME_INTERVAL_MS, [wallet]);
 
-  if (!overview) return null;
+  if (!overview) return unsaved && <Unsaved wallet={wallet} error={unsaved} retry={refresh} />;
   const props = { wallet, ...overview };
   const [name, number] = route.split("/");
   const operation = overview.operations[Number(number)];
@@ -71,5 +70,7 @@ function Screens(given: {
   if (name === "deposit") return <Deposit {...props} />;
   if (name === "redeem") return <Redeem {...props} />;
   if (name === "settings") return <Settings {...props} join={join} />;
-  return <Home {...props} />;
+  const home = <Home {...props} trouble={trouble} />;
+  if (!InviteText.matches(route)) return home;
+  return <Invited key={route} {...{ wallet, join }} invite={route} otherwise={home} />;
 }
