@@ -31,7 +31,10 @@ pub(crate) struct Memory {
     rooms: Rooms,
     /// Renewed by each call.
     buffers: Mutex<Option<Place>>,
-    /// How much more its buffers can grow.
+    /// What they have grown by, likewise. It counts among the calls, where idle connections take
+    /// nothing. Otherwise a crowd of those would turn out the busiest.
+    wear: Mutex<Option<Place>>,
+    /// How much more they can grow.
     wear_left: AtomicUsize,
     is_http1: AtomicBool,
 }
@@ -43,8 +46,8 @@ impl Rooms {
     }
 
     pub fn enter(&self, guest: Guest) -> Memory {
-        let (buffers, wear_left, is_http1) = Default::default();
-        Memory { guest, rooms: self.clone(), buffers, wear_left, is_http1 }
+        let (buffers, wear, wear_left, is_http1) = Default::default();
+        Memory { guest, rooms: self.clone(), buffers, wear, wear_left, is_http1 }
     }
 }
 
@@ -59,6 +62,7 @@ impl Memory {
         let is_http2 = b"PRI * HTTP/2.0".starts_with(opening);
         let (bytes, wear) = if is_http2 { (HTTP2_BYTES, WEAR_BYTES_MAX) } else { (HTTP1_BYTES, 0) };
         *self.buffers.lock() = Some(self.buffer(bytes + besides));
+        *self.wear.lock() = is_http2.then(|| self.rooms.calls.take(&self.guest, 0));
         self.wear_left.store(wear, Relaxed);
         self.is_http1.store(!is_http2, Relaxed);
     }
@@ -72,20 +76,21 @@ impl Memory {
     pub fn wear(&self, bytes: usize) {
         let left = self.wear_left.update(Relaxed, Relaxed, |left| left.saturating_sub(bytes));
         if left > 0 {
-            self.buffers.lock().iter().for_each(|place| place.grow(bytes.min(left)));
+            self.wear.lock().iter().for_each(|place| place.grow(bytes.min(left)));
         }
     }
 
     /// Lets a connection that does useful work rank as a new one does, however worn it is.
     ///
-    /// Otherwise a room full of idle connections would turn out the busiest, with all its calls.
+    /// Otherwise strangers who each hold less would turn it out, with all its calls.
     pub fn excuse_wear(&self) {
-        self.buffers.lock().iter().for_each(|place| place.excuse(HTTP2_BYTES));
+        self.wear.lock().iter().for_each(Place::excuse);
     }
 
     /// Counts a call that has come with this `head`.
     pub fn call(&self, head: &Parts, uri_bytes: usize) -> Place {
         self.buffers.lock().iter_mut().for_each(Place::renew);
+        self.wear.lock().iter_mut().for_each(Place::renew);
         self.wear(WEAR_BYTES_PER_CALL);
         let headers = head
             .headers

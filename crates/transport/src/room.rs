@@ -141,13 +141,12 @@ impl Place {
         places.make_room();
     }
 
-    /// Holds all but `rest` of its present size against its source no longer. It still takes room.
-    pub fn excuse(&self, rest: usize) {
+    /// Holds its present size against its source no longer. It still takes room.
+    pub fn excuse(&self) {
         self.room.0.lock().change(self.source, |holding| {
             if let Some(taken) = holding.taken.get_mut(&self.number) {
-                holding.excused -= taken.excused;
-                taken.excused = taken.size.saturating_sub(rest);
-                holding.excused += taken.excused;
+                holding.excused += taken.size - taken.excused;
+                taken.excused = taken.size;
             }
         });
     }
@@ -276,7 +275,7 @@ mod tests {
         let (room, guests) = (Room::new(10), [1, 2, 3].map(guest));
         let evicted = || guests.each_ref().map(|guest| guest.evicted().now_or_never().is_some());
         let (mut large, _small) = (room.take(&guests[0], 6), room.take(&guests[1], 3));
-        large.excuse(1);
+        large.excuse();
         large.renew();
         let _newcomer = room.take(&guests[2], 2);
         assert_eq!(evicted(), [false, true, false]);

@@ -163,11 +163,22 @@ async fn idle_connections_from_many_addresses_make_way_for_a_newcomer() {
 
 /// A proxy's one connection soon counts as more than any idle one, and carries many members' calls.
 #[tokio::test]
-async fn idle_connections_make_way_before_a_busy_one_that_does_useful_work() {
+async fn idle_connections_do_not_turn_out_a_busy_one() {
+    call_beside_a_crowd(Duration::ZERO, b"GET /other HTTP/1.1\r\n\r\n").await;
+}
+
+#[tokio::test]
+async fn unfinished_calls_do_not_turn_out_a_worn_connection_that_does_useful_work() {
+    let head = b"POST /other HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 50000\r\n\r\n";
+    call_beside_a_crowd(Duration::from_secs(1), &[&head[..], &[0; 30_000]].concat()).await;
+}
+
+/// One connection makes 500 calls with this `reward`, while 250 addresses each send `opening`.
+async fn call_beside_a_crowd(reward: Duration, opening: &[u8]) {
     let listener = http::listen(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap();
-    let earn = async |Extension(it): Extension<Allowance>| it.earn(Duration::from_secs(1));
-    let router = Router::new().route("/", get(earn));
+    let earn = async move |Extension(it): Extension<Allowance>| it.earn(reward);
+    let router = Router::new().route("/", get(earn)).fallback(async |_: Bytes| ());
     let time_per_second = Duration::from_secs(1);
     let capacity = Capacity { connections: 1_000, bytes: 2 << 20, time_per_second };
     tokio::spawn(http::serve(listener, router, capacity, |_, allowance| allowance.clone()));
@@ -186,8 +197,8 @@ async fn idle_connections_make_way_before_a_busy_one_that_does_useful_work() {
         }
         if number % 2 == 0 {
             let mut other = connect_from(2 + (number / 2) as u8, address).await;
-            other.write_all(b"GET /other HTTP/1.1\r\n\r\n").await.unwrap();
-            other.read_u8().await.unwrap();
+            other.write_all(opening).await.unwrap();
+            _ = other.read_u8().await;
             idle.push(other);
         }
     }
