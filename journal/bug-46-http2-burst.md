@@ -28,7 +28,7 @@
 `idle_connections_from_many_addresses_make_way_for_a_newcomer`, which fails if small holders do not rank alike.
 
 **A separate review** found that counting buffers harmed the busiest connections. With use, one soon counts as more than any idle one. So idle connections from 1,000 addresses, honest or not, had a real gateway
-cut off a busy one every 260 calls. Beside such a crowd, 12% of 300 requests a second got an answer, through one connection to each gateway.
+cut off a busy one every 260 calls. Beside such a crowd, 12% of 300 requests a second got an answer, through one connection to each gateway. Now all do.
 Now that growth counts among the calls, where idle connections take nothing, and is not held against a connection that has earnings.
 transport: `idle_connections_do_not_turn_out_a_busy_one` and `unfinished_calls_do_not_turn_out_a_worn_connection_that_does_useful_work`.
 
@@ -36,5 +36,5 @@ transport: `idle_connections_do_not_turn_out_a_busy_one` and `unfinished_calls_d
 have carried a great deal, where it held 32,768 of any kind. Beyond that one is closed: of the address that holds most, or else the longest unused. A body is copied once more, and a connection yields its thread after each 8 KiB. We did not measure the peak rate again.
 
 **What is left.** What a connection counts as is an estimate of the library's insides. Whoever is turned out is hung up on, and gets no error's number.
-Strangers at hundreds of addresses can still have whoever holds more than each of them turned out: an address with many connections or calls under way, or a worn connection without earnings.
+Strangers at hundreds of addresses can still [have the largest holder turned out](bug-66-largest-holder.md).
 The time that such a burst takes is [bug 64](bug-64-dense-reads.md).

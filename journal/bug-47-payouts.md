@@ -17,6 +17,7 @@ reserve: `a_backlog_longer_than_the_piles_is_paid_while_cheats_flood`. The probe
 
 **A separate review** found that at first only a timeout shortened a delivery. A stranger who held 250 unfinished bodies of 1.1 MB at a real reserve had it hang up on 4 of 4 calls as long as a full delivery, each in 0.2 s.
 Such a backlog would never have cleared, nor behind a proxy that limits bodies. cheats: `a_backlog_is_paid_although_long_deliveries_are_hung_up_on` paid none of 600 before this was mended.
+The probe's `wedged_payouts`, `far_reserve` and `many_unpaid_payouts` were then run again, and kept their promises.
 
 **What it cost.** The ledger's rule has changed: a lane of seven holds 3,000 and not 4,000. So an outage of the reserve turns redemptions away a quarter sooner. At 10,000 a second through one
 gateway, up to 6,000 had been unpaid at a time. We did not run that again.

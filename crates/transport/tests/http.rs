@@ -169,8 +169,20 @@ async fn idle_connections_do_not_turn_out_a_busy_one() {
 
 #[tokio::test]
 async fn unfinished_calls_do_not_turn_out_a_worn_connection_that_does_useful_work() {
+    call_beside_a_crowd(Duration::from_secs(1), &unfinished_call()).await;
+}
+
+#[test]
+fn nor_one_that_has_no_earnings() {
+    harbormint_known_bug::may_fail(66, || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        runtime.unwrap().block_on(call_beside_a_crowd(Duration::ZERO, &unfinished_call()));
+    });
+}
+
+fn unfinished_call() -> Vec<u8> {
     let head = b"POST /other HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 50000\r\n\r\n";
-    call_beside_a_crowd(Duration::from_secs(1), &[&head[..], &[0; 30_000]].concat()).await;
+    [&head[..], &[0; 30_000]].concat()
 }
 
 /// One connection makes 500 calls with this `reward`, while 250 addresses each send `opening`.
