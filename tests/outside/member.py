@@ -88,12 +88,27 @@ class Member:
 
         self._be_refused(self._draft(_handed_in(b, a), [3]), 201)
         self._be_refused(self._draft(_handed_in(b), [2], tag=honest.tag), 202)
+        c = self._try_salts(c)
         _require(self._recover(honest) == [d, e], "a tag did not bring back its notes")
         redemption = self._draft(_handed_in(b, c, d, e), [], payout=12)
         self._succeed(redemption)
         self._wait_for_balance(12)
         self._be_paid_no_more(self.client.collect(redemption.summary)[0])
         self._wait_for_balance(12)
+
+    def _try_salts(self, owned: Owned) -> Owned:
+        """Only its owner can choose a request's salt, and no salt spends a note again."""
+        plain, other = _handed_in(owned), _handed_in(owned, salt=secrets.token_bytes(16))
+        sizes = [owned.note.denomination]
+        honest = self._draft(_handed_in(owned, salt=secrets.token_bytes(16)), sizes)
+        for inputs in (plain, other):
+            summary = honest.summary._replace(inputs_digest=inputs.digest)
+            self._be_rejected(honest._replace(inputs=inputs, summary=summary))
+        (renewed,) = self._succeed(honest)
+        for inputs in (plain, other):
+            self._be_refused(self._draft(inputs, sizes, tag=honest.tag), 201)
+        _require(self._recover(honest) == [renewed], "a salt kept a tag from its notes")
+        return renewed
 
     def overdraw(self, mint_key: Scalar):
         """Spends notes of the largest denomination that were forged with its leaked key."""
@@ -214,12 +229,13 @@ class Member:
             time.sleep(0.1)
 
 
-def _handed_in(*owned: Owned) -> Inputs:
+def _handed_in(*owned: Owned, salt: bytes = b"") -> Inputs:
     notes = [note for note, _ in owned]
     encoded = [
         keyset + bytes([size]) + serial + signature for keyset, size, serial, signature in notes
     ]
-    return Inputs(b"\0" + listed(encoded), notes_digest(notes), [key for _, key in owned])
+    raw = (b"\2" if salt else b"\0") + listed(encoded) + salt
+    return Inputs(raw, notes_digest(notes, salt), [key for _, key in owned])
 
 
 def _attestation(attestation: Attestation) -> bytes:

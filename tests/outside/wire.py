@@ -167,9 +167,9 @@ class Request(NamedTuple):
     witnesses: list[bytes]
 
 
-def notes_digest(notes: list[Note]) -> bytes:
+def notes_digest(notes: list[Note], salt: bytes = b"") -> bytes:
     named = [note.keyset + bytes([note.denomination]) + note.serial for note in notes]
-    return H("inputs/notes", listed(named))
+    return H("inputs/salted" if salt else "inputs/notes", listed(named) + salt)
 
 
 def decode(data: bytes, read: Callable):
@@ -237,12 +237,13 @@ class Reader:
         return Summary(self.take(32), self.terms())
 
     def request(self) -> Request:
-        if self.flag():
+        case = self.case(3)
+        if case == 1:
             notes, deposit = [], self.certificate(self.deposit)
             digest = H("inputs/deposit", deposit.fact.raw[1:])
         else:
             notes, deposit = self.many(self.note), None
-            digest = notes_digest(notes)
+            digest = notes_digest(notes, self.take(16) if case == 2 else b"")
         return Request(notes, deposit, Summary(digest, self.terms()), self.arrays(64))
 
     def acceptance(self) -> Acceptance:
