@@ -19,7 +19,7 @@ pub fn print(outcome: Result<Report, Error>, finished: &[Operation], as_json: bo
         outcome.unwrap_or_else(|error| report::error(&error));
     let tell_news = || finished.iter().for_each(|operation| tell(&report::news(operation)));
     let printed = if as_json {
-        json["finished"] = finished.iter().map(report::operation_json).collect();
+        json["finished"] = finished.iter().map(report::news_json).collect();
         write_line(io::stdout(), &json.to_string()).inspect_err(|_| tell_news())
     } else {
         tell_news();

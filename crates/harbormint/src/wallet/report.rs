@@ -30,15 +30,31 @@ pub fn error(error: &Error) -> Report {
 
 /// How an earlier operation has ended on the way of a command.
 pub fn news(operation: &Operation) -> String {
-    // Only a payment that was left pending can be in a copy of the files.
-    let doubt = match (operation.kind, operation.status) {
-        (Kind::Redeem(_) | Kind::Lock(_), Status::Spent) => {
-            " If this wallet is a backup or has a copy, that may have made this very payment: ask \
-             the payee before you repeat it."
-        }
-        _ => "",
-    };
+    let doubt = doubt(operation).map(|doubt| format!(" {doubt}")).unwrap_or_default();
     format!("Operation {}: {}{doubt}", operation.number, sentence(operation))
+}
+
+/// [`news`] as JSON.
+pub fn news_json(operation: &Operation) -> Value {
+    let mut json = operation_json(operation);
+    if let Some(doubt) = doubt(operation) {
+        json["warning"] = doubt.into();
+    }
+    json
+}
+
+/// An operation that was left pending can be in a copy of the files, which may have completed it.
+fn doubt(operation: &Operation) -> Option<&'static str> {
+    match (operation.kind, operation.status) {
+        (Kind::Redeem(_) | Kind::Lock(_), Status::Spent) => Some(
+            "If this wallet is a backup or has a copy, that may have made this very payment: ask \
+             the payee before you repeat it.",
+        ),
+        (Kind::Receive | Kind::Accept, Status::Spent) => Some(
+            "If this wallet is a backup or has a copy, that may have received this very token.",
+        ),
+        _ => None,
+    }
 }
 
 pub fn joined(wallet: &Wallet) -> Report {

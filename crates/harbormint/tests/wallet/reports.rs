@@ -102,6 +102,28 @@ fn a_token_that_is_partly_spent_is_called_neither_spent_nor_unclaimed() {
     assert!(alice.says("history").contains("64 spent, the rest returned"));
 }
 
+/// The original makes the payment or takes the token, and its backup then meets spent notes.
+#[test]
+fn a_backup_warns_that_what_was_pending_in_it_may_not_have_failed() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let (alice, shop) =
+        (Member::funded(&local, folder.path()), Member::join(&local, folder.path().join("shop")));
+    shop.succeeds(&format!("receive --offline {}", alice.token("send 10")));
+    let [first, second] = ["first", "second"].map(|name| {
+        let backup = Member(folder.path().join(name));
+        fs::create_dir(&backup.0).unwrap();
+        fs::copy(shop.0.join("wallet.sqlite"), backup.0.join("wallet.sqlite")).unwrap();
+        backup
+    });
+    assert_eq!(shop.succeeds("check")["balance"]["spendable"], 10);
+
+    let said = first.says("check");
+    assert!(said.contains("FAILED to receive 10") && said.contains("has a copy"), "{said}");
+    let ended = &second.succeeds("check")["finished"][0];
+    assert!(ended["warning"].as_str().is_some_and(|it| it.contains("has a copy")), "{ended}");
+}
+
 #[test]
 fn notes_that_a_restore_took_do_not_vanish_in_silence_as_padding() {
     let folder = tempfile::tempdir().unwrap();
