@@ -58,7 +58,7 @@ A closed keyset refuses every merge, so there too an amount that needs no change
 a till with many notes could not redeem its balance just when the mint's money was running out.
 
 A lock cannot be split in that way, so it is refused at once unless the wallet can afford its merges at their
-dearest. That bound turns away a few payments that would just have fitted.
+dearest. That bound turned away a few payments that would just have fitted, and [missed others](bug-27-redeeming-everything.md). It has been replaced.
 
 ## A token that comes twice
 

@@ -10,7 +10,7 @@ use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
     Error, Kind, Network, Operation, Wallet,
-    change::{Selection, fewest, price, select, surplus},
+    change::{fewest, price, select, surplus},
     plan::{Plan, restock, split, tidy, to_redeem},
     store::State,
     wallet::{check_amount, worth},
@@ -96,7 +96,7 @@ impl Wallet {
             if taken.len() > INPUTS_MAX {
                 if may_merge {
                     let needs_no_change = worth(&taken)? == amount;
-                    match self.merge(network, taken).await {
+                    match self.prepare(network, merge(taken, self.fee())?).await {
                         Err(Error::Closed(_)) if needs_no_change => may_merge = false,
                         merged => merged?,
                     }
@@ -148,50 +148,37 @@ impl Wallet {
         amount: Amount,
         notes_max: usize,
     ) -> Result<Vec<Note>, Error> {
-        self.check_merges_covered(amount, notes_max)?;
-        loop {
-            let selection = select(self.spendable(amount)?, amount);
-            if selection.taken.len() > notes_max {
-                self.merge(network, selection.taken).await?;
-            } else if selection.missing > Amount::ZERO {
-                let fees = price(selection.missing, self.fee())?.try_sub(selection.missing)?;
-                let plan = split(selection, amount, self.fee())?;
-                let plan = plan.filter(|plan| plan.inputs.len() <= INPUTS_MAX);
-                self.prepare(network, plan.ok_or(Error::NoneLeftForFee(fees))?).await?;
-            } else {
-                return Ok(selection.taken);
+        self.rehearse(amount, notes_max)?;
+        while let Some(plan) = next_change(self.spendable(amount)?, amount, notes_max, self.fee())?
+        {
+            self.prepare(network, plan).await?;
+        }
+        Ok(select(self.spendable(amount)?, amount).taken)
+    }
+
+    /// Plays [`Self::gather`] through on denominations alone, and fails if that would.
+    ///
+    /// Otherwise the wallet could pay for a split or a merge, and then lack that very fee.
+    fn rehearse(&self, amount: Amount, notes_max: usize) -> Result<(), Error> {
+        let mut held = self.spendable(amount)?;
+        let total = worth(&held)?;
+        while let Some(plan) = next_change(held.clone(), amount, notes_max, self.fee())? {
+            for input in &plan.inputs {
+                if let Some(at) = held.iter().position(|note| note == input) {
+                    held.swap_remove(at);
+                }
+            }
+            let like = plan.inputs[0];
+            held.extend(plan.outputs.into_iter().map(|denomination| Note { denomination, ..like }));
+            if worth(&held)? < amount {
+                return Err(Error::NoneLeftForMerging(total.try_sub(worth(&held)?)?));
             }
         }
+        Ok(())
     }
 
     fn begin_change(&self, Plan { inputs, outputs }: Plan) -> Result<Operation, Error> {
         self.spend(Kind::Change, worth(&inputs)?, &inputs, |_| Ok(outputs), None)
-    }
-
-    /// Turns as many of `notes` as one request can take into fewer.
-    async fn merge(
-        &mut self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        mut notes: Vec<Note>,
-    ) -> Result<(), Error> {
-        notes.truncate(INPUTS_MAX);
-        let outputs = fewest(worth(&notes)?, self.fee());
-        self.prepare(network, Plan { inputs: notes, outputs }).await
-    }
-
-    /// Refuses an amount that takes merging, unless the wallet can afford that at its dearest.
-    ///
-    /// Otherwise it could pay for a merge, and then lack that very fee.
-    fn check_merges_covered(&self, amount: Amount, notes_max: usize) -> Result<(), Error> {
-        let held = self.spendable(amount)?;
-        let (total, Selection { taken, missing, .. }) = (worth(&held)?, select(held, amount));
-        if taken.len() + missing.denominations().count() <= notes_max {
-            return Ok(());
-        }
-        // A merge buys each denomination at most once, and so at least halves a full request.
-        let requests = taken.len().div_ceil(INPUTS_MAX / 2) + 1;
-        let fees = self.fee().times(requests * (total.0.ilog2() as usize + 2))?;
-        (total >= amount.try_add(fees)?).then_some(()).ok_or(Error::NoneLeftForMerging(fees))
     }
 
     /// Makes the change that a payment needs. The payment is not written down yet, so nothing resumes it.
@@ -243,4 +230,29 @@ impl Wallet {
     pub(crate) fn sign(&self, transfer: Transfer) -> SignedTransfer {
         transfer.sign(&self.federation.charter().reserve.identity, &self.keys.account())
     }
+}
+
+/// The request that brings `held` nearer to having `amount` in at most `notes_max`, unless it has.
+fn next_change(
+    held: Vec<Note>,
+    amount: Amount,
+    notes_max: usize,
+    fee: NoteFee,
+) -> Result<Option<Plan>, Error> {
+    let selection = select(held, amount);
+    if selection.taken.len() > notes_max {
+        Ok(Some(merge(selection.taken, fee)?))
+    } else if selection.missing > Amount::ZERO {
+        let fees = price(selection.missing, fee)?.try_sub(selection.missing)?;
+        let plan = split(selection, amount, fee)?.filter(|plan| plan.inputs.len() <= INPUTS_MAX);
+        plan.map(Some).ok_or(Error::NoneLeftForFee(fees))
+    } else {
+        Ok(None)
+    }
+}
+
+/// Turns as many of `notes` as one request can take into fewer.
+fn merge(mut notes: Vec<Note>, fee: NoteFee) -> Result<Plan, Overflow> {
+    notes.truncate(INPUTS_MAX);
+    Ok(Plan { outputs: fewest(worth(&notes)?, fee), inputs: notes })
 }

@@ -41,7 +41,7 @@ pub enum Error {
     InsufficientFunds(Amount),
     #[error("the wallet has that much, but not the mint's fee of {0} for new notes as well")]
     NoneLeftForFee(Amount),
-    #[error("the wallet has that much, but not the fee of up to {0} for merging its many notes")]
+    #[error("the wallet has that much, but not the fees of {0} or more for merging its many notes")]
     NoneLeftForMerging(Amount),
     #[error("the mint's fee would take all of it: the amount must be more than {0}")]
     BelowFee(Amount),
