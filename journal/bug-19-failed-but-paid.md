@@ -1,6 +1,6 @@
 # Bug 19: "Failed" is shown for a payout that was made
 
-**Mended.**
+**Partly mended.** What is left takes a backup or a copy of the wallet's files.
 
 ## How it showed
 
@@ -30,3 +30,11 @@ before the fix. The two scripted cases that first showed the bug now pass.
 ## Cost, and what is left
 
 In JSON, `balance` is `null` if it cannot be read after a payment. A `send` that cannot be printed exits with 0, and `token NUMBER` prints it.
+
+A separate review found that the [salt](bug-20-a-token-pays-once.md) had added a case. A backup from amid a redemption in parts salted its next part anew, and said "only 1,024 is paid" of 1,040 that were.
+Each later part's salt now follows from the part before. `a_backup_from_amid_a_redemption_in_parts…`, in [`fees.rs`](../crates/wallet/tests/wallet/fees.rs), failed before that.
+
+**Open:** if a redemption or lock is pending when the files are copied, and one copy then makes it under another tag, the other gets error 201 and calls it failed.
+It warns that a copy may have made the payment. We tried keeping the salt across tags, which is not enough: the mint refuses spent notes before it looks at the tag, so the copy
+never comes to the request that was paid. It would have to search all tags, as a restore does, and we did not build that.
+`a_payout_that_a_copy_has_made…`, in [`open.rs`](../crates/wallet/tests/wallet/open.rs), is expected to fail.

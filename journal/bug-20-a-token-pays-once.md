@@ -1,6 +1,6 @@
 # Bug 20: One token pays two tills that share words
 
-**Mended.**
+**Mended**, but for a locked token that is shown offline to a copy of the files, which no fix can reach.
 
 ## How it showed
 
@@ -41,9 +41,15 @@ meets its own tag. All three failed before the fix. A separate review's test, wh
 a till with few counters left [asks first](linking.md#tags) whether a token is spent. That left the race, which the first test here wins, so we kept that one.
 The probe's `two_tills` passes, as it did just before this fix.
 
+A separate review held two tills' requests for one token at a gateway, on real processes. With the program of `4fccf01` both were paid, and now one is.
+It also found that the [outside checker](../tests/README.md) took every salted request for malformed, and so called true refusals broken promises. That reads them now, and its
+wallet strips a salt, changes one, and spends a note again under another. The mint takes none of those. That test failed before the checker was mended.
+
 ## Cost, and what is left
 
 A change of the protocol: 16 more bytes in a wallet's request, and guardians from before it refuse those as malformed. Old requests are still valid.
 A device that shares a series catches up by one refusal for each counter that the other has used.
 
 A *locked* token that is accepted with no network can still be shown to a copy of the wallet's files, since neither can ask anyone. A restore ends that.
+No fix can: the copy has the same bytes and sees the same token as the original did, so it must give the same answer, and refusing in both would end offline payments.
+`a_locked_token_pays_one_of_two_copies…`, in [`open.rs`](../crates/wallet/tests/wallet/open.rs), is expected to fail.

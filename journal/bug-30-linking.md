@@ -24,8 +24,13 @@ redemption thereby gave that mark a name. Now only `balance`, `check` and `send`
 
 The price is that an overtaken wallet's other commands show its old balance, until one of those asks.
 
+The gateway can still group the commands that ask, and any pending request that they send again. A separate review weighed undoing the question, and we keep it, because **the old bug was worse**:
+without it a wallet shows money that a restore has taken, and pays with worthless tokens for as long as it is used. That is a wrong answer, while the leak costs no money, and
+gives little to a gateway that already sees the member's network address. [Each other question](what-wallets-know.md#noticing-a-restore) recurs too, or costs every restore a request for each device. `--offline` asks nothing.
+
 ## What is left
 
 The experiment still finds 99 in 100 who lock to an empty wallet or redeem all the rest, 61 at a fee of 10, 52 by an odd deposit and ten payments, and 16 by a redemption. The test
-`some_leaks_stay_open` holds these figures. An amount that goes in or out whole is public in any mint that shows denominations, and an empty wallet has nothing to hide a token among. The gateway can still group the commands that ask about the sentinel.
+`some_leaks_stay_open` holds these figures. An amount that goes in or out whole is public in any mint that shows denominations, and an empty wallet has nothing to hide a token among.
+Two tests are expected to fail: `a_redemption_shows_nothing_of_what_was_paid` in [`linking.rs`](../crates/wallet/src/linking.rs), and `asking_whether_it_is_overtaken…` in [`open.rs`](../crates/wallet/tests/wallet/open.rs).
 [Security](../docs/security.md#what-can-still-be-learned) has the list.

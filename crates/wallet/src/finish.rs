@@ -4,7 +4,7 @@
 //! transaction. Only a signed answer changes anything. Without one, notes stay set aside and the same
 //! request is sent next time, because a cheat may say no today and have it ordered tomorrow.
 
-use std::mem;
+use std::{array, mem};
 
 use harbormint_client::{Answer, Issued, Mint};
 use harbormint_crypto::ed25519::Signature;
@@ -58,8 +58,7 @@ impl Wallet {
         let inputs = match inputs {
             Inputs::Notes(mut notes) | Inputs::Salted(mut notes, _) => {
                 notes.sort_unstable_by_key(|note| note.serial);
-                // A token pays once: no other device can make this request, and share its receipt.
-                Inputs::Salted(notes, Salt(rand::random()))
+                Inputs::Salted(notes, salt_for(operation))
             }
             deposit @ Inputs::Deposit(_) => deposit,
         };
@@ -308,6 +307,15 @@ impl Wallet {
             }
             Ok(self.store.save(operation)?)
         })
+    }
+}
+
+/// A token pays once: no other operation can make a request with this salt, and share its receipt.
+fn salt_for(operation: &Operation) -> Salt {
+    match (operation.kind, operation.receipts.last()) {
+        // A backup from amid a redemption in parts must come to the same parts, and find them paid.
+        (Kind::Redeem(_), Some(part)) => Salt(array::from_fn(|at| part.fact.id.0[at])),
+        _ => Salt(rand::random()),
     }
 }
 

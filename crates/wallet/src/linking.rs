@@ -98,6 +98,15 @@ fn some_leaks_stay_open() {
     }
 }
 
+/// No amount is shown whole here, so a better choice of notes might hide the payer.
+#[test]
+fn a_redemption_shows_nothing_of_what_was_paid() {
+    harbormint_known_bug::fails(30, "more than by guessing", || {
+        let found = payers_found(OURS, |_| DEPOSIT, 3, Member::redeem);
+        assert!(found <= 3.0, "{found:.1} of {CROWD} are found, which is more than by guessing");
+    });
+}
+
 /// What the rules cost a member who pays four times for each time that it is paid, and never tidies.
 #[test]
 fn the_rules_cost_a_bounded_number_of_notes() {

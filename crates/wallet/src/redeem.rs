@@ -21,7 +21,7 @@ impl Wallet {
             for note in notes {
                 self.store.move_note(note.serial, State::Pending, operation.number)?;
             }
-            Ok(())
+            self.draft_part(operation, account)
         })
     }
 

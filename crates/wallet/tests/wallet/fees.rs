@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use harbormint_protocol::Amount;
+use harbormint_protocol::{Amount, OwnedNote, encode};
 use harbormint_wallet::Balance;
 
 use crate::{Member, fake::World, restores::dies, spendable, token};
@@ -20,6 +20,17 @@ async fn till() -> (Arc<World>, Member) {
     }
     assert_eq!(shop.holds(), spendable(4 * NOTES));
     (world, shop)
+}
+
+/// A member with notes worth 2^exponent each. Receiving hundreds one by one takes long.
+fn holding(world: &World, exponents: &[u8]) -> Member {
+    let member = Member::new(world);
+    let query = "INSERT INTO notes (serial, note, key, state, operation) VALUES (?, ?, ?, 0, 0)";
+    let file = member.file();
+    for OwnedNote { note, key } in &token(world, exponents).notes {
+        file.execute(query, (note.serial.0, encode(note), key.seed())).unwrap();
+    }
+    member
 }
 
 #[tokio::test(start_paused = true)]
@@ -110,4 +121,29 @@ async fn a_payment_that_has_paid_for_change_is_made() {
         world.state().spent.clone_from(&spent);
         world.state().records.clone_from(&records);
     }
+}
+
+/// The split leaves the rest of this price in so many pieces that a merge must follow, for another fee.
+#[tokio::test(start_paused = true)]
+async fn no_split_is_paid_for_on_the_way_to_a_merge_that_the_wallet_cannot_afford() {
+    let world = World::with_fee(1, 1);
+    let (mut shop, payee) = (holding(&world, &[7; 252]), Member::new(&world).payee().unwrap());
+    let refusal = shop.lock(&world.honest(), Amount(32_240), payee).await.unwrap_err();
+    assert_eq!((refusal.code(), shop.holds()), (712, spendable(252 * 128)));
+    shop.lock(&world.honest(), Amount(32_000), payee).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_amid_a_redemption_in_parts_finds_that_all_of_it_was_paid() {
+    let world = World::with_fee(1, 1);
+    Member::funded(&world, 8 * NOTES).await;
+    let (network, mut shop) = (world.honest(), holding(&world, &[2; NOTES as usize]));
+    let address = shop.address();
+    assert!(dies(&world, 5, shop.redeem(&network, Amount(4 * NOTES), address)).await);
+    let mut backup = shop.copy();
+    for device in [&mut shop, &mut backup] {
+        let failure = device.resume(&network).await.unwrap()[0].failure();
+        assert!(failure.is_none(), "{failure:?}");
+    }
+    assert_eq!(shop.at_reserve(&world).await, 4 * NOTES);
 }

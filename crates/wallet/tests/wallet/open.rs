@@ -1,0 +1,61 @@
+//! Bugs that are still open. Each test says what should hold, and is expected to fail.
+
+use harbormint_protocol::Amount;
+
+use crate::{
+    Member,
+    fake::{Call, World},
+    token,
+};
+
+fn fails(bug: u32, symptom: &str, test: impl Future<Output = ()>) {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+    harbormint_known_bug::fails(bug, symptom, || runtime.block_on(test));
+}
+
+/// The original asks again under another tag, so the backup's request is not the one that was paid.
+#[test]
+fn a_payout_that_a_copy_has_made_is_not_called_failed() {
+    fails(19, "it is paid, and called failed", async {
+        let world = World::new(1);
+        let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+        // This takes the tag that the redemption will ask for.
+        alice.copy().receive(&network, &token(&world, &[0])).await.unwrap();
+        let address = alice.address();
+        world.state().stuck.push(Call::Submit);
+        alice.redeem(&network, Amount(30), address).await.unwrap_err();
+        world.state().stuck.clear();
+
+        let mut backup = alice.copy();
+        alice.resume(&network).await.unwrap();
+        assert_eq!(alice.at_reserve(&world).await, 30);
+        let failure = backup.resume(&network).await.unwrap()[0].failure();
+        assert!(failure.is_none(), "it is paid, and called failed");
+    });
+}
+
+#[test]
+fn a_locked_token_pays_one_of_two_copies_that_are_offline() {
+    fails(20, "both call it final", async {
+        let world = World::new(1);
+        let (mut payer, mut till) = (Member::funded(&world, 100).await, Member::new(&world));
+        let (mut copy, payee) = (till.copy(), till.payee().unwrap());
+        let (_, paid) = payer.lock(&world.honest(), Amount(8), payee).await.unwrap();
+        till.accept_offline(&paid).unwrap();
+        assert!(copy.accept_offline(&paid).is_err(), "both call it final");
+    });
+}
+
+#[test]
+fn asking_whether_it_is_overtaken_does_not_let_a_gateway_know_a_wallet_again() {
+    fails(30, "both questions name one note", async {
+        let world = World::new(1);
+        let mut alice = Member::funded(&world, 100).await;
+        for _ in 0..2 {
+            assert!(!alice.is_overtaken(&world.honest()).await.unwrap());
+        }
+        let [.., first, second] = &world.state().asked.clone()[..] else { return };
+        assert!(first.iter().all(|it| !second.contains(it)), "both questions name one note");
+    });
+}
