@@ -35,6 +35,6 @@ A separate review found that the [salt](bug-20-a-token-pays-once.md) had added a
 Each later part's salt now follows from the part before. `a_backup_from_amid_a_redemption_in_parts…`, in [`fees.rs`](../crates/wallet/tests/wallet/fees.rs), failed before that.
 
 **Open:** if a redemption or lock is pending when the files are copied, and one copy then makes it under another tag, the other gets error 201 and calls it failed.
-It warns that a copy may have made the payment. We tried keeping the salt across tags, which is not enough: the mint refuses spent notes before it looks at the tag, so the copy
+It warns that a copy may have made the payment. Keeping the salt across tags would not be enough: the mint refuses spent notes before it looks at the tag, so the copy
 never comes to the request that was paid. It would have to search all tags, as a restore does, and we did not build that.
 `a_payout_that_a_copy_has_made…`, in [`open.rs`](../crates/wallet/tests/wallet/open.rs), is expected to fail.

@@ -34,15 +34,6 @@ pub fn news(operation: &Operation) -> String {
     format!("Operation {}: {}{doubt}", operation.number, sentence(operation))
 }
 
-/// [`news`] as JSON.
-pub fn news_json(operation: &Operation) -> Value {
-    let mut json = operation_json(operation);
-    if let Some(doubt) = doubt(operation) {
-        json["warning"] = doubt.into();
-    }
-    json
-}
-
 /// An operation that was left pending can be in a copy of the files, which may have completed it.
 fn doubt(operation: &Operation) -> Option<&'static str> {
     match (operation.kind, operation.status) {
@@ -255,7 +246,10 @@ pub fn history(newest_first: &[Operation]) -> Report {
     };
     let rows = newest_first.iter().rev().map(|op| {
         let status = match (op.failure(), op.status) {
-            (Some(error), _) => format!("failed: {error}"),
+            (Some(error), _) => match doubt(op) {
+                Some(doubt) => format!("failed: {error}. {doubt}"),
+                None => format!("failed: {error}"),
+            },
             (None, Status::Returning(number)) => format!("being taken back: see {number}"),
             (None, Status::Returned(number)) if is_partly_spent(op) => {
                 format!("{} spent, the rest returned: see {number}", op.lost)
@@ -398,6 +392,7 @@ pub fn operation_json(operation: &Operation) -> Value {
         "cashed_out": operation.cashed_out(),
         "status": status(operation),
         "error": operation.failure().as_ref().map(error_json),
+        "warning": doubt(operation),
         "receipts": receipts.collect::<Value>(),
     })
 }

@@ -120,6 +120,7 @@ fn a_backup_warns_that_what_was_pending_in_it_may_not_have_failed() {
 
     let said = first.says("check");
     assert!(said.contains("FAILED to receive 10") && said.contains("has a copy"), "{said}");
+    assert!(first.says("history").contains("has a copy"));
     let ended = &second.succeeds("check")["finished"][0];
     assert!(ended["warning"].as_str().is_some_and(|it| it.contains("has a copy")), "{ended}");
 }
