@@ -20,15 +20,20 @@ Believing a position that f+1 have reached would not do. The report that is beli
 A separate review then found that the audit had no verdict once the guardians had [halted](lost-history.md) on the thief's receipt, 30 s later. And until then,
 redemptions that could not be paid were set off against the theft. So a halted guardian reports too and says so, and more than f such reports mean "not backed".
 
+A second review showed that this was not enough. Guardians look only at the latest payouts, so on a busy mint nobody halts, and the audit said "fully backed" of an empty
+account for good. So a report names its oldest unpaid redemption. Payouts go oldest first: either the queue empties, and the sums show the theft, or it stops at one
+that the balance cannot cover. That review also had a halted guardian report in mid-replay, which it no longer does.
+
 ## The test
 
 `one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future`, which fails on the program from before, and `f_liars_move_the_end_of_the_ledger_neither_past_a_theft_nor_before_a_receipt`.
-`a_mint_that_has_halted_on_a_theft_is_audited_and_is_not_backed` shows the review's case.
+`a_mint_that_has_halted_on_a_theft_is_audited_and_is_not_backed` and `a_theft_does_not_pass_for_the_payout_that_it_has_made_impossible`
+show the reviews' cases.
 
 ## What it cost
 
-With f guardians silent or lying, and another more than ten seconds behind the last payout, there is no verdict. A report gained the field `is_halted`.
+With f guardians silent or lying, and another more than ten seconds behind the last payout, there is no verdict. A report gained the fields `is_halted` and `oldest_unpaid`.
 
 ## What is left
 
-In the 30 s before the halt, a payout that is on its way can hide a theft of its size. Totals cannot say which payouts were made.
+A payout that can be made hides a theft of its size until it is made. Totals cannot say which payouts were made.

@@ -58,8 +58,9 @@ def expect_halt(ended: Event, bench: Bench, from_s: int):
         raise AssertionError(f"not all guardians halted within {HALT_S_MAX} s")
     while not ended.wait(0.2):
         for url in urls:
-            for page in "ready", f"report/{'0' * 64}":
-                assert client.call(f"{url}/{page}")[0] != 200, f"{url}/{page} answers after a halt"
+            assert client.call(f"{url}/ready")[0] != 200, f"{url} is ready after a halt"
+            status, report = client.call(f"{url}/report/{'0' * 64}")
+            assert status != 200 or report[-65] == 1, f"{url} does not report its halt"
 
 
 def note_harmed_disks(ended: Event, bench: Bench, workload: Path):

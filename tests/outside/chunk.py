@@ -256,7 +256,7 @@ class Chunk:
             where = self.clock, asked_us, self.us, guardian, reader.number(8)
             deposited, redeemed, fees, outstanding = (reader.number(16) for _ in range(4))
             backing, closed_keysets = deposited - redeemed - fees, reader.number(8)
-            _certified_epoch, is_halted = reader.number(8), reader.number(1)
+            is_halted = report[-65]
             if is_halted:
                 self.rows.add("absences", self.clock, self.us, guardian)
             else:

@@ -277,8 +277,8 @@ def judge(x, curves=10**9):
                 for n in (deposited, redeemed, held, outstanding)
             )
             and raw[72:80] == u64(0)
-            and raw[88] == 0
-            and signed(mint.ids[g], H("report", mint.id, nonce, raw[:89]), raw[89:]),
+            and raw[-65] == 0
+            and signed(mint.ids[g], H("report", mint.id, nonce, raw[:-64]), raw[-64:]),
             g,
         )
 

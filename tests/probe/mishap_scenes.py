@@ -145,7 +145,7 @@ async def audit_of_a_theft(s):
             "content-type: application/json\r\n",
         )
     assert await s.balance(s.mint.id) == 0, "the theft failed"
-    await audit_fails(s, "a theft", 1, 3)
+    await audit_fails(s, "a theft", 1)
 
     lies = []
 

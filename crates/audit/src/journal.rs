@@ -165,6 +165,7 @@ mod fuzz {
             fees: 0,
             outstanding: 5,
             closed_keysets: 0,
+            oldest_unpaid: Some((fact.id, Amount(4))),
         };
 
         let audit = |(totals, movements): (Totals, Vec<Movement>)| {

@@ -177,8 +177,15 @@ mod tests {
             let report = |deposited| {
                 let (position, outstanding) = (Position(1), deposited);
                 let (redeemed, fees, closed_keysets) = (0, 0, 0);
-                let totals =
-                    Totals { position, deposited, redeemed, fees, outstanding, closed_keysets };
+                let totals = Totals {
+                    position,
+                    deposited,
+                    redeemed,
+                    fees,
+                    outstanding,
+                    closed_keysets,
+                    oldest_unpaid: None,
+                };
                 (GuardianId(0), Reckoning::new(totals, &journal))
             };
             believed(claims.iter().copied().map(report).collect(), 2).1.shortfall()

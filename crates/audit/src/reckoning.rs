@@ -35,13 +35,17 @@ impl Reckoning {
         for (position, amount) in &journal.payouts {
             *(if *position <= totals.position { &mut paid } else { &mut paid_since }) += amount;
         }
+        // A theft passes for the payouts that wait, since totals do not say which those are. But
+        // they are made oldest first, so one that the theft has left unpayable ends up the oldest.
+        let waiting = totals.oldest_unpaid.filter(|(id, _)| !journal.payout_ids.contains(id));
+        let waiting = waiting.map_or(0, |(_, amount)| u128::from(amount.0));
         Self {
             totals,
             uncredited: journal.deposits.saturating_sub(totals.deposited),
-            unpaid: totals.redeemed.saturating_sub(paid),
+            unpaid: totals.redeemed.saturating_sub(paid).max(waiting),
             paid_since,
             never_deposited: totals.deposited.saturating_sub(journal.deposits),
-            never_redeemed: paid.saturating_sub(totals.redeemed) + journal.unordered,
+            never_redeemed: (paid + waiting).saturating_sub(totals.redeemed) + journal.unordered,
             vanished: journal.vanished,
             held: journal.balance(),
         }
@@ -73,6 +77,7 @@ mod tests {
         fees: 5,
         outstanding: 695,
         closed_keysets: 0,
+        oldest_unpaid: None,
     };
 
     /// What is owed and held, when the ledger has gone on to position 20.

@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 use harbormint_ledger::Books;
-use harbormint_protocol::{Federation, GuardianId, Nonce, Position, hash};
+use harbormint_protocol::{Amount, Federation, GuardianId, Nonce, Position, RequestId, hash};
 
 use crate::Status;
 
@@ -24,6 +24,8 @@ pub struct Totals {
     pub outstanding: u128,
     /// How many keysets an overdraft has closed.
     pub closed_keysets: u64,
+    /// The oldest redemption whose payout the reserve has not acknowledged.
+    pub oldest_unpaid: Option<(RequestId, Amount)>,
 }
 
 /// One guardian's word on where it stands, after it was given a nonce.
@@ -71,16 +73,25 @@ impl From<&Books> for Totals {
             fees: books.fees(),
             outstanding: sum(books.supply().outstanding().values()),
             closed_keysets: books.supply().closed().len() as u64,
+            oldest_unpaid: books.unpaid().oldest().and_then(|it| Some((it.id, it.payout?.amount))),
         }
     }
 }
 
 impl From<&Status> for Totals {
     fn from(status: &Status) -> Self {
-        let Status { mark, deposited, redeemed, fees, .. } = *status;
+        let Status { mark, deposited, redeemed, fees, oldest_unpaid, .. } = *status;
         let outstanding = sum(status.outstanding.values());
         let closed_keysets = status.closed.len() as u64;
-        Self { position: mark.position, deposited, redeemed, fees, outstanding, closed_keysets }
+        Self {
+            position: mark.position,
+            deposited,
+            redeemed,
+            fees,
+            outstanding,
+            closed_keysets,
+            oldest_unpaid,
+        }
     }
 }
 

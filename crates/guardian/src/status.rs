@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicBool},
     time::SystemTime,
 };
 
@@ -11,11 +11,11 @@ use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use harbormint_ledger::Books;
 use harbormint_ordering::Heard;
-use harbormint_protocol::{Federation, GuardianId, KeysetId, Mark, Position};
+use harbormint_protocol::{Amount, Federation, GuardianId, KeysetId, Mark, Position, RequestId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Conviction, Readiness, lost_history::roll_call::RollCall, metrics::Metrics};
+use crate::{Conviction, Readiness, Totals, lost_history::roll_call::RollCall, metrics::Metrics};
 
 /// A window on a running guardian.
 #[derive(Clone)]
@@ -24,6 +24,8 @@ pub struct Monitor {
     convictions: Arc<Mutex<Vec<Conviction>>>,
     /// The newest certified checkpoint on its disk, encoded.
     pub(crate) certified: Arc<Mutex<Option<Bytes>>>,
+    /// Whether its ledger is past all that it has signed. A halted guardian's phase does not say.
+    pub(crate) is_settled: Arc<AtomicBool>,
     /// The guardian puts it to its peers for as long as it is here.
     pub(crate) roll_call: Arc<Mutex<Option<RollCall>>>,
     instruments: Arc<Mutex<Option<Instruments>>>,
@@ -70,6 +72,8 @@ pub struct Status {
     pub unpaid: usize,
     /// What they come to.
     pub unpaid_amount: u128,
+    /// The oldest of them.
+    pub oldest_unpaid: Option<(RequestId, Amount)>,
     /// The guardians that it holds proof against.
     pub convicted: Vec<GuardianId>,
 }
@@ -135,12 +139,14 @@ impl Monitor {
             closed: BTreeSet::new(),
             unpaid: 0,
             unpaid_amount: 0,
+            oldest_unpaid: None,
             convicted: Vec::new(),
         };
         Self {
             status: Arc::new(Mutex::new(status)),
             convictions: Arc::default(),
             certified: Arc::default(),
+            is_settled: Arc::default(),
             roll_call: Arc::default(),
             instruments: Arc::default(),
         }
@@ -182,6 +188,7 @@ impl Monitor {
             status.closed.clone_from(books.supply().closed());
             status.unpaid = books.unpaid().count();
             status.unpaid_amount = books.unpaid().amount();
+            status.oldest_unpaid = Totals::from(books).oldest_unpaid;
         });
     }
 

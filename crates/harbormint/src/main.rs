@@ -20,10 +20,7 @@ mod verify_history;
 mod wallet;
 mod web_wallet;
 
-use std::{
-    io::{self, Write},
-    process::ExitCode,
-};
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -64,8 +61,7 @@ enum Command {
 fn main() -> ExitCode {
     allocator::keep_freed_memory();
     run().unwrap_or_else(|error| {
-        // `eprintln!` would panic if the log cannot be written.
-        _ = writeln!(io::stderr(), "error: {error:#}");
+        process::report(&error);
         ExitCode::FAILURE
     })
 }

@@ -1,7 +1,7 @@
 //! What every subcommand needs from its process.
 
 use std::{
-    io::{self, IsTerminal},
+    io::{self, IsTerminal, Write},
     panic, process, thread,
     time::Duration,
 };
@@ -35,11 +35,7 @@ pub fn prepare(tethered: bool) {
     // limp on, and tests would not see what a release build does.
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        // The report may wait for a stalled reader, and the other threads must not go on meanwhile.
-        _ = thread::Builder::new().spawn(|| {
-            thread::sleep(LAST_WORDS_TIME_MAX);
-            process::abort();
-        });
+        soon(|| process::abort());
         report(panic);
         process::abort();
     }));
@@ -51,6 +47,21 @@ pub fn prepare(tethered: bool) {
             process::exit(1);
         });
     }
+}
+
+/// Says why the process is about to end.
+pub fn report(error: &anyhow::Error) {
+    soon(|| process::exit(1));
+    // `eprintln!` would panic if the log cannot be written.
+    _ = writeln!(io::stderr(), "error: {error:#}");
+}
+
+/// Ends the process even if its last words wait for a reader that has stalled.
+fn soon(end: fn()) {
+    _ = thread::Builder::new().spawn(move || {
+        thread::sleep(LAST_WORDS_TIME_MAX);
+        end();
+    });
 }
 
 /// Makes a write beyond `ulimit -f` fail, where it would kill us. The handler outlives its runtime.

@@ -1,5 +1,7 @@
 //! The two signed pages that `harbormint audit` reads.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use axum::{Router, extract::Path, http::StatusCode, routing::get};
 use harbormint_protocol::{Nonce, encode};
 
@@ -9,13 +11,14 @@ pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
     let monitor = setup.monitor.clone();
     let report = async move |Path(nonce): Path<Nonce>| {
+        let is_settled = monitor.is_settled.load(SeqCst);
         let (totals, epoch, phase) =
             monitor.read(|status| (Totals::from(status), status.certified_epoch, status.phase));
-        // Only a live guardian is past all that it has signed, which an auditor relies on. A halted
-        // one says that it is not, and an auditor needs to hear that most of all.
+        // An auditor relies on a guardian being past all that it has signed. A halted one that has
+        // replayed all it can reports too, since an auditor needs to hear of that most of all.
         let is_halted = matches!(phase, Phase::Halted { .. });
         let sign = || Report::sign(&keys.identity, &federation, nonce, totals, epoch, is_halted);
-        (phase == Phase::Live || is_halted)
+        (phase == Phase::Live || is_halted && is_settled)
             .then(|| encode(&sign()))
             .ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };

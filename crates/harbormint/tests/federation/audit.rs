@@ -8,8 +8,14 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use axum::{Router, extract, http::Uri, routing::get};
-use harbormint_guardian::{Certified, Phase, Report, Totals, secrets::read_keys};
+use axum::{
+    Router,
+    body::Bytes,
+    extract,
+    http::{Method, StatusCode, Uri},
+    routing::get,
+};
+use harbormint_guardian::{Certified, Phase, Report, Status, Totals, secrets::read_keys};
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Reserve};
 use harbormint_testkit::local::{Local, Node};
@@ -64,6 +70,36 @@ pub async fn rob(local: &Local, member: &Member, position: Position, amount: u64
     };
     let receipt = Receipt::new(fact, (0..3).map(attest).collect());
     assert_eq!(member.reserve.present(receipt).await, Ok(true));
+}
+
+/// Keeps the guardians from seeing a thief's receipt, as a busy mint's later payouts do. They would
+/// halt on it at some moment.
+pub async fn bury_thefts(local: &mut Local) {
+    let (reserve, listener) =
+        (local.url(Node::Reserve), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let http = harbormint_transport::tls::client_for([]).build().unwrap();
+    let pass = async move |method: Method, uri: Uri, body: Bytes| {
+        if method == Method::GET && uri.path().ends_with("/payouts") {
+            return Ok((StatusCode::OK, Bytes::from("[]")));
+        }
+        let call = http.request(method, format!("{reserve}{uri}")).body(body);
+        let answer = call.header("content-type", "application/json").send().await;
+        let answer = answer.or(Err(StatusCode::BAD_GATEWAY))?;
+        Ok::<_, StatusCode>((answer.status(), answer.bytes().await.unwrap_or_default()))
+    };
+    // Tests that block their thread still need it served.
+    let listener = listener.into_std().unwrap();
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let router = Router::new().fallback(pass);
+        runtime.block_on(async { axum::serve(TcpListener::from_std(listener)?, router).await })
+    });
+    for node in local.guardians() {
+        local.command_line(node).extend(["--reserve-url".into(), (&url).into()]);
+        local.kill(node).unwrap();
+    }
+    local.start_all().unwrap();
 }
 
 fn copy_folder(from: &Path, to: &Path) {
@@ -228,6 +264,7 @@ fn neither_a_lying_gateway_nor_a_liar_on_the_way_hides_a_shortfall() {
 #[test]
 fn a_replayed_journal_neither_hides_a_theft_nor_invents_a_shortfall() {
     with_federation(4, async |local, member| {
+        bury_thefts(local).await;
         member.deposit(&[9]).await;
         let replayed = through_recorder(local).await;
         audit(&replayed, 0, "fully backed").await;
@@ -279,7 +316,6 @@ fn one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future() {
     });
 }
 
-/// The payout that the member waits for is as large as the theft, so the sums agree.
 #[test]
 fn a_mint_that_has_halted_on_a_theft_is_audited_and_is_not_backed() {
     with_federation(4, async |local, member| {
@@ -292,10 +328,24 @@ fn a_mint_that_has_halted_on_a_theft_is_audited_and_is_not_backed() {
         rob(local, &member, Position(1), 512).await;
         local.guardians().for_each(|node| local.start(node).unwrap());
         for node in local.guardians() {
-            wait_until(|| {
-                local.status(node).is_ok_and(|it| matches!(it.phase, Phase::Halted { .. }))
-            });
+            let report = format!("/report/{}", Nonce([0; 32]));
+            let reports =
+                || ureq::get(local.url(node) + &report).config().proxy(None).build().call();
+            let is_halted = |it: Status| matches!(it.phase, Phase::Halted { .. });
+            wait_until(|| local.status(node).is_ok_and(is_halted) && reports().is_ok());
         }
-        audit(&invite(local), 1, "NOT backed").await;
+        audit(&invite(local), 1, "Guardians have halted").await;
+    });
+}
+
+/// The payout that the member waits for is as large as the theft, so the sums agree.
+#[test]
+fn a_theft_does_not_pass_for_the_payout_that_it_has_made_impossible() {
+    with_federation(4, async |local, member| {
+        bury_thefts(local).await;
+        let notes = member.deposit(&[9]).await;
+        rob(local, &member, Position(2), 512).await;
+        redeem(&member, &notes, 512).await;
+        audit(&invite(local), 1, "shortfall of 512.").await;
     });
 }

@@ -13,7 +13,7 @@ use harbormint_protocol::Position;
 use harbormint_testkit::local::{Layout, Local, Node, Ports};
 
 use crate::{
-    audit::rob,
+    audit::{bury_thefts, rob},
     harness::{Folder, PATIENCE, PROGRAM, guardian, payout, with_federation},
 };
 
@@ -54,11 +54,15 @@ fn status_shows_traffic_a_robbed_reserve_a_dead_guardian_and_a_lost_quorum() {
 #[test]
 fn no_verdict_outlives_its_balance_or_overlooks_a_payout_that_cannot_be_made() {
     with_federation(4, async |local, member| {
+        bury_thefts(local).await;
         let notes = member.deposit(&[0, 5]).await;
         until_shown(local, &[], "holds 33: fully backed");
         rob(local, &member, Position(1), 30).await;
         let robbed = until_shown(local, &[], "holds 3:");
-        assert!(robbed.contains("short by 30"), "{robbed}");
+        let is_true =
+            ["short by 30", "cannot tell yet"].map(|it| robbed.contains(&format!("3: {it}")));
+        assert!(is_true.contains(&true), "{robbed}");
+        until_shown(local, &[], "holds 3: short by 30");
 
         // No note is left, but the member has yet to be paid for them.
         member.accepted(&member.draft(&[]).paying(payout(33)).spend(&notes)).await;

@@ -184,7 +184,15 @@ impl Recorder {
             let unjudged =
                 balance.map(|(it, _)| Reading { asked_at, deposited, balance: it.0, verdict });
             if unjudged.is_none() || self.backing().is_none() {
-                *self.reading.lock() = unjudged;
+                let now = self.monitor.status();
+                let first_look = |it: Reading| match it.covers(&now) {
+                    true => it,
+                    false => Reading {
+                        verdict: it.judged_by(&now).verdict.no_graver_than(confirmed),
+                        ..it
+                    },
+                };
+                *self.reading.lock() = unjudged.map(first_look);
             }
             if suspect.is_none() && unjudged.is_some_and(|it| !it.covers(&self.monitor.status())) {
                 let mut nonce = Nonce([0; 32]);
