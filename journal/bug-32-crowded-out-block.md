@@ -33,5 +33,5 @@ No format changed. An honest peer that needs more than a timeout for a stretch i
 
 ## What is left
 
-An author may still hinder a leader's *repair* of its lane in such ways, and so cost it its term. We have not tried that.
-The other lanes are ordered meanwhile. [Every wait](waits.md) lists what ends the others.
+A separate review found that an author could hinder a leader's *repair* of its lane in such ways, and so cost it its term.
+That is [bug 65](bug-65-hindered-repair.md). [Every wait](waits.md) lists what ends the others.

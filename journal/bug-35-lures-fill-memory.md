@@ -33,3 +33,4 @@ No format changed. A guardian that lacks a block between its last vote and a new
 
 One chain of lures can be 13 blocks long, as far as votes run ahead, and is kept until that many real blocks are ordered.
 A cheat can lay another in its next term, and after each checkpoint.
+A separate review looked, by reading, for an honest leader whom the rule of one chain refuses, and found none.

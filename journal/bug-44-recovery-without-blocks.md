@@ -26,4 +26,4 @@ Nothing.
 
 ## What is left
 
-Nothing known.
+Nothing known. A separate review checked the wait against the argument in `standing.rs`, by reading, and found it long enough.

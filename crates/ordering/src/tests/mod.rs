@@ -11,6 +11,7 @@ mod halts;
 mod lures;
 mod machine;
 mod network;
+mod repairs;
 mod rollbacks;
 mod rot;
 mod steady;

@@ -1,0 +1,184 @@
+//! Guardian 6 sends its lane to all but the honest leader, guardian 1, and hinders the repair.
+//!
+//! The others would take the leader for a censor, and so every honest leader after it.
+
+use bytes::Bytes;
+use commonware_p2p::{Recipients, Sender as _};
+
+use super::{
+    network::{BULK, CONTROL},
+    world::{NAMESPACE, World, simulate},
+};
+use crate::{
+    Header, LANE_WINDOW_BYTES, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip,
+    limits::{ANSWER_BATCHES_MAX, BATCH_WEIGHT_BYTES_MIN, LANE_PUSHED_BYTES_MAX},
+    wire::{Bulk, Control, Report, encode},
+};
+
+const LEADER: usize = 1;
+const AUTHOR: usize = 6;
+const HOLDERS: [usize; 5] = [0, 2, 3, 4, 5];
+const HIDDEN_LANE: u64 = u64::MAX / 4;
+
+fn empty_batch(world: &World, number: u64, sequence: u64, parent: [u8; 32]) -> SignedBatch {
+    batch(world, number, sequence, parent, Bytes::new())
+}
+
+fn batch(
+    world: &World,
+    number: u64,
+    sequence: u64,
+    parent: [u8; 32],
+    payload: Bytes,
+) -> SignedBatch {
+    let (lane, hash) = (LaneName { number, nonce: 0 }, blake3::hash(&payload).into());
+    let header = Header { author: AUTHOR as u8, lane, sequence, parent, payload: hash };
+    SignedBatch { signed: header.sign(&NAMESPACE, &world.signers[AUTHOR]), payload }
+}
+
+fn push(world: &World, to: &[usize], batch: &SignedBatch) {
+    let to = Recipients::Some(to.iter().map(|it| world.roster[*it].clone()).collect());
+    world.network.port(AUTHOR, BULK).send(to, encode(&Bulk::Push(batch.clone())), true);
+}
+
+/// Pushes a new lane to the holders, and returns it in the same order: the last batch first.
+async fn hide(world: &World, count: u64) -> Vec<SignedBatch> {
+    let (mut hidden, mut parent) = (Vec::new(), [0; 32]);
+    for sequence in 1..=count {
+        let batch = empty_batch(world, HIDDEN_LANE, sequence, parent);
+        parent = batch.signed.header.tip().digest;
+        hidden.insert(0, batch);
+    }
+    for batch in &hidden {
+        push(world, &HOLDERS, batch);
+        world.wait(2).await;
+    }
+    hidden
+}
+
+/// Fills the author's lane with junk, but for `room` batches.
+async fn stuff(world: &World, victims: &[usize], room: usize) {
+    for sequence in 0..(LANE_PUSHED_BYTES_MAX / BATCH_WEIGHT_BYTES_MIN - room) as u64 {
+        push(world, victims, &empty_batch(world, 2 * HIDDEN_LANE, 2 + sequence, [1; 32]));
+        world.wait(2).await;
+    }
+}
+
+/// Has `reporter` tell all that it holds the author's lane up to `tip`.
+fn report(world: &World, reporter: usize, tip: Tip) {
+    let mut head = world.history().blocks.values().next_back().unwrap().0.clone();
+    head.tips[AUTHOR] = tip;
+    let report = Control::Report(Report {
+        pruned_height: 0,
+        committed_height: head.height,
+        tips: head.tips,
+        voting: true,
+        ready: true,
+        complaint: None,
+        missing: 0,
+        view_ms: 0,
+    });
+    world.network.port(reporter, CONTROL).send(Recipients::All, encode(&report), true);
+}
+
+fn assert_repaired(world: &World, height: u64) {
+    assert_eq!(world.leader(2), LEADER, "the honest leader has lost its term");
+    assert!(world.height() > height, "the lane was never ordered");
+}
+
+/// Each batch comes just before the leader would ask for it.
+#[test]
+fn a_leader_repairs_a_lane_although_its_author_hands_it_over_batch_by_batch() {
+    simulate(0, 7, async |world| {
+        world.come_to_rest().await;
+        world.cut_power(AUTHOR);
+        let (height, hidden) = (world.height(), hide(world, 50).await);
+        for batch in &hidden[..40] {
+            world.wait(60).await;
+            push(world, &[LEADER], batch);
+        }
+        assert_repaired(world, height);
+    });
+}
+
+/// Guardian 0 reports one dead end after another, and each arrives before its turn is over.
+#[test]
+fn a_leader_repairs_a_lane_although_an_accomplice_keeps_reporting_other_tips() {
+    simulate(0, 7, async |world| {
+        world.come_to_rest().await;
+        world.cut_power(AUTHOR);
+        world.cut_power(0);
+        let (height, mut last) = (world.height(), None);
+        for round in 1..40 {
+            let dead_end = empty_batch(world, HIDDEN_LANE + round, 1, [1; 32]);
+            report(world, 0, dead_end.signed.header.tip());
+            world.wait(5).await;
+            last.replace(dead_end).inspect(|last| push(world, &[LEADER], last));
+            if round == 3 {
+                push(world, &[2, 3, 4, 5], &empty_batch(world, HIDDEN_LANE, 1, [0; 32]));
+            }
+            world.wait(60).await;
+        }
+        assert_repaired(world, height);
+    });
+}
+
+/// The lane is full at the holders, so each new batch takes the place of the one that they reported.
+#[test]
+fn a_leader_repairs_a_lane_although_its_author_keeps_crowding_it_out_at_the_others() {
+    simulate(0, 7, async |world| {
+        world.come_to_rest().await;
+        world.cut_power(AUTHOR);
+        stuff(world, &HOLDERS, 1).await;
+        let height = world.height();
+        for round in 0..40 {
+            push(world, &HOLDERS, &empty_batch(world, HIDDEN_LANE + round, 1, [0; 32]));
+            world.wait(60).await;
+        }
+        assert_repaired(world, height);
+    });
+}
+
+/// When an answer comes, the leader has just been pushed all that it holds, or has lost what follows.
+#[test]
+fn a_leader_repairs_a_lane_although_its_author_keeps_crowding_it_out_at_the_leader() {
+    simulate(0, 7, async |world| {
+        world.come_to_rest().await;
+        world.cut_power(AUTHOR);
+        stuff(world, &[LEADER], 3 * ANSWER_BATCHES_MAX).await;
+        let (height, hidden) =
+            (world.height(), hide(world, 3 * ANSWER_BATCHES_MAX as u64 + 1).await);
+        for round in 1..12 {
+            for stretch in hidden.chunks_exact(ANSWER_BATCHES_MAX) {
+                stretch.iter().for_each(|batch| push(world, &[LEADER], batch));
+                world.wait(50).await;
+            }
+            push(world, &[LEADER], &empty_batch(world, HIDDEN_LANE + round, 2, [1; 32]));
+            world.wait(50).await;
+        }
+        assert_repaired(world, height);
+    });
+}
+
+/// An answer holds only one such batch, so the leader needs a round trip for each.
+#[test]
+fn a_leader_has_time_to_repair_a_lane_of_the_largest_batches() {
+    harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
+        simulate(0, 7, async |world| {
+            world.come_to_rest().await;
+            world.cut_power(AUTHOR);
+            let (height, junk) = (world.height(), Bytes::from(vec![1; PAYLOAD_BYTES_MAX]));
+            for round in 0..3 {
+                let (mut hidden, mut parent) = (Vec::new(), [0; 32]);
+                for sequence in 1..=(LANE_WINDOW_BYTES / PAYLOAD_BYTES_MAX) as u64 {
+                    let batch = batch(world, HIDDEN_LANE + round, sequence, parent, junk.clone());
+                    parent = batch.signed.header.tip().digest;
+                    hidden.push(batch);
+                }
+                hidden.iter().for_each(|batch| push(world, &HOLDERS, batch));
+                world.wait(2000).await;
+            }
+            assert_repaired(world, height + 2);
+        });
+    });
+}
