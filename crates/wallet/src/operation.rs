@@ -21,7 +21,8 @@ pub struct Operation {
     pub amount: Amount,
     /// How far it has come.
     pub status: Status,
-    /// What it handed in that turned out to be spent already.
+    /// What it handed in that turned out to be spent already. Of a [`Kind::Send`], how much of the
+    /// token is known to be spent by others.
     pub lost: Amount,
     /// What its accepted requests left to the mint.
     pub fee: Amount,
@@ -30,6 +31,8 @@ pub struct Operation {
     /// The requests whose outcome is unknown. Only one that brings notes in may have several.
     #[borsh(serialize_with = "write_few", deserialize_with = "read_few")]
     pub(crate) in_flight: Vec<InFlight>,
+    /// A restore has met it unfinished, so another device may know the notes that it ends with.
+    pub(crate) is_shared: bool,
 }
 
 /// What an operation does.
@@ -55,6 +58,8 @@ pub enum Kind {
     Restore(Option<Payee>),
     /// Drops notes that another device has spent, as a restore does.
     Overtaken,
+    /// Looks for unclaimed deposits, which a restore could not do while the reserve was silent.
+    FindDeposits,
 }
 
 /// How far an operation has come.
@@ -62,7 +67,7 @@ pub enum Kind {
 pub enum Status {
     /// The wallet has more to do.
     Pending,
-    /// The token is made, and the wallet has not seen its notes spent.
+    /// The token is made, and the wallet has not seen all of its notes spent.
     Unclaimed,
     /// It has succeeded. Of a [`Kind::Send`] this says only that the token is spent: by the payee,
     /// by anyone else who saw it, or by a restore on another device.
@@ -71,10 +76,12 @@ pub enum Status {
     Spent,
     /// The reserve refused it.
     Refused(Refusal),
-    /// The token came back, and the wallet's operation with this number received it.
+    /// The token came back, and the wallet's operation with this number received what was left.
     Returned(u64),
     /// The mint refused it, because a keyset is closed. Its notes are not spent.
     Closed(Conflict),
+    /// The operation with this number is taking the token back. Its payee may still be quicker.
+    Returning(u64),
 }
 
 /// A request, and the counter from which its secrets follow.
@@ -136,6 +143,7 @@ impl Operation {
             fee: Amount::ZERO,
             receipts: Vec::new(),
             in_flight: Vec::new(),
+            is_shared: false,
         }
     }
 }
