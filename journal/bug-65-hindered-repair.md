@@ -1,4 +1,4 @@
-# Bug 65: an author cost an honest leader its term, by hindering its repair of a lane
+# Bug 65: an author kept honest guardians from fetching its lane
 
 **Partly mended.**
 
@@ -8,6 +8,9 @@ A separate review of [bug 32](bug-32-crowded-out-block.md) had a cheat send its 
 fetching it. The others took the leader for a censor and ended its term. Nothing keeps a cheat from doing that to each leader in turn.
 By reading, a batch that is kept from them all also keeps the timeouts from shrinking, since [bug 42](bug-42-short-timeouts.md) was mended.
 
+Worse, a guardian that had missed a *final* block could be kept from committing it, for as long as the author went on. With f cheats
+that sign nothing, members need that guardian's shares.
+
 ## The cause
 
 Complaints assume that a leader can fetch whatever a quorum reports. There were four ways to make that false:
@@ -15,16 +18,17 @@ Complaints assume that a leader can fetch whatever a quorum reports. There were 
 1. The author handed the leader one batch after another, and each began the 100 ms of grace anew. Nobody was ever asked.
 2. An accomplice reported one dead end after another. Each arrived in time, so it kept its turn for ever.
 3. With the lane full, the author pushed out at the others what they had reported.
-4. It pushed out at the leader what had come, so that no answer ever fitted.
+4. It pushed out at the leader what had come, so that no answer ever fitted. This way also worked against a final block.
 
 ## The fix
 
-A repair has one grace, and the next repair goes to the next peer. What a guardian has reported, and what it has of a repair, no push crowds out.
+A repair has one grace, and the next repair goes to the next peer. What a guardian has reported, and what it has of a repair or of a final block, no push crowds out.
 
 ## The tests
 
 One for each way, in `ordering/src/tests/repairs.rs`. The leader lost its term in the first three before any of the fix, and in the fourth
-with all but the pinning of repairs. We did not try them on real processes.
+with all but the pinning of repairs. `a_final_block_is_fetched_although_an_author_keeps_crowding_it_out` failed with all but the pinning of final blocks.
+We did not try them on real processes.
 
 ## What it cost
 

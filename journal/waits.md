@@ -26,7 +26,7 @@ We assume t honest guardians that reach each other. A *timeout* is the leader ti
 | | vouchers, or a quorum's reports of a scarce lane | Its own verdict after 100 ms. Reports come 20 times a second, and after 250 ms those of guardians that lag count too. | `blocks.rs` |
 | | its head, to come within 32 of the final height | It hands over at once. | `questions.rs` |
 | any guardian | a push that was lost | Any peer's report shows the hole. The peers that report it are asked in turn, and keep what they have reported. A full lane first drops what was fetched in vain. | `needs.rs` |
-| | a final block or its batches | The most promising peer is asked, then all in turn. Once f+1 have pruned it, the guardian [jumps](catching-up.md). | `fetch.rs` |
+| | a final block or its batches | The most promising peer is asked, then all in turn. What has come is pinned. Once f+1 have pruned it, the guardian [jumps](catching-up.md). | `fetch.rs` |
 | an author | its batch to be proposed | A quorum complains after four timeouts at most, and the term ends. | `complaints.rs` |
 | | its batch to be committed | The same after eight, whatever was proposed. | `backlog.rs` |
 | | a leader for whom the timeouts are long enough | They double until a term orders what earlier ones left. | `timeouts.rs` |

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::{
     Anchor, Cut, Digest, Tip,
-    limits::{FINAL_BLOCKS_MAX, FINAL_DIGESTS_MAX, LOOSE_BLOCKS_MAX},
+    limits::{CATCH_UP_BLOCKS, FINAL_BLOCKS_MAX, FINAL_DIGESTS_MAX, LOOSE_BLOCKS_MAX},
     log::Location,
 };
 
@@ -133,6 +133,11 @@ impl Chain {
 
     pub fn final_at(&self, height: u64) -> Option<&Cut> {
         self.get(self.finals.get(&height)?).map(|block| &block.cut)
+    }
+
+    /// The final blocks that follow the head, as many as are fetched at once.
+    pub fn next_finals(&self) -> impl Iterator<Item = &Cut> {
+        (self.head.height + 1..).map_while(|height| self.final_at(height)).take(CATCH_UP_BLOCKS)
     }
 
     pub fn final_height(&self) -> u64 {

@@ -1,6 +1,6 @@
-//! Guardian 6 sends its lane to all but the honest leader, guardian 1, and hinders the repair.
+//! Guardian 6 keeps its lane from one honest guardian, and hinders that one's fetching.
 //!
-//! The others would take the leader for a censor, and so every honest leader after it.
+//! If that is the leader, guardian 1, the others would take it for a censor.
 
 use bytes::Bytes;
 use commonware_p2p::{Recipients, Sender as _};
@@ -42,7 +42,7 @@ fn push(world: &World, to: &[usize], batch: &SignedBatch) {
 }
 
 /// Pushes a new lane to the holders, and returns it in the same order: the last batch first.
-async fn hide(world: &World, count: u64) -> Vec<SignedBatch> {
+async fn hide(world: &World, holders: &[usize], count: u64) -> Vec<SignedBatch> {
     let (mut hidden, mut parent) = (Vec::new(), [0; 32]);
     for sequence in 1..=count {
         let batch = empty_batch(world, HIDDEN_LANE, sequence, parent);
@@ -50,7 +50,7 @@ async fn hide(world: &World, count: u64) -> Vec<SignedBatch> {
         hidden.insert(0, batch);
     }
     for batch in &hidden {
-        push(world, &HOLDERS, batch);
+        push(world, holders, batch);
         world.wait(2).await;
     }
     hidden
@@ -61,6 +61,18 @@ async fn stuff(world: &World, victims: &[usize], room: usize) {
     for sequence in 0..(LANE_PUSHED_BYTES_MAX / BATCH_WEIGHT_BYTES_MIN - room) as u64 {
         push(world, victims, &empty_batch(world, 2 * HIDDEN_LANE, 2 + sequence, [1; 32]));
         world.wait(2).await;
+    }
+}
+
+/// For 3 s, pushes one answer's worth after another to a stuffed `victim`, and then crowds all out.
+async fn juggle(world: &World, victim: usize, hidden: &[SignedBatch]) {
+    for round in 1..16 {
+        for stretch in hidden.chunks_exact(ANSWER_BATCHES_MAX) {
+            stretch.iter().for_each(|batch| push(world, &[victim], batch));
+            world.wait(50).await;
+        }
+        push(world, &[victim], &empty_batch(world, HIDDEN_LANE + round, 2, [1; 32]));
+        world.wait(50).await;
     }
 }
 
@@ -92,7 +104,7 @@ fn a_leader_repairs_a_lane_although_its_author_hands_it_over_batch_by_batch() {
     simulate(0, 7, async |world| {
         world.come_to_rest().await;
         world.cut_power(AUTHOR);
-        let (height, hidden) = (world.height(), hide(world, 50).await);
+        let (height, hidden) = (world.height(), hide(world, &HOLDERS, 50).await);
         for batch in &hidden[..40] {
             world.wait(60).await;
             push(world, &[LEADER], batch);
@@ -147,16 +159,30 @@ fn a_leader_repairs_a_lane_although_its_author_keeps_crowding_it_out_at_the_lead
         world.cut_power(AUTHOR);
         stuff(world, &[LEADER], 3 * ANSWER_BATCHES_MAX).await;
         let (height, hidden) =
-            (world.height(), hide(world, 3 * ANSWER_BATCHES_MAX as u64 + 1).await);
-        for round in 1..12 {
-            for stretch in hidden.chunks_exact(ANSWER_BATCHES_MAX) {
-                stretch.iter().for_each(|batch| push(world, &[LEADER], batch));
-                world.wait(50).await;
-            }
-            push(world, &[LEADER], &empty_batch(world, HIDDEN_LANE + round, 2, [1; 32]));
-            world.wait(50).await;
-        }
+            (world.height(), hide(world, &HOLDERS, 3 * ANSWER_BATCHES_MAX as u64 + 1).await);
+        juggle(world, LEADER, &hidden).await;
         assert_repaired(world, height);
+    });
+}
+
+/// The same against guardian 5, which was cut off while the lane was ordered, and a later one too.
+/// If f cheats sign nothing, members need its shares.
+#[test]
+fn a_final_block_is_fetched_although_an_author_keeps_crowding_it_out() {
+    const OTHERS: [usize; 5] = [0, 1, 2, 3, 4];
+    simulate(0, 7, async |world| {
+        world.come_to_rest().await;
+        world.cut_power(AUTHOR);
+        stuff(world, &[5], 3 * ANSWER_BATCHES_MAX).await;
+        world.network.links().cut.extend(OTHERS.map(|other| (other, 5)));
+        let hidden = hide(world, &OTHERS, 3 * ANSWER_BATCHES_MAX as u64 + 1).await;
+        world.wait(500).await;
+        push(world, &OTHERS, &empty_batch(world, HIDDEN_LANE + 100, 1, [0; 32]));
+        world.wait(500).await;
+        assert!(world.memory(5).height < world.height());
+        world.network.links().cut.clear();
+        juggle(world, 5, &hidden).await;
+        assert_eq!(world.memory(5).height, world.height(), "it has not caught up");
     });
 }
 
