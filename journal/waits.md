@@ -45,3 +45,6 @@ We assume t honest guardians that reach each other. A *timeout* is the leader ti
 
 Seeds 0 to 499 of the mix passed, as did 12, 6 and 4 of the three families, and 80 of the storms. 40 of the storms also pass on the
 code from before these fixes: chance does not find them, and the directed tests are what guards them.
+
+A separate review then found [more](bug-65-hindered-repair.md) in the waits for a lost push and for a final block. It also ran 600 other
+seeds of the mix before that fix and 500 after it, and 120 storms in which up to f logs rot as well. All passed.
