@@ -63,7 +63,6 @@ stopped at 4 GiB.
 
 ## Not yet covered
 
-- `guardian` and `client`. Their request path is about to be rewritten, and tests written to kill today's
-  mutants would go with it. Intake, validation, signing and the tally then take a line each in `examine_globs`.
+- `guardian` and `client`. Intake, validation, signing and the tally would take a line each in `examine_globs`.
 - What the tool cannot plant. It replaces bodies and operators, but drops no statement, so it would have made
   none of the four bugs above as they were. A mutant that does not build, a quarter of all, says nothing.

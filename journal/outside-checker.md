@@ -53,7 +53,7 @@ It broke those three, and the one against answers from an old state, which is no
 | false alarms | It is in `rules.sql` again. Each new alarm needs harm to that guardian's disk since it last served a report. The campaign notes the times in the record. | a sound disk; a second alarm after a recovery |
 | giving up after 203 | Only if the last submission was answered, and a collect followed it. | another refusal; an unanswered submission; no collect after it |
 
-Two of the three failed their first real record, of `a7e001a` with seed 16873. We mended the checker and judged the same records again.
+Two of the three failed their first real record, of `a7e001a` (a step on the way to `a3a073c`) with seed 16873. We mended the checker and judged the same records again.
 
 - **`rot`:** five of seven alarms seemed to follow a recovery. We had timed faults from the record's opening, but the load begins 1.2 s later.
   Timed from the first request, each alarm came within 2 s of that guardian's restart with a rotten disk.
