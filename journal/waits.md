@@ -25,8 +25,8 @@ We assume t honest guardians that reach each other. A *timeout* is the leader ti
 | a leader | something to order | It proposes a heartbeat after 100 ms. | `questions.rs` |
 | | vouchers, or a quorum's reports of a scarce lane | Its own verdict after 100 ms. Reports come 20 times a second, and after 250 ms those of guardians that lag count too. | `blocks.rs` |
 | | its head, to come within 32 of the final height | It hands over at once. | `questions.rs` |
-| any guardian | a push that was lost | Any peer's report shows the hole. That peer is asked, and if it fails, the next. A full lane first drops what was fetched in vain. | `needs.rs` |
-| | a final block or its batches | The most promising peer is asked, then all in turn. Once f+1 have pruned it, the guardian [jumps](catching-up.md). | `fetch.rs` |
+| any guardian | a push that was lost | Any peer's report shows the hole. The peers that report it are asked in turn, and keep what they have reported. A full lane first drops what was fetched in vain. | `needs.rs` |
+| | a final block or its batches | The most promising peer is asked, then all in turn. What has come is pinned. Once f+1 have pruned it, the guardian [jumps](catching-up.md). | `fetch.rs` |
 | an author | its batch to be proposed | A quorum complains after four timeouts at most, and the term ends. | `complaints.rs` |
 | | its batch to be committed | The same after eight, whatever was proposed. | `backlog.rs` |
 | | a leader for whom the timeouts are long enough | They double until a term orders what earlier ones left. | `timeouts.rs` |
@@ -45,3 +45,6 @@ We assume t honest guardians that reach each other. A *timeout* is the leader ti
 
 Seeds 0 to 499 of the mix passed, as did 12, 6 and 4 of the three families, and 80 of the storms. 40 of the storms also pass on the
 code from before these fixes: chance does not find them, and the directed tests are what guards them.
+
+A separate review then found [more](bug-65-hindered-repair.md) in the waits for a lost push and for a final block. It also ran 600 other
+seeds of the mix before that fix and 500 after it, and 120 storms in which up to f logs rot as well. All passed.
