@@ -8,7 +8,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, WriteOptions};
 use tokio::sync::mpsc;
 
-use super::vote_watermark::{VoteWatermark, length_after};
+use super::{
+    spare,
+    vote_watermark::{VoteWatermark, length_after},
+};
 
 /// Reports the first failure.
 #[derive(Clone)]
@@ -72,8 +75,13 @@ impl<B: Blob> Blob for Fused<B> {
         buffers: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        let pages = buffers.into().coalesce();
-        let length = length_after(offset, pages.as_ref()).unwrap_or_default();
+        let mut pages = buffers.into().coalesce().as_ref().to_vec();
+        let length = length_after(offset, &pages).unwrap_or_default();
+        spare::add(offset, &mut pages);
+        if spare::fits(self.length.load(Ordering::Relaxed)) && !spare::fits(length) {
+            // This write takes the place of the spare.
+            self.fuse.pass(self.watermark.sync().await).await?;
+        }
         self.fuse.pass(self.blob.write_at(offset, pages, options).await).await?;
         self.length.fetch_max(length, Ordering::Relaxed);
         if options.contains(WriteOptions::SYNC) {

@@ -11,6 +11,7 @@ use harbormint_disk::{Partition, Quarantine};
 
 use super::{
     inspected::{OnCut, inspected},
+    spare,
     vote_watermark::Lengths,
     votes::{Finalization, Vote, voter},
 };
@@ -46,11 +47,13 @@ impl Journal {
         context: impl Runtime,
         (scheme, me): (&Scheme, u8),
         quarantine: &Quarantine,
+        synced: &Lengths,
     ) -> Result<Self, Error> {
         let names = PARTITION.names(&context).await?;
         if names.is_empty() {
             return Err(Error::damaged(NAME, "it is missing"));
         }
+        spare::mend(&context, synced).await?;
         let context = inspected(context, PARTITION, OnCut::KeepCopy(quarantine.clone()));
         let config = journal::Config {
             partition: PARTITION.name.into(),

@@ -144,7 +144,8 @@ impl<E: Runtime> Standing<E> {
         let mark = store.get(&KEY).and_then(|bytes| borsh::from_slice(bytes).ok());
         let (disk, mark) = (context.child("disk"), mark.unwrap_or(Mark::Recovering));
         let (watermark, synced) = VoteWatermark::open(&context, quarantine).await?;
-        let journal = Journal::read(context.child("journal"), (&scheme, me), quarantine).await;
+        let journal =
+            Journal::read(context.child("journal"), (&scheme, me), quarantine, &synced).await;
         let stage = Stage::Recovering(None);
         let mut standing = Self { disk, scheme, store: Some(store), mark, stage };
         let marked = match &standing.mark {
@@ -182,7 +183,7 @@ impl<E: Runtime> Standing<E> {
             }
             Err(error) => return Err(error),
         };
-        watermark.reset(journal.lengths, &synced).await?;
+        watermark.reset(journal.lengths).await?;
         Ok((standing, journal.last, watermark))
     }
 

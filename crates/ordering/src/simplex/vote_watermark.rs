@@ -2,8 +2,8 @@
 //!
 //! The journal has a file for each view, called a section. The library drops whatever fails a
 //! checksum there, which is right only for what was never fsynced. So after each fsync, and before
-//! the vote leaves, we note how long the section is. The note is not fsynced itself: an old one is
-//! still true, and a torn one says nothing.
+//! the vote leaves, we note how long the section is. An old note is still true, and a torn one says
+//! nothing. It is fsynced itself only at a start, and for a section that is too long to have a [spare](super::spare).
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -12,6 +12,7 @@ use commonware_runtime::{Blob, Error as RuntimeError, Storage, WriteOptions};
 use harbormint_disk::{Partition, Quarantine};
 use tokio::sync::Mutex;
 
+use super::spare;
 use crate::{
     Digest, Error,
     anchor::hash,
@@ -38,14 +39,12 @@ impl<B: Blob> VoteWatermark<B> {
         Ok((Self(Arc::new(Mutex::new((blob, Lengths::new())))), parse(&note).unwrap_or_default()))
     }
 
-    /// Goes on from a journal that is fsynced and has been judged. The `old` note must not outlive
-    /// a power cut if it says more than is left.
-    pub async fn reset(&self, lengths: Lengths, old: &Lengths) -> Result<(), Error> {
+    /// Goes on from a journal that is fsynced and has been judged. The old note must not outlive a
+    /// power cut: it may say more than is left, or less of a section whose spare is torn.
+    pub async fn reset(&self, lengths: Lengths) -> Result<(), Error> {
         let (blob, noted) = &mut *self.0.lock().await;
-        let is_untrue = old.iter().any(|(view, length)| lengths.get(view) < Some(length));
-        let options = if is_untrue { WriteOptions::SYNC } else { WriteOptions::default() };
         *noted = lengths;
-        let written = blob.write_at(0, note(noted), options).await;
+        let written = blob.write_at(0, note(noted), WriteOptions::SYNC).await;
         Ok(written.map_err(|cause| PARTITION.error(NAME, cause))?)
     }
 
@@ -54,7 +53,13 @@ impl<B: Blob> VoteWatermark<B> {
         let (blob, noted) = &mut *self.0.lock().await;
         let known = noted.entry(view).or_default();
         *known = length.max(*known);
-        blob.write_at(0, note(noted), WriteOptions::default()).await
+        let options =
+            if spare::fits(*known) { WriteOptions::default() } else { WriteOptions::SYNC };
+        blob.write_at(0, note(noted), options).await
+    }
+
+    pub async fn sync(&self) -> Result<(), RuntimeError> {
+        self.0.lock().await.0.sync().await
     }
 
     /// Leaves a section that has been pruned out of later notes.

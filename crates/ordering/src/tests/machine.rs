@@ -73,6 +73,14 @@ impl Disk {
         }
     }
 
+    /// Undoes every write that was not fsynced, as the worst power cut does.
+    pub fn drop_unsynced(&self) {
+        for contents in self.0.lock().by_name.values() {
+            let Contents { written, synced } = &mut *contents.lock();
+            written.clone_from(synced);
+        }
+    }
+
     /// The name and the fsynced contents of each file in `partition`.
     pub fn files(&self, partition: &str) -> Vec<(Vec<u8>, Vec<u8>)> {
         let files = &self.0.lock().by_name;

@@ -80,15 +80,55 @@ fn rot_in_the_last_write_of_the_log_is_noticed() {
 #[test]
 fn rot_in_any_open_vote_is_noticed_with_no_peers_help() {
     for nth in 0..4 {
-        assert_eq!(role_after_rot_in_an_open_vote(nth, |_| ()), Role::Recovering, "{nth}");
+        assert_eq!(rot_in_an_open_vote(nth, kill).0, Role::Recovering, "{nth}");
     }
 }
 
 #[test]
-fn rot_in_an_open_vote_is_noticed_though_a_power_cut_took_the_watermark() {
-    harbormint_known_bug::fails(16, "it votes", || {
-        let lose = |disk: &Disk| disk.take_from(&Disk::default(), "ordering-synced");
-        assert!(role_after_rot_in_an_open_vote(0, lose) == Role::Recovering, "it votes");
+fn no_open_vote_is_lost_to_rot_though_a_power_cut_took_the_watermark() {
+    let lose_all = |world: &mut World, node| {
+        kill(world, node);
+        world.nodes[node].disk.take_from(&Disk::default(), "ordering-synced");
+    };
+    for nth in 0..4 {
+        assert_ne!(rot_in_an_open_vote(nth, lose_unsynced), (Role::Voting, false), "{nth}");
+        assert_eq!(rot_in_an_open_vote(nth, lose_all), (Role::Voting, true), "{nth}");
+    }
+}
+
+#[test]
+fn rot_in_a_view_too_long_for_a_spare_is_noticed_after_a_power_cut() {
+    simulate(0, 31, async |world| {
+        world.warm_up().await;
+        (1..31).for_each(|node| kill(world, node));
+        world.wait(100).await;
+        lose_unsynced(world, 0);
+        // All finalizations rot, which leaves their views open. Nobody is there to tell.
+        let disk = &world.nodes[0].disk;
+        disk.files(JOURNAL).iter().filter(|it| it.1.len() > 2500).for_each(|(name, contents)| {
+            let length = |at| u16::from_be_bytes([contents[at], contents[at + 1]]);
+            if length(4084).max(length(4090)) > 2500 {
+                disk.flip(JOURNAL, name, 2500);
+            }
+        });
+        world.start(0);
+        world.wait(100).await;
+        assert_eq!(world.role(0), Some(Role::Recovering));
+    });
+}
+
+#[test]
+fn no_moment_of_a_joint_power_cut_passes_for_rot() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        // The first cuts strike during the start.
+        for moment in (1..40).chain((40..900).step_by(23)) {
+            (0..4).for_each(|node| world.cut_power(node));
+            world.start_all();
+            world.wait(moment).await;
+            assert!(!(0..4).any(|node| has_lost_disk(world, node)), "{moment}");
+        }
+        world.settle(5, &[]).await;
     });
 }
 
@@ -106,14 +146,15 @@ fn rot_in_a_view_that_is_decided_costs_no_vote() {
     });
 }
 
-/// Guardian 0 votes unheard until ordering stalls. Its `nth` newest vote then rots.
-fn role_after_rot_in_an_open_vote(nth: usize, more_harm: impl Fn(&Disk)) -> Role {
+/// Guardian 0 votes unheard until ordering stalls. Its `nth` newest vote then rots. Returns its
+/// role after that, and whether its journal has the vote again.
+fn rot_in_an_open_vote(nth: usize, stop: impl Fn(&mut World, usize)) -> (Role, bool) {
     simulate(0, 4, async |world| {
         world.network.links().tamper = Box::new(|it| it.from != 0 || it.channel != VOTES);
         world.warm_up().await;
         world.cut_power(3);
         world.wait(2000).await;
-        kill(world, 0);
+        stop(world, 0);
 
         let votes = world.network.links().votes.clone();
         let mut votes = votes.range(..(1, 0)).rev().flat_map(|((_, view), votes)| {
@@ -124,15 +165,27 @@ fn role_after_rot_in_an_open_vote(nth: usize, more_harm: impl Fn(&Disk)) -> Role
         let (_, contents) = disk.files(JOURNAL).into_iter().find(|it| it.0 == name).unwrap();
         let at = contents.windows(vote.len()).position(|bytes| bytes == vote).unwrap();
         disk.flip(JOURNAL, &name, at + vote.len() - 1);
-        more_harm(disk);
+        // Alone, it cannot sign the vote anew.
+        (1..3).for_each(|node| kill(world, node));
         world.start(0);
-        role_after_probe(world, 0).await
+        world.wait(100).await;
+        let files = world.nodes[0].disk.files(JOURNAL);
+        let is_there = |contents: &[u8]| contents.get(at..at + vote.len()) == Some(&vote);
+        let is_back = files.iter().any(|it| it.0 == name && is_there(&it.1));
+        (1..3).for_each(|node| world.start(node));
+        (role_after_probe(world, 0).await, is_back)
     })
 }
 
 /// Stops it with all that it wrote on its disk.
 fn kill(world: &mut World, node: usize) {
     world.nodes[node].disk.write_back();
+    world.cut_power(node);
+}
+
+/// Stops it with only what it fsynced on its disk.
+fn lose_unsynced(world: &mut World, node: usize) {
+    world.nodes[node].disk.drop_unsynced();
     world.cut_power(node);
 }
 
