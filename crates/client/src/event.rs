@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use harbormint_protocol::{
-    Attested, GuardianId, Proof, Query, Rejection, Request, RequestId, Summary,
+    Attested, GuardianId, Proof, Query, Rejection, Request, RequestId, ShownReceipt, Summary,
 };
+use tokio::sync::oneshot;
 
 use crate::{
     Answer, Route,
@@ -20,6 +21,7 @@ pub enum Event {
     Combined(Vec<(RequestId, Combination)>, Lies),
     CrossChecked(Lies),
     Resolved(Vec<(Doubt, Result<(), Rejection>)>),
+    Furthest(oneshot::Sender<Option<ShownReceipt>>),
     Stop,
 }
 

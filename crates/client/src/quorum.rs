@@ -6,11 +6,11 @@ use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner};
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
     Attested, Certificate, Deposit, Federation, GuardianId, Nonce, Proof, Query, Rejection,
-    Request, Serial, Statement, Summary, Tag, TransferId,
+    Request, Serial, ShownReceipt, Statement, Summary, Tag, TransferId,
     limits::{FRAME_BYTES_MAX, OUTPUTS_MAX, READ_ITEMS_MAX, REQUEST_BYTES_MAX},
 };
 use rand_core::CryptoRng;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::{
     Answer, Attempt, Config, Conviction, Error, Issued, Mint, Readings,
@@ -129,6 +129,13 @@ impl Quorum {
     /// The first proof of each offence by each guardian, oldest first.
     pub fn convictions(&self) -> Vec<Conviction> {
         self.0.convictions.borrow().clone()
+    }
+
+    /// The receipt that each new session is shown. A later run can be given it as [`Config::shown`].
+    pub async fn furthest_receipt(&self) -> Result<Option<ShownReceipt>, Error> {
+        let (asker, answer) = oneshot::channel();
+        self.0.events.send(Event::Furthest(asker)).map_err(|_| stopped())?;
+        answer.await.map_err(|_| stopped())
     }
 
     /// Waits until late shares are checked and any proof has reached the guardians.

@@ -72,10 +72,11 @@ impl Receipts {
 
     /// The receipt that a ledger which has lost history is likeliest to lack.
     pub fn furthest(&self) -> Option<ShownReceipt> {
-        let Some(Kept { request, receipt, .. }) = self.furthest.as_deref() else {
-            return self.given.clone();
-        };
-        Some(ShownReceipt { receipt: receipt.clone(), summary: Some(request.summary()) })
+        let own = self.furthest.as_deref().map(|Kept { request, receipt, .. }| ShownReceipt {
+            receipt: receipt.clone(),
+            summary: Some(request.summary()),
+        });
+        self.given.clone().into_iter().chain(own).max_by_key(ShownReceipt::position)
     }
 
     /// A proof against `read`, if it lacks something that the ledger held by its own position.

@@ -159,6 +159,7 @@ impl<E: Runtime> Switchboard<E> {
                         self.convict(lies.proofs);
                     }
                     Event::Resolved(verdicts) => self.resolved(verdicts),
+                    Event::Furthest(asker) => _ = asker.send(self.world.receipts.furthest()),
                 }
             }
             if self.world.now >= self.sweep_at {

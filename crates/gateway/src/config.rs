@@ -32,6 +32,12 @@ pub struct Config {
     #[serde(default)]
     pub guardians: Vec<GuardianAddress>,
 
+    /// Keep the newest receipt in this file, one for each gateway. Shown after a restart, it halts
+    /// guardians that have all gone back to backups. It may be lost at any time.
+    #[arg(long, env = "HARBORMINT_GATEWAY_RECEIPT_FILE", value_name = "FILE")]
+    #[serde(default)]
+    pub receipt_file: Option<PathBuf>,
+
     /// Threads for combining shares. The default is one for each core.
     #[arg(long, env = "HARBORMINT_GATEWAY_THREADS")]
     #[serde(default)]

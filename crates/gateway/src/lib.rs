@@ -1,7 +1,7 @@
 //! The members' HTTP API: a server in front of a [`Quorum`](harbormint_client::Quorum), and
 //! [`Gateway`], its client.
 //!
-//! A gateway is stateless and untrusted. It holds the members' connections and does their share of
+//! A gateway needs no state, and is untrusted. It holds the members' connections and does their share of
 //! the curve arithmetic, and every answer that it passes on carries its own evidence. It holds no
 //! secret and knows nothing of the ledger. `docs/protocol.md` describes the API.
 
@@ -13,6 +13,7 @@ mod limits;
 mod line;
 mod payer;
 mod rate;
+mod receipt_file;
 mod routes;
 mod screen;
 mod server;

@@ -105,3 +105,8 @@ pub const RETRY_AFTER_MAX: Duration = Duration::from_secs(10);
 
 /// What a client repeats of a gateway's own words.
 pub const MESSAGE_CHARS_MAX: usize = 200;
+
+/// The newest receipt is saved at most this often,
+pub const RECEIPT_SAVE_GAP: Duration = Duration::from_millis(100);
+/// and after a failure this much later.
+pub const RECEIPT_RETRY_GAP: Duration = Duration::from_secs(10);

@@ -1,6 +1,6 @@
 //! Starting a gateway.
 
-use std::{fs, io, num::NonZeroUsize, sync::Arc, thread, time::Duration};
+use std::{fs, io, num::NonZeroUsize, path::PathBuf, sync::Arc, thread, time::Duration};
 
 use harbormint_client::{Quorum, Runtime, Tap};
 use harbormint_protocol::Federation;
@@ -16,7 +16,7 @@ use crate::{
     limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, HOLD, SPARE_DESCRIPTORS},
     payer::Budgets,
     rate::Limiter,
-    routes,
+    receipt_file, routes,
     screen::Screen,
 };
 
@@ -43,7 +43,7 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
         let listener = http::listen(config.listen).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
         })?;
-        serve_on(context, Entrance { listener, tls }, client, rate).await
+        run(context, Entrance { listener, tls }, client, rate, config.receipt_file).await
     })?
 }
 
@@ -51,9 +51,22 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
 pub async fn serve_on(
     context: impl Runtime,
     entrance: Entrance,
-    mut client: harbormint_client::Config,
+    client: harbormint_client::Config,
     rate: Option<RateLimit>,
 ) -> io::Result<()> {
+    run(context, entrance, client, rate, None).await
+}
+
+async fn run(
+    context: impl Runtime,
+    entrance: Entrance,
+    mut client: harbormint_client::Config,
+    rate: Option<RateLimit>,
+    receipt_file: Option<PathBuf>,
+) -> io::Result<()> {
+    if let Some(file) = &receipt_file {
+        client.shown = receipt_file::read(file, &client.federation).map(Box::new);
+    }
     client.hold = HOLD;
     client.asks_ready = true;
     let (address, tls) = (entrance.listener.local_addr()?, entrance.tls.is_some());
@@ -63,6 +76,9 @@ pub async fn serve_on(
     let budgets = Budgets::start(context.child("budgets"), screen_cores);
     let time_per_second = Duration::from_millis(500) * network_threads(client.workers) as u32;
     let quorum = Quorum::start(context.child("quorum"), client);
+    if let Some(file) = receipt_file {
+        tokio::spawn(receipt_file::keep(file, quorum.clone()));
+    }
     let capacity =
         http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX, time_per_second };
     let router = routes::router(context, quorum, screen, rate.map(Limiter::new))?;

@@ -117,6 +117,32 @@ fn a_gateway_shows_its_newest_receipt_before_a_note_is_spent_again() {
     });
 }
 
+/// The reserve is down, so the gateway's file has the only receipt of the redemption.
+#[test]
+fn a_gateway_that_is_restarted_too_shows_the_receipt_that_it_saved() {
+    with_federation(4, async |local, member| {
+        let file = local.layout().root().join("receipt");
+        fs::write(&file, "what cannot be read stops no gateway").unwrap();
+        local.command_line(GATEWAY).extend(["--receipt-file".into(), file.clone().into()]);
+        local.kill(GATEWAY).unwrap();
+        local.start_all().unwrap();
+        let notes = member.deposit(&[3]).await;
+        back_up(local, "old");
+        local.start_all().unwrap();
+        let receipt = redeem(local, &member, &notes).await;
+        let saved = || decode::<ShownReceipt>(&fs::read(&file).unwrap());
+        wait_until(|| saved().is_ok_and(|it| it.position() == receipt.fact.position));
+
+        local.kill(GATEWAY).unwrap();
+        local.kill(Node::Reserve).unwrap();
+        restore(local, "old");
+        start_guardians(local);
+        local.start(GATEWAY).unwrap();
+        wait_until_halted(local, 2);
+        assert!(local.guardians().all(|node| local.status(node).unwrap().mark.position.0 == 1));
+    });
+}
+
 #[test]
 fn an_operator_shows_a_members_receipt() {
     with_federation(4, async |local, member| {
