@@ -21,6 +21,8 @@ pub struct BadSegments {
     /// Who is sent chunk after chunk, the last of those, and for how many ticks more.
     endless: Option<(Vec<GuardianId>, Part, u32)>,
     turn: usize,
+    /// Its last news, with a quorum's signatures passed off as those of the next epoch.
+    forged: Option<checkpoints::Message>,
 }
 
 impl Attacker for BadSegments {
@@ -49,9 +51,10 @@ impl Attacker for BadSegments {
                     cheat.post(Letter::new(Channel::Checkpoints, letter.peers.clone(), &part));
                     cheat.did("wrong_checkpoint");
                 }
-                // Forged endorsements are left to the framer. They would get this one muted, and
-                // its wrong parts unread.
                 news.height = u64::MAX;
+                let mut forged = news.clone();
+                forged.newest.iter_mut().for_each(|newest| newest.heading.epoch += 1);
+                self.forged = Some(checkpoints::Message::News(forged));
                 letter.rewrite(&checkpoints::Message::News(news));
                 cheat.did("false_news");
             }
@@ -71,6 +74,11 @@ impl Attacker for BadSegments {
 
 impl BadSegments {
     fn spoil(&mut self, cheat: &mut Cheat, letter: &mut Letter, part: Part, mut bytes: Vec<u8>) {
+        // Only now, since it gets this one muted, and its wrong checkpoints would go unread.
+        if let Some(forged) = &self.forged {
+            cheat.post(Letter::new(Channel::Checkpoints, letter.peers.clone(), forged));
+            cheat.did("forged_endorsement");
+        }
         self.turn += 1;
         match self.turn % 3 {
             1 => {

@@ -20,26 +20,32 @@ async fn leave_for(world: &mut World, epochs: u64) {
     assert!(world.status(0).certified_epoch <= left, "the cheat's signature was not needed");
 }
 
-/// Its signatures take `delay` longer than others' to arrive.
-async fn come_back(world: &mut World, delay: Duration) {
+async fn come_back(world: &mut World) {
     let missed = world.status(0).epoch;
     world.start(ABSENT);
     world.wait_until_live().await;
+    carry_on(world, missed).await;
+}
+
+async fn carry_on(world: &mut World, missed: u64) {
     world.assert_did(CHEAT, BadCheckpoints, &["false_heading", "late_endorsement"]);
     world.pay(1).await;
     world.assert_convicted(&[CHEAT]).await;
-    world.sleep(delay).await;
-    assert!([0, 1, ABSENT].iter().all(|it| world.status(*it).certified_epoch >= missed));
+    assert_certified(world, missed);
     // Now no request is answered without it.
     world.stop(CHEAT);
     world.pay(1).await;
+}
+
+fn assert_certified(world: &World, epoch: u64) {
+    assert!([0, 1, ABSENT].iter().all(|it| world.status(*it).certified_epoch >= epoch));
 }
 
 #[test]
 fn checkpoints_are_certified_again_once_the_absent_guardian_is_back() {
     simulate(4, async |world| {
         leave_for(world, 12).await;
-        come_back(world, Duration::ZERO).await;
+        come_back(world).await;
     });
 }
 
@@ -48,7 +54,7 @@ fn checkpoints_are_certified_again_once_the_absent_guardian_is_back() {
 fn checkpoints_are_certified_again_after_a_hundred_epochs_with_none() {
     simulate_short_epochs(4, async |world| {
         leave_for(world, 100).await;
-        come_back(world, Duration::ZERO).await;
+        come_back(world).await;
     });
 }
 
@@ -59,9 +65,14 @@ fn a_late_endorsement_of_a_checkpoint_that_nobody_offers_strands_nobody() {
         // Honest donors drop it only after 64 MiB of later ones. These lose it sooner.
         (0..ABSENT).for_each(|donor| world.cheat(donor, WithholdCheckpoints, 1.0));
         // So that the blocks do not come before it would jump.
-        let delay = Duration::from_millis(1500);
+        let (delay, missed) = (Duration::from_millis(1500), world.status(0).epoch);
         world.delay(ABSENT, delay);
-        come_back(world, delay).await;
+        world.start(ABSENT);
+        world.wait_until_live().await;
+        // Its signatures must be on their way by its next news, with no request to prompt them.
+        world.sleep(delay + Duration::from_millis(250)).await;
+        assert_certified(world, missed);
+        carry_on(world, missed).await;
         world.assert_did(0, WithholdCheckpoints, &["ignored_ask"]);
     });
 }

@@ -99,11 +99,10 @@ fn a_bad_donor_while_another_guardian_refills_its_disk() {
             world.pay(1).await;
         }
         world.cheat(0, BadSegments, 1.0);
-        // A transfer may be over before the link to the cheat is up again. Each must succeed.
-        for _ in 0..4 {
-            world.wipe(5).await;
-        }
-        world.assert_did(0, BadSegments, &["false_news", "wrong_checkpoint", "wrong_chunk"]);
+        world.wipe_beside(5, 0).await;
+        let deeds = ["false_news", "wrong_checkpoint", "wrong_chunk", "forged_endorsement"];
+        world.assert_did(0, BadSegments, &deeds);
+        assert!(world.has_muted(5, 0), "no forgery was read");
         // Now no request is answered without what guardian 5 has fetched.
         world.stop(0);
         world.stop(6);
