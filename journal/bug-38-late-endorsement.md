@@ -20,3 +20,6 @@ We did not see this form fail, since the old code cannot run it.
 ## What it cost
 
 Nothing further.
+
+A separate review checked `a_late_endorsement_of_a_checkpoint_that_nobody_offers_strands_nobody`, which had failed by under 100 ms. It gave a signature on a link of 1.5 s one payment and a second,
+so a payment of 0.5 s failed it. The signatures came at most 1.56 s after the guardian was live, in ten runs. The test now allows 1.75 s, with no payment, and fails if the wait for a checkpoint has no end.

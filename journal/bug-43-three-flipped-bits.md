@@ -31,3 +31,5 @@ A third kind of standing mark. A folder that is both old and rotten in its log i
 ## What is left
 
 The sound part of a damaged log is not used. If every copy of a block after the last checkpoint is in such a log, the mint halts, with the logs in the quarantine.
+
+A separate review found no way to vote twice or answer early through either fix, by reading. It tried to have an empty guardian advise `first-folder` beside peers that were still loading their ledgers, and it began to fetch instead.

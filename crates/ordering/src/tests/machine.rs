@@ -95,6 +95,16 @@ impl Disk {
         synced[offset] ^= 1;
     }
 
+    /// Turns each file of `partition` for which `is_hit` to zeros.
+    pub fn blank(&self, partition: &str, is_hit: impl Fn(&[u8]) -> bool) {
+        let files = &self.0.lock().by_name;
+        for (_, contents) in files.iter().filter(|(key, _)| key.0 == partition && is_hit(&key.1)) {
+            let Contents { written, synced } = &mut *contents.lock();
+            written.fill(0);
+            synced.fill(0);
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         self.0.lock().by_name.values().map(|contents| contents.lock().written.len()).sum()
     }

@@ -118,6 +118,19 @@ fn rot_in_a_view_too_long_for_a_spare_is_noticed_after_a_power_cut() {
 }
 
 #[test]
+fn a_blank_page_of_votes_is_noticed_though_a_power_cut_took_the_watermark() {
+    harbormint_known_bug::fails(16, "it votes", || {
+        simulate(0, 4, async |world| {
+            let view = vote_unheard(world).await;
+            lose_unsynced(world, 0);
+            world.nodes[0].disk.blank(JOURNAL, |name| name == view.to_be_bytes());
+            world.start(0);
+            assert!(role_after_probe(world, 0).await == Role::Recovering, "it votes");
+        });
+    });
+}
+
+#[test]
 fn no_moment_of_a_joint_power_cut_passes_for_rot() {
     simulate(0, 4, async |world| {
         world.warm_up().await;
@@ -150,10 +163,7 @@ fn rot_in_a_view_that_is_decided_costs_no_vote() {
 /// role after that, and whether its journal has the vote again.
 fn rot_in_an_open_vote(nth: usize, stop: impl Fn(&mut World, usize)) -> (Role, bool) {
     simulate(0, 4, async |world| {
-        world.network.links().tamper = Box::new(|it| it.from != 0 || it.channel != VOTES);
-        world.warm_up().await;
-        world.cut_power(3);
-        world.wait(2000).await;
+        vote_unheard(world).await;
         stop(world, 0);
 
         let votes = world.network.links().votes.clone();
@@ -175,6 +185,15 @@ fn rot_in_an_open_vote(nth: usize, stop: impl Fn(&mut World, usize)) -> (Role, b
         (1..3).for_each(|node| world.start(node));
         (role_after_probe(world, 0).await, is_back)
     })
+}
+
+/// Returns the last view in which guardian 0 has voted, once ordering has stalled.
+async fn vote_unheard(world: &mut World) -> u64 {
+    world.network.links().tamper = Box::new(|it| it.from != 0 || it.channel != VOTES);
+    world.warm_up().await;
+    world.cut_power(3);
+    world.wait(2000).await;
+    world.network.links().votes.range(..(1, 0)).next_back().unwrap().0.1
 }
 
 /// Stops it with all that it wrote on its disk.
