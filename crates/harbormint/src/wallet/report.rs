@@ -30,15 +30,22 @@ pub fn error(error: &Error) -> Report {
 
 /// How an earlier operation has ended on the way of a command.
 pub fn news(operation: &Operation) -> String {
-    // Only a payment that was left pending can be in a copy of the files.
-    let doubt = match (operation.kind, operation.status) {
-        (Kind::Redeem(_) | Kind::Lock(_), Status::Spent) => {
-            " If this wallet is a backup or has a copy, that may have made this very payment: ask \
-             the payee before you repeat it."
-        }
-        _ => "",
-    };
+    let doubt = doubt(operation).map(|doubt| format!(" {doubt}")).unwrap_or_default();
     format!("Operation {}: {}{doubt}", operation.number, sentence(operation))
+}
+
+/// An operation that was left pending can be in a copy of the files, which may have completed it.
+fn doubt(operation: &Operation) -> Option<&'static str> {
+    match (operation.kind, operation.status) {
+        (Kind::Redeem(_) | Kind::Lock(_), Status::Spent) => Some(
+            "If this wallet is a backup or has a copy, that may have made this very payment: ask \
+             the payee before you repeat it.",
+        ),
+        (Kind::Receive | Kind::Accept, Status::Spent) => Some(
+            "If this wallet is a backup or has a copy, that may have received this very token.",
+        ),
+        _ => None,
+    }
 }
 
 pub fn joined(wallet: &Wallet) -> Report {
@@ -239,7 +246,10 @@ pub fn history(newest_first: &[Operation]) -> Report {
     };
     let rows = newest_first.iter().rev().map(|op| {
         let status = match (op.failure(), op.status) {
-            (Some(error), _) => format!("failed: {error}"),
+            (Some(error), _) => match doubt(op) {
+                Some(doubt) => format!("failed: {error}. {doubt}"),
+                None => format!("failed: {error}"),
+            },
             (None, Status::Returning(number)) => format!("being taken back: see {number}"),
             (None, Status::Returned(number)) if is_partly_spent(op) => {
                 format!("{} spent, the rest returned: see {number}", op.lost)
@@ -382,6 +392,7 @@ pub fn operation_json(operation: &Operation) -> Value {
         "cashed_out": operation.cashed_out(),
         "status": status(operation),
         "error": operation.failure().as_ref().map(error_json),
+        "warning": doubt(operation),
         "receipts": receipts.collect::<Value>(),
     })
 }

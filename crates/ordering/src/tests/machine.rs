@@ -73,6 +73,14 @@ impl Disk {
         }
     }
 
+    /// Undoes every write that was not fsynced, as the worst power cut does.
+    pub fn drop_unsynced(&self) {
+        for contents in self.0.lock().by_name.values() {
+            let Contents { written, synced } = &mut *contents.lock();
+            written.clone_from(synced);
+        }
+    }
+
     /// The name and the fsynced contents of each file in `partition`.
     pub fn files(&self, partition: &str) -> Vec<(Vec<u8>, Vec<u8>)> {
         let files = &self.0.lock().by_name;
@@ -85,6 +93,16 @@ impl Disk {
         let Contents { written, synced } = &mut *contents.lock();
         written[offset] ^= 1;
         synced[offset] ^= 1;
+    }
+
+    /// Turns each file of `partition` for which `is_hit` to zeros.
+    pub fn blank(&self, partition: &str, is_hit: impl Fn(&[u8]) -> bool) {
+        let files = &self.0.lock().by_name;
+        for (_, contents) in files.iter().filter(|(key, _)| key.0 == partition && is_hit(&key.1)) {
+            let Contents { written, synced } = &mut *contents.lock();
+            written.fill(0);
+            synced.fill(0);
+        }
     }
 
     pub fn bytes(&self) -> usize {
