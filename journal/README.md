@@ -12,6 +12,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [recovery-tags](recovery-tags.md): how the ledger finds a request again.
 - [ordering](ordering.md): lanes, and one long-lived Simplex engine.
 - [engines](engines.md): Simplex against AlephBFT, in the real system.
+- [waits](waits.md): every wait in ordering, and what ends it.
 - [failover](failover.md): keeping the stall short when two guardians die.
 - [store](store.md): keeping 300 million spent notes.
 - [catching-up](catching-up.md): coming back with an old, rotten or empty disk.
@@ -67,3 +68,74 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [floods](floods.md): the floods of the benchmark, and what they did to a mint without defences.
 - [policing-peers](policing-peers.md): what a cheat's messages can cost the other guardians.
 - [hostile-clients](hostile-clients.md): floods, forgeries and damaged bytes.
+
+**Bugs**
+
+One file for each bug that was found in commit `4fccf01` or in its mends. All are mended unless they say otherwise.
+
+- [1](bug-01-early-answer.md): the HTTP/2 client dropped an answer that came early.
+- [2](bug-02-busy-gateways-test.md): a test of the web wallet failed one run in 27.
+- [3](bug-03-chance-in-ci.md): tests that could fail or hang by chance.
+- [4](bug-04-missed-rollback.md): a slow guardian misses its own rollback.
+- [5](bug-05-last-copy-deleted.md): one failed read, or another format, deletes the last copy.
+- [6](bug-06-missing-folders.md): missing logs, and missing votes, go unnoticed.
+- [7](bug-07-reserve-unsynced.md): the reserve signed a verdict that was not on its disk.
+- [8](bug-08-all-from-backups.md): after all are restored from backups, a note is spent twice. **Partly mended.**
+- [9](bug-09-false-checkpoint.md): a guardian with the true history jumps to a false checkpoint.
+- [10](bug-10-status-says-open.md): `status` said that the mint was open while nothing was ordered.
+- [11](bug-11-audit-of-an-empty-account.md): the audit called an empty account fully backed.
+- [12](bug-12-audit-believes-a-liar.md): one false report hid a theft from the audit.
+- [13](bug-13-false-shortfall.md): a bad link raised `ReserveShort` on a sound mint.
+- [14](bug-14-chosen-key.md): three founders could choose the whole key.
+- [15](bug-15-three-vouchers.md): three vouchers could empty the reserve with one blank request. **Partly mended.**
+- [16](bug-16-rot-in-the-last-write.md): rot in the last write, or in the vote journal, passes unnoticed. **Partly mended.**
+- [17](bug-17-surviving-bugs.md): four planted bugs passed every test.
+- [18](bug-18-walked-away.md): A payment that the member walked away from is made later.
+- [19](bug-19-failed-but-paid.md): "Failed" is shown for a payout that was made. **Partly mended.**
+- [20](bug-20-a-token-pays-once.md): One token pays two tills that share words.
+- [21](bug-21-counted-twice.md): A restore counts a request in flight twice.
+- [22](bug-22-backup-shares-its-notes.md): A restored backup shares its notes with tokens that are still out.
+- [23](bug-23-unsynced-commit.md): After a kill, the wallet acts on a commit that is not on its disk.
+- [24](bug-24-who-claimed-what.md): "Claimed" is said of a payment that was not, and "nobody" of one that was.
+- [25](bug-25-dropped-payment.md): "Do not repeat it" is said of a payment that the wallet has dropped.
+- [26](bug-26-one-stuck-holds-up-all.md): One stuck restore or deposit keeps later tokens from being reissued.
+- [27](bug-27-redeeming-everything.md): Redeeming the whole balance pays fees and then fails.
+- [28](bug-28-replayed-page.md): A replayed page from the reserve hides a deposit from a restore.
+- [29](bug-29-one-gateway-blocks-a-join.md): One gateway blocks every join.
+- [30](bug-30-linking.md): The wallets' habits link issue and spend. **Partly mended.**
+- [31](bug-31-smaller-untruths.md): Smaller untruths.
+- [32](bug-32-crowded-out-block.md): a leader kept two guardians from fetching a notarized block.
+- [33](bug-33-appeasing-censor.md): a leader censored everything for its whole term.
+- [34](bug-34-slow-engine-backlog.md): a slow disk, and later two deaths, stopped the mint for minutes.
+- [35](bug-35-lures-fill-memory.md): a leader filled every guardian's memory.
+- [36](bug-36-false-certificates.md): two cheats halted the mint with invalid certificates, and were never named.
+- [37](bug-37-missed-finalization.md): a guardian that missed the last finalization never got it.
+- [38](bug-38-late-endorsement.md): one late endorsement strands a returning guardian.
+- [39](bug-39-files-nobody-has.md): after a power cut, all wait for files that only their replay would make.
+- [40](bug-40-unsigned-checkpoints.md): a cheat that signs no checkpoint stops issuing, or fills the disks.
+- [41](bug-41-clock-set-back.md): a clock that was set back muted a guardian for that long.
+- [42](bug-42-short-timeouts.md): f cheats kept the timeouts too short for ever.
+- [43](bug-43-three-flipped-bits.md): three flipped bits, or a first start on empty folders, halt the mint for ever.
+- [44](bug-44-recovery-without-blocks.md): a wiped guardian never recovered while the leader sent it no blocks.
+- [45](bug-45-head-metrics.md): `HEAD /metrics` halts the mint.
+- [46](bug-46-http2-burst.md): one burst of HTTP/2 calls takes a guardian or a gateway to 8 GB.
+- [47](bug-47-payouts.md): one member, one cheat or a slow link stops the payouts.
+- [48](bug-48-read-floods.md): floods of reads halt the mint, and floods of collects stop collecting.
+- [49](bug-49-hung-reserve.md): a hung reserve, or made-up transfers, stops deposits and collecting.
+- [50](bug-50-stranger-at-the-reserve.md): a stranger stops the reserve, and can fill its memory.
+- [51](bug-51-unsigned-notices.md): one cheat stalls every gateway with unsigned notices.
+- [52](bug-52-unread-pages.md): a stranger keeps all new connections out of a TLS gateway.
+- [53](bug-53-collects-and-watches.md): two addresses switch off `/collect`, and the 33rd watch is dropped without a word.
+- [54](bug-54-padded-copies.md): a gateway keeps every padded copy of an old request.
+- [55](bug-55-idle-on-the-peers-port.md): idle connections to the peers' port delay a rejoin.
+- [56](bug-56-open-files.md): open files grow with the ledger.
+- [57](bug-57-unreadable-and-stray-files.md): an unreadable sector, or a stray file, is a crash loop that blames a full disk.
+- [58](bug-58-whose-folder.md): another guardian's folder aborts every start, and a second guardian waits.
+- [59](bug-59-unwritable-log.md): a server aborted when its log could not be written.
+- [60](bug-60-sound-chunks.md): nobody donates a segment that has one bad chunk.
+- [61](bug-61-operating-guide.md): steps of the guide failed, and `setup` took addresses that cannot work.
+- [62](bug-62-flattering-claims.md): claims that flattered.
+- [63](bug-63-slow-return.md): the slowest requests double when a returning guardian goes live. **Open.**
+- [64](bug-64-dense-reads.md): a burst of small HTTP/2 calls holds up the reserve for half a minute. **Partly mended.**
+- [65](bug-65-hindered-repair.md): an author kept honest guardians from fetching its lane. **Partly mended.**
+- [66](bug-66-largest-holder.md): strangers at hundreds of addresses can have a busy HTTP client hung up on. **Partly mended.**

@@ -22,3 +22,15 @@ With the program from before the fix, the command printed nothing.
 ## Cost, and what is left
 
 One new error number. A command that is killed in any other way cannot speak, and `history` has the answer.
+
+## The web wallet
+
+**Mended.**
+
+A redemption or a locked payment waited for the mint before anything was written down, and leaving its screen cancelled nothing. The member saw no payment in her history, paid again, and both went through.
+
+`send`, `lock`, `redeem`, `deposit` and `takeBack` now take an `AbortSignal`, which is tested inside the write that begins the payment or its change. The screens abort it when the member leaves the screen, or the page is hidden. So a payment is in the history by the time she can look, or is never made. One that is written is never aborted, and its end no longer pulls her from another screen.
+
+`web/browser-test/mishaps.test.ts` has the first case, for a redemption and for a locked payment, and also a hidden page and the late jump. All four failed in Chromium against the binary before the fix. `web/test/endings.test.ts` leaves each kind of payment at every one of its calls, and failed for each kind.
+
+It costs a payment that must be asked for again, if the member switches to another app while it waits. The form then says that it was not done. Change that was begun before she left is still made, and pays its fee. The hidden page is tested by its event, not on a phone.

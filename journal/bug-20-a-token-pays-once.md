@@ -54,3 +54,13 @@ A device that shares a series catches up by one refusal for each counter that th
 A *locked* token that is accepted with no network can still be shown to a copy of the wallet's files, since neither can ask anyone. A restore ends that.
 No fix can: the copy has the same bytes and sees the same token as the original did, so it must give the same answer, and refusing in both would end offline payments.
 `a_locked_token_pays_one_of_two_copies…`, in [`open.rs`](../crates/wallet/tests/wallet/open.rs), is expected to fail.
+
+## The web wallet
+
+**Mended.**
+
+The web wallet drew a new series at every 202, and gave overlapping requests one counter. It now keeps the same rules: every request for notes is salted, and a 202 only marks its counter as recorded. A step that would take the counter of a request under way in the same tab waits until that one has its answer or has timed out (`web/core/wallet/runner.ts`).
+
+`web/test/tills.test.ts` has two tills at one counter with one token, a payer who holds a request back, and twelve payments at once at a restored till, which must take twelve requests. The second and third failed before the fix, and the first fails if the salt is made constant.
+
+Requests of two tabs can still meet at one counter. The loser gets 202 and takes the next, which costs a round trip. The stored draft has a new field, so a wallet with a request pending from an earlier build cannot finish it.

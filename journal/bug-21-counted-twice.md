@@ -37,3 +37,15 @@ One more request, and its fees, for each shared operation and each deposit that 
 If a payment is pending when the files are copied, one copy may make it while the other gets error 201. That is [still open](bug-19-failed-but-paid.md#cost-and-what-is-left), and the wallet
 tells the member to ask the payee before paying again. A separate review found that warning missing from JSON, from the history, and for a pending token that the original had received.
 `a_backup_warns_that_what_was_pending…`, in [`reports.rs`](../crates/harbormint/tests/wallet/reports.rs), failed before it was added.
+
+## The web wallet
+
+**Mended.**
+
+The web wallet had it too: a request whose answer came after the search put its notes in the balance, though a restore elsewhere had spent them. Now every operation that is pending when a restore begins is marked as shared, and whatever it would add to the balance is reissued first. The search skips the record of the very request that is in flight, so the history shows it once.
+
+A phone that is not restored at all showed those notes too, behind a newer sentinel. Notes are now kept in the order of their positions in the ledger, and `resume` asks about the sentinel after it has finished a request that was left in flight. Between those two calls the spent notes still show.
+
+The first four tests of `web/test/restores.test.ts` show it. The two with a restore elsewhere failed before the fix, and the other two fail if their rule is taken out.
+
+`web/test/histories.test.ts` lives random histories against a mint in memory: two devices, tabs, copies, restores, kills before and after any write, full disks, and calls that are dropped or come late. After every write it holds each status and balance against the ledger. Time and chance are simulated, so a seed always gives the same run. Seven of its eight seeds fail on the code before these fixes. Seeds 1 to 540 passed after them, and 600 to 780 after the changes of a separate review.

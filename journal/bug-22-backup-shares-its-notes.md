@@ -23,3 +23,15 @@ Two older tests expected a repeated restore to have the amount 0. They now expec
 ## Cost
 
 Every restore pays the fees for the whole balance, and nothing can be spent until it is done. At a mint that has closed its keyset, it redeems that balance.
+
+## The web wallet
+
+**Mended.**
+
+The web wallet kept its held notes through a restore too. Now the write that begins a restore takes them out of the balance, and they are reissued with the notes that are found. So a backup cannot pay with them even while its search gets no answer. Its pending operations are marked as shared, as for bug 21. If such an operation finds its notes spent, the original may have completed it, so it is shown as "Not known" and not as failed.
+
+`web/test/restores.test.ts` has the first case, a search that is stuck, and a payment that the original completed. All three failed before the fix. A fourth, with a request in flight in the backup, fails if operations are not marked.
+
+Every restore now pays the fees for the whole balance, and nothing can be spent until it has reached the mint.
+
+A separate review found that the mark comes too late in a browser, where a backup carries on as soon as it is opened, before anyone can press Restore. And an original never learns of its copy. Either showed "Failed" for a redemption or a lock that the other had made. Now every redemption, lock or locked token whose notes prove spent is "Not known", and says that only a copy could have completed it. An unlocked token that proves spent is still "Not received", since a cheating payer looks the same, and its page names the other possibility. Five more tests in `restores.test.ts` failed before that, and the random histories no longer excuse any "Failed". The price is that a phone which was merely overtaken also says "Not known".

@@ -23,3 +23,15 @@ first showed the bug with real power cuts, now passes.
 ## Cost
 
 One more sync in each command.
+
+## The web wallet
+
+**Mended.**
+
+The library acted on whatever its store gave it, so with a store that can show a write which a kill left unsynced, it had this bug. Now a wallet writes the purse once more before it first sends a stored request or shows its history. `web/test/endings.test.ts` kills each kind of payment inside every write, and allows no call and no token until the next write. All four failed before the fix.
+
+Chromium 156 seems not to need it. Under `strace`, after a `kill -9`, it wrote the recovered log to a table and synced that when the page opened the database, also with the earlier build. Other browsers and a real power cut were not tried.
+
+It costs one write for each page that is opened.
+
+At first the history and its tokens were shown even if that write failed, so a kill, a full disk and a power cut together could undo a token. A separate review closed that, and found that `accept` told a till of an earlier acceptance that was not yet on disk. Now both throw until a write succeeds, and the page shows only the backup. A test in `endings.test.ts` and one in Chromium (`mishaps.test.ts`) failed before. So a page that is opened with a full disk shows no balance and no history.

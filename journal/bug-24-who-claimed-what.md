@@ -24,3 +24,11 @@ It said more than it knew. [Earlier work](what-wallets-know.md) mended the first
 
 JSON has a new status, `returning`, and a new field, `spent`. Of a locked token the wallet asks only about the largest note, for the payee's [privacy](linking.md#locked-notes). If that is spent, the
 token is called claimed: the rest is the payee's in any case.
+
+## The web wallet
+
+**Mended.**
+
+The [earlier work](what-wallets-know.md) had stopped the screens from saying that the payee claimed an unlocked token, or one that the member took back. Its tests are in `web/browser-test/outcomes.test.ts`, and the case of the member's own token, now in `mishaps.test.ts`, passed against that build.
+
+It said only that "some" of a token was spent. The screen now says "1,024 of 1,025 is spent", and how much can be taken back. Of a locked token the wallet asks about the largest note only, so it no longer says that nobody has claimed it, but that the payee had not claimed all of it. The first case, in Chromium (`mishaps.test.ts`) and against the ledger (`web/test/endings.test.ts`), failed before this change.

@@ -20,3 +20,9 @@ Both scripted cases now pass.
 ## Cost, and what is left
 
 One more round trip for each request for change. If the network fails between the question and the answer to the request, the notes stay set aside until it is back. They must, since the request may be ordered.
+
+## The web wallet
+
+**Mended.**
+
+The web wallet asks the mint before it sets notes aside for change, and since the [earlier work](what-wallets-know.md) a payment whose change gets no answer throws 724, "nothing was paid". `web/test/endings.test.ts` now checks both, and that the payment is not made later. It passed with no further change. If the network goes between the question and the answer to the request, those notes stay set aside until it is back.

@@ -26,3 +26,15 @@ The scripted case now passes.
 
 With several operations pending and no network, a command waits twice for the mint, which is 10 s where it was 5. Looking for deposits later shows the guardians the tags once more, now
 with the next 100 of the restored device.
+
+## The web wallet
+
+**Mended.**
+
+`resume` ran the search first and gave up at its first error, then took pending operations one by one, and the screens began no new round until the last had ended. A payment that needed change also waited for every pending operation.
+
+Now the search, and the operations that wait for the mint, for the reserve and for room for a payout, all go on side by side (`web/core/wallet/runner.ts`), and the screens call `resume` every 3 s whether or not the last call has ended. A restore finds and reissues the notes without the reserve, and then looks for deposits as a job of its own. If one seems unclaimed, it reads the records again, so they are still read after the transfers. A payment waits only for change, or for money that it cannot do without. A restore that is cut short also keeps its payees' addresses now.
+
+`web/test/tills.test.ts` sticks a restore without the reserve, a search, twenty deposits and a redemption, and wants a token reissued and twelve payments made, each within a simulated second. All four failed before the fix. The first case also runs in Chromium, in `mishaps.test.ts`.
+
+A restore that finds an unclaimed deposit, or that is reloaded before the reserve answers, reads its records twice.

@@ -13,3 +13,11 @@ failed with error 712. The wallet now plays all splits and merges through on den
 `no_split_is_paid_for…` failed before that. It costs nothing, and lets through the few payments that the bound refused for no reason.
 
 A redemption in parts can stop halfway, if another device spends a note between two parts or the keyset is closed. Error 723 then says how much was paid.
+
+## The web wallet
+
+**Mended.**
+
+The [earlier work](what-wallets-know.md) had mended the redemption. The first case, 129 notes at a fee of 2, is now in `web/test/endings.test.ts`, and passed with no further change.
+
+A locked payment could still pay and then fail. With 127 notes of 16 and a fee of 1, a payment that needs 2,029 first split a note, then had 129 notes and merged them, and then lacked those fees. The wallet checked its means only if the first round was a merge. It now plays all rounds through on the denominations before it begins the first (`web/core/wallet/needs.ts`). `web/test/change.test.ts` tries amounts up to the whole balance, for 75 piles of notes and three fees. It found this case, and failed before the fix.

@@ -22,3 +22,9 @@ older than that answer. `account` holds the member's balance to the same test. A
 ## Cost
 
 A signed format has changed, so the reserve and the wallets must be upgraded together. Each page takes one more call.
+
+## The web wallet
+
+**Mended.**
+
+The web wallet believed an old page and an old balance too. It now asks for the balance of a random account first, and refuses any page or balance whose `length` is lower. A restore that gets only old pages ends with 722, names the reserve, and goes on asking. `web/test/restores.test.ts` replays both answers, and failed before the fix. Each look at the reserve takes one more call.

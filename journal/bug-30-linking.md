@@ -34,3 +34,15 @@ The experiment still finds 99 in 100 who lock to an empty wallet or redeem all t
 `some_leaks_stay_open` holds these figures. An amount that goes in or out whole is public in any mint that shows denominations, and an empty wallet has nothing to hide a token among.
 Two tests are expected to fail: `a_redemption_shows_nothing_of_what_was_paid` in [`linking.rs`](../crates/wallet/src/linking.rs), and `asking_whether_it_is_overtaken…` in [`open.rs`](../crates/wallet/tests/wallet/open.rs).
 [Security](../docs/security.md#what-can-still-be-learned) has the list.
+
+## The web wallet
+
+**Partly mended.**
+
+The web wallet chooses notes and counters by the same rules. `web/browser-test/privacy.test.ts` holds the requests that it really sends to `docs/wallet-vectors.txt`, and checks padding and that spent tokens make it use no tag again. So the figures of the experiment hold for it too. Every request for notes has a salt, as in the command-line wallet.
+
+Sweeping in lots of four leaves up to three more notes of each denomination. So the test that tidying ends allows 190 notes where it allowed 159, and holds the rest to the old bound.
+
+The question about the sentinel lets a gateway know a wallet again, and the page asked it in every visit and every minute. Since a separate review, it asks only when the member presses Check, before an unlocked token is made, after the mint has refused the wallet's own notes, and after it has finished a request that it had not just sent itself (one left by an earlier page, or under way in another tab). A visit that deposits and redeems shows no note that it keeps (`web/browser-test/outcomes.test.ts`, which failed before). The price is that an overtaken phone shows its old balance until then, above a line which says that it may be less. The review also found that one silent gateway made the answer come too late for a payment, and that it was then dropped. Now it still marks the token as spent (`web/test/restores.test.ts`).
+
+The wallet asks the invite's last gateway, and sends its requests to the first. A gateway still knows a wallet again from one token or check to the next, and sees that visit's requests too if it is the only one that answers. Two tests in `restores.test.ts` that are marked as expected to fail show this. Not asking before a token would close most of it, but an overtaken phone would then hand out worthless tokens while online, which is how bug 24 showed, and is worse. Reissuing the note in place of asking about it leaves no mark, but costs a request and a fee each time, and was only weighed on paper.

@@ -15,3 +15,13 @@
 The limit of 1% counted the stock's own notes, and not the pieces into which the rest then falls. Now the wallet buys fewer small notes until the whole
 costs at most 1% more than the fewest notes would. At a mint with a fee, a wallet thus sometimes gets fewer small notes, and needs change sooner.
 [`wallet-vectors.txt`](../docs/wallet-vectors.txt) pins the rule for both wallets.
+
+## The web wallet
+
+**Mended.**
+
+The [earlier work](what-wallets-know.md) mended `12 50`, the backup without an invite, the warning for a locked payment, and the one error for a token that comes twice. Each has a test in Chromium, in `web/browser-test/outcomes.test.ts`, and all pass.
+
+A link with another invite now says so, and offers to use it if the mint has moved (`mishaps.test.ts`). A restore that finds nothing leaves a line that says so, and its form says that it looks under this wallet's own words only, and how to use others (`web/test/restores.test.ts`). Both tests failed before the fix. A stock now costs at most 1% more than the fewest notes, by the same rule as in the command-line wallet (`web/test/change.test.ts`).
+
+The history could add up to more than the balance in three ways: a restore dropped spent notes without a line, a failed operation did not count the notes that it lost, and a restore counted a request in flight a second time. We did not trace the run that was 26 over. The random histories now require the lines to add up to the balance whenever nothing is pending.
