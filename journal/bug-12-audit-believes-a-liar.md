@@ -1,6 +1,6 @@
 # Bug 12: one false report hid a theft from the audit
 
-**Mended.**
+**Mended.** What is left is no longer a matter of false reports, and passes by itself.
 
 ## How it showed
 
@@ -24,6 +24,9 @@ A second review showed that this was not enough. Guardians look only at the late
 account for good. So a report names its oldest unpaid redemption. Payouts go oldest first: either the queue empties, and the sums show the theft, or it stops at one
 that the balance cannot cover. That review also had a halted guardian report in mid-replay, which it no longer does.
 
+A third had the thieves take the id of a member's redemption, for a payout of 1. The reserve then acknowledged the true one as made. Now it, and the audit, compare the account and the
+amount too. `a_theft_does_not_pass_for_a_payout_whose_name_the_thief_has_taken` shows that.
+
 ## The test
 
 `one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future`, which fails on the program from before, and `f_liars_move_the_end_of_the_ledger_neither_past_a_theft_nor_before_a_receipt`.
@@ -36,4 +39,4 @@ With f guardians silent or lying, and another more than ten seconds behind the l
 
 ## What is left
 
-A payout that can be made hides a theft of its size until it is made. Totals cannot say which payouts were made.
+A payout that can be made hides a theft of its size until it is made, or on a mint that is never idle until the next checkpoint. While payouts are stuck, the shortfall that is shown may be too low. Totals cannot say which payouts were made.

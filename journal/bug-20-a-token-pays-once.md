@@ -1,6 +1,6 @@
 # Bug 20: One token pays two tills that share words
 
-**Mended**, but for a locked token that is shown offline to a copy of the files, which no fix can reach.
+**Partly mended.** All that is left is a locked token that is shown offline to a copy of the files, which no fix can reach.
 
 ## How it showed
 

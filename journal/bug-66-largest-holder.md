@@ -14,3 +14,6 @@
 
 **What is left.** Strangers who keep 256 MiB of calls unfinished, from 200 addresses or more, can have a much used HTTP/2 connection without earnings hung up on. By our reading the same goes for an address
 with more calls under way, or more connections, than each of theirs. It gets no error's number. A wallet takes that for an unknown outcome and asks again, so it costs time and no money.
+
+A separate review read that what earnings excuse had no bound. One address could have filled the room with it, and every newcomer would then have been the largest holder.
+Now at most half of a room is excused: `a_source_that_is_excused_cannot_keep_newcomers_out`. Idle HTTP/2 connections keep what they have grown to, so those do take room among the calls.

@@ -1,8 +1,8 @@
 //! The mint's account, replayed from the reserve's journal.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use harbormint_protocol::{Federation, Position, RequestId, TransferId};
+use harbormint_protocol::{Federation, Payout, Position, RequestId, TransferId};
 use harbormint_reserve::{Accounts, HttpReserve, Movement};
 
 use crate::Error;
@@ -23,7 +23,8 @@ pub struct Journal {
     /// Is missing from the balance that the reserve signs, with no movement to show for it.
     pub vanished: u128,
     pub deposit_ids: BTreeSet<TransferId>,
-    pub payout_ids: BTreeSet<RequestId>,
+    /// What was paid on each good receipt.
+    pub paid: BTreeMap<RequestId, Option<Payout>>,
 }
 
 impl Journal {
@@ -95,8 +96,9 @@ impl Journal {
         if from == Some(mint) {
             match movement {
                 Movement::Payout { receipt, .. }
-                    if receipt.verify(federation) && self.payout_ids.insert(receipt.fact.id) =>
+                    if receipt.verify(federation) && !self.paid.contains_key(&receipt.fact.id) =>
                 {
+                    self.paid.insert(receipt.fact.id, receipt.fact.payout);
                     self.payouts.push((receipt.fact.position, amount));
                 }
                 _ => self.unordered += amount,
@@ -165,7 +167,7 @@ mod fuzz {
             fees: 0,
             outstanding: 5,
             closed_keysets: 0,
-            oldest_unpaid: Some((fact.id, Amount(4))),
+            oldest_unpaid: payout.map(|payout| (fact.id, payout)),
         };
 
         let audit = |(totals, movements): (Totals, Vec<Movement>)| {

@@ -37,8 +37,9 @@ impl Reckoning {
         }
         // A theft passes for the payouts that wait, since totals do not say which those are. But
         // they are made oldest first, so one that the theft has left unpayable ends up the oldest.
-        let waiting = totals.oldest_unpaid.filter(|(id, _)| !journal.payout_ids.contains(id));
-        let waiting = waiting.map_or(0, |(_, amount)| u128::from(amount.0));
+        let waiting =
+            totals.oldest_unpaid.filter(|(id, it)| journal.paid.get(id) != Some(&Some(*it)));
+        let waiting = waiting.map_or(0, |(_, it)| u128::from(it.amount.0));
         Self {
             totals,
             uncredited: journal.deposits.saturating_sub(totals.deposited),

@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 use harbormint_ledger::Books;
-use harbormint_protocol::{Amount, Federation, GuardianId, Nonce, Position, RequestId, hash};
+use harbormint_protocol::{Federation, GuardianId, Nonce, Payout, Position, RequestId, hash};
 
 use crate::Status;
 
@@ -25,7 +25,7 @@ pub struct Totals {
     /// How many keysets an overdraft has closed.
     pub closed_keysets: u64,
     /// The oldest redemption whose payout the reserve has not acknowledged.
-    pub oldest_unpaid: Option<(RequestId, Amount)>,
+    pub oldest_unpaid: Option<(RequestId, Payout)>,
 }
 
 /// One guardian's word on where it stands, after it was given a nonce.
@@ -73,7 +73,7 @@ impl From<&Books> for Totals {
             fees: books.fees(),
             outstanding: sum(books.supply().outstanding().values()),
             closed_keysets: books.supply().closed().len() as u64,
-            oldest_unpaid: books.unpaid().oldest().and_then(|it| Some((it.id, it.payout?.amount))),
+            oldest_unpaid: books.unpaid().oldest().and_then(|it| Some((it.id, it.payout?))),
         }
     }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use commonware_utils::sync::Mutex;
 use harbormint_ledger::Books;
 use harbormint_ordering::Heard;
-use harbormint_protocol::{Amount, Federation, GuardianId, KeysetId, Mark, Position, RequestId};
+use harbormint_protocol::{Federation, GuardianId, KeysetId, Mark, Payout, Position, RequestId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -73,7 +73,7 @@ pub struct Status {
     /// What they come to.
     pub unpaid_amount: u128,
     /// The oldest of them.
-    pub oldest_unpaid: Option<(RequestId, Amount)>,
+    pub oldest_unpaid: Option<(RequestId, Payout)>,
     /// The guardians that it holds proof against.
     pub convicted: Vec<GuardianId>,
 }

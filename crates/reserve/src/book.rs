@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, io};
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Account, Amount, Deposit, Federation, FederationId, Paid, Receipt, RequestId, TransferId, hash,
+    Acceptance, Account, Amount, Deposit, Federation, FederationId, Paid, Receipt, RequestId,
+    TransferId, hash,
 };
 use rusqlite::{Connection, Result};
 
@@ -114,8 +115,8 @@ impl Book {
         let (mut paid, mut all_paid) = (Vec::new(), true);
         for (fact, attest) in delivery.redemptions() {
             // Paying removes the attestations, so the journal need not be asked about what is held.
-            let was_paid = !self.endorsements(mint).holds(&fact)
-                && self.tables.has_movement(payout_id(mint, fact.id))?;
+            let was_paid =
+                !self.endorsements(mint).holds(&fact) && self.is_paid(mint, &fact)? == Some(true);
             // Promise 7: fewer than t guardians move nothing.
             all_paid &= was_paid
                 || match self.endorsements(mint).add(fact, attest()) {
@@ -174,7 +175,12 @@ impl Book {
         let (fact, id) = (receipt.fact, payout_id(mint, receipt.fact.id));
         let Some(payout) = fact.payout else { return Ok(false) };
         // Promise 4: each redemption is paid once.
-        if !self.tables.has_movement(id)? {
+        let is_paid = self.is_paid(mint, &fact)?;
+        if is_paid == Some(false) {
+            tracing::error!(%mint, request = %fact.id, "another payout was made under this id");
+            return Ok(false);
+        }
+        if is_paid.is_none() {
             if self.tables.balance(Account(mint.0))? < payout.amount {
                 tracing::error!(%mint, request = %fact.id, "a mint cannot cover a payout");
                 return Ok(false);
@@ -183,6 +189,13 @@ impl Book {
         }
         self.endorsements(mint).remove(&fact);
         Ok(true)
+    }
+
+    /// Whether the payout that was made under this request's id is the one in `fact`, if any was.
+    /// Thieves with t keys can have another made.
+    fn is_paid(&self, mint: FederationId, fact: &Acceptance) -> Result<Option<bool>> {
+        let is_same = |made| matches!(made, Movement::Payout { receipt, .. } if receipt.fact.payout == fact.payout);
+        Ok(self.tables.movement(payout_id(mint, fact.id))?.map(is_same))
     }
 
     fn endorsements(&mut self, mint: FederationId) -> &mut Endorsements {

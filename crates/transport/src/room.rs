@@ -39,6 +39,7 @@ struct Places {
     capacity: usize,
     modest: usize,
     used: usize,
+    excused: usize,
     next_number: u64,
     holdings: BTreeMap<Source, Holding>,
     /// The last is the next to lose a place.
@@ -142,11 +143,16 @@ impl Place {
     }
 
     /// Holds its present size against its source no longer. It still takes room.
+    ///
+    /// At most half of the room is excused. In a room full of that, any newcomer would hold the most.
     pub fn excuse(&self) {
-        self.room.0.lock().change(self.source, |holding| {
+        let mut places = self.room.0.lock();
+        let left = places.capacity / 2 - places.excused;
+        places.change(self.source, |holding| {
             if let Some(taken) = holding.taken.get_mut(&self.number) {
-                holding.excused += taken.size - taken.excused;
-                taken.excused = taken.size;
+                let more = left.min(taken.size - taken.excused);
+                holding.excused += more;
+                taken.excused += more;
             }
         });
     }
@@ -215,15 +221,17 @@ impl Places {
         }
     }
 
-    /// Changes a source's holding, and keeps the sum and the ranking true of it.
+    /// Changes a source's holding, and keeps the sums and the ranking true of it.
     fn change<T>(&mut self, source: Source, change: impl FnOnce(&mut Holding) -> T) -> T {
         let holding = self.holdings.entry(source).or_default();
         if let Some(rank) = holding.rank(self.modest) {
             self.ranking.remove(&(rank, source));
         }
         self.used -= holding.used;
+        self.excused -= holding.excused;
         let result = change(holding);
         self.used += holding.used;
+        self.excused += holding.excused;
         match holding.rank(self.modest) {
             Some(rank) => _ = self.ranking.insert((rank, source)),
             None => _ = self.holdings.remove(&source),
@@ -281,6 +289,15 @@ mod tests {
         assert_eq!(evicted(), [false, true, false]);
         large.grow(3);
         assert_eq!(evicted(), [true, false, false]);
+    }
+
+    #[test]
+    fn a_source_that_is_excused_cannot_keep_newcomers_out() {
+        let (room, newcomer) = (Room::new(100), guest(2));
+        let held = [(); 10].map(|()| room.take(&guest(1), 10));
+        held.iter().for_each(Place::excuse);
+        let _place = room.take(&newcomer, 1);
+        assert!(newcomer.evicted().now_or_never().is_none());
     }
 
     #[test]

@@ -62,6 +62,11 @@ async fn pass_epoch(local: &Local, member: &Member, epoch: u64) {
 /// Has the reserve pay out on a receipt that thieves signed with t key files.
 pub async fn rob(local: &Local, member: &Member, position: Position, amount: u64) {
     let fact = Acceptance { id: RequestId(rand::random()), position, payout: Some(payout(amount)) };
+    forge(local, member, fact).await;
+}
+
+async fn forge(local: &Local, member: &Member, fact: Acceptance) {
+    let position = fact.position;
     let attest = |number| {
         let (_, keys) = read_keys(&local.layout().keys(guardian(number)), None).unwrap();
         let mark = Mark { position, head: Digest([0; 32]) };
@@ -346,6 +351,23 @@ fn a_theft_does_not_pass_for_the_payout_that_it_has_made_impossible() {
         let notes = member.deposit(&[9]).await;
         rob(local, &member, Position(2), 512).await;
         redeem(&member, &notes, 512).await;
+        audit(&invite(local), 1, "shortfall of 512.").await;
+    });
+}
+
+/// The thief takes the name of the member's redemption, for a payout of 1 to another account.
+#[test]
+fn a_theft_does_not_pass_for_a_payout_whose_name_the_thief_has_taken() {
+    with_federation(4, async |local, member| {
+        bury_thefts(local).await;
+        let notes = member.deposit(&[9]).await;
+        rob(local, &member, Position(2), 511).await;
+        let request = member.draft(&[]).paying(payout(512)).spend(&notes);
+        let payout = Some(Payout { account: Account([77; 32]), amount: Amount(1) });
+        let id = member.id(&request);
+        forge(local, &member, Acceptance { id, position: Position(2), payout }).await;
+        let receipt = member.accepted(&request).await.receipt;
+        assert_eq!(member.reserve.present(receipt).await, Ok(false));
         audit(&invite(local), 1, "shortfall of 512.").await;
     });
 }
