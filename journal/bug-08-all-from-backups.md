@@ -12,7 +12,8 @@ A gateway with `--receipt-file`, as in the guide, now saves its newest receipt a
 federation: `a_gateway_that_is_restarted_too_shows_the_receipt_that_it_saved` has the reserve down, and fails when the file is not read.
 
 It costs a gateway up to ten small files a second, each fsynced with its folder, which no call waits for. The file holds one request's summary, which every guardian has seen.
-A gateway still works without it.
+A gateway still works without it. A separate review found that one whose file hung never started, so a start now waits 10 s at most for it.
+federation: `a_receipt_file_that_hangs_stops_no_gateway` never ends without that.
 
 ## What is left, and why no fix is possible
 

@@ -106,6 +106,8 @@ pub const RETRY_AFTER_MAX: Duration = Duration::from_secs(10);
 /// What a client repeats of a gateway's own words.
 pub const MESSAGE_CHARS_MAX: usize = 200;
 
+/// A start waits this long for the file with the newest receipt, whose disk may hang.
+pub const RECEIPT_READ_WAIT_MAX: Duration = Duration::from_secs(10);
 /// The newest receipt is saved at most this often,
 pub const RECEIPT_SAVE_GAP: Duration = Duration::from_millis(100);
 /// and after a failure this much later.

@@ -6,22 +6,27 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{self, Read, Write},
     path::{Path, PathBuf},
 };
 
 use harbormint_client::Quorum;
-use harbormint_protocol::{Federation, ShownReceipt, decode, encode};
-use tokio::{task::spawn_blocking, time::sleep};
+use harbormint_protocol::{Federation, ShownReceipt, decode, encode, limits::FRAME_BYTES_MAX};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 use tracing::warn;
 
-use crate::limits::{RECEIPT_RETRY_GAP, RECEIPT_SAVE_GAP};
+use crate::limits::{RECEIPT_READ_WAIT_MAX, RECEIPT_RETRY_GAP, RECEIPT_SAVE_GAP};
 
 /// The receipt that an earlier run saved, if it is a true one of this federation.
-pub fn read(file: &Path, federation: &Federation) -> Option<ShownReceipt> {
-    let bytes = match fs::read(file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
-        bytes => bytes.unwrap_or_default(),
+pub async fn read(file: &Path, federation: &Federation) -> Option<ShownReceipt> {
+    let path = file.to_owned();
+    let bytes = match timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || load(&path))).await {
+        Ok(Ok(Ok(bytes))) => bytes,
+        Ok(Ok(Err(error))) if error.kind() == io::ErrorKind::NotFound => return None,
+        _ => Vec::new(),
     };
     let shown = decode::<ShownReceipt>(&bytes).ok().filter(|shown| shown.verify(federation));
     if shown.is_none() {
@@ -47,6 +52,13 @@ pub async fn keep(file: PathBuf, quorum: Quorum) {
         }
         sleep(RECEIPT_SAVE_GAP).await;
     }
+}
+
+/// No receipt is longer than the frame that shows it.
+fn load(file: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::open(file)?.take(FRAME_BYTES_MAX as u64).read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// A power cut leaves the old contents or the new.

@@ -65,7 +65,7 @@ async fn run(
     receipt_file: Option<PathBuf>,
 ) -> io::Result<()> {
     if let Some(file) = &receipt_file {
-        client.shown = receipt_file::read(file, &client.federation).map(Box::new);
+        client.shown = receipt_file::read(file, &client.federation).await.map(Box::new);
     }
     client.hold = HOLD;
     client.asks_ready = true;

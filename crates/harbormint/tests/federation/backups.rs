@@ -143,6 +143,20 @@ fn a_gateway_that_is_restarted_too_shows_the_receipt_that_it_saved() {
     });
 }
 
+/// A pipe whose other end nobody opens is like a file on a hung disk.
+#[test]
+fn a_receipt_file_that_hangs_stops_no_gateway() {
+    with_federation(4, async |local, member| {
+        let [file, draft] = ["receipt", "receipt.new"].map(|it| local.layout().root().join(it));
+        assert!(Command::new("mkfifo").args([&file, &draft]).status().unwrap().success());
+        local.command_line(GATEWAY).extend(["--receipt-file".into(), file.into()]);
+        local.kill(GATEWAY).unwrap();
+        local.start_all().unwrap();
+        let notes = member.deposit(&[3]).await;
+        redeem(local, &member, &notes).await;
+    });
+}
+
 #[test]
 fn an_operator_shows_a_members_receipt() {
     with_federation(4, async |local, member| {
