@@ -1,6 +1,6 @@
 # Bug 19: "Failed" is shown for a payout that was made
 
-**Partly mended.** What is left takes a backup or a copy of the wallet's files.
+**Partly mended.** What is left takes a copy of the wallet's files that is made and used while the paying command still runs.
 
 ## How it showed
 
@@ -34,7 +34,11 @@ In JSON, `balance` is `null` if it cannot be read after a payment. A `send` that
 A separate review found that the [salt](bug-20-a-token-pays-once.md) had added a case. A backup from amid a redemption in parts salted its next part anew, and said "only 1,024 is paid" of 1,040 that were.
 Each later part's salt now follows from the part before. `a_backup_from_amid_a_redemption_in_parts…`, in [`fees.rs`](../crates/wallet/tests/wallet/fees.rs), failed before that.
 
-**Open:** if a redemption or lock is pending when the files are copied, and one copy then makes it under another tag, the other gets error 201 and calls it failed.
-It warns that a copy may have made the payment. Keeping the salt across tags would not be enough: the mint refuses spent notes before it looks at the tag, so the copy
-never comes to the request that was paid. It would have to search all tags, as a restore does, and we did not build that.
-`a_payout_that_a_copy_has_made…`, in [`open.rs`](../crates/wallet/tests/wallet/open.rs), is expected to fail.
+If a redemption or lock was pending when the files were copied, and one copy then made it under another tag, the other got error 201 and called it failed.
+The mint refuses spent notes before it looks at the tag, so that copy never comes to the request that was paid. Now a payment that is read back from the files, and whose notes prove spent,
+ends as [not known](../docs/wallet.md#what-the-wallet-knows). That holds even if only some are read as spent: a reading is settled note by note, so cheats and guardians that are behind could make it look so.
+`a_payout_that_a_copy_has_made…`, in [`outcomes.rs`](../crates/wallet/tests/wallet/outcomes.rs), and `a_backup_does_not_say…`, in [`reports.rs`](../crates/harbormint/tests/wallet/reports.rs), on real processes, failed before that.
+
+The price is a new status, `unknown`, which an older program cannot read from the files, and that a wallet which was merely overtaken also says so of a pending payment.
+A payment that is begun and refused within one command is still called failed. That is wrong only if a copy is taken while the command waits, and makes the payment under another tag before the command has its answer.
+`a_payout_that_a_copy_makes_while…`, in [`open.rs`](../crates/wallet/tests/wallet/open.rs), shows that, and is expected to fail.

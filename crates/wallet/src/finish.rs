@@ -247,7 +247,10 @@ impl Wallet {
         }
         // What is left of a token is still to be reissued.
         if !operation.kind.is_incoming() {
-            operation.status = Status::Spent;
+            // Notes that are read as unspent prove nothing: their guardians may be behind, or cheat.
+            let pays = matches!(operation.kind, Kind::Redeem(_) | Kind::Lock(_));
+            operation.status =
+                if pays && !operation.is_new { Status::Unknown } else { Status::Spent };
         }
         // If another device has spent this padding, it has probably spent the next as well.
         let locked = self.store.notes_of(operation.number, State::Locked)?;

@@ -33,6 +33,9 @@ pub struct Operation {
     pub(crate) in_flight: Vec<InFlight>,
     /// A restore has met it unfinished, so another device may know the notes that it ends with.
     pub(crate) is_shared: bool,
+    /// It was begun by this very call, and not read from files that may have been copied.
+    #[borsh(skip)]
+    pub(crate) is_new: bool,
 }
 
 /// What an operation does.
@@ -82,6 +85,9 @@ pub enum Status {
     Closed(Conflict),
     /// The operation with this number is taking the token back. Its payee may still be quicker.
     Returning(u64),
+    /// A redemption or lock was left pending, and its notes have proved spent. A copy of the files may
+    /// have made this very payment, so it is neither a success nor a failure.
+    Unknown,
 }
 
 /// A request, and the counter from which its secrets follow.
@@ -92,7 +98,7 @@ pub(crate) struct InFlight {
 }
 
 impl Operation {
-    /// Why it failed, if it did.
+    /// Why it failed, if it is known to have.
     pub fn failure(&self) -> Option<Error> {
         let cause = self.cause_of_failure()?;
         Some(match self.paid_out() {
@@ -102,7 +108,7 @@ impl Operation {
     }
 
     /// What its accepted requests have told the reserve to pay.
-    pub(crate) fn paid_out(&self) -> Amount {
+    pub fn paid_out(&self) -> Amount {
         let payouts = self.receipts.iter().filter_map(|receipt| receipt.fact.payout);
         payouts.map(|payout| payout.amount).try_sum().unwrap_or(self.amount)
     }
@@ -144,6 +150,7 @@ impl Operation {
             receipts: Vec::new(),
             in_flight: Vec::new(),
             is_shared: false,
+            is_new: true,
         }
     }
 }

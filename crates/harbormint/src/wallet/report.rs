@@ -37,7 +37,7 @@ pub fn news(operation: &Operation) -> String {
 /// An operation that was left pending can be in a copy of the files, which may have completed it.
 fn doubt(operation: &Operation) -> Option<&'static str> {
     match (operation.kind, operation.status) {
-        (Kind::Redeem(_) | Kind::Lock(_), Status::Spent) => Some(
+        (_, Status::Unknown) => Some(
             "If this wallet is a backup or has a copy, that may have made this very payment: ask \
              the payee before you repeat it.",
         ),
@@ -250,6 +250,9 @@ pub fn history(newest_first: &[Operation]) -> Report {
                 Some(doubt) => format!("failed: {error}. {doubt}"),
                 None => format!("failed: {error}"),
             },
+            (None, Status::Unknown) => {
+                format!("not known: {}. {}", why_unknown(op), doubt(op).unwrap_or_default())
+            }
             (None, Status::Returning(number)) => format!("being taken back: see {number}"),
             (None, Status::Returned(number)) if is_partly_spent(op) => {
                 format!("{} spent, the rest returned: see {number}", op.lost)
@@ -296,6 +299,10 @@ fn sentence(operation: &Operation) -> String {
     }
     let cashed_out = operation.cashed_out();
     let what = match operation.kind {
+        _ if operation.status == Status::Unknown => format!(
+            "It is NOT KNOWN whether the payment of {amount} was made: {}.",
+            why_unknown(operation)
+        ),
         _ if cashed_out > Amount::ZERO => format!(
             "The mint has stopped issuing notes, so {cashed_out} goes to your account at the reserve \
              instead. That is not private: whoever knows the amount can find your account."
@@ -336,6 +343,14 @@ fn sentence(operation: &Operation) -> String {
     }
 }
 
+fn why_unknown(operation: &Operation) -> String {
+    let spent = format!("another device has spent notes worth {}", operation.lost);
+    match operation.paid_out() {
+        Amount::ZERO => spent,
+        paid => format!("at least {paid} is paid, and of the rest {spent}"),
+    }
+}
+
 fn kind(operation: &Operation) -> &'static str {
     match operation.kind {
         Kind::Faucet(_) => "faucet",
@@ -358,6 +373,7 @@ fn status(operation: &Operation) -> &'static str {
         Status::Done => "done",
         Status::Returning(_) => "returning",
         Status::Returned(_) => "returned",
+        Status::Unknown => "unknown",
         Status::Spent | Status::Refused(_) | Status::Closed(_) => "failed",
     }
 }
@@ -390,6 +406,7 @@ pub fn operation_json(operation: &Operation) -> Value {
         "fee": operation.fee,
         "spent": (operation.kind == Kind::Send).then_some(operation.lost),
         "cashed_out": operation.cashed_out(),
+        "paid": matches!(operation.kind, Kind::Redeem(_)).then(|| operation.paid_out()),
         "status": status(operation),
         "error": operation.failure().as_ref().map(error_json),
         "warning": doubt(operation),

@@ -125,6 +125,42 @@ fn a_backup_warns_that_what_was_pending_in_it_may_not_have_failed() {
     assert!(ended["warning"].as_str().is_some_and(|it| it.contains("has a copy")), "{ended}");
 }
 
+/// The original asks again under another tag, so the backup's request is not the one that was paid.
+#[test]
+fn a_backup_does_not_say_that_a_payout_failed_which_the_original_has_made() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let alice = Member::funded(&local, folder.path());
+    let copy = |name| {
+        let copy = Member(folder.path().join(name));
+        fs::create_dir(&copy.0).unwrap();
+        fs::copy(alice.0.join("wallet.sqlite"), copy.0.join("wallet.sqlite")).unwrap();
+        copy
+    };
+    // This takes the tag that the redemption will ask for.
+    let twin = copy("twin");
+    twin.succeeds("faucet 1");
+    twin.succeeds("deposit 1");
+    local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
+    alice.exits(3, "redeem 300 --timeout 1");
+    let [first, second] = ["first", "second"].map(copy);
+    local.guardians().for_each(|guardian| local.resume(guardian).unwrap());
+    alice.succeeds("check");
+    assert_eq!(alice.succeeds("account")["amount"], 300);
+
+    for (command, words) in [("check", "NOT KNOWN"), ("history", "not known")] {
+        let said = first.says(command);
+        assert!(said.contains(words) && !said.to_lowercase().contains("failed"), "{said}");
+    }
+    let (checked, history) = (second.succeeds("check"), second.succeeds("history"));
+    for op in [&checked["finished"][0], &history["operations"][2]] {
+        assert_eq!(
+            json!([op["kind"], op["status"], op["error"]]),
+            json!(["redeem", "unknown", null])
+        );
+    }
+}
+
 #[test]
 fn notes_that_a_restore_took_do_not_vanish_in_silence_as_padding() {
     let folder = tempfile::tempdir().unwrap();

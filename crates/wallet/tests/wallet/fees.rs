@@ -2,10 +2,15 @@
 
 use std::sync::Arc;
 
-use harbormint_protocol::{Amount, OwnedNote, encode};
-use harbormint_wallet::Balance;
+use harbormint_protocol::{Amount, OwnedNote, Token, encode};
+use harbormint_wallet::{Balance, Status};
 
-use crate::{Member, fake::World, restores::dies, spendable, token};
+use crate::{
+    Member,
+    fake::{Conduct::Honest, World},
+    restores::dies,
+    spendable, token,
+};
 
 const NOTES: u64 = 260;
 
@@ -68,19 +73,43 @@ async fn no_part_is_paid_if_a_note_is_known_to_be_spent() {
     assert_eq!((shop.at_reserve(&world).await, shop.holds()), (4, spendable(4 * NOTES - 4)));
 }
 
+/// Another device spends one of `all` that the parts so far have left.
+fn spend_one_more(world: &World, all: &Token) {
+    let is_unspent = |key: &_| !world.state().spent.contains(key);
+    let last = all.notes.iter().map(|owned| owned.note.serial.ledger_key()).find(is_unspent);
+    world.state().spent.insert(last.unwrap());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_redemption_that_loses_a_race_between_its_parts_says_what_was_paid() {
+    let (world, mut shop) = till().await;
+    let (network, address) = (world.network(&[Honest, Honest], Honest), shop.address());
+    let (_, all) = shop.copy().send(Amount(4 * NOTES)).unwrap();
+    // The first route falls silent between the parts, and the same command goes on by the second.
+    world.state().moments_left = Some(5);
+    let (redeemed, ()) = tokio::join!(shop.redeem(&network, Amount(4 * NOTES), address), async {
+        world.crashed.notified().await;
+        spend_one_more(&world, &all);
+    });
+
+    let failure = redeemed.unwrap_err();
+    assert_eq!(failure.code(), 723);
+    assert!(failure.to_string().starts_with("only 1024 is paid"), "{failure}");
+    world.pay_out().await;
+    assert_eq!(shop.at_reserve(&world).await, 1024);
+    shop.prove(&world, 12).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_redemption_that_was_left_pending_between_its_parts_knows_only_what_it_has_paid() {
     let (world, mut shop) = till().await;
     let (network, address) = (world.honest(), shop.address());
     let (_, all) = shop.copy().send(Amount(4 * NOTES)).unwrap();
     assert!(dies(&world, 5, shop.redeem(&network, Amount(4 * NOTES), address)).await);
-    let is_unspent = |key: &_| !world.state().spent.contains(key);
-    let last = all.notes.iter().map(|owned| owned.note.serial.ledger_key()).find(is_unspent);
-    world.state().spent.insert(last.unwrap());
+    spend_one_more(&world, &all);
 
-    let failure = shop.resume(&network).await.unwrap()[0].failure().unwrap();
-    assert_eq!(failure.code(), 723);
-    assert!(failure.to_string().starts_with("only 1024 is paid"), "{failure}");
+    let ended = shop.resume(&network).await.unwrap().remove(0);
+    assert_eq!((ended.status, ended.paid_out()), (Status::Unknown, Amount(1024)));
     world.pay_out().await;
     assert_eq!(shop.at_reserve(&world).await, 1024);
     shop.prove(&world, 12).await;
@@ -142,8 +171,7 @@ async fn a_backup_from_amid_a_redemption_in_parts_finds_that_all_of_it_was_paid(
     assert!(dies(&world, 5, shop.redeem(&network, Amount(4 * NOTES), address)).await);
     let mut backup = shop.copy();
     for device in [&mut shop, &mut backup] {
-        let failure = device.resume(&network).await.unwrap()[0].failure();
-        assert!(failure.is_none(), "{failure:?}");
+        assert_eq!(device.resume(&network).await.unwrap()[0].status, Status::Done);
     }
     assert_eq!(shop.at_reserve(&world).await, 4 * NOTES);
 }

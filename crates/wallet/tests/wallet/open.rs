@@ -4,7 +4,7 @@ use harbormint_protocol::Amount;
 
 use crate::{
     Member,
-    fake::{Call, World},
+    fake::{Conduct::Honest, World},
     token,
 };
 
@@ -14,24 +14,23 @@ fn fails(bug: u32, symptom: &str, test: impl Future<Output = ()>) {
     harbormint_known_bug::fails(bug, symptom, || runtime.block_on(test));
 }
 
-/// The original asks again under another tag, so the backup's request is not the one that was paid.
+/// The command cannot tell that it has been copied, and the copy asks again under another tag.
 #[test]
-fn a_payout_that_a_copy_has_made_is_not_called_failed() {
+fn a_payout_that_a_copy_makes_while_its_command_waits_is_not_called_failed() {
     fails(19, "it is paid, and called failed", async {
         let world = World::new(1);
-        let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+        let network = world.network(&[Honest, Honest], Honest);
+        let mut alice = Member::funded(&world, 100).await;
         // This takes the tag that the redemption will ask for.
         alice.copy().receive(&network, &token(&world, &[0])).await.unwrap();
         let address = alice.address();
-        world.state().stuck.push(Call::Submit);
-        alice.redeem(&network, Amount(30), address).await.unwrap_err();
-        world.state().stuck.clear();
-
-        let mut backup = alice.copy();
-        alice.resume(&network).await.unwrap();
+        world.state().moments_left = Some(0);
+        let (said, ()) = tokio::join!(alice.wallet.redeem(&network, Amount(30), address), async {
+            world.crashed.notified().await;
+            Member::copied_from(&alice.folder).resume(&world.honest()).await.unwrap();
+        });
         assert_eq!(alice.at_reserve(&world).await, 30);
-        let failure = backup.resume(&network).await.unwrap()[0].failure();
-        assert!(failure.is_none(), "it is paid, and called failed");
+        assert!(said.err().is_none_or(|it| it.code() != 201), "it is paid, and called failed");
     });
 }
 

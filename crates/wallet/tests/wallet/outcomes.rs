@@ -80,6 +80,39 @@ async fn a_deposit_that_a_restore_has_claimed_is_not_called_lost() {
     assert_eq!(failure.to_string(), "another device with your 12 words has claimed this deposit");
 }
 
+/// The original asks again under another tag, so the backup's request is not the one that was paid.
+#[tokio::test(start_paused = true)]
+async fn a_payout_that_a_copy_has_made_is_not_called_failed() {
+    for locks in [false, true] {
+        let world = World::new(1);
+        let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+        alice.make_change(&network, Amount(30)).await.unwrap();
+        // This takes the tag that the payment will ask for.
+        alice.copy().receive(&network, &token(&world, &[0])).await.unwrap();
+        let (address, payee) = (alice.address(), Member::new(&world).payee().unwrap());
+        let pay = async |member: &mut Member| match locks {
+            true => member.lock(&network, Amount(30), payee).await.unwrap_err(),
+            false => member.redeem(&network, Amount(30), address).await.unwrap_err(),
+        };
+        let mut earlier = alice.copy();
+        world.state().stuck.push(Call::Submit);
+        assert_eq!(pay(&mut alice).await.code(), 722);
+        world.state().stuck.clear();
+
+        let mut backup = alice.copy();
+        let made = alice.resume(&network).await.unwrap()[0].status;
+        assert_eq!(made, if locks { Status::Unclaimed } else { Status::Done });
+        assert_eq!(alice.at_reserve(&world).await, if locks { 0 } else { 30 });
+        let ended = backup.resume(&network).await.unwrap().remove(0);
+        assert!(ended.failure().is_none(), "it is paid, and called failed");
+        assert_eq!(backup.history(1).unwrap()[0].status, Status::Unknown);
+
+        // No copy has a payment that is begun and refused in one go.
+        assert_eq!(pay(&mut earlier).await.code(), 201);
+        assert_eq!(earlier.history(1).unwrap()[0].status, Status::Spent);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_overtaken_device_notices_from_one_note_even_after_a_larger_has_come_in() {
     let world = World::new(1);

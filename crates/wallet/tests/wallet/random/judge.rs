@@ -111,7 +111,8 @@ impl Day {
         };
         match (op.kind, op.status) {
             (Kind::Redeem(to), Status::Done) => assert_eq!(self.paid_to(to), op.amount.0),
-            (Kind::Redeem(to), Status::Spent) if !self.copied.contains(&name) => {
+            (Kind::Redeem(to), Status::Spent) => assert_eq!(self.paid_to(to), 0),
+            (Kind::Redeem(to), Status::Unknown) if !self.copied.contains(&name) => {
                 assert_eq!(self.paid_to(to), 0);
             }
             (Kind::Redeem(to), _) => assert!([0, op.amount.0].contains(&self.paid_to(to))),
