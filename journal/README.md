@@ -92,7 +92,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [17](bug-17-surviving-bugs.md): four planted bugs passed every test.
 - [18](bug-18-walked-away.md): A payment that the member walked away from is made later.
 - [19](bug-19-failed-but-paid.md): "Failed" is shown for a payout that was made. **Partly mended.**
-- [20](bug-20-a-token-pays-once.md): One token pays two tills that share words.
+- [20](bug-20-a-token-pays-once.md): One token pays two tills that share words. **Partly mended.**
 - [21](bug-21-counted-twice.md): A restore counts a request in flight twice.
 - [22](bug-22-backup-shares-its-notes.md): A restored backup shares its notes with tokens that are still out.
 - [23](bug-23-unsynced-commit.md): After a kill, the wallet acts on a commit that is not on its disk.

@@ -42,3 +42,15 @@ ends as [not known](../docs/wallet.md#what-the-wallet-knows). That holds even if
 The price is a new status, `unknown`, which an older program cannot read from the files, and that a wallet which was merely overtaken also says so of a pending payment.
 A payment that is begun and refused within one command is still called failed. That is wrong only if a copy is taken while the command waits, and makes the payment under another tag before the command has its answer.
 `a_payout_that_a_copy_makes_while…`, in [`open.rs`](../crates/wallet/tests/wallet/open.rs), shows that, and is expected to fail.
+
+## The web wallet
+
+**Mended.**
+
+If a write failed after the operation was on disk, the call threw, the form showed the error above its live button, and the redemption completed by itself.
+
+`Wallet.finish` no longer throws: after any error it returns the operation as it stands, and the screen goes to its page, which says not to do it again. A call that throws has paid nobody and never will. The first screen says when the browser cannot save the wallet (704). A restore that has begun and cannot end throws 722.
+
+`web/test/endings.test.ts` fills the disk at every write of each kind of payment. It failed before the fix for a lock, a redemption and a deposit. The first case is in `web/browser-test/mishaps.test.ts`, and failed in Chromium against the binary before the fix. A second there keeps the storage full.
+
+The rule rests on the store: a write that is rejected must have changed nothing. IndexedDB promises that. The full disk is a `put` that throws, not a real one.
