@@ -14,6 +14,7 @@ federation: `a_gateway_that_is_restarted_too_shows_the_receipt_that_it_saved` ha
 It costs a gateway up to ten small files a second, each fsynced with its folder, which no call waits for. The file holds one request's summary, which every guardian has seen.
 A gateway still works without it. A separate review found that one whose file hung never started, so a start now waits 10 s at most for it.
 federation: `a_receipt_file_that_hangs_stops_no_gateway` never ends without that.
+A file that could not be read is then left alone for that run, since it may be the only proof: `a_receipt_file_that_cannot_be_read_is_not_written_over`.
 
 ## What is left, and why no fix is possible
 

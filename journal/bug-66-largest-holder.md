@@ -17,3 +17,4 @@ with more calls under way, or more connections, than each of theirs. It gets no 
 
 A separate review read that what earnings excuse had no bound. One address could have filled the room with it, and every newcomer would then have been the largest holder.
 Now at most half of a room is excused: `a_source_that_is_excused_cannot_keep_newcomers_out`. Idle HTTP/2 connections keep what they have grown to, so those do take room among the calls.
+One address with earnings can use up that half, by our reading. A busy connection that has earnings is then as exposed as one that has none.

@@ -21,18 +21,19 @@ use tracing::warn;
 use crate::limits::{RECEIPT_READ_WAIT_MAX, RECEIPT_RETRY_GAP, RECEIPT_SAVE_GAP};
 
 /// The receipt that an earlier run saved, if it is a true one of this federation.
-pub async fn read(file: &Path, federation: &Federation) -> Option<ShownReceipt> {
+///
+/// After an error the file must not be written over. It may hold the only proof of a lost history.
+pub async fn read(file: &Path, federation: &Federation) -> io::Result<Option<ShownReceipt>> {
     let path = file.to_owned();
-    let bytes = match timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || load(&path))).await {
-        Ok(Ok(Ok(bytes))) => bytes,
-        Ok(Ok(Err(error))) if error.kind() == io::ErrorKind::NotFound => return None,
-        _ => Vec::new(),
+    let bytes = match timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || load(&path))).await?? {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        bytes => bytes?,
     };
     let shown = decode::<ShownReceipt>(&bytes).ok().filter(|shown| shown.verify(federation));
     if shown.is_none() {
         warn!(file = %file.display(), "no receipt of this federation can be read: starting without");
     }
-    shown
+    Ok(shown)
 }
 
 /// Saves the furthest receipt whenever it has moved on, for as long as the client runs.

@@ -62,10 +62,17 @@ async fn run(
     entrance: Entrance,
     mut client: harbormint_client::Config,
     rate: Option<RateLimit>,
-    receipt_file: Option<PathBuf>,
+    mut receipt_file: Option<PathBuf>,
 ) -> io::Result<()> {
     if let Some(file) = &receipt_file {
-        client.shown = receipt_file::read(file, &client.federation).await.map(Box::new);
+        match receipt_file::read(file, &client.federation).await {
+            Ok(shown) => client.shown = shown.map(Box::new),
+            Err(error) => {
+                let file = file.display();
+                tracing::warn!(%file, %error, "cannot read the receipt file: this run saves none");
+                receipt_file = None;
+            }
+        }
     }
     client.hold = HOLD;
     client.asks_ready = true;

@@ -158,6 +158,21 @@ fn a_receipt_file_that_hangs_stops_no_gateway() {
 }
 
 #[test]
+fn a_receipt_file_that_cannot_be_read_is_not_written_over() {
+    with_federation(4, async |local, member| {
+        let file = local.layout().root().join("receipt");
+        std::os::unix::fs::symlink(&file, &file).unwrap();
+        local.command_line(GATEWAY).extend(["--receipt-file".into(), (&file).into()]);
+        local.kill(GATEWAY).unwrap();
+        local.start_all().unwrap();
+        let notes = member.deposit(&[3]).await;
+        redeem(local, &member, &notes).await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        assert!(file.is_symlink());
+    });
+}
+
+#[test]
 fn an_operator_shows_a_members_receipt() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[3]).await;
