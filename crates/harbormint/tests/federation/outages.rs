@@ -122,3 +122,25 @@ async fn submit_in_vain(
     }
     requests
 }
+
+#[test]
+fn no_thread_runs_on_in_a_guardian_that_is_seen_to_be_paused() {
+    with_federation(4, async |local, _| {
+        for _ in 0..50 {
+            local.pause(guardian(0)).unwrap();
+            local.wait_until_paused(guardian(0)).unwrap();
+            let threads = format!("/proc/{}/task", local.pid(guardian(0)).unwrap());
+            for thread in std::fs::read_dir(threads).unwrap().flatten() {
+                let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+                let state = stat.rsplit_once(") ").map_or("X", |(_, rest)| rest);
+                assert!(state.starts_with(['T', 'X', 'Z']) || is_exiting(state), "{stat}");
+            }
+            local.resume(guardian(0)).unwrap();
+        }
+    });
+}
+
+/// A thread that is ending takes no part in a stop. This is the kernel's flag `PF_EXITING`.
+fn is_exiting(stat_from_state: &str) -> bool {
+    stat_from_state.split(' ').nth(6).unwrap().parse::<u64>().unwrap() & 4 != 0
+}

@@ -165,6 +165,12 @@ impl Local {
         self.signal(node, Signal::STOP)
     }
 
+    /// Waits until [`Self::pause`] has reached every thread, each of which first ends its system call.
+    pub fn wait_until_paused(&self, node: Node) -> Result<()> {
+        let process = self.running.get(&node).with_context(|| format!("{node} is not running"));
+        process?.wait_until_stopped().context(node)
+    }
+
     /// Undoes [`Self::pause`].
     pub fn resume(&mut self, node: Node) -> Result<()> {
         self.signal(node, Signal::CONT)

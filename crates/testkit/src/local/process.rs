@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::faketime;
 
@@ -59,6 +59,13 @@ impl Process {
         // Once a process has been waited for, its id may be someone else's.
         self.check_running()?;
         Ok(kill_process(Pid::from_child(&self.child), signal)?)
+    }
+
+    /// Also returns if it has ended, which is left for [`Self::check_running`] to find.
+    pub(super) fn wait_until_stopped(&self) -> Result<()> {
+        let changes = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(Pid::from_child(&self.child)), changes)?;
+        Ok(())
     }
 
     pub(super) fn check_running(&mut self) -> Result<()> {

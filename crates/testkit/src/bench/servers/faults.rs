@@ -57,7 +57,11 @@ impl Servers<'_> {
             let copy = self.folder.stale(guardian);
             if self.processes.is_here(guardian) && faults.iter().any(hits) && !copy.exists() {
                 self.processes.set_paused(guardian, true)?;
-                copy_data(&self.folder.layout().data(Node::Guardian(guardian)), &copy)?;
+                let node = Node::Guardian(guardian);
+                if self.processes.local.pid(node).is_some() {
+                    self.processes.local.wait_until_paused(node)?;
+                }
+                copy_data(&self.folder.layout().data(node), &copy)?;
                 self.processes.set_paused(guardian, false)?;
             }
         }
