@@ -139,3 +139,4 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [64](bug-64-dense-reads.md): a burst of small HTTP/2 calls holds up the reserve for half a minute. **Partly mended.**
 - [65](bug-65-hindered-repair.md): an author kept honest guardians from fetching its lane. **Partly mended.**
 - [66](bug-66-largest-holder.md): strangers at hundreds of addresses can have a busy HTTP client hung up on. **Partly mended.**
+- [67](bug-67-copy-of-a-running-guardian.md): the benchmark copied a folder while its guardian still wrote.
