@@ -102,6 +102,16 @@ fn a_slow_disk_serves_through_a_long_storm() {
 }
 
 #[test]
+fn a_bare_quorum_serves_after_messages_were_lost_by_their_kind() {
+    endure(Ordeal::Omissions, 0..4, "a message was lost by its kind");
+}
+
+#[test]
+fn hoarded_endorsements_strand_nobody_while_guardians_come_and_go() {
+    endure(Ordeal::Hoarded, 0..3, "attack: BadCheckpoints late_endorsement");
+}
+
+#[test]
 fn fees_neither_make_nor_lose_money() {
     endure(Ordeal::Fees, 0..4, "errand: Redeem");
 }

@@ -18,6 +18,7 @@ use tracing::info;
 
 use super::{
     Log,
+    omissions::Omissions,
     reserve::RemoteReserve,
     runtime::{Context, Image, Machine, MachineId, Network, Stop},
     scenario::Scenario,
@@ -32,6 +33,7 @@ pub(super) struct Cluster {
     pub federation: Arc<Federation>,
     pub network: Arc<Network>,
     pub reserve: RemoteReserve,
+    pub omissions: Omissions,
     machines: Vec<Machine>,
     setups: Vec<Setup<RemoteReserve>>,
     backups: Vec<Vec<Image>>,
@@ -130,6 +132,7 @@ impl Cluster {
             federation,
             network,
             reserve,
+            omissions: Omissions::default(),
             machines,
             setups,
             backups,
@@ -198,9 +201,16 @@ impl Cluster {
         let switches =
             self.guardian_on(id).and_then(|guardian| self.attackers.get(&guardian)).cloned();
         let private = (Ipv4Addr::new(127, 0, 0, id), 3).into();
+        let omissions = self.omissions.clone();
         self.machines[index].start(move |context| async move {
             let Err(error) = match switches {
-                None => guardian::run(context, setup).await,
+                None => match guardian::connect(&context, &setup) {
+                    Ok(channels) => {
+                        let channels = omissions.apply(id, channels);
+                        guardian::run_on(context.child("clients"), context, setup, channels).await
+                    }
+                    Err(error) => Err(error),
+                },
                 Some(switches) => attackers::run(context, setup, switches, private).await,
             };
             error.to_string()
@@ -215,7 +225,7 @@ impl Cluster {
         }
     }
 
-    /// Restarts guardians that a failing disk stopped. Any other exit fails the run.
+    /// Restarts guardians that a failing disk stopped. Any other exit fails the run, even a cheat's.
     pub fn supervise(&mut self) -> Result<(), String> {
         for id in self.machines() {
             self.observe(id);
@@ -226,13 +236,12 @@ impl Cluster {
                 return Err(format!("guardian {id} took its old disk for an intact one"));
             }
             let Some(why) = self.machine(id).exit() else { continue };
-            let is_cheat = self.guardian_on(id).is_some_and(|g| !self.honest().any(|h| h == g));
             // A failing disk is to stop a guardian with a message.
             let is_excused = self.machine(id).disk.has_failed() && !why.starts_with("panicked");
-            if !is_excused && !is_cheat {
+            if !is_excused {
                 return Err(format!("machine {id} stopped: {why}"));
             }
-            info!(machine = id, why, is_cheat, "a guardian stopped, and is restarted");
+            info!(machine = id, why, "a guardian stopped, and is restarted");
             self.stop(id, Stop::Kill);
             self.start(id);
         }

@@ -9,6 +9,7 @@ mod cluster;
 mod coverage;
 mod faults;
 mod members;
+mod omissions;
 mod ordeal;
 mod prober;
 mod reserve;
@@ -32,6 +33,7 @@ use tracing::Level;
 pub use self::{
     coverage::Coverage,
     faults::Fault,
+    omissions::Omission,
     ordeal::Ordeal,
     scenario::Scenario,
     sweep::{Sweep, sweep},
@@ -116,7 +118,7 @@ fn true_time(clock: &deterministic::Context) -> Duration {
     clock.current().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
 
-/// A guardian may panic when its disk fails. The run says so if one panics at any other time.
+/// A guardian that panics fails the run, which says so itself.
 fn hush_simulated_panics() {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {

@@ -48,6 +48,10 @@ pub enum Ordeal {
     FarVoter,
     /// One disk is too slow for the others' pace all through a long storm, and others crash.
     SlowVoter,
+    /// Messages are lost by their kind, and then every honest guardian is needed.
+    Omissions,
+    /// Cheats hoard endorsements, and spoil shares, while guardians come and go.
+    Hoarded,
     /// Anything, in a mint that takes a fee.
     Fees,
 }
@@ -137,6 +141,21 @@ impl Ordeal {
                 fault_gap: ms(10_000),
                 ..orderly(seed, Fault::LongAbsence)
             },
+            Self::Omissions => {
+                let orders = [Attack::Abstain, Attack::WithholdShares].map(|it| (it, 1.0));
+                let cheats = [(GuardianId((seed % 4) as u8), orders.into())].into();
+                let faults = vec![Fault::CrashOne, Fault::Freeze];
+                Scenario { cheats, faults, fault_gap: ms(2_000), ..plain(seed) }
+                    .with_omissions(8, &mut ChaCha8Rng::seed_from_u64(!seed))
+            }
+            Self::Hoarded => {
+                let mut scenario = hurried(seed);
+                let orders = [Attack::BadCheckpoints, Attack::WithholdCheckpoints];
+                scenario.cheats.values_mut().for_each(|it| it.extend(orders.map(|it| (it, 1.0))));
+                (scenario.victim, scenario.fault_gap) = (None, ms(1_500));
+                scenario.faults = vec![Fault::CrashOne, Fault::CrashAll, Fault::LongAbsence];
+                scenario.with_omissions(2, &mut ChaCha8Rng::seed_from_u64(!seed))
+            }
             Self::MissingFolder => orderly(seed, Fault::FolderLostByAll),
             Self::SlowReplay => Scenario {
                 epochs: EpochRules {

@@ -77,6 +77,10 @@ impl Run {
             run.statuses().all(|status| status.is_some_and(|it| it.certified_epoch >= epoch))
         })
         .await?;
+        self.wait("every honest guardian to be live and without debts while cheats go on", |run| {
+            run.statuses().all(|it| it.is_some_and(|it| it.phase == Phase::Live && it.unpaid == 0))
+        })
+        .await?;
         self.cluster.end_attacks();
         let epoch = self.end_an_epoch(scenario).await?;
         self.wait("every honest guardian to be live, level and without debts", |run| {

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{
     faults::Fault,
+    omissions::Omission,
     runtime::{MachineId, Weather},
 };
 use crate::attackers::{Attack, Orders};
@@ -46,13 +47,15 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Large steps of wall clocks, on top of those faults.
     pub leaps: Vec<Leap>,
+    /// Messages that are lost by their kind, on top of those faults too.
+    pub omissions: Vec<Omission>,
     /// The guardian that is hit by faults which pick one at random, if it is always the same.
     pub victim: Option<GuardianId>,
     /// How many things members do during the storm.
     pub errands: u32,
     /// The time between deposits that keep the ledger changing after the storm, until those end.
     pub traffic_gap: Option<Duration>,
-    /// The guardians that cheat, at most f. They go on until every errand has ended.
+    /// The guardians that cheat, at most f. They go on until every honest guardian is live again.
     pub cheats: BTreeMap<GuardianId, Orders>,
 }
 
@@ -87,7 +90,30 @@ impl Scenario {
             scenario.distances = (0..scenario.n).map(distance).collect();
         }
         let leaps = pick(rng, &[0, 0, 2, 12]);
-        scenario.with_leaps(leaps, rng).with_stalls(seed)
+        scenario.with_leaps(leaps, rng).with_stalls(seed).with_hindrances(seed)
+    }
+
+    /// The same, perhaps with messages lost by their kind, false certificates and hoarding.
+    fn with_hindrances(mut self, seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(2);
+        for orders in self.cheats.values_mut() {
+            if rng.random_bool(0.1) {
+                orders.insert(Attack::FloodCertificates, 0.01);
+            }
+            // It has something to hoard only while an honest guardian is away.
+            if rng.random_bool(0.15) {
+                orders.insert(Attack::BadCheckpoints, 1.0);
+                self.faults.extend([Fault::LongAbsence, Fault::CrashOne].repeat(2));
+            }
+        }
+        self.with_omissions(pick(rng, &[0, 0, 0, 2, 8]), rng)
+    }
+
+    /// The same with `count` omissions, at any time in the storm.
+    pub(super) fn with_omissions(self, count: usize, rng: &mut ChaCha8Rng) -> Self {
+        let omissions = (0..count).map(|_| Omission::draw(rng, self.n, self.storm)).collect();
+        Self { omissions, ..self }
     }
 
     /// The same, perhaps with a slow disk, a long storm and attacks on ordering's progress.
@@ -152,6 +178,7 @@ impl Scenario {
             fault_gap: ms(pick(rng, &[400, 1_000, 1_000, 2_000])),
             faults,
             leaps: Vec::new(),
+            omissions: Vec::new(),
             victim: None,
             errands: rng.random_range(15..35),
             traffic_gap: None,
