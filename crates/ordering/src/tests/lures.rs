@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use commonware_codec::{DecodeExt as _, Encode as _};
+use commonware_codec::{Decode as _, DecodeExt as _, Encode as _};
 use commonware_consensus::{
     Viewable as _,
     simplex::{
         scheme::ed25519::Scheme,
-        types::{Notarize, Proposal},
+        types::{Certificate, Notarize, Proposal},
     },
 };
 use commonware_cryptography::blake3::Digest;
@@ -21,7 +21,7 @@ use commonware_utils::{ordered::Set, sync::Mutex};
 use harbormint_transport::policer::MUTE_DURATION;
 
 use super::{
-    network::{BULK, CONTROL, Packet, VOTES},
+    network::{BULK, CERTIFICATES, CONTROL, Packet, RESOLVER, VOTES},
     world::{NAMESPACE, World, ms, simulate},
 };
 use crate::{
@@ -125,6 +125,49 @@ fn a_censor_loses_its_term_although_it_keeps_showing_each_guardian_a_valid_block
             world.wait(110).await;
         }
         assert!(world.height() >= lure.height, "it has waited 4 s, and {} leads", world.leader(0));
+    });
+}
+
+/// The same, but no guardian hears what became of a view in which it was lured. So none mutes the
+/// leader, and each sees the batch proposed in time, again and again. Only the commit is missing.
+#[test]
+fn a_censor_that_nobody_mutes_loses_its_term_for_what_it_never_has_committed() {
+    simulate(0, 4, async |world| {
+        world.network.links().delay = ms(2);
+        world.nodes.iter_mut().for_each(|node| node.timing.heartbeat = ms(40));
+        world.come_to_rest().await;
+        // An empty one calls for no canary, which the lure would leave out.
+        let request = batch(world, 3, 0, 1, Bytes::new());
+        let lure = block_with(world, &request);
+        let lures = Lures::lay(world, |it| (it.to, it.channel) != (1, BULK));
+        let mut luring = std::mem::replace(&mut world.network.links().tamper, Box::new(|_| true));
+        let (payload, mut lured) = (Digest(lure.digest()), Vec::new());
+        world.network.links().tamper = Box::new(move |packet| {
+            let passes = luring(packet);
+            let view = match packet.channel {
+                VOTES => match Vote::decode(packet.bytes.clone()).unwrap() {
+                    Vote::Notarize(it) if packet.from == 1 && it.proposal.payload == payload => {
+                        lured.push((packet.to, it.view()));
+                        return true;
+                    }
+                    vote => vote.view(),
+                },
+                CERTIFICATES => Certificate::<Scheme, Digest>::decode_cfg(packet.bytes.clone(), &4)
+                    .unwrap()
+                    .view(),
+                channel => return passes && channel != RESOLVER,
+            };
+            passes && !lured.contains(&(packet.to, view))
+        });
+        world.network.port(3, BULK).send(Recipients::All, encode(&Bulk::Push(request)), true);
+        world.wait(50).await;
+        for (turn, victim) in [0, 2, 3].into_iter().cycle().take(24).enumerate() {
+            assert!(turn > 15 || world.leader(0) == 1, "another rule has caught it");
+            lures.show(world, victim, lure.clone());
+            world.wait(120).await;
+        }
+        assert_eq!(world.muted().len(), 0);
+        assert_ne!(world.leader(0), 1, "it has kept a batch waiting for 3 s");
     });
 }
 
