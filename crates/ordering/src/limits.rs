@@ -52,6 +52,8 @@ pub(crate) const CATCH_UP_BLOCKS: usize = 64;
 pub(crate) const PEER_REQUESTS_MAX: usize = 48;
 /// Batches in one answer.
 pub(crate) const ANSWER_BATCHES_MAX: usize = 64;
+/// Answers to one request for a stretch of a lane. Any two in a row weigh more than a payload may.
+pub(crate) const STRETCH_ANSWERS_MAX: usize = 2 * LANE_WINDOW_BYTES / PAYLOAD_BYTES_MAX;
 /// Blocks in one answer. With 31 guardians they just fit in a message.
 pub(crate) const ANSWER_BLOCKS_MAX: usize = 512;
 /// How fast one peer is served.

@@ -10,7 +10,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use crate::{
     Cut, SignedBatch,
-    limits::{ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, OWED_ANSWERS_MAX},
+    limits::{ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, OWED_ANSWERS_MAX, STRETCH_ANSWERS_MAX},
     metrics::Metrics,
     wire::{Bulk, Control, encode},
 };
@@ -45,7 +45,7 @@ pub(crate) struct Outbox<S> {
     pub federation: Arc<Federation>,
     bulk: S,
     control: S,
-    /// For each guardian, a permit for each of our requests that it has yet to answer.
+    /// For each guardian, a permit for each answer that we have asked for and not had.
     owed: Arc<[Semaphore]>,
 }
 
@@ -65,10 +65,13 @@ impl<S: Sender<PublicKey = PublicKey>> Outbox<S> {
 
     /// Sends to one guardian, or to all.
     pub fn send(&mut self, to: Option<u8>, message: &Control) {
-        if let (Some(peer), Control::GetBlocks { .. } | Control::GetBatches { .. }) = (to, message)
-        {
-            let owed = &self.owed[usize::from(peer)];
-            owed.add_permits(usize::from(owed.available_permits() < OWED_ANSWERS_MAX));
+        let answers = match message {
+            Control::GetBlocks { .. } | Control::GetBatches { .. } => 1,
+            Control::GetStretch { .. } => STRETCH_ANSWERS_MAX,
+            _ => 0,
+        };
+        if let Some(owed) = to.map(|peer| &self.owed[usize::from(peer)]) {
+            owed.add_permits(answers.min(OWED_ANSWERS_MAX - owed.available_permits()));
         }
         self.control.send(self.recipients(to), encode(message), true);
     }
@@ -98,7 +101,7 @@ struct Checker {
 }
 
 impl Inbox {
-    /// Takes only as many answers from a peer as `outbox` has sent it requests.
+    /// Takes only as many answers from a peer as `outbox` has asked it for.
     pub fn start<S>(
         context: &impl Spawner,
         outbox: &Outbox<S>,
@@ -176,7 +179,9 @@ impl Checker {
         match message {
             Control::Proposal(cut) => cut.tips.len() == guardians,
             Control::Report(report) => report.tips.len() == guardians,
-            Control::GetBatches { author, .. } => usize::from(*author) < guardians,
+            Control::GetBatches { author, .. } | Control::GetStretch { author, .. } => {
+                usize::from(*author) < guardians
+            }
             Control::Signed { votes, .. } => votes.len() <= 3,
             Control::GetBlocks { .. }
             | Control::Probe(_)

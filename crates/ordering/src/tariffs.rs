@@ -11,14 +11,16 @@ use harbormint_transport::policer::Tariff;
 
 use crate::{
     limits::{
-        BULK_QUEUE_BYTES_MAX, CHANNEL_COUNT, CONTROL_BYTES_MAX, MESSAGE_BYTES_MAX,
-        SMALL_QUEUE_BYTES_MAX, VOTE_BYTES_MAX, certificate_bytes_max,
+        ANSWER_BATCHES_MAX, BULK_QUEUE_BYTES_MAX, CHANNEL_COUNT, CONTROL_BYTES_MAX,
+        MESSAGE_BYTES_MAX, SMALL_QUEUE_BYTES_MAX, VOTE_BYTES_MAX, certificate_bytes_max,
     },
     wire::{Bulk, Control},
 };
 
 /// A signature to check and a batch to file, however small. An honest lane has 200 a second.
 const PUSH_PRICE: Duration = Duration::from_millis(1);
+/// A signature in an answer. An honest peer reads back 4,096 batches a second at most.
+const ANSWERED_BATCH_PRICE: Duration = Duration::from_micros(100);
 /// Copying and hashing, up to 250 MB a second. An honest peer answers at 67.
 const BULK_BYTE_PRICE: Duration = Duration::from_nanos(4);
 /// Signatures to check or to send. An honest peer sends 20 of each such kind a second, at most.
@@ -49,10 +51,11 @@ pub fn tariffs(guardians: usize) -> [Tariff; CHANNEL_COUNT] {
     ]
 }
 
-/// An answer pays only for its bytes: it is not read unless we have asked for one.
+/// An answer pays less than a push: it is not read unless we have asked for one.
 fn bulk_price(bytes: &[u8]) -> Duration {
     let push = if Bulk::is_push(bytes) { PUSH_PRICE } else { Duration::ZERO };
-    push + BULK_BYTE_PRICE * bytes.len() as u32
+    let batches = Bulk::batches_claimed(bytes).min(ANSWER_BATCHES_MAX as u32);
+    push + ANSWERED_BATCH_PRICE * batches + BULK_BYTE_PRICE * bytes.len() as u32
 }
 
 fn control_price(bytes: &[u8]) -> Duration {
@@ -61,5 +64,21 @@ fn control_price(bytes: &[u8]) -> Duration {
             SIGNED_CONTROL_PRICE
         }
         _ => Duration::ZERO,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Header, SignedBatch, SignedHeader, wire::encode};
+
+    #[test]
+    fn an_answer_pays_for_each_signature_in_it() {
+        let (lane, parent, payload) = Default::default();
+        let header = Header { author: 0, lane, sequence: 1, parent, payload };
+        let signed = SignedHeader { header, signature: [0; 64] };
+        let batches = vec![SignedBatch { signed, payload: Default::default() }; 50];
+        let price = bulk_price(&encode(&Bulk::Batches(batches)));
+        assert!((ANSWERED_BATCH_PRICE * 50..ANSWERED_BATCH_PRICE * 51).contains(&price));
     }
 }

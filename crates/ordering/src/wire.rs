@@ -11,7 +11,7 @@ use crate::{Cut, Digest, Milestone, SignedBatch, Tip};
 pub enum Bulk {
     /// The next batch in the sender's own lane.
     Push(SignedBatch),
-    /// Answers [`Control::GetBatches`], newest first. It may stop short.
+    /// Answers [`Control::GetBatches`] or [`Control::GetStretch`], newest first. It may stop short.
     Batches(Vec<SignedBatch>),
     /// Answers [`Control::GetBlocks`], newest first. It may stop short.
     Blocks(Vec<Cut>),
@@ -21,6 +21,14 @@ impl Bulk {
     /// Whether `bytes` claim to be a [`Bulk::Push`], without decoding a megabyte to find out.
     pub(crate) fn is_push(bytes: &[u8]) -> bool {
         bytes.first() == Some(&0)
+    }
+
+    /// How many batches `bytes` claim to hold, if they are [`Bulk::Batches`].
+    pub(crate) fn batches_claimed(bytes: &[u8]) -> u32 {
+        match *bytes {
+            [1, a, b, c, d, ..] => u32::from_le_bytes([a, b, c, d]),
+            _ => 0,
+        }
     }
 }
 
@@ -64,6 +72,15 @@ pub enum Control {
     Dispute(Vec<u8>),
     /// How far the sender's disk goes, to be shown back to it in [`Control::Signed`].
     Milestone(Milestone),
+    /// Like [`Control::GetBatches`], but for as many answers in a row as a lane's window takes.
+    GetStretch {
+        /// Whose lane.
+        author: u8,
+        /// The newest batch wanted.
+        tip: Tip,
+        /// The sequence number that the sender has already.
+        above: u64,
+    },
 }
 
 /// Where a guardian stands. Nothing here is proven, so safety never rests on fewer than f+1.

@@ -26,6 +26,8 @@ pub(super) struct Need {
     pub item: Item,
     /// The height or sequence number down to which the item's ancestors are wanted too.
     pub above: u64,
+    /// If all of a lane's stretch is to come at once, the sequence number where we have its start.
+    pub stretch_above: Option<u64>,
     pub source: Source,
     /// Whether a quorum has said that it is valid.
     pub vouched: bool,
@@ -57,6 +59,8 @@ struct Request {
     need: Need,
     due: SystemTime,
     asked: Option<u8>,
+    /// The [`Need::stretch_above`] that it was asked with.
+    coming_above: Option<u64>,
 }
 
 impl Request {
@@ -72,16 +76,29 @@ impl Request {
     /// The request for `need`, if that is what is left of the stretch of a lane that this was for.
     ///
     /// No wait begins anew, or a cheat could hand the stretch over a batch at a time. What others
-    /// are sure to hold, a peer has one timeout for. The leader is asked for the rest at once.
-    fn continued(self, need: Need, now: SystemTime) -> Option<Self> {
-        let stretch = |need: &Need| match (need.item, need.source) {
-            (Item::Batch(author, tip), Source::Peer(_)) => Some((author, tip.lane, need.above)),
-            _ => None,
+    /// are sure to hold, a peer has one timeout for. The leader has one for each part.
+    fn continued(self, need: Need, timeout: Duration, now: SystemTime) -> Option<Self> {
+        let (Item::Batch(author, was), Item::Batch(other, tip)) = (self.need.item, need.item)
+        else {
+            return None;
         };
-        (stretch(&need)? == stretch(&self.need)?).then_some(match self.asked {
-            Some(_) if !need.vouched => Self { need, due: now, asked: None },
-            _ => Self { need, ..self },
-        })
+        if (author, was.lane, self.need.above) != (other, tip.lane, need.above) {
+            return None;
+        }
+        let coming_above =
+            self.coming_above.filter(|above| *above < tip.sequence && tip.sequence < was.sequence);
+        let rest = Self { need, coming_above, ..self };
+        match (self.need.source, need.source) {
+            (Source::Peer(_), Source::Peer(_)) if self.asked.is_none() || need.vouched => {
+                Some(rest)
+            }
+            (Source::Peer(_), Source::Peer(_)) if coming_above.is_some() => {
+                Some(Self { due: now + timeout, ..rest })
+            }
+            (Source::Peer(_), Source::Peer(_)) => Some(Self { due: now, asked: None, ..rest }),
+            (Source::Reporter(a), Source::Reporter(b)) if a == b => coming_above.and(Some(rest)),
+            _ => None,
+        }
     }
 }
 
@@ -130,17 +147,20 @@ impl Fetcher {
             if self.requests.contains_key(&need.item) {
                 continue;
             }
-            let fresh = Request { need, due: now + need.grace, asked: None };
+            let fresh = Request { need, due: now + need.grace, asked: None, coming_above: None };
             let old = earlier.remove(&need.item).filter(|old| old.serves(&need));
-            let begun =
-                earlier.values().filter(|_| old.is_none()).find_map(|it| it.continued(need, now));
-            let request = old.or(begun).map_or(fresh, |old| Request { need, ..old });
+            let begun = earlier
+                .values()
+                .filter(|_| old.is_none())
+                .find_map(|it| it.continued(need, timeout, now));
+            let mut request = old.or(begun).map_or(fresh, |old| Request { need, ..old });
             let is_in_vain = request.asked.is_some_and(|peer| peers.is_missing(peer));
             if (request.due <= now || is_in_vain) && !self.is_queued(&request, timeout, now) {
                 due.push(need.item);
             } else if let Some(peer) = request.asked {
                 load[usize::from(peer)] += 1;
-                if begun.is_some() {
+                if begun.is_some() && request.coming_above.is_none() {
+                    request.coming_above = need.stretch_above;
                     metrics.peers[usize::from(peer)].requests.inc();
                     asks.push((peer, need));
                 }
@@ -172,7 +192,8 @@ impl Fetcher {
             }
             load[usize::from(peer)] += 1;
             metrics.peers[usize::from(peer)].requests.inc();
-            self.requests.insert(item, Request { need, due: now + timeout, asked: Some(peer) });
+            let (due, coming_above) = (now + timeout, need.stretch_above);
+            self.requests.insert(item, Request { need, due, asked: Some(peer), coming_above });
             asks.push((peer, need));
         }
         asks

@@ -13,7 +13,7 @@ use crate::{
     Cut, Digest, Error, SignedBatch, Tip, Validator,
     limits::{
         ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, BATCH_WEIGHT_BYTES_MIN, PAYLOAD_BYTES_MAX,
-        SERVE_BYTES_PER_S,
+        SERVE_BYTES_PER_S, STRETCH_ANSWERS_MAX,
     },
     log::{Location, Reader},
     metrics::Metrics,
@@ -31,10 +31,20 @@ pub(super) enum Answer {
 }
 
 impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
-    pub(super) fn serve(&self, peer: u8, answer: impl FnOnce() -> Option<Answer>) {
-        match self.servers[usize::from(peer)].try_reserve() {
-            Ok(slot) => answer().into_iter().next().map_or((), |answer| slot.send(answer)),
-            Err(_) => drop(self.metrics.peers[usize::from(peer)].dropped.inc()),
+    /// Returns whether there was an answer, and room for it.
+    pub(super) fn serve(&self, peer: u8, answer: impl FnOnce() -> Option<Answer>) -> bool {
+        let Ok(slot) = self.servers[usize::from(peer)].try_reserve() else {
+            self.metrics.peers[usize::from(peer)].dropped.inc();
+            return false;
+        };
+        answer().map(|answer| slot.send(answer)).is_some()
+    }
+
+    pub(super) fn serve_stretch(&self, peer: u8, author: u8, mut tip: Tip, above: u64) {
+        for _ in 0..STRETCH_ANSWERS_MAX {
+            if !self.serve(peer, || self.find_batches(author, &mut tip, above)) {
+                return;
+            }
         }
     }
 
@@ -47,7 +57,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         Some(Answer::Blocks(cuts.take(ANSWER_BLOCKS_MAX).cloned().collect()))
     }
 
-    pub(super) fn find_batches(&self, author: u8, mut tip: Tip, above: u64) -> Option<Answer> {
+    /// Leaves `tip` where the next answer would begin.
+    pub(super) fn find_batches(&self, author: u8, tip: &mut Tip, above: u64) -> Option<Answer> {
         let (mut held, mut logged, mut bytes) = (Vec::new(), Vec::new(), 0);
         let mut fits = |count: usize, size: usize| {
             bytes += size;
@@ -55,7 +66,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         };
         while tip.sequence > above {
             let count = held.len() + logged.len();
-            if let Some(found) = self.lanes[usize::from(author)].get(&tip) {
+            if let Some(found) = self.lanes[usize::from(author)].get(tip) {
                 if !fits(count, found.batch.payload.len()) {
                     break;
                 }

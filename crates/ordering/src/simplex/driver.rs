@@ -348,7 +348,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             // A slow disk has raised the slowdown already.
             let allowance = self.timing.heartbeat * 3 / 2 * self.timeouts.slowdown();
             self.complaints.waited(passed, allowance, timeout);
-            let (held, ordered) = (self.replica.held_by_quorum(), &self.replica.head().tips);
+            let (held, ordered) = (self.replica.owed_by_leader(), &self.replica.head().tips);
             let patience = self.patience();
             self.backlog.update(passed - excused, &held, ordered);
             self.complaints.ordered(ordered, patience, now);

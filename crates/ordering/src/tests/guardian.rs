@@ -30,6 +30,7 @@ const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
 pub struct Checker {
     clock: Arc<Context>,
     short_of_cores: bool,
+    check_time_per_mib: Duration,
 }
 
 impl Validator for Checker {
@@ -41,7 +42,8 @@ impl Validator for Checker {
         payload: Bytes,
         vouchers: Vouchers,
     ) -> impl Future<Output = Option<Bytes>> + 'static {
-        let Self { clock, short_of_cores } = self.clone();
+        let Self { clock, short_of_cores, check_time_per_mib } = self.clone();
+        let extra_time = check_time_per_mib * (payload.len() >> 20) as u32;
         if short_of_cores {
             vouchers.defer();
         }
@@ -51,7 +53,7 @@ impl Validator for Checker {
                 if short_of_cores {
                     vouchers.linger(&*clock, VOUCHER_PATIENCE).await;
                 }
-                clock.sleep(Duration::from_millis(5)).await;
+                clock.sleep(Duration::from_millis(5) + extra_time).await;
                 payload[0] != POISON
             };
             let is_valid = select! {
@@ -84,6 +86,7 @@ pub struct History {
     pub poisoner: Option<usize>,
     /// Whether guardians give way to others in the line to check a batch.
     pub short_of_cores: bool,
+    pub check_time_per_mib: Duration,
     pub appended: u64,
 }
 
@@ -126,8 +129,9 @@ pub struct Guardian {
 
 impl Guardian {
     pub async fn run(self, machine: Machine, config: Config, channels: Channels<Port, Inlet>) {
-        let short_of_cores = self.history.lock().short_of_cores;
-        let checker = Checker { clock: Arc::new(machine.inner().child("checker")), short_of_cores };
+        let History { short_of_cores, check_time_per_mib, .. } = *self.history.lock();
+        let clock = Arc::new(machine.inner().child("checker"));
+        let checker = Checker { clock, short_of_cores, check_time_per_mib };
         let policer = Policer::new(machine.child("policer"), config.roster.clone());
         let mut tariffs = crate::tariffs(config.roster.len()).into_iter();
         let channels = channels.map(|(port, inlet)| {

@@ -7,7 +7,7 @@ use commonware_p2p::{Recipients, Sender as _};
 
 use super::{
     network::{BULK, CONTROL},
-    world::{NAMESPACE, World, simulate},
+    world::{NAMESPACE, World, ms, simulate},
 };
 use crate::{
     Header, LANE_WINDOW_BYTES, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip,
@@ -186,25 +186,109 @@ fn a_final_block_is_fetched_although_an_author_keeps_crowding_it_out() {
     });
 }
 
-/// An answer holds only one such batch, so the leader needs a round trip for each.
+/// Pushes a new lane of batches of `bytes` each to the `holders`, as much as one block can order.
+fn hide_heavy(world: &World, holders: &[usize], round: u64, bytes: usize) -> Tip {
+    let (junk, mut tip) = (Bytes::from(vec![1; bytes]), Tip::default());
+    for sequence in 1..=(LANE_WINDOW_BYTES / bytes) as u64 {
+        let batch = batch(world, HIDDEN_LANE + round, sequence, tip.digest, junk.clone());
+        tip = batch.signed.header.tip();
+        push(world, holders, &batch);
+    }
+    tip
+}
+
+/// An answer holds only one such batch, and there is no time for a round trip for each.
 #[test]
 fn a_leader_has_time_to_repair_a_lane_of_the_largest_batches() {
-    harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
+    for bytes in [PAYLOAD_BYTES_MAX, PAYLOAD_BYTES_MAX / 2 + 1] {
         simulate(0, 7, async |world| {
             world.come_to_rest().await;
             world.cut_power(AUTHOR);
-            let (height, junk) = (world.height(), Bytes::from(vec![1; PAYLOAD_BYTES_MAX]));
+            let height = world.height();
             for round in 0..3 {
-                let (mut hidden, mut parent) = (Vec::new(), [0; 32]);
-                for sequence in 1..=(LANE_WINDOW_BYTES / PAYLOAD_BYTES_MAX) as u64 {
-                    let batch = batch(world, HIDDEN_LANE + round, sequence, parent, junk.clone());
-                    parent = batch.signed.header.tip().digest;
-                    hidden.push(batch);
-                }
-                hidden.iter().for_each(|batch| push(world, &HOLDERS, batch));
+                hide_heavy(world, &HOLDERS, round, bytes);
                 world.wait(2000).await;
             }
             assert_repaired(world, height + 2);
         });
+    }
+}
+
+/// The others have taken their time to check it. The leader has none, and must go by their word.
+#[test]
+fn a_leader_need_not_check_a_heavy_lane_that_it_has_fetched_late() {
+    simulate(0, 7, async |world| {
+        world.history().check_time_per_mib = ms(1000);
+        world.come_to_rest().await;
+        world.cut_power(AUTHOR);
+        let height = world.height();
+        hide_heavy(world, &HOLDERS, 0, PAYLOAD_BYTES_MAX);
+        world.wait(4000).await;
+        assert_repaired(world, height);
+    });
+}
+
+/// The author's own report makes a quorum that seems to hold the lane. It does not vote, so the
+/// block needs one of the two that must fetch it all.
+#[test]
+fn voters_have_time_to_fetch_a_heavy_lane_that_the_leader_has_proposed() {
+    simulate(0, 7, async |world| {
+        world.come_to_rest().await;
+        world.cut_power(AUTHOR);
+        let height = world.height();
+        let tip = hide_heavy(world, &[0, LEADER, 2, 3], 0, PAYLOAD_BYTES_MAX / 2 + 1);
+        for _ in 0..40 {
+            report(world, AUTHOR, tip);
+            world.wait(50).await;
+        }
+        assert_repaired(world, height);
+    });
+}
+
+/// The leader is handed the lane a batch at a time, and orders each. Beside each, the others are
+/// handed a branch that goes on to the same far place, and has lost before the leader can fetch it.
+#[test]
+fn a_leader_is_not_blamed_for_branches_that_keep_losing() {
+    const FAR: u64 = 25;
+    simulate(0, 7, async |world| {
+        world.come_to_rest().await;
+        world.cut_power(AUTHOR);
+        let (height, mut trunk) = (world.height(), [0; 32]);
+        for step in 1..FAR {
+            let next = batch(world, HIDDEN_LANE, step, trunk, Bytes::from_static(b"trunk"));
+            trunk = next.signed.header.tip().digest;
+            let mut parent = trunk;
+            for sequence in step + 1..=FAR {
+                let branch = empty_batch(world, HIDDEN_LANE, sequence, parent);
+                parent = branch.signed.header.tip().digest;
+                push(world, &HOLDERS, &branch);
+            }
+            world.wait(5).await;
+            push(world, &[0, 1, 2, 3, 4, 5], &next);
+            world.wait(75).await;
+        }
+        world.wait(1000).await;
+        assert_repaired(world, height);
+    });
+}
+
+/// Timeouts do not shrink while a batch waits that a term has inherited. The author always has one
+/// waiting, since it keeps a heavy lane from whoever leads.
+#[test]
+fn timeouts_shrink_although_an_author_keeps_its_lane_from_each_leader() {
+    let longest = |world: &World| world.metric("leader_timeout_ms").into_iter().max().unwrap();
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        world.cut_power(AUTHOR);
+        world.history().load = Some(ms(200));
+        world.network.links().delay = ms(1500);
+        world.wait_until(30, "long timeouts", |world| longest(world) >= 2000).await;
+        world.network.links().delay = ms(40);
+        for round in 0..14 {
+            let holders = Vec::from_iter((0..AUTHOR).filter(|it| *it != world.leader(0)));
+            hide_heavy(world, &holders, round, PAYLOAD_BYTES_MAX);
+            world.wait(700).await;
+        }
+        assert_eq!(longest(world), 250);
     });
 }

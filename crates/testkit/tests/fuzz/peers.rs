@@ -66,6 +66,7 @@ fn control_messages() {
         Control::Proposal(cut()),
         Control::GetBlocks { digest: [1; 32], above: 2 },
         Control::GetBatches { author: 1, tip: tips[0], above: 2 },
+        Control::GetStretch { author: 1, tip: tips[0], above: 2 },
         Control::Probe(1),
         Control::Milestone(milestone),
         Control::Signed {
