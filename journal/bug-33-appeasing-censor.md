@@ -20,7 +20,9 @@ Complaints kept the furthest tips of any block that we had been asked about in t
 
 `a_censor_loses_its_term_although_it_once_showed_a_block_that_orders_everything`: without the fix the cheat kept its term.
 `a_censor_loses_its_term_although_it_keeps_showing_each_guardian_a_valid_block` passes without it too, since the victims mute
-the cheat. We found no attack that gets past both the muting and the first rule, so the second rule has only unit tests.
+the cheat.
+A separate review got past both the muting and the first rule, with a network that keeps from each victim what became of the view in which it was lured.
+In `a_censor_that_nobody_mutes_loses_its_term_for_what_it_never_has_committed`, the cheat keeps its term if only the second rule is taken out.
 On real processes, with `appease` for 37 s and then `censor`, a deposit failed after 90 s before, and takes 1.5 s now (one run each).
 
 ## What it cost
@@ -29,4 +31,4 @@ No format changed. A guardian whose own commits are stuck for 2 s now complains,
 
 ## What is left
 
-A leader can still hold one lane back by about half a second.
+A leader can still hold one lane back by about half a second, or once by 2 s with such help from the network.

@@ -17,4 +17,7 @@ We ran it again as `workloads/floods/certificates.toml`, on a development build 
 | 67 | 1.2 s | 159 ms | missed; 0.5 s with the two killed instead |
 | 38 and 49 | 0.4 s, twice | 109 and 90 ms | met |
 
+A separate review took the muting out. That test then failed, and so did `a_false_vote_or_batch_mutes_its_sender`. It read each handler of ordering's and the checkpoints' messages
+for work that a cheat can order without being muted or charged, and for a way to have an honest guardian muted, and found neither. The simulator now draws false certificates too.
+
 No format changed. A muting is no proof to others, so it convicts nobody. On a machine that is short of cores the flood still costs time.

@@ -15,7 +15,8 @@ If the cheat tells only the returning guardian, that one passes it on.
 ## The test
 
 cheats: `a_hoarded_checkpoint_that_nobody_offers_does_not_hide_the_one_on_the_shelves`, from a separate review, which saw it fail. It has epochs of two blocks now, so that 64 MiB of checkpoints fit in the window.
-We did not see this form fail, since the old code cannot run it.
+The old code cannot run this form. A second review had guardians shelve no checkpoint that is over 32 behind their latest, as if they had forgotten it, and the test failed: the mint was still closed after five minutes.
+The simulator's family `hoarded` now tries such cheats among crashes and lost messages.
 
 ## What it cost
 

@@ -28,4 +28,4 @@ No format changed.
 
 Cheats that do order all that waits, once in each of their terms, can still shorten the timeouts. Batches then wait for one round of leaders.
 A cheat that could keep its own lane from every honest leader would keep the timeouts from shrinking. A separate review found
-four ways to keep it from one, whatever the timeout. They are mended as [bug 65](bug-65-hindered-repair.md), of which a fifth way is left.
+ways to keep it from one. They are mended as [bug 65](bug-65-hindered-repair.md), which also has a test that the timeouts shrink meanwhile.

@@ -22,7 +22,7 @@ A seed means something only for one version of the code. The seeds below are fro
   that could reach a guardian.
 - **Log lines are the coverage marks.** Production code carries nothing else for the simulator.
 - **Each seed draws some of the 22 kinds of fault,** and in four seeds of ten a cheat with up to three attacks.
-  Cheats go on after healing, until every member has been served.
+  Cheats go on after healing, until every member has been served and every honest guardian is live.
 - Floods and replays make a seed many times dearer. For a while we drew them five times less often than
   other attacks. That hid a stall, and was undone.
 - **Ordeals** are families of scenarios that chance draws too seldom. They run beside the mixed seeds and take

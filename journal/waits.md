@@ -1,4 +1,4 @@
-# Every wait in ordering, and what ends it
+# Every wait in ordering and in catching up, and what ends it
 
 A separate review found five waits that a cheat or a lost message could make endless (bugs [32](bug-32-crowded-out-block.md),
 [33](bug-33-appeasing-censor.md), [37](bug-37-missed-finalization.md), [42](bug-42-short-timeouts.md) and
@@ -25,8 +25,11 @@ We assume t honest guardians that reach each other. A *timeout* is the leader ti
 | a leader | something to order | It proposes a heartbeat after 100 ms. | `questions.rs` |
 | | vouchers, or a quorum's reports of a scarce lane | Its own verdict after 100 ms. Reports come 20 times a second, and after 250 ms those of guardians that lag count too. | `blocks.rs` |
 | | its head, to come within 32 of the final height | It hands over at once. | `questions.rs` |
-| any guardian | a push that was lost | Any peer's report shows the hole. The peers that report it are asked in turn, and keep what they have reported. A full lane first drops what was fetched in vain. | `needs.rs` |
+| any guardian | a push that was lost | Any peer's report shows the hole. The peers that report it are asked in turn, each for the whole stretch, and keep what they have reported. A full lane first drops what was fetched in vain. | `needs.rs` |
 | | a final block or its batches | The most promising peer is asked, then all in turn. What has come is pinned. Once f+1 have pruned it, the guardian [jumps](catching-up.md). | `fetch.rs` |
+| | a peer's next message | Its allowance on that channel, which only its own messages use up. | the policer |
+| | a connection | It dials again and again, and whatever was lost meanwhile is asked for or repeated. | `transport` |
+| | its log, to take more blocks | The fsync of the 64 MiB that are waiting. | `blocks.rs` |
 | an author | its batch to be proposed | A quorum complains after four timeouts at most, and the term ends. | `complaints.rs` |
 | | its batch to be committed | The same after eight, whatever was proposed. | `backlog.rs` |
 | | a leader for whom the timeouts are long enough | They double until a term orders what earlier ones left. | `timeouts.rs` |
@@ -35,13 +38,34 @@ We assume t honest guardians that reach each other. A *timeout* is the leader ti
 | the log, the engine | an fsync | Nothing. A guardian whose disk hangs counts towards f. | |
 | delivery | the guardian to take a block | Nothing, and nothing else waits for it. Beyond 128 MiB, blocks are read back from the log. | `deliver.rs` |
 
+A second review added the waits of a guardian that starts or catches up. They are in `guardian/src`, unless said otherwise.
+
+| it waits for | what ends it | where |
+|---|---|---|
+| its data folder's lock | 5 s, and it stops with a message. | `lock.rs` |
+| damaged files of its own checkpoint | Any donor. Otherwise it takes a later checkpoint, or tries again with twice the patience. | `catch_up.rs` |
+| its own blocks | They are read, with no peer's help. No jump comes before. | `follow.rs` |
+| blocks, while a checkpoint is ahead | It jumps if none has come for 2 s, if f+1 have pruned them, if it is very far behind, or if they do not close a gap of four epochs in 2 s, doubling. | `follow.rs` |
+| a checkpoint's bytes | All peers are asked at once, again and again. After 3 s, doubling, the blocks get as long. | `download.rs` |
+| its files | The same once no byte has come for four times that. Or a later checkpoint has been known for 1 s, doubling. | `catch_up.rs` |
+| one chunk | Another donor is asked after 2 s, or at once if the first lacks it. One that has failed goes to the back. | the store's `donors.rs` |
+| a damaged segment that is in use | The same, without end. It counts towards f meanwhile. | `catch_up.rs` |
+| f+1 peers to compute its heading, and t to sign it | All repeat both for the oldest 32 open epochs, and their newest endorsement. | `notary.rs` |
+| the shelf | The catch-up that holds it. Neither signatures nor blocks wait for the shelf. | `notary.rs` |
+| the heights of t-1 peers | They are repeated with those. | `follow.rs` |
+| a block of this start | Its own empty batch calls for one. If the window is full, its signature opens that. | `follow.rs` |
+| to come close to its peers | It does, or it keeps pace and comes no closer, and then it answers too. | `follow.rs` |
+| the reserve's latest payouts | After 1 s it serves without, and goes on asking. | `lost_history/reserve.rs` |
+
 ## What looks for more
 
 - The simulator's mixed seeds now draw four attacks on progress (`appease`, `stuff`, `juggle`, `abstain`), one slow disk in a tenth of
   the seeds, and storms five times as long in one of 25. These come from a stream of their own, so the rest of each seed is as it was.
 - The families `lures`, `far-voter` and `slow-voter` aim at them.
-- The simulator's links are encrypted, so it cannot lose messages by kind. `ordering/src/tests/storms.rs` does, slows disks down, and
-  then leaves exactly a quorum.
+- Two in five mixed seeds lose messages by their kind, on any channel. Half have wall clocks leap by up to a day. Cheats also send false
+  certificates, and hoard endorsements while a guardian is away. The families `omissions` and `hoarded` aim at those.
+- Every honest guardian must be live and without debts *while the cheats go on*, and no stop is excused but one with a message after a disk error.
+- `ordering/src/tests/storms.rs` loses messages by kind too, slows disks down, and then leaves exactly a quorum.
 
 Seeds 0 to 499 of the mix passed, as did 12, 6 and 4 of the three families, and 80 of the storms. 40 of the storms also pass on the
 code from before these fixes: chance does not find them, and the directed tests are what guards them.

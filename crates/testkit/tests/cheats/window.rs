@@ -73,3 +73,25 @@ fn restarts_open_no_new_window_and_an_empty_disk_can_end_the_pause() {
         world.assert_convicted(&[2]).await;
     });
 }
+
+/// It cannot jump, since nothing ahead of it is certified, and every note needs its shares.
+#[test]
+fn a_slow_guardian_is_left_no_further_behind_than_the_window() {
+    const WINDOW_BLOCKS: u64 = 256;
+    const EPOCH_BLOCKS: u64 = 16;
+    simulate(4, async |world| {
+        world.cheat(2, BadCheckpoints, 1.0);
+        world.cheat(2, Replay, 0.002);
+        world.pay_promptly(2).await;
+        world.machines[3].disk.delay_reads(Duration::from_secs(1));
+        let mut most = 0;
+        for _ in 0..75 {
+            world.sleep(Duration::from_secs(1)).await;
+            most = most.max(world.status(0).height.saturating_sub(world.status(3).height));
+        }
+        assert!(most > WINDOW_BLOCKS / 2, "it has kept within {most} blocks by itself");
+        assert!(most <= WINDOW_BLOCKS + EPOCH_BLOCKS, "it fell {most} blocks behind");
+        world.machines[3].disk.delay_reads(Duration::ZERO);
+        world.pay(1).await;
+    });
+}
