@@ -41,6 +41,9 @@ pub(crate) const FINAL_DIGESTS_MAX: usize = 64;
 /// How far above its last committed block a guardian proposes. It votes twice as far.
 pub(crate) const LEAD_BLOCKS_MAX: u64 = 32;
 
+/// A leader slows down so that about so many of its proposals are not yet final. At 80 ms round
+/// trips, four or five are.
+pub(crate) const VIEWS_UNDER_WAY: u32 = 6;
 /// How far our engine may trail a finalization before blocks stop waiting for it.
 pub(crate) const ENGINE_LAG_VIEWS_MAX: u64 = 4;
 /// Messages that the engine works through one by one, at an fsync each. Of those that wait beyond

@@ -35,7 +35,7 @@ use super::{
 use crate::{
     Digest, Error, Evidence, Heard, Role, Runtime, Status, Timing, Validator, Verdict, elapsed,
     handle::Wishes,
-    limits::{NEWS_GAP, VIEW_TIMEOUTS, faults},
+    limits::{NEWS_GAP, VIEW_TIMEOUTS, VIEWS_UNDER_WAY, faults},
     metrics::Metrics,
     network::{Federation, Inbox},
     replica::{Awaited, Replica, Task},
@@ -335,7 +335,9 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             self.timeouts.heard_by_turns(now);
         }
         self.timeouts.tick(quorum_is_up, self.questions.lag.slow_view(), now);
-        self.questions.set_pace(peers.view_cost(), timeout);
+        // A cheat may report that it is quick, and not vote. What it really takes shows as a queue.
+        let queued = self.timeouts.longest_under_way(term, now) / VIEWS_UNDER_WAY;
+        self.questions.set_pace(peers.view_cost().max(queued), timeout);
         self.dial.set_slowdown(self.timeouts.slowdown());
         let keys = self.federation.guardians().zip(&self.federation.roster);
         let absent = keys.filter(|(peer, _)| !peers.is_up(*peer, timeout, now));

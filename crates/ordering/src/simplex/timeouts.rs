@@ -8,6 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use super::votes::term_of;
 use crate::{
     elapsed,
     limits::{MAILBOX_MESSAGES_MAX, TIMEOUT_DOUBLINGS_MAX},
@@ -104,6 +105,12 @@ impl Timeouts {
         if self.proposed.len() > MAILBOX_MESSAGES_MAX {
             self.proposed.pop_first();
         }
+    }
+
+    /// For how long the oldest proposal of `term` that is not final has been under way.
+    pub fn longest_under_way(&self, term: u64, now: SystemTime) -> Duration {
+        let oldest = self.proposed.iter().find(|(view, _)| term_of(**view) == term);
+        oldest.map_or(Duration::ZERO, |(_, since)| elapsed(*since, now))
     }
 
     pub fn begin_term(&mut self) {
