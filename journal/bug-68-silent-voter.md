@@ -14,7 +14,7 @@ one had a slow disk, and one cheat went on reporting but cast no useful vote. Th
 | 30 ms | 2, 1.9 s | 9, 5.9 s | 2, 2.0 s |
 | 45 ms | 1, 1.7 s | 3, 8.3 s | 1, 1.6 s |
 
-An equivocator that its peers had muted did the like to whole guardians. That resembles the long run, but we have no record of its disks.
+With whole guardians, a muted equivocator and a slow disk stalled the mint for 2 s, which is what led us here. That resembles the long run, but we have no record of its disks.
 
 ## The cause
 

@@ -72,3 +72,6 @@ code from before these fixes: chance does not find them, and the directed tests 
 
 A separate review then found [more](bug-65-hindered-repair.md) in the waits for a lost push and for a final block. It also ran 600 other
 seeds of the mix before that fix and 500 after it, and 120 storms in which up to f logs rot as well. All passed.
+
+With the omissions and the stricter end, 1,000 new seeds of the mix passed, from 9,100,000 on: 200 before the second fix of bug 65, 600 after it, and 200 after that of
+[bug 68](bug-68-silent-voter.md). So did 124 of each new family, before that last fix. Of the 600, 227 lost a message by its kind, 18 were shown a hoarded endorsement, and 21 had false certificates.
