@@ -170,7 +170,11 @@ for (const [winner, loser] of [
       const world = new Simulation(t);
       const [original, bo] = [await world.member(100n), await world.member()];
       const { address } = await bo.wallet.overview();
-      // The page dies with the payment written down, and its request not yet drafted.
+      // This takes the tags that the payment will ask for.
+      const twin = await world.copyOf(original);
+      for (const amount of [1n, 2n]) await world.run(twin.wallet.faucet(amount));
+      for (const amount of [1n, 2n]) await world.run(twin.wallet.deposit(amount));
+      // The page dies as soon as the payment is written down.
       const { wallet, disk } = original;
       original.write = (change) => disk.write(change).then(() => SILENCE);
       void (kind === "lock" ? wallet.lock(16n, address) : wallet.redeem(16n, bo.wallet.account));
@@ -183,8 +187,40 @@ for (const [winner, loser] of [
       const shown = async (device: Device) =>
         wordingOf((await device.purse()).operations.find((it) => it.kind === kind)!);
       assert.equal((await shown(devices[winner])).change, -16n);
-      assert.equal((await shown(devices[loser])).badge, "Not known");
+      assert.deepEqual(await shown(devices[loser]), await shown(devices[winner]));
+      const payouts = [...world.mint.records.values()].filter((it) => it.acceptance.payout);
+      assert.equal(payouts.length, kind === "redeem" ? 1 : 0);
     });
+
+test("a pending payment that a restore has overtaken has failed", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  phone.network = without(/submit/);
+  const { number } = await world.run(phone.wallet.redeem(16n));
+  await world.run((await world.device(await phone.wallet.words())).wallet.resume());
+  phone.network = SOUND;
+  await world.run(phone.wallet.resume());
+  assert.equal(wordingOf((await phone.purse()).operations[number]!).badge, "Failed");
+});
+
+test("copies that have parted come to the same parts of a redemption", async (t) => {
+  const world = new Simulation(t, { noteFee: 2n });
+  const till = await world.member();
+  await world.run(till.wallet.faucet(20_000n));
+  for (let count = 0; count < 130; count++) await world.run(till.wallet.deposit(132n));
+  till.network = UNANSWERED;
+  const [amount, shop] = [130n * 128n - 100n, "77".repeat(32)];
+  const { number } = await world.run(till.wallet.redeem(amount, AccountText.format(shop)));
+  const backup = await world.copyOf(till);
+  till.network = SOUND;
+  await world.run(till.wallet.deposit(2000n));
+  for (const device of [till, backup]) {
+    await world.run(device.wallet.resume());
+    const { status, receipts } = (await device.purse()).operations[number]!;
+    assert.deepEqual([status, receipts.length], ["done", 2]);
+  }
+  assert.equal(world.mint.balance(shop), amount);
+});
 
 test("a backup that carries on unrestored does not blame the payer for what the original took", async (t) => {
   const world = new Simulation(t);

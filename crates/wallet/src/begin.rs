@@ -9,7 +9,7 @@ use harbormint_protocol::{
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
-    Error, Kind, Network, Operation, Wallet,
+    Error, Kind, Network, Operation, Status, Wallet,
     change::{fewest, price, select, surplus},
     plan::{Plan, restock, split, tidy, to_redeem},
     store::State,
@@ -224,6 +224,9 @@ impl Wallet {
         operation: Operation,
     ) -> Result<Operation, Error> {
         let operation = self.finish(network, operation).await?;
+        if operation.status == Status::Unknown {
+            return Err(Error::TakenElsewhere { number: operation.number });
+        }
         operation.failure().map_or(Ok(operation), Err)
     }
 

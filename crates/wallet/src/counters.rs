@@ -37,9 +37,15 @@ impl Counters {
 
     /// The counter for a request whose inputs are the member's alone. No contested request gets it.
     pub fn take_own(&mut self) -> u64 {
-        let counter = self.next.min(self.last(OWN_COUNTER_GAP_MAX));
-        let is_shared = counter.is_multiple_of(SHARED_COUNTER_STEP) && !is_first(counter);
-        self.pass(counter + u64::from(is_shared))
+        self.pass(own_from(self.next.min(self.last(OWN_COUNTER_GAP_MAX))))
+    }
+
+    /// The counter for a payment's next request, once that of its last is in the ledger.
+    ///
+    /// It is the same in every copy of the files, whatever else they have done, and in whichever series.
+    pub fn take_after(&mut self, last: u64) -> u64 {
+        let counter = own_from(last + 1);
+        if series_of(counter) == series_of(self.next) { self.pass(counter) } else { counter }
     }
 
     /// The counter for a request whose inputs someone else can spend first.
@@ -75,6 +81,11 @@ impl Counters {
         let is_hidden = self.recorded > 0 && is_first(self.recorded);
         self.recorded + if is_hidden { 0 } else { gap }
     }
+}
+
+/// The first from `counter` on that contested requests do not share.
+fn own_from(counter: u64) -> u64 {
+    counter + u64::from(counter.is_multiple_of(SHARED_COUNTER_STEP) && !is_first(counter))
 }
 
 fn is_first(counter: u64) -> bool {

@@ -99,6 +99,11 @@ pub enum Error {
          will finish the change, but not the payment: try that again later"
     )]
     ChangeUnfinished { number: u64, cause: String },
+    #[error(
+        "it is not known whether operation {number} is a new payment: another device with your 12 \
+         words has taken this token. Look there before you ask the payer to pay again"
+    )]
+    TakenElsewhere { number: u64 },
 }
 
 /// Whom the wallet talks to.
@@ -162,6 +167,7 @@ impl Error {
             Self::PartlyPaid { .. } => 723,
             Self::ChangeUnfinished { .. } => 724,
             Self::Stopped => 725,
+            Self::TakenElsewhere { .. } => 726,
         }
     }
 }
@@ -178,6 +184,7 @@ fn spent(lost: Amount, kept: Amount) -> String {
 fn first_outcome(first: &Operation) -> String {
     match (first.failure(), first.status, first.kind) {
         (Some(failure), ..) => format!("has had it, and failed: {failure}"),
+        (None, Status::Unknown, _) => "has had it, and found it taken by another device".into(),
         (None, Status::Pending, Kind::Accept) => "has accepted it already".into(),
         (None, Status::Pending, _) => {
             "has it, and is not final: the payer can still spend it".into()

@@ -4,7 +4,7 @@
 //! transaction. Only a signed answer changes anything. Without one, notes stay set aside and the same
 //! request is sent next time, because a cheat may say no today and have it ordered tomorrow.
 
-use std::{array, mem};
+use std::mem;
 
 use harbormint_client::{Answer, Issued, Mint};
 use harbormint_crypto::ed25519::Signature;
@@ -45,20 +45,32 @@ impl Wallet {
         &self,
         operation: &mut Operation,
         inputs: Inputs,
-        mut wanted: Vec<Denomination>,
+        wanted: Vec<Denomination>,
         payout: Option<Payout>,
     ) -> Result<(), Error> {
         let is_contested = operation.kind.is_contested();
         let take = if is_contested { Counters::take_contested } else { Counters::take_own };
-        let counter = self.store.count(take)?;
+        // A token pays once: no other operation can make a request with this salt, and share its receipt.
+        let salt = Salt(rand::random());
+        self.draft_as(operation, (self.store.count(take)?, salt), inputs, wanted, payout)
+    }
 
+    /// [`Self::draft`], with a given counter and salt.
+    pub(crate) fn draft_as(
+        &self,
+        operation: &mut Operation,
+        (counter, salt): (u64, Salt),
+        inputs: Inputs,
+        mut wanted: Vec<Denomination>,
+        payout: Option<Payout>,
+    ) -> Result<(), Error> {
         // Any other order could show which outputs are the payment and which the change, or which
         // inputs are padding.
         wanted.sort_unstable();
         let inputs = match inputs {
             Inputs::Notes(mut notes) | Inputs::Salted(mut notes, _) => {
                 notes.sort_unstable_by_key(|note| note.serial);
-                Inputs::Salted(notes, salt_for(operation))
+                Inputs::Salted(notes, salt)
             }
             deposit @ Inputs::Deposit(_) => deposit,
         };
@@ -123,7 +135,10 @@ impl Wallet {
                 let notes = self.store.notes_of(operation.number, State::incoming(kind))?;
                 if notes.is_empty() {
                     let whole = operation.lost.0 == 0;
-                    return self.end(operation, if whole { Status::Done } else { Status::Spent });
+                    // Only these words can spend a locked token, so its payer has paid them.
+                    let is_ours = kind == Kind::Accept && operation.receipts.is_empty();
+                    let otherwise = if is_ours { Status::Unknown } else { Status::Spent };
+                    return self.end(operation, if whole { Status::Done } else { otherwise });
                 }
                 if kind == Kind::Receive && self.store.count(|counters| counters.are_scarce())? {
                     let serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
@@ -148,8 +163,9 @@ impl Wallet {
                     wave.try_for_each(|notes| self.exchange(op, Inputs::Notes(notes.to_vec())))
                 })
             }
+            // Only the files of an earlier version can stop between two parts.
             Kind::Redeem(account) if operation.paid_out() < operation.amount => {
-                self.commit(operation, |op| self.draft_part(op, account))
+                self.commit(operation, |op| self.draft_first_part(op, account))
             }
             Kind::Redeem(_) => {
                 // The guardians deliver the receipt too. Doing it here tells us when it is paid.
@@ -206,8 +222,15 @@ impl Wallet {
         for note in inputs.notes() {
             self.store.move_note(note.serial, State::Spent, operation.number)?;
         }
+        let id = issued.receipt.fact.id;
         operation.receipts.push(issued.receipt);
-        Ok(self.store.count(|counters| counters.mark_recorded(counter))?)
+        self.store.count(|counters| counters.mark_recorded(counter))?;
+        match operation.kind {
+            Kind::Redeem(account) if operation.paid_out() < operation.amount => {
+                self.draft_part_after(operation, account, counter, id)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Asks for the same again, under another tag than the one that another request took.
@@ -219,7 +242,14 @@ impl Wallet {
             return Ok(());
         }
         let wanted = terms.outputs.iter().map(|output| output.denomination).collect();
-        self.draft(operation, inputs, wanted, terms.payout)
+        match inputs {
+            // Every copy of the files must come to the same request: see `outcome`.
+            Inputs::Salted(_, salt) if operation.kind.is_payment() => {
+                let counter = self.store.count(|counters| counters.take_after(counter))?;
+                self.draft_as(operation, (counter, salt), inputs, wanted, terms.payout)
+            }
+            _ => self.draft(operation, inputs, wanted, terms.payout),
+        }
     }
 
     /// Promise 1: the loser of a race keeps its other notes.
@@ -247,10 +277,7 @@ impl Wallet {
         }
         // What is left of a token is still to be reissued.
         if !operation.kind.is_incoming() {
-            // Notes that are read as unspent prove nothing: their guardians may be behind, or cheat.
-            let pays = matches!(operation.kind, Kind::Redeem(_) | Kind::Lock(_));
-            operation.status =
-                if pays && !operation.is_new { Status::Unknown } else { Status::Spent };
+            operation.status = Status::Spent;
         }
         // If another device has spent this padding, it has probably spent the next as well.
         let locked = self.store.notes_of(operation.number, State::Locked)?;
@@ -313,15 +340,6 @@ impl Wallet {
     }
 }
 
-/// A token pays once: no other operation can make a request with this salt, and share its receipt.
-fn salt_for(operation: &Operation) -> Salt {
-    match (operation.kind, operation.receipts.last()) {
-        // A backup from amid a redemption in parts must come to the same parts, and find them paid.
-        (Kind::Redeem(_), Some(part)) => Salt(array::from_fn(|at| part.fact.id.0[at])),
-        _ => Salt(rand::random()),
-    }
-}
-
 /// The mint's final word on a request.
 pub(crate) enum Outcome {
     Issued(Issued),
@@ -335,11 +353,16 @@ pub(crate) async fn outcomes(
     network: &Network<impl Mint, impl Accounts + Reserve>,
     operation: &Operation,
 ) -> Result<Vec<Outcome>, Error> {
-    at_once(operation.in_flight.iter().map(|sent| outcome(network, &sent.request))).await
+    let each = operation.in_flight.iter();
+    at_once(each.map(|sent| outcome(network, operation.kind, &sent.request))).await
 }
 
+/// A payment's notes may have been spent by this very payment, which a copy of the files has made under
+/// a later tag. A copy moves on only from a tag that is taken, so a payment has failed only if its tag
+/// is still free after one of its notes is seen spent. Otherwise it goes the way that a copy would have.
 async fn outcome(
     network: &Network<impl Mint, impl Accounts + Reserve>,
+    kind: Kind,
     request: &Request,
 ) -> Result<Outcome, Error> {
     Ok(match network.submit(request).await? {
@@ -348,7 +371,11 @@ async fn outcome(
             Conflict::TagUsed => Outcome::TagUsed,
             why @ (Conflict::KeysetClosed | Conflict::Overdraft) => Outcome::Closed(why),
             Conflict::InputSpent => {
-                Outcome::Spent(network.which_are_spent(request.inputs.notes()).await?)
+                let spent = network.which_are_spent(request.inputs.notes()).await?;
+                if kind.is_payment() && network.find(&[request.terms.tag]).await? != [None] {
+                    return Ok(Outcome::TagUsed);
+                }
+                Outcome::Spent(spent)
             }
         },
     })

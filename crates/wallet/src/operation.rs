@@ -33,9 +33,6 @@ pub struct Operation {
     pub(crate) in_flight: Vec<InFlight>,
     /// A restore has met it unfinished, so another device may know the notes that it ends with.
     pub(crate) is_shared: bool,
-    /// It was begun by this very call, and not read from files that may have been copied.
-    #[borsh(skip)]
-    pub(crate) is_new: bool,
 }
 
 /// What an operation does.
@@ -85,8 +82,8 @@ pub enum Status {
     Closed(Conflict),
     /// The operation with this number is taking the token back. Its payee may still be quicker.
     Returning(u64),
-    /// A redemption or lock was left pending, and its notes have proved spent. A copy of the files may
-    /// have made this very payment, so it is neither a success nor a failure.
+    /// A locked token has proved spent, which only a device with these words can have done. A copy of
+    /// the files may have finished this very operation, or the payer may have paid with it before.
     Unknown,
 }
 
@@ -150,7 +147,6 @@ impl Operation {
             receipts: Vec::new(),
             in_flight: Vec::new(),
             is_shared: false,
-            is_new: true,
         }
     }
 }
@@ -159,6 +155,11 @@ impl Kind {
     /// Whether it reissues notes that are new to the wallet, keeping those that are not spent.
     pub(crate) fn is_incoming(self) -> bool {
         matches!(self, Self::Receive | Self::Accept | Self::Restore(_))
+    }
+
+    /// Whether its requests pay someone, so that a member who hears "failed" will pay again.
+    pub(crate) fn is_payment(self) -> bool {
+        matches!(self, Self::Redeem(_) | Self::Lock(_))
     }
 
     /// Whether someone else may hold the keys of its inputs, and so can have it refused at will.

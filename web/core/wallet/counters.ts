@@ -36,8 +36,16 @@ export function drawSeries(taken: Set<number>): Counters {
 /** The counter for a request whose inputs are the member's alone. No contested request gets it. */
 export function takeOwn(counters: Counters): number {
   const counter = Math.min(counters.nextCounter, last(counters, OWN_COUNTER_GAP_MAX));
-  const isShared = counter % SHARED_COUNTER_STEP === 0 && counter % SERIES_LENGTH !== 0;
-  return pass(counters, isShared ? counter + 1 : counter);
+  return pass(counters, ownFrom(counter));
+}
+
+/**
+ * The counter for a payment's next request, once that of its last is in the ledger. It is the same in
+ * every copy of the purse, whatever else they have done, and in whichever series.
+ */
+export function takeAfter(counters: Counters, previous: number): number {
+  const counter = ownFrom(previous + 1);
+  return seriesOf(counter) === seriesOf(counters.nextCounter) ? pass(counters, counter) : counter;
 }
 
 /** The counter for a request whose inputs someone else can spend first. */
@@ -56,6 +64,12 @@ export function markFiled(counters: Counters, counter: number): void {
   if (seriesOf(counter) !== seriesOf(counters.nextCounter)) return;
   counters.filedCounter = Math.max(counters.filedCounter, counter);
   counters.nextCounter = Math.max(counters.nextCounter, counter + 1);
+}
+
+/** The first from `counter` on that contested requests do not share. */
+function ownFrom(counter: number): number {
+  const isShared = counter % SHARED_COUNTER_STEP === 0 && counter % SERIES_LENGTH !== 0;
+  return isShared ? counter + 1 : counter;
 }
 
 function pass(counters: Counters, counter: number): number {

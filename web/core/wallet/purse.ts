@@ -189,12 +189,16 @@ export function admit(purse: Purse, notes: Held[]): Held[] {
 }
 
 /**
- * It has lost its notes, perhaps to its twin in a copy of this purse. A purse cannot tell whether it has
- * been copied, so that goes for all notes that only the 12 words can spend, and after a restore for any.
+ * A token has proved spent, perhaps by this operation's twin in a copy of this purse. A purse cannot tell
+ * whether it has been copied, so that goes for every locked token, and after a restore for any.
  */
 export function mayBeDoneElsewhere({ kind, isShared, lost }: Operation): boolean {
-  if (lost === 0n || kind === "change" || kind === "restore") return false;
-  return !!isShared || kind === "redeem" || kind === "lock" || kind === "receiveLocked";
+  return lost > 0n && (kind === "receiveLocked" || (kind === "receive" && !!isShared));
+}
+
+/** Whether its requests pay someone, so that a member who hears "failed" will pay again. */
+export function isPayment({ kind }: Operation): boolean {
+  return kind === "redeem" || kind === "lock";
 }
 
 /** What the accepted requests of a redemption have told the reserve to pay. */

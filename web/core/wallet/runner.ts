@@ -48,7 +48,7 @@ export class Runner {
       let current = (await this.read()).operations[number]!;
       try {
         while (current.status === "pending")
-          current = await this.#record(number, await step(this.context, current));
+          current = await this.record(await step(this.context, current), number);
       } catch (error) {
         if (error instanceof Problem && error.code === Code.payoutsBacklogged)
           return this.update((purse) =>
@@ -113,10 +113,14 @@ export class Runner {
   }
 
   /**
-   * Writes down a step. If that would give it the counter of a request that is under way, one of the
-   * two would be refused, so it first waits until that one has its answer or has timed out.
+   * Writes down a new operation, or a step of the one with this `number`. If that would give it the
+   * counter of a request that is under way, one of the two would be refused, so it first waits until
+   * that one has its answer or has timed out.
    */
-  async #record(number: number, record: (purse: Purse) => Operation): Promise<Operation> {
+  async record<T extends Operation | undefined>(
+    record: (purse: Purse) => T,
+    number = -1,
+  ): Promise<T> {
     const waitedFor = new Set<number>();
     for (let rival: Operation | undefined; ; rival = undefined) {
       try {
@@ -126,7 +130,7 @@ export class Runner {
             (it) =>
               it !== current &&
               it.draft &&
-              it.draft.counter === current.draft?.counter &&
+              it.draft.counter === current?.draft?.counter &&
               this.isRunning(it) &&
               !this.#queued.has(it.number) &&
               !waitedFor.has(it.number),

@@ -42,7 +42,7 @@ import { refuseRepeat, Repeated, tokenId } from "./repeats.ts";
 import { beginRestore } from "./restore.ts";
 import { allOf, awaited, Runner } from "./runner.ts";
 import { newWords, parseWords, Secrets } from "./secrets.ts";
-import type { Context } from "./steps.ts";
+import { beginPayment, type Context } from "./steps.ts";
 import type { Store } from "./store.ts";
 import { handOver, openToken, parsePayee } from "./tokens.ts";
 
@@ -198,7 +198,7 @@ export class Wallet {
     if (amount <= spendable && spendable < need.amount) throw noneLeftForFee();
     return this.finish(
       await this.#withNotes(need, (purse, notes) =>
-        begin(purse, { kind: "lock", amount, payee, notes }),
+        beginPayment(this.mint, purse, { kind: "lock", amount, payee, notes }),
       ),
     );
   }
@@ -228,7 +228,7 @@ export class Wallet {
     return this.finish(
       await this.#withNotes(need, (purse, notes) =>
         // With the largest note last, only the last part has change.
-        begin(purse, { kind: "redeem", amount, payout, notes: ascending(notes) }),
+        beginPayment(this.mint, purse, { kind: "redeem", amount, payout, notes: ascending(notes) }),
       ),
     );
   }
@@ -358,12 +358,13 @@ export class Wallet {
   ): Promise<Operation> {
     let mayWait = true;
     for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
-      const operation = await this.#update((purse) => {
+      const operation = await this.#runner.record((purse) => {
+        need.signal?.throwIfAborted();
         const { spendable, pending, locked, unconfirmed } = balanceOf(purse);
         if (spendable + pending + locked + unconfirmed < need.amount) throw notEnough(purse);
         const notes = choose(purse.notes, need);
         return notes && use(purse, withdraw(purse, notes));
-      }, need.signal);
+      });
       if (operation) return operation;
 
       await this.#context.gateways.ping().catch(async () => {

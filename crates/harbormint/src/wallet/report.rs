@@ -6,6 +6,8 @@ use harbormint_protocol::{Address, Amount, Invite, LockedToken, Payee, Token, en
 use harbormint_wallet::{Balance, Error, Kind, Operation, Status, Wallet};
 use serde_json::{Value, json};
 
+const TAKEN_ELSEWHERE: &str = "another device with your 12 words has taken it";
+
 /// One command's result, in both forms.
 #[derive(Default)]
 pub struct Report {
@@ -13,7 +15,7 @@ pub struct Report {
     /// For people only. It goes to standard error, so that `text` can be piped.
     pub aside: String,
     pub json: Value,
-    /// An operation may yet succeed, and so must not be repeated.
+    /// An operation may yet succeed, or may have elsewhere, and so must not be repeated.
     pub unfinished: bool,
     /// What the command has done with money. That stands even if the report cannot be printed.
     pub deed: Option<String>,
@@ -24,8 +26,9 @@ pub fn error(error: &Error) -> Report {
     if let Error::Repeated(first) = error {
         json["operation"] = operation_json(first);
     }
-    let (aside, unfinished) = (format!("error {}: {error}", error.code()), error.unfinished());
-    Report { aside, json, unfinished: unfinished.is_some(), ..Report::default() }
+    let aside = format!("error {}: {error}", error.code());
+    let unfinished = error.unfinished().is_some() || matches!(error, Error::TakenElsewhere { .. });
+    Report { aside, json, unfinished, ..Report::default() }
 }
 
 /// How an earlier operation has ended on the way of a command.
@@ -38,8 +41,8 @@ pub fn news(operation: &Operation) -> String {
 fn doubt(operation: &Operation) -> Option<&'static str> {
     match (operation.kind, operation.status) {
         (_, Status::Unknown) => Some(
-            "If this wallet is a backup or has a copy, that may have made this very payment: ask \
-             the payee before you repeat it.",
+            "If this wallet is a backup or has a copy, that may have finished this very payment: \
+             look there before you ask the payer to pay again.",
         ),
         (Kind::Receive | Kind::Accept, Status::Spent) => Some(
             "If this wallet is a backup or has a copy, that may have received this very token.",
@@ -251,7 +254,7 @@ pub fn history(newest_first: &[Operation]) -> Report {
                 None => format!("failed: {error}"),
             },
             (None, Status::Unknown) => {
-                format!("not known: {}. {}", why_unknown(op), doubt(op).unwrap_or_default())
+                format!("not known: {TAKEN_ELSEWHERE}. {}", doubt(op).unwrap_or_default())
             }
             (None, Status::Returning(number)) => format!("being taken back: see {number}"),
             (None, Status::Returned(number)) if is_partly_spent(op) => {
@@ -300,8 +303,7 @@ fn sentence(operation: &Operation) -> String {
     let cashed_out = operation.cashed_out();
     let what = match operation.kind {
         _ if operation.status == Status::Unknown => format!(
-            "It is NOT KNOWN whether the payment of {amount} was made: {}.",
-            why_unknown(operation)
+            "It is NOT KNOWN whether the token for {amount} was a new payment: {TAKEN_ELSEWHERE}."
         ),
         _ if cashed_out > Amount::ZERO => format!(
             "The mint has stopped issuing notes, so {cashed_out} goes to your account at the reserve \
@@ -340,14 +342,6 @@ fn sentence(operation: &Operation) -> String {
     match operation.fee {
         Amount::ZERO => what,
         fee => format!("{what} The mint's fee was {fee}."),
-    }
-}
-
-fn why_unknown(operation: &Operation) -> String {
-    let spent = format!("another device has spent notes worth {}", operation.lost);
-    match operation.paid_out() {
-        Amount::ZERO => spent,
-        paid => format!("at least {paid} is paid, and of the rest {spent}"),
     }
 }
 
@@ -426,6 +420,7 @@ fn error_json(error: &Error) -> Value {
     match error {
         Error::Spent { lost, kept } => (json["lost"], json["kept"]) = (json!(lost), json!(kept)),
         Error::PartlyPaid { paid, .. } => json["paid"] = json!(paid),
+        Error::TakenElsewhere { number } => json["operation"] = json!(number),
         _ => {}
     }
     if let Some(number) = error.unfinished() {

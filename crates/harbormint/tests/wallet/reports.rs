@@ -148,17 +148,15 @@ fn a_backup_does_not_say_that_a_payout_failed_which_the_original_has_made() {
     alice.succeeds("check");
     assert_eq!(alice.succeeds("account")["amount"], 300);
 
-    for (command, words) in [("check", "NOT KNOWN"), ("history", "not known")] {
+    for (command, words) in [("check", "The reserve paid 300"), ("history", "300  done")] {
         let said = first.says(command);
         assert!(said.contains(words) && !said.to_lowercase().contains("failed"), "{said}");
     }
     let (checked, history) = (second.succeeds("check"), second.succeeds("history"));
     for op in [&checked["finished"][0], &history["operations"][2]] {
-        assert_eq!(
-            json!([op["kind"], op["status"], op["error"]]),
-            json!(["redeem", "unknown", null])
-        );
+        assert_eq!(json!([op["kind"], op["status"], op["error"]]), json!(["redeem", "done", null]));
     }
+    assert_eq!(alice.succeeds("account")["amount"], 300);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::{
     spendable, token,
 };
 
-const NOTES: u64 = 260;
+pub const NOTES: u64 = 260;
 
 /// A till with more notes than a request holds, each worth 4, at a mint with a fee of 1.
 async fn till() -> (Arc<World>, Member) {
@@ -28,7 +28,7 @@ async fn till() -> (Arc<World>, Member) {
 }
 
 /// A member with notes worth 2^exponent each. Receiving hundreds one by one takes long.
-fn holding(world: &World, exponents: &[u8]) -> Member {
+pub fn holding(world: &World, exponents: &[u8]) -> Member {
     let member = Member::new(world);
     let query = "INSERT INTO notes (serial, note, key, state, operation) VALUES (?, ?, ?, 0, 0)";
     let file = member.file();
@@ -109,7 +109,7 @@ async fn a_redemption_that_was_left_pending_between_its_parts_knows_only_what_it
     spend_one_more(&world, &all);
 
     let ended = shop.resume(&network).await.unwrap().remove(0);
-    assert_eq!((ended.status, ended.paid_out()), (Status::Unknown, Amount(1024)));
+    assert_eq!((ended.failure().unwrap().code(), ended.paid_out()), (723, Amount(1024)));
     world.pay_out().await;
     assert_eq!(shop.at_reserve(&world).await, 1024);
     shop.prove(&world, 12).await;

@@ -2,36 +2,12 @@
 
 use harbormint_protocol::Amount;
 
-use crate::{
-    Member,
-    fake::{Conduct::Honest, World},
-    token,
-};
+use crate::{Member, fake::World};
 
 fn fails(bug: u32, symptom: &str, test: impl Future<Output = ()>) {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().unwrap();
     harbormint_known_bug::fails(bug, symptom, || runtime.block_on(test));
-}
-
-/// The command cannot tell that it has been copied, and the copy asks again under another tag.
-#[test]
-fn a_payout_that_a_copy_makes_while_its_command_waits_is_not_called_failed() {
-    fails(19, "it is paid, and called failed", async {
-        let world = World::new(1);
-        let network = world.network(&[Honest, Honest], Honest);
-        let mut alice = Member::funded(&world, 100).await;
-        // This takes the tag that the redemption will ask for.
-        alice.copy().receive(&network, &token(&world, &[0])).await.unwrap();
-        let address = alice.address();
-        world.state().moments_left = Some(0);
-        let (said, ()) = tokio::join!(alice.wallet.redeem(&network, Amount(30), address), async {
-            world.crashed.notified().await;
-            Member::copied_from(&alice.folder).resume(&world.honest()).await.unwrap();
-        });
-        assert_eq!(alice.at_reserve(&world).await, 30);
-        assert!(said.err().is_none_or(|it| it.code() != 201), "it is paid, and called failed");
-    });
 }
 
 #[test]

@@ -105,9 +105,9 @@ async fn a_payout_that_a_copy_has_made_is_not_called_failed() {
         assert_eq!(alice.at_reserve(&world).await, if locks { 0 } else { 30 });
         let ended = backup.resume(&network).await.unwrap().remove(0);
         assert!(ended.failure().is_none(), "it is paid, and called failed");
-        assert_eq!(backup.history(1).unwrap()[0].status, Status::Unknown);
+        assert_eq!(backup.history(1).unwrap()[0].status, made);
 
-        // No copy has a payment that is begun and refused in one go.
+        // Another payment of the same notes to the same payee is not taken for that one.
         assert_eq!(pay(&mut earlier).await.code(), 201);
         assert_eq!(earlier.history(1).unwrap()[0].status, Status::Spent);
     }

@@ -122,7 +122,8 @@ async fn two_devices_on_one_seed_lose_nothing() {
     assert!(matches!(refused, Err(Error::Spent { lost: Amount(1), .. })));
     assert_eq!(laptop.holds(), spendable(99));
 
-    // Its next tag is one that the phone has used.
+    // Its next tag is one that the phone has used. Its redemption has passed the one before.
+    phone.receive(&network, &token(&world, &[3])).await.unwrap();
     phone.redeem(&network, Amount(2), address).await.unwrap();
     let before = world.state().seen.len();
     laptop.receive(&network, &token(&world, &[3])).await.unwrap();

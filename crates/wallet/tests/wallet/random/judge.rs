@@ -112,9 +112,6 @@ impl Day {
         match (op.kind, op.status) {
             (Kind::Redeem(to), Status::Done) => assert_eq!(self.paid_to(to), op.amount.0),
             (Kind::Redeem(to), Status::Spent) => assert_eq!(self.paid_to(to), 0),
-            (Kind::Redeem(to), Status::Unknown) if !self.copied.contains(&name) => {
-                assert_eq!(self.paid_to(to), 0);
-            }
             (Kind::Redeem(to), _) => assert!([0, op.amount.0].contains(&self.paid_to(to))),
             (Kind::Receive | Kind::Restore(_) | Kind::Deposit(_), Status::Done | Status::Spent) => {
                 assert_eq!(handed_in(op), op.amount.0 - op.lost.0);

@@ -1,0 +1,116 @@
+//! A copy of the files may carry on with whatever was pending in them. Every copy says how that ended.
+
+use std::sync::Arc;
+
+use harbormint_protocol::Amount;
+use harbormint_wallet::{Kind, Status};
+
+use crate::{
+    Member,
+    fake::{Conduct::Honest, World},
+    fees::{NOTES, holding},
+    restores::dies,
+    token,
+};
+
+/// Has another copy take the next `count` tags of `member`.
+async fn take_tags(world: &Arc<World>, member: &Member, count: usize) {
+    let mut twin = member.copy();
+    for _ in 0..count {
+        twin.receive(&world.honest(), &token(world, &[2])).await.unwrap();
+    }
+}
+
+/// The command cannot tell that it has been copied, and the copy asks again under another tag.
+#[tokio::test(start_paused = true)]
+async fn a_payout_that_a_copy_makes_while_its_command_waits_is_not_called_failed() {
+    // The longest walk passes a counter that is kept for contested requests.
+    for taken in [1, 3, 35] {
+        let world = World::new(1);
+        let network = world.network(&[Honest, Honest], Honest);
+        let mut alice = Member::funded(&world, 100).await;
+        take_tags(&world, &alice, taken).await;
+        let address = alice.address();
+        world.state().moments_left = Some(0);
+        let (said, ()) = tokio::join!(alice.wallet.redeem(&network, Amount(30), address), async {
+            world.crashed.notified().await;
+            Member::copied_from(&alice.folder).resume(&world.honest()).await.unwrap();
+        });
+        assert_eq!(alice.at_reserve(&world).await, 30);
+        assert_eq!(said.unwrap().status, Status::Done);
+        alice.prove(&world, 70).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_has_moved_to_another_series_makes_a_payment_where_the_original_finds_it() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let (address, mut twin) = (alice.address(), alice.copy());
+    assert!(dies(&world, 0, alice.redeem(&network, Amount(30), address)).await);
+    let handed_in = world.state().seen.last().unwrap().inputs.notes()[0].serial;
+    world.state().withheld.push(handed_in);
+    let mut copy = alice.copy();
+    assert_eq!(copy.restore(&network, None).await.unwrap_err().code(), 722);
+    world.state().withheld.clear();
+
+    twin.receive(&network, &token(&world, &[2])).await.unwrap();
+    for device in [&mut copy, &mut alice] {
+        assert_eq!(device.resume(&network).await.unwrap()[0].status, Status::Done);
+    }
+    assert_eq!(alice.at_reserve(&world).await, 30);
+}
+
+/// The original has other notes and other counters by the time that it comes to the second part.
+#[tokio::test(start_paused = true)]
+async fn copies_that_have_parted_come_to_the_same_parts_of_a_redemption() {
+    for moment in [4, 5] {
+        let world = World::with_fee(1, 1);
+        Member::funded(&world, 1 << 16).await;
+        let mut shop = holding(&world, &[7; NOTES as usize]);
+        let (network, address, amount) = (world.honest(), shop.address(), 128 * NOTES - 127);
+        assert!(dies(&world, moment, shop.redeem(&network, Amount(amount), address)).await);
+        let mut backup = shop.copy();
+        shop.receive(&network, &token(&world, &[12])).await.unwrap();
+        for device in [&mut shop, &mut backup] {
+            assert_eq!(device.resume(&network).await.unwrap()[0].status, Status::Done);
+        }
+        assert_eq!(shop.at_reserve(&world).await, amount);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_payment_that_a_restore_has_overtaken_has_failed_and_shows_no_other_tag() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let address = alice.address();
+    assert!(dies(&world, 0, alice.redeem(&network, Amount(30), address)).await);
+    Member::with_seed(&world, alice.seed()).restore(&network, None).await.unwrap();
+    let before = world.state().seen.len();
+    assert_eq!(alice.resume(&network).await.unwrap()[0].failure().unwrap().code(), 201);
+    assert_eq!(world.state().seen.len(), before + 1);
+}
+
+/// Only these words can spend a locked token, so its payer has paid, for this or for something else.
+#[tokio::test(start_paused = true)]
+async fn a_locked_token_that_a_copy_has_reissued_is_not_called_failed() {
+    let world = World::new(1);
+    let (network, mut till) = (world.honest(), Member::new(&world));
+    let mut payer = Member::funded(&world, 100).await;
+    let (_, paid) = payer.lock(&network, Amount(8), till.payee().unwrap()).await.unwrap();
+    let two_ways = world.network(&[Honest, Honest], Honest);
+    world.state().moments_left = Some(0);
+    let (said, mut backup) = tokio::join!(till.wallet.accept(&two_ways, &paid), async {
+        world.crashed.notified().await;
+        let backup = Member::copied_from(&till.folder);
+        backup.copy().resume(&network).await.unwrap();
+        backup
+    });
+    assert_eq!(said.unwrap_err().code(), 726);
+    backup.resume(&network).await.unwrap();
+    for device in [till, backup] {
+        let ended = device.history(1).unwrap().remove(0);
+        assert_eq!((ended.kind, ended.status), (Kind::Accept, Status::Unknown));
+        assert!(ended.failure().is_none());
+    }
+}
