@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { wordingOf } from "../app/wording.ts";
 import { paidOut, worth, type Operation, type Purse } from "../core/index.ts";
 import type { Hex } from "../core/protocol/borsh.ts";
-import { balanceOf } from "../core/wallet/purse.ts";
+import { balanceOf, isPayment } from "../core/wallet/purse.ts";
 import type { MemoryMint } from "./memory-mint.ts";
 import type { Device } from "./simulation.ts";
 
@@ -22,6 +22,8 @@ export class Auditor {
   /** For each device, names for its operations that no other has, unless it is a copy. */
   readonly #names = new Map<Device, string[]>();
   readonly #endings = new Map<Device, string[]>();
+  /** Whether each redemption and lock was made, as the first copy said in which it ended. */
+  readonly #outcomes = new Map<string, boolean>();
   /** For each device, the calls to pay that have not thrown, and the payments that it had to begin with. */
   readonly #calls = new Map<Device, number>();
 
@@ -69,6 +71,11 @@ export class Auditor {
     }
   }
 
+  /** A copy that was not restored shares its balance, but must be right about its payments. */
+  auditTwin(original: Device, payments: Operation[]): void {
+    for (const it of payments) this.#auditOperation(it, this.#names.get(original)![it.number]!);
+  }
+
   /** What must hold once a device has carried on with everything, and has asked about its sentinel. */
   auditAtRest(purse: Purse): void {
     const { spendable, ...others } = balanceOf(purse);
@@ -104,6 +111,12 @@ export class Auditor {
     const others = worthIf((it) => spent.has(it)) - ours;
     const isTrue = (condition: unknown) => assert(condition, `${kind} ${name} is not ${status}`);
 
+    if (isPayment(operation) && status !== "pending") {
+      const isMade = status !== "failed";
+      isTrue((this.#outcomes.get(name) ?? isMade) === isMade);
+      isTrue(isMade || wordingOf(operation).badge === "Failed");
+      this.#outcomes.set(name, isMade);
+    }
     if (payout) {
       const paid = this.mint.balance(payout.account);
       isTrue(paidOut(operation) <= paid && paid <= amount);

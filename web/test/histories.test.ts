@@ -10,6 +10,7 @@ import { decode } from "../core/protocol/borsh.ts";
 import { Request } from "../core/protocol/request.ts";
 import { worth } from "../core/protocol/notes.ts";
 import { AccountText, PayeeText, TokenText } from "../core/protocol/text.ts";
+import { isPayment } from "../core/wallet/purse.ts";
 import { Secrets } from "../core/wallet/secrets.ts";
 import { Auditor } from "./auditor.ts";
 import { SILENCE, Simulation, SOUND, type Call, type Device } from "./simulation.ts";
@@ -76,18 +77,22 @@ class History {
     const begin = (work: Promise<unknown>) => void work.catch((error) => this.#excuse(error));
     const pay = (work: (signal: AbortSignal) => Promise<Operation>) => this.#pay(device, work);
 
+    const lock = async () => {
+      const payee = (await stranger.overview()).address;
+      pay((signal) => wallet.lock(amount, payee, signal));
+    };
+    const redeem = async () => {
+      const account = AccountText.format(String(++this.#accounts).padStart(64, "0"));
+      pay((signal) => wallet.redeem(amount, account, signal));
+    };
+
     const steps = [
       () => pay((signal) => wallet.deposit(amount + 1n, signal)),
       () => pay((signal) => wallet.send(amount, signal)),
       () => pay((signal) => wallet.send(amount, signal)),
-      async () => {
-        const payee = (await stranger.overview()).address;
-        pay((signal) => wallet.lock(amount, payee, signal));
-      },
-      () => {
-        const account = AccountText.format(String(++this.#accounts).padStart(64, "0"));
-        pay((signal) => wallet.redeem(amount, account, signal));
-      },
+      lock,
+      redeem,
+      () => this.#copyDuring(device, world.below(2) ? lock : redeem),
       async () => {
         const price = BigInt(2 + world.below(20));
         const paying = world.below(3) ? stranger.send(price) : stranger.lock(price, address);
@@ -120,6 +125,24 @@ class History {
     copy.wallet.restore().catch(() => {});
     await this.#world.pass(100);
     await this.#adopt(await copy.start());
+  }
+
+  /** A copy from amid a payment makes it too. Another may have taken its tag. Both are then lost. */
+  async #copyDuring(device: Device, pay: () => Promise<void>): Promise<void> {
+    const world = this.#world;
+    if (world.below(3)) {
+      const { wallet } = await world.copyOf(device);
+      await world.run(wallet.faucet(8n).then(() => wallet.deposit(8n)));
+    }
+    const usual = device.network;
+    device.network = (call) => (call.url.endsWith("/submit") ? SILENCE : usual(call));
+    await pay();
+    await world.pass(world.below(3000));
+    const twin = await world.copyOf(device);
+    device.network = usual;
+    const pending = (await twin.purse()).operations.filter((it) => it.status === "pending");
+    const ended = Promise.all(pending.filter(isPayment).map((it) => twin.wallet.finish(it)));
+    this.#auditor.auditTwin(device, await world.run(ended));
   }
 
   /** Begins a payment that the member may walk away from, and checks what the call says of it. */

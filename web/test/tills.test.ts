@@ -6,6 +6,7 @@ import { SERIES_LENGTH } from "../core/limits.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Request } from "../core/protocol/request.ts";
 import { startOf } from "../core/wallet/counters.ts";
+import { fails } from "./known-bug.ts";
 import { SILENCE, Simulation, SOUND, without, type Device } from "./simulation.ts";
 
 test("one token pays one of two tills, even if they count alike", async (t) => {
@@ -57,6 +58,26 @@ test("payments that overlap at a restored till take one request each", async (t)
   await world.run(Promise.all(tokens.map((token) => till.wallet.receive(token))));
   assert.deepEqual([await till.spendable(), tags.length, new Set(tags).size], [12n, 12, 12]);
 });
+
+test(
+  "a locked token pays one of two copies of a browser's data that are offline",
+  fails(20, "both call it final", async (t) => {
+    const world = new Simulation(t);
+    const [payer, till] = [await world.member(100n), await world.member()];
+    const copy = await world.copyOf(till);
+    const { token } = await world.run(
+      payer.wallet.lock(8n, (await till.wallet.overview()).address),
+    );
+    await till.wallet.accept(token!);
+    assert(
+      await copy.wallet.accept(token!).then(
+        () => false,
+        () => true,
+      ),
+      "both call it final",
+    );
+  }),
+);
 
 const STUCK: Record<string, (till: Device) => Promise<unknown>> = {
   "a restore without the reserve"(till) {

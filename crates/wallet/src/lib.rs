@@ -7,6 +7,7 @@
 //! may die, and any future may be dropped, at any moment: [`Wallet::resume`] carries on from there.
 //! `finish.rs` has the steps, and `docs/wallet.md` describes how secrets are derived.
 
+mod anchor;
 mod begin;
 mod change;
 mod check;

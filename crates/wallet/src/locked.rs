@@ -5,7 +5,9 @@
 
 use harbormint_client::Mint;
 use harbormint_crypto::bls::EncodedPoint;
-use harbormint_protocol::{Amount, LockedSecret, LockedToken, Payee, Terms, limits::INPUTS_MAX};
+use harbormint_protocol::{
+    Amount, LockedSecret, LockedToken, Payee, Salt, Terms, limits::INPUTS_MAX,
+};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
@@ -17,9 +19,18 @@ use crate::{
 };
 
 impl Wallet {
-    /// The address to which payers lock notes. It is this device's, and a restore changes it.
+    /// The address to which payers lock notes. It is this device's: a restore changes it, and a copy
+    /// of the files gets another.
     pub fn payee(&self) -> Result<Payee, Error> {
+        if !self.store.is_anchored()? {
+            self.store.transact(|| self.draw_address())?;
+        }
         Ok(self.keys.payee(self.store.salt()?))
+    }
+
+    pub(crate) fn draw_address(&self) -> Result<(), Error> {
+        self.store.set_salt(Salt(rand::random()))?;
+        self.store.anchor_anew()
     }
 
     /// Makes a token for exactly `amount` that only `payee` can spend. It cannot be taken back.
@@ -68,7 +79,9 @@ impl Wallet {
         if token.payee != self.payee()? {
             return Err(Error::OtherAddress);
         }
-        self.take_locked(token, Kind::Accept)
+        let operation = self.take_locked(token, Kind::Accept)?;
+        self.store.remove_old_anchors();
+        Ok(operation)
     }
 
     /// [`Self::accept_offline`], and reissues the notes at once.
@@ -132,6 +145,9 @@ impl Wallet {
                 }
                 let lock = (token.payee, locked.lock);
                 self.store.add_locked_note(&note, &lock, state, operation.number)?;
+            }
+            if kind == Kind::Accept {
+                self.store.anchor_anew()?;
             }
             // A member may pay itself, and the money must not count twice.
             for (mut payment, _) in self.unclaimed_locks()?.into_iter().filter(|(_, t)| t == token)

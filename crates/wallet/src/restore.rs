@@ -14,7 +14,7 @@ use std::{
 use harbormint_client::Mint;
 use harbormint_protocol::{
     Amount, Deposit, Federation, LockedSecret, LockedToken, Output, OutputSecret, OwnedNote, Payee,
-    Receipt, Record, Salt, Serial, Summary, Tag, Terms,
+    Receipt, Record, Serial, Summary, Tag, Terms,
 };
 use harbormint_reserve::{Accounts, Reserve, Transfer};
 
@@ -78,7 +78,7 @@ impl Wallet {
     /// These files may be a backup or a copy. Then their notes may be in tokens that they have forgotten
     /// or on another device, which may also have their requests, and has used their address.
     fn distrust_files(&self, restore: &Operation) -> Result<(), Error> {
-        self.store.set_salt(Salt(rand::random()))?;
+        self.draw_address()?;
         for note in self.store.notes(State::Held)? {
             self.store.move_note(note.serial, State::Received, restore.number)?;
         }

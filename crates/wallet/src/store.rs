@@ -4,7 +4,7 @@ use std::{
     cell::Cell,
     fs::{DirBuilder, File, TryLockError},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use borsh::BorshDeserialize;
@@ -19,11 +19,12 @@ use rusqlite::{
 };
 use zeroize::Zeroizing;
 
-use crate::{Error, Kind, Operation, Seed, Status, counters::Counters};
+use crate::{Error, Kind, Operation, Seed, Status, anchor::Anchor, counters::Counters};
 
 /// The database. While this exists, no other process can open the wallet.
 pub(crate) struct Store {
     connection: Connection,
+    folder: PathBuf,
     is_in_transaction: Cell<bool>,
     _lock: File,
 }
@@ -60,7 +61,7 @@ impl State {
 }
 
 const FILE: &str = "wallet.sqlite";
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const SCHEMA_1: &str = "
     CREATE TABLE wallet (
         words TEXT NOT NULL,
@@ -98,6 +99,8 @@ const SCHEMA_3: &str = "
     UPDATE notes SET payment = operation WHERE state = 3;
     UPDATE operations SET operation = unhex(hex(operation) || '00');
 ";
+const SCHEMA_4: &str =
+    "CREATE TABLE IF NOT EXISTS anchor (id INTEGER PRIMARY KEY, anchor BLOB NOT NULL) STRICT;";
 
 impl Store {
     pub fn exists(folder: &Path) -> bool {
@@ -121,10 +124,16 @@ impl Store {
         File::open(folder)?.sync_all()?;
         let connection = Connection::open(folder.join(FILE))?;
         connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;")?;
-        let store = Self { connection, is_in_transaction: Cell::new(false), _lock: lock };
+        let store = Self {
+            connection,
+            folder: folder.into(),
+            is_in_transaction: Cell::new(false),
+            _lock: lock,
+        };
         match store.version()? {
             0 => sync_parents(folder),
-            old @ ..VERSION => store.transact(|| Ok(store.upgrade(old)?))?,
+            old @ ..VERSION => store.transact(|| store.upgrade(old))?,
+            VERSION => store.remove_old_anchors(),
             _ => {}
         }
         Ok(store)
@@ -166,7 +175,7 @@ impl Store {
     }
 
     /// Makes the tables of a new wallet.
-    pub fn found(&self, seed: &Seed) -> Result<()> {
+    pub fn found(&self, seed: &Seed) -> Result<(), Error> {
         self.connection.execute_batch(SCHEMA_1)?;
         let query = "INSERT INTO wallet (words, federation, gateways) VALUES (?, '', x'')";
         self.write(query, [seed.words().as_str()])?;
@@ -180,6 +189,24 @@ impl Store {
 
     pub fn set_salt(&self, salt: Salt) -> Result<()> {
         self.write("UPDATE wallet SET salt = ?", [salt.0])
+    }
+
+    /// Whether the address was last used with these very files: see `anchor.rs`.
+    pub fn is_anchored(&self) -> Result<bool, Error> {
+        Ok(self.anchor()?.map_or(Ok(false), |anchor| anchor.is_in(&self.folder))?)
+    }
+
+    /// From now on no earlier copy of the files passes for these, once [`Self::remove_old_anchors`] has run.
+    pub fn anchor_anew(&self) -> Result<(), Error> {
+        let anchor = Anchor::create(&self.folder)?;
+        Ok(self.write("REPLACE INTO anchor VALUES (0, ?)", [encode(&anchor)])?)
+    }
+
+    /// Outside a transaction only. If it fails, the next opening tries again.
+    pub fn remove_old_anchors(&self) {
+        if let Ok(Some(anchor)) = self.anchor() {
+            let _ = anchor.remove_others(&self.folder);
+        }
     }
 
     pub fn set_mint(&self, federation: &Federation, gateways: &[String]) -> Result<()> {
@@ -333,13 +360,21 @@ impl Store {
         self.connection.pragma_query_value(None, "user_version", |row| row.get(0))
     }
 
-    fn upgrade(&self, from_version: u32) -> Result<()> {
+    fn anchor(&self) -> Result<Option<Anchor>> {
+        Ok(self.read("SELECT anchor FROM anchor", (), |row| decoded(row, 0))?.pop())
+    }
+
+    fn upgrade(&self, from_version: u32) -> Result<(), Error> {
         if from_version == 1 {
             self.connection.execute_batch(SCHEMA_2)?;
             self.set_salt(Salt(rand::random()))?;
         }
-        self.connection.execute_batch(SCHEMA_3)?;
-        self.connection.pragma_update(None, "user_version", VERSION)
+        if from_version <= 2 {
+            self.connection.execute_batch(SCHEMA_3)?;
+        }
+        self.connection.execute_batch(SCHEMA_4)?;
+        self.anchor_anew()?;
+        Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
     }
 
     fn read<T>(

@@ -1,9 +1,9 @@
 //! A copy of the files may carry on with whatever was pending in them. Every copy says how that ended.
 
-use std::sync::Arc;
+use std::{fs, path::Path, sync::Arc};
 
 use harbormint_protocol::Amount;
-use harbormint_wallet::{Kind, Status};
+use harbormint_wallet::{Kind, Status, Wallet};
 
 use crate::{
     Member,
@@ -112,5 +112,51 @@ async fn a_locked_token_that_a_copy_has_reissued_is_not_called_failed() {
         let ended = device.history(1).unwrap().remove(0);
         assert_eq!((ended.kind, ended.status), (Kind::Accept, Status::Unknown));
         assert!(ended.failure().is_none());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_locked_token_pays_one_of_two_copies_that_are_offline() {
+    let world = World::new(1);
+    let (mut payer, mut till) = (Member::funded(&world, 100).await, Member::new(&world));
+    let (folder, payee) = (tempfile::tempdir().unwrap(), till.payee().unwrap());
+    copy_files(till.folder.path(), folder.path());
+    let whole = Member { wallet: Wallet::open(folder.path()).unwrap(), folder };
+    let copies = [till.copy(), whole];
+    let (_, paid) = payer.lock(&world.honest(), Amount(8), payee).await.unwrap();
+    till.accept_offline(&paid).unwrap();
+    for mut copy in copies {
+        assert_eq!(copy.accept_offline(&paid).unwrap_err().code(), 718);
+        let (_, own) = payer.lock(&world.honest(), Amount(8), copy.payee().unwrap()).await.unwrap();
+        copy.restart().accept_offline(&own).unwrap();
+    }
+    assert_eq!(till.restart().payee().unwrap(), payee);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_written_over_the_files_does_not_take_a_locked_token_again() {
+    let world = World::new(1);
+    let (mut payer, mut till) = (Member::funded(&world, 100).await, Member::new(&world));
+    let (_, paid) = payer.lock(&world.honest(), Amount(8), till.payee().unwrap()).await.unwrap();
+    let backup = tempfile::tempdir().unwrap();
+    copy_files(till.folder.path(), backup.path());
+    till.accept(&world.honest(), &paid).await.unwrap();
+    copy_files(backup.path(), till.folder.path());
+    assert_eq!(till.restart().accept_offline(&paid).unwrap_err().code(), 718);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_is_renamed_keeps_its_address() {
+    let till = Member::new(&World::new(1));
+    let (payee, parent) = (till.payee().unwrap(), tempfile::tempdir().unwrap());
+    drop(till.wallet);
+    fs::rename(till.folder.path(), parent.path().join("moved")).unwrap();
+    assert_eq!(Wallet::open(&parent.path().join("moved")).unwrap().payee().unwrap(), payee);
+}
+
+/// A file that is there already keeps its inode.
+fn copy_files(from: &Path, to: &Path) {
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
     }
 }

@@ -1,25 +1,11 @@
 //! Bugs that are still open. Each test says what should hold, and is expected to fail.
 
-use harbormint_protocol::Amount;
-
 use crate::{Member, fake::World};
 
 fn fails(bug: u32, symptom: &str, test: impl Future<Output = ()>) {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().unwrap();
     harbormint_known_bug::fails(bug, symptom, || runtime.block_on(test));
-}
-
-#[test]
-fn a_locked_token_pays_one_of_two_copies_that_are_offline() {
-    fails(20, "both call it final", async {
-        let world = World::new(1);
-        let (mut payer, mut till) = (Member::funded(&world, 100).await, Member::new(&world));
-        let (mut copy, payee) = (till.copy(), till.payee().unwrap());
-        let (_, paid) = payer.lock(&world.honest(), Amount(8), payee).await.unwrap();
-        till.accept_offline(&paid).unwrap();
-        assert!(copy.accept_offline(&paid).is_err(), "both call it final");
-    });
 }
 
 #[test]

@@ -26,6 +26,7 @@ pub fn what_was_said(
             let Operation { number, status, .. } = *own.unwrap();
             assert_eq!((Some(number), status), (error.unfinished(), Status::Pending));
         }
+        Err(Error::TakenElsewhere { .. }) => assert_eq!(own.unwrap().status, Status::Unknown),
         Err(error) => {
             assert!(own.is_none_or(|own| own.failure().is_some()), "{error}");
             // Otherwise notes were spent elsewhere, or change was made that the next try will use.
@@ -45,6 +46,12 @@ impl Day {
             let history = device.member.history(u32::MAX).unwrap();
             for operation in &history {
                 self.judge_status(device, operation, &history, &accepted);
+                let is_payment = matches!(operation.kind, Kind::Redeem(_) | Kind::Lock(_));
+                if is_payment && operation.status != Status::Pending {
+                    let is_made = operation.failure().is_none();
+                    let first = self.endings.entry(device.names[&operation.number]);
+                    assert_eq!(*first.or_insert(is_made), is_made, "copies disagree");
+                }
                 // Two devices can make the same claim of a deposit, and then neither counts its notes.
                 let is_salted = !matches!(operation.kind, Kind::Deposit(_));
                 // A restore shows an old locked payment again, with its receipt.
@@ -110,6 +117,8 @@ impl Day {
             op.receipts.iter().map(|it| accepted[&it.fact.id].inputs.amount().unwrap().0).sum()
         };
         match (op.kind, op.status) {
+            (kind, Status::Unknown) => assert_eq!((kind, op.lost), (Kind::Accept, op.amount)),
+            (Kind::Accept, status) => assert!(matches!(status, Status::Pending | Status::Done)),
             (Kind::Redeem(to), Status::Done) => assert_eq!(self.paid_to(to), op.amount.0),
             (Kind::Redeem(to), Status::Spent) => assert_eq!(self.paid_to(to), 0),
             (Kind::Redeem(to), _) => assert!([0, op.amount.0].contains(&self.paid_to(to))),

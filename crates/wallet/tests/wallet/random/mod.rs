@@ -9,17 +9,21 @@
 
 mod judge;
 
-use std::{collections::BTreeMap, env, sync::Arc};
+use std::{collections::BTreeMap, env, pin::pin, sync::Arc};
 
 use harbormint_protocol::{Account, Address, Amount, LockedToken, Note, Payee, RequestId, Token};
 use harbormint_reserve::Accounts;
-use harbormint_wallet::{Error, Kind, Operation, Status};
+use harbormint_wallet::{Error, Kind, Operation, Status, Wallet};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
     Member,
-    fake::{Call, World},
+    fake::{
+        Call,
+        Conduct::{self, Honest},
+        World,
+    },
     locked,
     restores::dies,
     token,
@@ -60,8 +64,8 @@ struct Day {
     told: Vec<(Account, Option<Amount>)>,
     /// The operation that has shown each receipt.
     owners: BTreeMap<RequestId, Name>,
-    /// The operations that were pending in files that were copied. Either copy may finish them.
-    copied: Vec<Name>,
+    /// Whether each redemption and lock was made, as the first copy said in which it ended.
+    endings: BTreeMap<Name, bool>,
 }
 
 /// An operation's number, and the step that first saw it. A copy of the files has the same names.
@@ -103,6 +107,11 @@ enum Fault {
     FullDisk {
         writes: usize,
     },
+    /// A call is held up while the files are copied, and the copy carries on with what is pending.
+    Copied {
+        moment: usize,
+        is_tag_taken: bool,
+    },
 }
 
 impl Day {
@@ -124,7 +133,7 @@ impl Day {
             claimed: 0,
             told: Vec::new(),
             owners: BTreeMap::new(),
-            copied: Vec::new(),
+            endings: BTreeMap::new(),
         }
     }
 
@@ -161,12 +170,19 @@ impl Day {
             .choose(&mut self.rng)
             .unwrap(),
         };
-        let fault = match self.rng.random_range(0..12) {
+        let fault = match self.rng.random_range(0..14) {
             0..2 => Fault::LostCalls,
             2..4 if action == Restore => Fault::Killed { moment: self.rng.random_range(0..30) },
             2..4 => Fault::Killed { moment: self.rng.random_range(0..6) },
-            4..6 => Fault::FullDisk { writes: 1 << self.rng.random_range(0..7) },
+            4..6 => {
+                let most = 2 << self.rng.random_range(0..7);
+                Fault::FullDisk { writes: self.rng.random_range(0..most) }
+            }
             6..8 => Fault::Halted,
+            8..10 if step > STEPS / 3 => Fault::Copied {
+                moment: self.rng.random_range(0..6),
+                is_tag_taken: self.rng.random(),
+            },
             _ => Fault::None,
         };
         println!("seed {seed}, step {step}: {action:?} on device {index}, with {fault:?}");
@@ -183,16 +199,34 @@ impl Day {
             self.devices.iter_mut().for_each(|other| other.may_be_stale = true);
         }
         let (world, before, mut said) = (self.world.clone(), device.member.holds(), None);
-        let mut moment = usize::MAX;
+        let (mut moment, mut copy) = (usize::MAX, None);
         match fault {
             Fault::None => {}
             Fault::Halted => world.state().stuck.push(Call::Submit),
             Fault::LostCalls => world.state().losses = Some(ChaCha20Rng::from_rng(&mut self.rng)),
             Fault::Killed { moment: at } => moment = at,
             Fault::FullDisk { writes } => device.member.fill_disk_after(writes),
+            Fault::Copied { is_tag_taken: true, .. } => self.take_next_tag(&device).await,
+            Fault::Copied { .. } => {}
         }
-        let acting = async { said = Some(self.act(&mut device.member, action, step).await) };
-        dies(&world, moment, acting).await;
+        let Member { wallet, folder } = &mut device.member;
+        // By a second route the command goes on after the call that is held up.
+        let routes = vec![Honest; 1 + usize::from(matches!(fault, Fault::Copied { .. }))];
+        let acting = async { said = Some(self.act(wallet, &routes, action, step).await) };
+        if let Fault::Copied { moment, .. } = fault {
+            let names = device.names.clone();
+            copy = copied_during(&world, moment, acting, async {
+                let member = Member::copied_from(folder);
+                let mut copy = Device { member, names, may_be_stale: true, has_twin: true };
+                copy.name_operations(step);
+                copy.member.resume(&world.honest()).await.unwrap();
+                copy.name_operations(STEPS + step);
+                copy
+            })
+            .await;
+        } else {
+            dies(&world, moment, acting).await;
+        }
         world.state().losses = None;
         world.state().stuck.clear();
         if matches!(fault, Fault::FullDisk { .. }) {
@@ -216,10 +250,28 @@ impl Day {
             self.outgoing.insert(device.names[&payment.number], token);
         }
         self.devices.insert(index, device);
+        if let Some(copy) = copy {
+            (self.devices[index].may_be_stale, self.devices[index].has_twin) = (true, true);
+            self.add(copy);
+        }
     }
 
-    async fn act(&mut self, member: &mut Member, action: Action, step: u8) -> Result<(), Error> {
-        let (network, amount) = (self.world.honest(), Amount(self.rng.random_range(1..400)));
+    /// Has a copy, which is then lost, take the tag that `device` will ask for next.
+    async fn take_next_tag(&mut self, device: &Device) {
+        self.incoming.push(token(&self.world, &[4]));
+        let paid = self.incoming.last().unwrap();
+        device.member.copy().receive(&self.world.honest(), paid).await.unwrap();
+    }
+
+    async fn act(
+        &mut self,
+        member: &mut Wallet,
+        routes: &[Conduct],
+        action: Action,
+        step: u8,
+    ) -> Result<(), Error> {
+        let network = self.world.network(routes, Honest);
+        let amount = Amount(self.rng.random_range(1..400));
         match action {
             Action::Deposit => member.deposit(&network, Amount(3 * amount.0)).await.map(drop),
             Action::Receive => member.receive(&network, &self.payment()).await.map(drop),
@@ -242,7 +294,7 @@ impl Day {
             Action::Lock => member.lock(&network, amount, self.shop).await.map(drop),
             Action::Redeem => {
                 let account = Account(self.rng.random());
-                let amount = if self.rng.random() { amount } else { member.holds().spendable };
+                let amount = if self.rng.random() { amount } else { member.balance()?.spendable };
                 let said = member.redeem(&network, amount, Address(account)).await;
                 if !said.as_ref().is_err_and(|error| error.unfinished().is_some()) {
                     self.told.push((account, said.is_ok().then_some(amount)));
@@ -308,8 +360,6 @@ impl Day {
     fn copy(&mut self, index: usize) {
         let device = &mut self.devices[index];
         (device.may_be_stale, device.has_twin) = (true, true);
-        let pending = device.member.pending().unwrap();
-        self.copied.extend(pending.iter().map(|operation| device.names[&operation.number]));
         let (member, names) = (device.member.copy(), device.names.clone());
         self.add(Device { member, names, may_be_stale: true, has_twin: true });
     }
@@ -321,6 +371,22 @@ impl Day {
         }
         self.devices.push(device);
     }
+}
+
+/// Runs `acting` to its end, and `copying` at this moment of it, if it has so many.
+async fn copied_during(
+    world: &World,
+    moment: usize,
+    acting: impl Future,
+    copying: impl Future<Output = Device>,
+) -> Option<Device> {
+    let mut acting = pin!(acting);
+    if !dies(world, moment, &mut acting).await {
+        return None;
+    }
+    let copy = copying.await;
+    acting.await;
+    Some(copy)
 }
 
 impl Device {

@@ -1,0 +1,62 @@
+//! Telling a wallet's files from a copy of them, and from a backup that was put back.
+//!
+//! An address may be paid only where all that it has accepted is known, and a copy has the same bytes.
+//! But no program that copies a file can give it the original's inode and time of birth. So the database
+//! records those of an empty file beside it, the *anchor*, which is replaced whenever the address
+//! accepts a token. A copy of a whole disk has them all the same.
+
+use std::{
+    fs::{self, File, Metadata},
+    io,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+const PREFIX: &str = "anchor-";
+
+/// One file, which a copy of it is not.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Anchor {
+    name: String,
+    identity: (u64, u128),
+}
+
+impl Anchor {
+    /// Makes a new one, which is on disk before anything can refer to it.
+    pub fn create(folder: &Path) -> io::Result<Self> {
+        let name = format!("{PREFIX}{:016x}", rand::random::<u64>());
+        let path = folder.join(&name);
+        let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        file.sync_all()?;
+        File::open(folder)?.sync_all()?;
+        Ok(Self { name, identity: identity(&file.metadata()?) })
+    }
+
+    pub fn is_in(&self, folder: &Path) -> io::Result<bool> {
+        match fs::metadata(folder.join(&self.name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            found => Ok(identity(&found?) == self.identity),
+        }
+    }
+
+    /// An earlier anchor would vouch for a backup from its time.
+    pub fn remove_others(&self, folder: &Path) -> io::Result<()> {
+        for entry in fs::read_dir(folder)? {
+            let name = entry?.file_name();
+            if name != *self.name && name.to_string_lossy().starts_with(PREFIX) {
+                fs::remove_file(folder.join(name))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Inodes are used again, so it takes the time too. Without one of birth, that of the last change does.
+fn identity(file: &Metadata) -> (u64, u128) {
+    let born = file.created().ok().and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok());
+    let changed = || Duration::new(file.ctime().cast_unsigned(), file.ctime_nsec() as u32);
+    (file.ino(), born.unwrap_or_else(changed).as_nanos())
+}
