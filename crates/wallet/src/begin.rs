@@ -2,8 +2,8 @@
 
 use harbormint_client::Mint;
 use harbormint_protocol::{
-    Address, Amount, Denomination, Inputs, Nonce, Note, NoteFee, Overflow, Payout, Rejection,
-    Token,
+    Address, Amount, Conflict, Denomination, Inputs, Nonce, Note, NoteFee, Overflow, Payout,
+    Rejection, Token,
     limits::{INPUTS_MAX, TOKEN_NOTES_MAX},
 };
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
@@ -92,11 +92,13 @@ impl Wallet {
         }
         let mut may_merge = self.fee() == NoteFee::default();
         loop {
-            let (taken, left) = to_redeem(self.spendable(amount)?, amount);
+            let is_change_free = may_merge && !self.has_met_closed_keyset()?;
+            let (taken, left) = to_redeem(self.spendable(amount)?, amount, is_change_free);
             if taken.len() > INPUTS_MAX {
                 if may_merge {
                     let needs_no_change = worth(&taken)? == amount;
                     match self.prepare(network, merge(taken, self.fee())?).await {
+                        Err(Error::Closed(Conflict::KeysetClosed)) if is_change_free => {}
                         Err(Error::Closed(_)) if needs_no_change => may_merge = false,
                         merged => merged?,
                     }
@@ -109,7 +111,13 @@ impl Wallet {
             let change = |surplus| Ok(restock(surplus, &left, self.fee()));
             let payout = Some(Payout { account, amount });
             let operation = self.spend(Kind::Redeem(account), amount, &taken, change, payout)?;
-            return self.succeed(network, operation).await;
+            match self.succeed(network, operation).await {
+                // That has failed for good, but a closed keyset still takes the exact notes.
+                Err(Error::Closed(Conflict::KeysetClosed))
+                    if is_change_free
+                        && select(self.spendable(amount)?, amount).missing == Amount::ZERO => {}
+                outcome => return outcome,
+            }
         }
     }
 

@@ -86,7 +86,6 @@ fn some_leaks_stay_open() {
     let (same, any): (Deposit, Deposit) =
         (|_| DEPOSIT, |rng| Amount(rng.random_range(100_000..200_000)));
     for (story, found, quoted) in [
-        ("three payments, then a redemption", payers_found(OURS, same, 3, Member::redeem), 16.0),
         ("one payment, then all is redeemed", payers_found(OURS, same, 1, all), 99.0),
         ("a deposit of any amount, then ten payments", payers_found(OURS, any, 10, nothing), 52.0),
         ("locked to empty wallets", locks_found(OURS, |payee, _| payee.held.clear()), 99.0),
@@ -98,11 +97,18 @@ fn some_leaks_stay_open() {
     }
 }
 
-/// No amount is shown whole here, so a better choice of notes might hide the payer.
+/// No amount is shown whole here. With the exact notes, 16 were found.
 #[test]
 fn a_redemption_shows_nothing_of_what_was_paid() {
+    let found = payers_found(OURS, |_| DEPOSIT, 3, Member::redeem);
+    assert!(found <= 3.0, "{found:.1} of {CROWD} are found, which is more than by guessing");
+}
+
+#[test]
+fn redeeming_all_the_rest_shows_nothing_of_what_was_paid() {
     harbormint_known_bug::fails(30, "more than by guessing", || {
-        let found = payers_found(OURS, |_| DEPOSIT, 3, Member::redeem);
+        let all: Show = |member, _| member.redeem(worth(&member.held).unwrap());
+        let found = payers_found(OURS, |_| DEPOSIT, 1, all);
         assert!(found <= 3.0, "{found:.1} of {CROWD} are found, which is more than by guessing");
     });
 }
@@ -239,7 +245,7 @@ impl Member {
     }
 
     fn redeem(&mut self, amount: Amount) -> Shape {
-        let (inputs, kept) = plan::to_redeem(self.held.clone(), amount);
+        let (inputs, kept) = plan::to_redeem(self.held.clone(), amount, self.rules.fee == FREE);
         let change = worth(&inputs).unwrap().try_sub(amount).unwrap();
         self.request(Plan { inputs, outputs: (self.rules.restock)(change, &kept, self.rules.fee) })
     }

@@ -38,17 +38,22 @@ pub(crate) fn restock(budget: Amount, kept: &[Note], fee: NoteFee) -> Vec<Denomi
     if small.any(is_low) { stock(budget, fee) } else { fewest(budget, fee) }
 }
 
-/// The notes to redeem `amount` with, and those that are kept.
+/// The notes to redeem `amount` with, and those to [`restock`] its change beside.
 ///
-/// Without the exact notes it takes a few large ones. The nearest from below would be all the small
-/// ones, shown under the name of an account.
-pub(crate) fn to_redeem(notes: Vec<Note>, amount: Amount) -> (Vec<Note>, Vec<Note>) {
+/// The exact notes show, under the name of an account, which ones have run out. So where change is free it
+/// takes a few large ones and a whole stock, whatever it holds. Elsewhere it takes large ones only if it
+/// lacks the exact ones: the nearest from below would be all the small ones.
+pub(crate) fn to_redeem(
+    notes: Vec<Note>,
+    amount: Amount,
+    is_change_free: bool,
+) -> (Vec<Note>, Vec<Note>) {
     let Selection { taken, mut left, missing } = select(notes, amount);
-    if missing == Amount::ZERO {
+    if missing == Amount::ZERO && !is_change_free {
         return (taken, left);
     }
     left.extend(taken);
-    (cover(&mut left, amount), left)
+    (cover(&mut left, amount), if is_change_free { Vec::new() } else { left })
 }
 
 /// Makes the change that `selection` lacks for `amount`, if its other notes cover the fee.

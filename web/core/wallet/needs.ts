@@ -10,6 +10,8 @@ import { balanceOf, begin, withdraw, type Held, type Operation, type Purse } fro
 export interface Need {
   amount: bigint;
   isExact: boolean;
+  /** The exact notes would show which ones have run out, so it takes a few large ones. */
+  isDiscreet?: boolean;
   countMax: number;
   /** Ends the need, when the member no longer waits. */
   signal?: AbortSignal;
@@ -30,11 +32,11 @@ export function mayBring(purse: Purse, { amount }: Need): (operation: Operation)
 
 export function choose<T extends Coin>(
   held: T[],
-  { amount, isExact, countMax }: Need,
+  { amount, isExact, isDiscreet, countMax }: Need,
 ): T[] | undefined {
   const below = upTo(held, amount);
   const choices = [
-    worth(below) === amount ? below : undefined,
+    worth(below) === amount && !isDiscreet ? below : undefined,
     isExact ? undefined : atLeast(held, amount),
   ];
   return choices.find((notes) => notes && notes.length <= countMax);

@@ -213,11 +213,19 @@ export class Wallet {
     if (payout.account === this.mint.id)
       throw new Problem(Code.badPayout, "That is the mint's own account.");
     await this.#context.gateways.ping();
-    const countMax = this.mint.noteFee > 0n ? Infinity : INPUT_NOTES_MAX;
-    return this.#payOut(payout, { amount, isExact: false, countMax, signal }).catch((error) => {
+    const isFree = this.mint.noteFee === 0n;
+    const isDiscreet = isFree && !hasMetClosedKeyset(await this.#read());
+    const exact = { amount, isExact: true, countMax: Infinity, signal };
+    const countMax = isFree ? INPUT_NOTES_MAX : Infinity;
+    const need = { ...exact, isExact: false, isDiscreet, countMax };
+    const outcome = await this.#payOut(payout, need).catch((error) => {
       if (!(error instanceof Problem && error.code === Code.keysetClosed)) throw error;
-      return this.#payOut(payout, { amount, isExact: true, countMax: Infinity, signal });
+      return this.#payOut(payout, exact);
     });
+    // That has failed for good, but a closed keyset still takes the exact notes.
+    const isRefused = outcome.problem?.code === Code.keysetClosed;
+    const hasExact = isRefused && choose((await this.#read()).notes, exact);
+    return hasExact ? this.#payOut(payout, exact) : outcome;
   }
 
   async #payOut(payout: Payout, need: Need): Promise<Operation> {
