@@ -1,6 +1,6 @@
 # Bug 19: "Failed" is shown for a payout that was made
 
-**Partly mended.** What is left takes a copy of the wallet's files that is made and used while the paying command still runs.
+**Mended.**
 
 ## How it showed
 
@@ -27,21 +27,37 @@ On the way we found that a deposit counted twice, as pending and as spendable, i
 an operation that was then carried out. [`mishaps.rs`](../crates/harbormint/tests/wallet/mishaps.rs) fails each of the first twelve syncs of a real `redeem`, and prints to `/dev/full`. Both of those failed with the program from
 before the fix. The two scripted cases that first showed the bug now pass.
 
-## Cost, and what is left
+## Cost
 
 In JSON, `balance` is `null` if it cannot be read after a payment. A `send` that cannot be printed exits with 0, and `token NUMBER` prints it.
 
-A separate review found that the [salt](bug-20-a-token-pays-once.md) had added a case. A backup from amid a redemption in parts salted its next part anew, and said "only 1,024 is paid" of 1,040 that were.
-Each later part's salt now follows from the part before. `a_backup_from_amid_a_redemption_in_parts…`, in [`fees.rs`](../crates/wallet/tests/wallet/fees.rs), failed before that.
+## Copies
 
-If a redemption or lock was pending when the files were copied, and one copy then made it under another tag, the other got error 201 and called it failed.
-The mint refuses spent notes before it looks at the tag, so that copy never comes to the request that was paid. Now a payment that is read back from the files, and whose notes prove spent,
-ends as [not known](../docs/wallet.md#what-the-wallet-knows). That holds even if only some are read as spent: a reading is settled note by note, so cheats and guardians that are behind could make it look so.
-`a_payout_that_a_copy_has_made…`, in [`outcomes.rs`](../crates/wallet/tests/wallet/outcomes.rs), and `a_backup_does_not_say…`, in [`reports.rs`](../crates/harbormint/tests/wallet/reports.rs), on real processes, failed before that.
+A separate review found that a copy of the files could make a pending payment by another request: under another tag after error 202, or with another
+[salt](bug-20-a-token-pays-once.md) for a later part. The mint refuses spent notes before it looks at the tag, so the original got error 201, and said "failed".
 
-The price is a new status, `unknown`, which an older program cannot read from the files, and that a wallet which was merely overtaken also says so of a pending payment.
-A payment that is begun and refused within one command is still called failed. That is wrong only if a copy is taken while the command waits, and makes the payment under another tag before the command has its answer.
-`a_payout_that_a_copy_makes_while…`, in [`open.rs`](../crates/wallet/tests/wallet/open.rs), shows that, and is expected to fail.
+| attempt | |
+|---|---|
+| Derive a later part's salt from the part before. | Kept, but not enough: the part's counter and change still followed from what else the copy had done. |
+| Say "not known" of a payment that is read back from the files. | A copy can be made while the first command waits, and that one still said "failed". A wallet that was merely overtaken no longer got an answer. Undone. |
+| Say "not known" always. | The web wallet did. It is true, but leaves every overtaken member to ask the payee. Undone. |
+| **Have every copy make the same requests.** | Each payment ends as done or as failed, and all copies agree. |
+
+A redemption or lock is now written down with its first request, and every later one follows from the one before: the same salt and the next counter after error 202,
+and for a later part the next counter, a derived salt and the fewest notes as change. After error 201 the wallet reads which notes are spent, and *then* looks up its tag.
+A copy moves on only from a tag that is taken, and the ledger took that tag before the copy's request. So if t guardians show a note spent, and t then show the tag free, no copy has made the payment,
+and none can. If the tag is taken, the wallet goes on as after error 202, until it gets the copy's receipt or comes to a free tag.
+
+A *locked token* that proves spent was "failed" on the command line, even after the wallet had called it final, and "Not known" in the browser. Only a device with the
+same words can spend it, so the payer has paid, and both now say "not known". An unlocked token that proves spent stays failed, with a warning: this wallet has not got it and never will,
+and the mint does not say whether the payer or a copy has.
+
+[`copies.rs`](../crates/wallet/tests/wallet/copies.rs) has the copy that is made while the command waits, with 1, 3 and 35 tags taken, a copy that has moved to another series, copies that part between two parts,
+an overtaken wallet, and the locked token. All fail without the fix. `web/test/restores.test.ts` has six such tests, which failed before it too.
+Both wallets' random tests now copy a wallet amid a command, with and without its tag taken, and require that all copies agree on each payment.
+
+**It costs** one more read after a payment is refused for spent notes. If a copy has been in use, the refusal takes three round trips for each request that the copy has made since, and
+shows the gateway that those tags and the payment are one member's. The wallet would have come to each of these tags with its next request. Error 726 is new.
 
 ## The web wallet
 

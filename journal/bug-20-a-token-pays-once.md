@@ -1,6 +1,6 @@
 # Bug 20: One token pays two tills that share words
 
-**Partly mended.** All that is left is a locked token that is shown offline to a copy of the files, which no fix can reach.
+**Partly mended.** All that is left is a locked token that is shown offline to a copy of a browser's data, or of a whole disk.
 
 ## How it showed
 
@@ -51,9 +51,20 @@ wallet strips a salt, changes one, and spends a note again under another. The mi
 A change of the protocol: 16 more bytes in a wallet's request, and guardians from before it refuse those as malformed. Old requests are still valid.
 A device that shares a series catches up by one refusal for each counter that the other has used.
 
-A *locked* token that is accepted with no network can still be shown to a copy of the wallet's files, since neither can ask anyone. A restore ends that.
-No fix can: the copy has the same bytes and sees the same token as the original did, so it must give the same answer, and refusing in both would end offline payments.
-`a_locked_token_pays_one_of_two_copies…`, in [`open.rs`](../crates/wallet/tests/wallet/open.rs), is expected to fail.
+## A locked token and a copy
+
+A *locked* token that is accepted with no network could still be shown to a copy of the wallet's files. We first held that no fix was possible, since the copy has the same bytes.
+A separate review pointed out that it need not have the same *files*. The database now records the inode and time of birth of an empty file beside it
+([`anchor.rs`](../crates/wallet/src/anchor.rs)), and a wallet that does not find that very file draws a new address, as a restore does. The token is then error 718 there, and can be recovered.
+A backup that is written over the files would keep their inodes, so the anchor is replaced whenever a locked token is accepted.
+
+`a_locked_token_pays_one_of_two_copies…`, in [`copies.rs`](../crates/wallet/tests/wallet/copies.rs), was expected to fail and now passes. Beside it are the backup that is written back and the folder that is renamed, and
+[`reports.rs`](../crates/harbormint/tests/wallet/reports.rs) has `cp -a` with real processes.
+
+It costs two more syncs for each locked token, and version 4 of the wallet's files. A wallet that is moved to another disk gets a new address, as does one on a file system that does not keep its inodes.
+
+**What is left** is a copy that nothing on the device can tell from the original: an image of a whole disk, or a browser's data, where a page sees only what it has stored. Such a copy has the same inputs as the
+original had, so it must give the same answer, and refusing in both would end offline payments. A restore ends it. The test of this in `web/test/tills.test.ts` is expected to fail.
 
 ## The web wallet
 

@@ -25,4 +25,4 @@ One more round trip for each request for change. If the network fails between th
 
 **Mended.**
 
-The web wallet asks the mint before it sets notes aside for change, and since the [earlier work](what-wallets-know.md) a payment whose change gets no answer throws 724, "nothing was paid". `web/test/endings.test.ts` now checks both, and that the payment is not made later. It passed with no further change. If the network goes between the question and the answer to the request, those notes stay set aside until it is back.
+The web wallet asks the mint before it sets notes aside for change, and since the [earlier work](what-wallets-know.md) a payment whose change gets no answer throws 724, "nothing was paid". `web/test/endings.test.ts` now checks both, and that the payment is not made later. It passed with no further change. It fails if the question is taken out, and also if the pending change is returned in place of error 724. If the network goes between the question and the answer to the request, those notes stay set aside until it is back.

@@ -10,6 +10,9 @@ of 4 MiB has some 20,000, and they were checked on the thread that also listens 
 Now the fingerprint comes first (`UncheckedFederation`), so a lie costs its parsing and at most 65 hashes. `no_key_of_a_false_file_is_looked_at`, in
 [`files.rs`](../crates/wallet/tests/wallet/files.rs), failed before the fix. It costs nothing.
 
+A separate review put four liars ahead of the honest addresses, on real processes. It tried false files of 3.4 to 4 MB with 64 moves (one long name, thousands of keys, 45,000 keysets, 25,000 guardians),
+endless nesting, an endless body, a loop of redirects, a trickle and silence. Every join succeeded: in 10 s past the last two, which cost 2 s for each liar, and in 2 to 4 s past the others.
+
 ## The web wallet
 
 **Mended.**

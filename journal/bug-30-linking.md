@@ -13,6 +13,11 @@ Denominations alone found the payer of 99 locked payments in 100, a deposit show
 | the same, if the payee has paid three times since | 99.7 | 12.4 |
 | one payment, or three, and then a deposit | 41.3, 98.8 | 1.0, 1.8 |
 | one payment, or three, and then a token received | 13.5, 98.0 | 1.0, 2.4 |
+| three payments, and then a redemption, with no fee | 16 | 2.4 |
+
+The last row came later. A redemption handed in the exact notes, which showed which had run out. Handing in what covers the amount brought it to 4.0, the largest note to 3.6, and what covers it with a whole stock as change to 2.4.
+Both wallets now do the last, where there is no fee. `a_redemption_shows_nothing_of_what_was_paid` was expected to fail, and passes. It costs more new notes in a redemption, and a larger note is set aside while that is pending.
+The first redemption to meet a closed keyset now fails, and is followed at once by one with the exact notes. Two lines of the vectors changed.
 
 [`privacy.rs`](../crates/wallet/tests/wallet/privacy.rs) has the tests of the tags.
 
@@ -28,11 +33,26 @@ The gateway can still group the commands that ask, and any pending request that 
 without it a wallet shows money that a restore has taken, and pays with worthless tokens for as long as it is used. That is a wrong answer, while the leak costs no money, and
 gives little to a gateway that already sees the member's network address. [Each other question](what-wallets-know.md#noticing-a-restore) recurs too, or costs every restore a request for each device. `--offline` asks nothing.
 
+## Trying to do without the mark
+
+We built the first two in the Rust wallet, and took them out again. Both passed the test that no two questions name one note.
+
+| in place of the sentinel | what happened |
+|---|---|
+| Never ask twice about one note. | 174 payments of 300 held a note that had been asked about, where about 10 do now, so a gateway learns the payer of most. Once it had asked about all its notes, the wallet did not notice a restore: bug 24 again. |
+| Reissue the oldest note, and ask nothing. | No payment held such a note, and a restore was noticed. But 20 looks at the balance cost 57 of 984 at a fee of 1. At a halted mint a look froze a note, which is bug 25 again. And a look from a backup spent a note of the original's token, whose payee then got 999 of 1,000. |
+| Ask about a note of the token that is being made. | On paper. It never recurs, but ties *every* payment to its payer's network address, which the wallets do not hide. It does nothing for `balance`. |
+| Ask about the sentinel among decoys. | On paper. New decoys drop out when two questions are compared, and fixed ones are a mark themselves. No wallet knows another's notes to ask about. |
+
+These are all the kinds that the protocol allows. A read names whole keys, and a restore changes only the serials that it spends and the few tags that it files. So a wallet that is to notice one
+must name a key again, or show a note that it will pay with, or make new notes. A read that hides its key would close this, and is a new protocol. The mark stays, as the least harm.
+
 ## What is left
 
-The experiment still finds 99 in 100 who lock to an empty wallet or redeem all the rest, 61 at a fee of 10, 52 by an odd deposit and ten payments, and 16 by a redemption. The test
-`some_leaks_stay_open` holds these figures. An amount that goes in or out whole is public in any mint that shows denominations, and an empty wallet has nothing to hide a token among.
-Two tests are expected to fail: `a_redemption_shows_nothing_of_what_was_paid` in [`linking.rs`](../crates/wallet/src/linking.rs), and `asking_whether_it_is_overtaken…` in [`open.rs`](../crates/wallet/tests/wallet/open.rs).
+The experiment still finds 99 in 100 who lock to an empty wallet or redeem all the rest, 61 at a fee of 10, and 52 by an odd deposit and ten payments. The test
+`some_leaks_stay_open` holds these figures. No choice of notes helps the first two: the amounts that go in and out of an account are public and differ by the price, and an empty wallet has nothing to hide a token among.
+Under a fee, more padding or a redemption's change would spend the member's money unasked. We tried nothing for the odd deposit.
+Two tests are expected to fail: `redeeming_all_the_rest…` in [`linking.rs`](../crates/wallet/src/linking.rs), and `asking_whether_it_is_overtaken…` in [`open.rs`](../crates/wallet/tests/wallet/open.rs).
 [Security](../docs/security.md#what-can-still-be-learned) has the list.
 
 ## The web wallet
@@ -45,4 +65,4 @@ Sweeping in lots of four leaves up to three more notes of each denomination. So 
 
 The question about the sentinel lets a gateway know a wallet again, and the page asked it in every visit and every minute. Since a separate review, it asks only when the member presses Check, before an unlocked token is made, after the mint has refused the wallet's own notes, and after it has finished a request that it had not just sent itself (one left by an earlier page, or under way in another tab). A visit that deposits and redeems shows no note that it keeps (`web/browser-test/outcomes.test.ts`, which failed before). The price is that an overtaken phone shows its old balance until then, above a line which says that it may be less. The review also found that one silent gateway made the answer come too late for a payment, and that it was then dropped. Now it still marks the token as spent (`web/test/restores.test.ts`).
 
-The wallet asks the invite's last gateway, and sends its requests to the first. A gateway still knows a wallet again from one token or check to the next, and sees that visit's requests too if it is the only one that answers. Two tests in `restores.test.ts` that are marked as expected to fail show this. Not asking before a token would close most of it, but an overtaken phone would then hand out worthless tokens while online, which is how bug 24 showed, and is worse. Reissuing the note in place of asking about it leaves no mark, but costs a request and a fee each time, and was only weighed on paper.
+The wallet asks the invite's last gateway, and sends its requests to the first. A gateway still knows a wallet again from one token or check to the next, and sees that visit's requests too if it is the only one that answers. Two tests in `restores.test.ts` that are marked as expected to fail show this. Not asking before a token would close most of it, but an overtaken phone would then hand out worthless tokens while online, which is how bug 24 showed, and is worse.

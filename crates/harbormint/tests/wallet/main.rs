@@ -95,7 +95,8 @@ fn a_member_pays_past_a_frozen_gateway_and_through_an_outage() {
     local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
     assert_eq!(alice.exits(3, "redeem 50 --timeout 1")["error"]["code"], 722);
     let token = alice.token("send 123");
-    assert_eq!(alice.exits(3, "check --timeout 1")["balance"]["pending"], 50);
+    // That is the note which covers it.
+    assert_eq!(alice.exits(3, "check --timeout 1")["balance"]["pending"], 64);
     let offline = bob.succeeds(&format!("receive --offline {token}"));
     assert!(offline["warning"].as_str().unwrap().contains("double-spent"));
     assert_eq!(offline["balance"]["unconfirmed"], 123);

@@ -125,6 +125,24 @@ fn a_backup_warns_that_what_was_pending_in_it_may_not_have_failed() {
     assert!(ended["warning"].as_str().is_some_and(|it| it.contains("has a copy")), "{ended}");
 }
 
+#[test]
+fn a_copy_takes_no_locked_token_for_a_payment_and_one_that_it_recovers_has_not_failed() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let (alice, shop) =
+        (Member::funded(&local, folder.path()), Member::join(&local, folder.path().join("shop")));
+    let payee = shop.succeeds("address")["address"].as_str().unwrap().to_owned();
+    let copy = Member(folder.path().join("copy"));
+    assert!(Command::new("cp").arg("-a").args([&shop.0, &copy.0]).status().unwrap().success());
+    let locked = alice.token(&format!("lock 16 --to {payee}"));
+    assert_eq!(copy.exits(1, &format!("receive --offline {locked}"))["error"]["code"], 718);
+
+    copy.succeeds(&format!("recover {locked}"));
+    assert_eq!(shop.exits(3, &format!("receive {locked} --timeout 600"))["error"]["code"], 726);
+    let said = shop.says("history");
+    assert!(said.contains("not known") && !said.contains("failed"), "{said}");
+}
+
 /// The original asks again under another tag, so the backup's request is not the one that was paid.
 #[test]
 fn a_backup_does_not_say_that_a_payout_failed_which_the_original_has_made() {
