@@ -71,7 +71,11 @@ async fn copies_that_have_parted_come_to_the_same_parts_of_a_redemption() {
         let (network, address, amount) = (world.honest(), shop.address(), 128 * NOTES - 127);
         assert!(dies(&world, moment, shop.redeem(&network, Amount(amount), address)).await);
         let mut backup = shop.copy();
-        shop.receive(&network, &token(&world, &[12])).await.unwrap();
+        // A token that is refused leaves a gap in the tags, at which a search would stop.
+        let (void, good) = (token(&world, &[3]), token(&world, &[12]));
+        world.state().spent.insert(void.notes[0].note.serial.ledger_key());
+        shop.receive(&network, &void).await.unwrap_err();
+        shop.receive(&network, &good).await.unwrap();
         for device in [&mut shop, &mut backup] {
             assert_eq!(device.resume(&network).await.unwrap()[0].status, Status::Done);
         }

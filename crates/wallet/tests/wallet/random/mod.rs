@@ -185,6 +185,14 @@ impl Day {
             },
             _ => Fault::None,
         };
+        // A copy matters most to a payment whose first request is on its way.
+        let (action, fault) = match fault {
+            Fault::Copied { is_tag_taken, .. } if self.rng.random() => {
+                let payment = if self.rng.random() { Lock } else { Redeem };
+                (payment, Fault::Copied { moment: 0, is_tag_taken })
+            }
+            _ => (action, fault),
+        };
         println!("seed {seed}, step {step}: {action:?} on device {index}, with {fault:?}");
         self.try_action(index, action, fault, step).await;
     }
