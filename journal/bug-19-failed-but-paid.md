@@ -51,13 +51,15 @@ and none can. If the tag is taken, the wallet goes on as after error 202, until 
 A *locked token* that proves spent was "failed" on the command line, even after the wallet had called it final, and "Not known" in the browser. Only a device with the
 same words can spend it, so the payer has paid, and both now say "not known". An unlocked token that proves spent stays failed, with a warning: this wallet has not got it and never will,
 and the mint does not say whether the payer or a copy has.
+A *deposit* that another device has claimed was "failed" too, although the reserve had moved the money. Both wallets now say that it was made, and where the notes are.
+Each has a test, `a deposit that another device has claimed is not called failed`.
 
 [`copies.rs`](../crates/wallet/tests/wallet/copies.rs) has the copy that is made while the command waits, with 1, 3 and 35 tags taken, a copy that has moved to another series, copies that part between two parts,
 an overtaken wallet, and the locked token. All fail without the fix. `web/test/restores.test.ts` has six such tests, which failed before it too.
-Both wallets' random tests now copy a wallet amid a command, with and without its tag taken, and require that all copies agree on each payment.
+Both wallets' random tests now copy a wallet amid a command, with and without its tag taken, and require that all copies agree on each payment. Both fail if the look at the tag is taken out.
 
 **It costs** one more read after a payment is refused for spent notes. If a copy has been in use, the refusal takes three round trips for each request that the copy has made since, and
-shows the gateway that those tags and the payment are one member's. The wallet would have come to each of these tags with its next request. Error 726 is new.
+shows the gateway that those tags and the payment are one member's. The wallet would have come to each of these tags with its next request. Error 726 and the status `elsewhere` are new.
 
 ## The web wallet
 

@@ -51,6 +51,11 @@ export function wordingOf(operation: Operation): Wording {
     const explanation = problem.message;
     return { title, badge: "Not known", tone: "wait", explanation, change: leftBy(operation) };
   }
+  // The reserve has moved the money, and a member who read "Failed" would deposit again.
+  if (kind === "deposit" && problem?.code === Code.spent) {
+    const explanation = problem.message;
+    return { title, badge: "On another device", tone: "plain", explanation, change: 0n };
+  }
   if (problem) {
     const failed = {
       badge: "Failed",
@@ -62,7 +67,9 @@ export function wordingOf(operation: Operation): Wording {
     const warning =
       kind === "receive" && lost > 0n
         ? "If this browser's data was copied while the token waited here, the other copy may have received it."
-        : undefined;
+        : kind === "redeem" && problem.code === Code.keysetClosed
+          ? "The wallet in which it was begun may have gone on with the exact notes, as its next redemption."
+          : undefined;
     return { title: title === "Received" ? "Not received" : title, warning, ...failed };
   }
   const out = cashedOut(operation);

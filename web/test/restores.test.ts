@@ -192,6 +192,18 @@ for (const [winner, loser] of [
       assert.equal(payouts.length, kind === "redeem" ? 1 : 0);
     });
 
+test("a deposit that another device has claimed is not called failed", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member();
+  await world.run(phone.wallet.faucet(20n));
+  phone.network = without(/attest/);
+  const { number } = await world.run(phone.wallet.deposit(20n));
+  await world.run((await world.device(await phone.wallet.words())).wallet.resume());
+  phone.network = SOUND;
+  await world.run(phone.wallet.resume());
+  assert.equal(wordingOf((await phone.purse()).operations[number]!).badge, "On another device");
+});
+
 test("a pending payment that a restore has overtaken has failed", async (t) => {
   const world = new Simulation(t);
   const phone = await world.member(100n);

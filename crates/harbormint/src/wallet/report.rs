@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt::Display, time::SystemTime};
 
-use harbormint_protocol::{Address, Amount, Invite, LockedToken, Payee, Token, encode};
+use harbormint_protocol::{Address, Amount, Conflict, Invite, LockedToken, Payee, Token, encode};
 use harbormint_wallet::{Balance, Error, Kind, Operation, Status, Wallet};
 use serde_json::{Value, json};
 
@@ -27,7 +27,8 @@ pub fn error(error: &Error) -> Report {
         json["operation"] = operation_json(first);
     }
     let aside = format!("error {}: {error}", error.code());
-    let unfinished = error.unfinished().is_some() || matches!(error, Error::TakenElsewhere { .. });
+    let unfinished = error.unfinished().is_some()
+        || matches!(error, Error::TakenElsewhere { .. } | Error::ClaimedElsewhere);
     Report { aside, json, unfinished, ..Report::default() }
 }
 
@@ -43,6 +44,10 @@ fn doubt(operation: &Operation) -> Option<&'static str> {
         (_, Status::Unknown) => Some(
             "If this wallet is a backup or has a copy, that may have finished this very payment: \
              look there before you ask the payer to pay again.",
+        ),
+        (Kind::Redeem(_), Status::Closed(Conflict::KeysetClosed)) => Some(
+            "Its command may have gone on with the exact notes, as the next operation of the wallet \
+             in which it ran.",
         ),
         (Kind::Receive | Kind::Accept, Status::Spent) => Some(
             "If this wallet is a backup or has a copy, that may have received this very token.",
@@ -249,6 +254,7 @@ pub fn history(newest_first: &[Operation]) -> Report {
     };
     let rows = newest_first.iter().rev().map(|op| {
         let status = match (op.failure(), op.status) {
+            (Some(error @ Error::ClaimedElsewhere), _) => format!("made: {error}"),
             (Some(error), _) => match doubt(op) {
                 Some(doubt) => format!("failed: {error}. {doubt}"),
                 None => format!("failed: {error}"),
@@ -297,8 +303,12 @@ fn is_partly_spent(operation: &Operation) -> bool {
 /// How an operation stands.
 fn sentence(operation: &Operation) -> String {
     let amount = operation.amount;
-    if let Some(error) = operation.failure() {
-        return format!("FAILED to {} {amount}: {error}.", kind(operation));
+    match operation.failure() {
+        Some(error @ Error::ClaimedElsewhere) => {
+            return format!("Deposited {amount}, but {error}.");
+        }
+        Some(error) => return format!("FAILED to {} {amount}: {error}.", kind(operation)),
+        None => {}
     }
     let cashed_out = operation.cashed_out();
     let what = match operation.kind {
@@ -368,6 +378,8 @@ fn status(operation: &Operation) -> &'static str {
         Status::Returning(_) => "returning",
         Status::Returned(_) => "returned",
         Status::Unknown => "unknown",
+        // The reserve has moved the money, and a member who heard "failed" would deposit again.
+        Status::Spent if matches!(operation.kind, Kind::Deposit(_)) => "elsewhere",
         Status::Spent | Status::Refused(_) | Status::Closed(_) => "failed",
     }
 }

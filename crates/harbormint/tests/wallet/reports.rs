@@ -143,6 +143,25 @@ fn a_copy_takes_no_locked_token_for_a_payment_and_one_that_it_recovers_has_not_f
     assert!(said.contains("not known") && !said.contains("failed"), "{said}");
 }
 
+#[test]
+fn a_deposit_that_another_device_has_claimed_is_not_called_failed() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let alice = Member::join(&local, folder.path().join("alice"));
+    alice.succeeds("faucet 20");
+    local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
+    alice.exits(3, "deposit 20 --timeout 1");
+    let copy = Member(folder.path().join("copy"));
+    assert!(Command::new("cp").arg("-a").args([&alice.0, &copy.0]).status().unwrap().success());
+    local.guardians().for_each(|guardian| local.resume(guardian).unwrap());
+    // The restore claims it under a tag of its new series.
+    assert_eq!(copy.succeeds("restore")["balance"]["spendable"], 20);
+
+    let said = alice.says("check") + &alice.says("history");
+    assert!(said.contains("has claimed") && !said.to_lowercase().contains("failed"), "{said}");
+    assert_eq!(alice.status_of(&json!({ "number": 2 })), "elsewhere");
+}
+
 /// The original asks again under another tag, so the backup's request is not the one that was paid.
 #[test]
 fn a_backup_does_not_say_that_a_payout_failed_which_the_original_has_made() {
