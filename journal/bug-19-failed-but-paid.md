@@ -58,6 +58,10 @@ Each has a test, `a deposit that another device has claimed is not called failed
 an overtaken wallet, and the locked token. All fail without the fix. `web/test/restores.test.ts` has six such tests, which failed before it too.
 Both wallets' random tests now copy a wallet amid a command, with and without its tag taken, and require that all copies agree on each payment. Both fail if the look at the tag is taken out.
 
+Several hundred more seeds found one bug that this fix had caused, in the web wallet's history 276. A restore did not know a pending payment that a copy had made under a later tag, and
+counted its change in the history again. On the command line it counted such a lock twice as unclaimed. A restore now knows a pending payment by its inputs digest, and each wallet has a test that failed before that.
+The change of a *later part* that a copy has made is still listed as restored. The balance has it once.
+
 **It costs** one more read after a payment is refused for spent notes. If a copy has been in use, the refusal takes three round trips for each request that the copy has made since, and
 shows the gateway that those tags and the payment are one member's. The wallet would have come to each of these tags with its next request. Error 726 and the status `elsewhere` are new.
 

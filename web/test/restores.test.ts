@@ -192,6 +192,21 @@ for (const [winner, loser] of [
       assert.equal(payouts.length, kind === "redeem" ? 1 : 0);
     });
 
+test("a restore does not count again what a copy has made of a pending payment", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  const { wallet } = await world.copyOf(phone);
+  await world.run(wallet.faucet(8n).then(() => wallet.deposit(8n)));
+  phone.network = without(/submit/);
+  const payment = await world.run(phone.wallet.redeem(10n));
+  await world.run((await world.copyOf(phone)).wallet.finish(payment));
+  await world.run(phone.wallet.restore());
+  phone.network = SOUND;
+  await world.run(phone.wallet.resume());
+  const lines = (await phone.purse()).operations.map((it) => wordingOf(it).change);
+  assert.deepEqual([lines.reduce((sum, it) => sum + it), await phone.spendable()], [98n, 98n]);
+});
+
 test("a deposit that another device has claimed is not called failed", async (t) => {
   const world = new Simulation(t);
   const phone = await world.member();

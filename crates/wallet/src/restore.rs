@@ -118,12 +118,18 @@ impl Wallet {
         let unspent = unspent(network, past.iter().flat_map(|past| &past.serials)).await?;
         let unknown = self.unknown(&unspent)?;
         // An operation of this wallet will collect these by itself.
-        let in_flight = self.pending()?.into_iter().flat_map(|op| op.in_flight);
-        let in_flight: Vec<_> =
-            in_flight.map(|sent| sent.request.id(self.federation.id())).collect();
+        let pending = self.pending()?;
+        let in_flight: Vec<_> = (pending.iter().flat_map(|op| &op.in_flight))
+            .map(|sent| sent.request.id(self.federation.id()))
+            .collect();
+        // So will a payment that a copy has made under a later tag.
+        let paying: Vec<_> = (pending.iter().filter(|op| op.kind.is_payment()))
+            .flat_map(|op| op.in_flight.iter().map(|sent| sent.request.inputs.digest()))
+            .collect();
         let wanted = past.iter().filter(|past| {
             past.serials.iter().any(|serial| unknown.contains(serial))
                 && !in_flight.contains(&past.record.acceptance.id)
+                && !paying.contains(&past.record.inputs_digest)
         });
         let collecting = Collecting { federation: &self.federation, keys: &self.keys, paid };
         let found = at_once(wanted.map(|past| collecting.collect(network, past, &unknown))).await?;

@@ -7,7 +7,7 @@ use harbormint_wallet::{Kind, Status, Wallet};
 
 use crate::{
     Member,
-    fake::{Conduct::Honest, World},
+    fake::{Call, Conduct::Honest, World},
     fees::{NOTES, holding},
     restores::dies,
     token,
@@ -59,6 +59,21 @@ async fn a_copy_that_has_moved_to_another_series_makes_a_payment_where_the_origi
         assert_eq!(device.resume(&network).await.unwrap()[0].status, Status::Done);
     }
     assert_eq!(alice.at_reserve(&world).await, 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_does_not_count_a_pending_lock_again_that_a_copy_has_made() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let payee = Member::new(&world).payee().unwrap();
+    take_tags(&world, &alice, 1).await;
+    assert!(dies(&world, 0, alice.lock(&network, Amount(16), payee)).await);
+    alice.copy().resume(&network).await.unwrap();
+    world.state().stuck.push(Call::Submit);
+    alice.restore(&network, Some(payee)).await.unwrap_err();
+    world.state().stuck.clear();
+    alice.resume(&network).await.unwrap();
+    assert_eq!(alice.holds().unclaimed, Amount(16));
 }
 
 /// The original has other notes and other counters by the time that it comes to the second part.
