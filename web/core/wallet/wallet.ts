@@ -42,7 +42,7 @@ import { refuseRepeat, Repeated, tokenId } from "./repeats.ts";
 import { beginRestore } from "./restore.ts";
 import { allOf, awaited, Runner } from "./runner.ts";
 import { newWords, parseWords, Secrets } from "./secrets.ts";
-import type { Context } from "./steps.ts";
+import { beginPayment, type Context } from "./steps.ts";
 import type { Store } from "./store.ts";
 import { handOver, openToken, parsePayee } from "./tokens.ts";
 
@@ -198,7 +198,7 @@ export class Wallet {
     if (amount <= spendable && spendable < need.amount) throw noneLeftForFee();
     return this.finish(
       await this.#withNotes(need, (purse, notes) =>
-        begin(purse, { kind: "lock", amount, payee, notes }),
+        beginPayment(this.mint, purse, { kind: "lock", amount, payee, notes }),
       ),
     );
   }
@@ -213,11 +213,19 @@ export class Wallet {
     if (payout.account === this.mint.id)
       throw new Problem(Code.badPayout, "That is the mint's own account.");
     await this.#context.gateways.ping();
-    const countMax = this.mint.noteFee > 0n ? Infinity : INPUT_NOTES_MAX;
-    return this.#payOut(payout, { amount, isExact: false, countMax, signal }).catch((error) => {
+    const isFree = this.mint.noteFee === 0n;
+    const isDiscreet = isFree && !hasMetClosedKeyset(await this.#read());
+    const exact = { amount, isExact: true, countMax: Infinity, signal };
+    const countMax = isFree ? INPUT_NOTES_MAX : Infinity;
+    const need = { ...exact, isExact: false, isDiscreet, countMax };
+    const outcome = await this.#payOut(payout, need).catch((error) => {
       if (!(error instanceof Problem && error.code === Code.keysetClosed)) throw error;
-      return this.#payOut(payout, { amount, isExact: true, countMax: Infinity, signal });
+      return this.#payOut(payout, exact);
     });
+    // That has failed for good, but a closed keyset still takes the exact notes.
+    const isRefused = outcome.problem?.code === Code.keysetClosed;
+    const hasExact = isRefused && choose((await this.#read()).notes, exact);
+    return hasExact ? this.#payOut(payout, exact) : outcome;
   }
 
   async #payOut(payout: Payout, need: Need): Promise<Operation> {
@@ -228,7 +236,7 @@ export class Wallet {
     return this.finish(
       await this.#withNotes(need, (purse, notes) =>
         // With the largest note last, only the last part has change.
-        begin(purse, { kind: "redeem", amount, payout, notes: ascending(notes) }),
+        beginPayment(this.mint, purse, { kind: "redeem", amount, payout, notes: ascending(notes) }),
       ),
     );
   }
@@ -358,12 +366,13 @@ export class Wallet {
   ): Promise<Operation> {
     let mayWait = true;
     for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
-      const operation = await this.#update((purse) => {
+      const operation = await this.#runner.record((purse) => {
+        need.signal?.throwIfAborted();
         const { spendable, pending, locked, unconfirmed } = balanceOf(purse);
         if (spendable + pending + locked + unconfirmed < need.amount) throw notEnough(purse);
         const notes = choose(purse.notes, need);
         return notes && use(purse, withdraw(purse, notes));
-      }, need.signal);
+      });
       if (operation) return operation;
 
       await this.#context.gateways.ping().catch(async () => {

@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeSet, fmt::Display, time::SystemTime};
 
-use harbormint_protocol::{Address, Amount, Invite, LockedToken, Payee, Token, encode};
+use harbormint_protocol::{Address, Amount, Conflict, Invite, LockedToken, Payee, Token, encode};
 use harbormint_wallet::{Balance, Error, Kind, Operation, Status, Wallet};
 use serde_json::{Value, json};
+
+const TAKEN_ELSEWHERE: &str = "another device with your 12 words has taken it";
 
 /// One command's result, in both forms.
 #[derive(Default)]
@@ -13,7 +15,7 @@ pub struct Report {
     /// For people only. It goes to standard error, so that `text` can be piped.
     pub aside: String,
     pub json: Value,
-    /// An operation may yet succeed, and so must not be repeated.
+    /// An operation may yet succeed, or may have elsewhere, and so must not be repeated.
     pub unfinished: bool,
     /// What the command has done with money. That stands even if the report cannot be printed.
     pub deed: Option<String>,
@@ -24,8 +26,10 @@ pub fn error(error: &Error) -> Report {
     if let Error::Repeated(first) = error {
         json["operation"] = operation_json(first);
     }
-    let (aside, unfinished) = (format!("error {}: {error}", error.code()), error.unfinished());
-    Report { aside, json, unfinished: unfinished.is_some(), ..Report::default() }
+    let aside = format!("error {}: {error}", error.code());
+    let unfinished = error.unfinished().is_some()
+        || matches!(error, Error::TakenElsewhere { .. } | Error::ClaimedElsewhere);
+    Report { aside, json, unfinished, ..Report::default() }
 }
 
 /// How an earlier operation has ended on the way of a command.
@@ -38,8 +42,12 @@ pub fn news(operation: &Operation) -> String {
 fn doubt(operation: &Operation) -> Option<&'static str> {
     match (operation.kind, operation.status) {
         (_, Status::Unknown) => Some(
-            "If this wallet is a backup or has a copy, that may have made this very payment: ask \
-             the payee before you repeat it.",
+            "If this wallet is a backup or has a copy, that may have finished this very payment: \
+             look there before you ask the payer to pay again.",
+        ),
+        (Kind::Redeem(_), Status::Closed(Conflict::KeysetClosed)) => Some(
+            "Its command may have gone on with the exact notes, as the next operation of the wallet \
+             in which it ran.",
         ),
         (Kind::Receive | Kind::Accept, Status::Spent) => Some(
             "If this wallet is a backup or has a copy, that may have received this very token.",
@@ -246,12 +254,13 @@ pub fn history(newest_first: &[Operation]) -> Report {
     };
     let rows = newest_first.iter().rev().map(|op| {
         let status = match (op.failure(), op.status) {
+            (Some(error @ Error::ClaimedElsewhere), _) => format!("made: {error}"),
             (Some(error), _) => match doubt(op) {
                 Some(doubt) => format!("failed: {error}. {doubt}"),
                 None => format!("failed: {error}"),
             },
             (None, Status::Unknown) => {
-                format!("not known: {}. {}", why_unknown(op), doubt(op).unwrap_or_default())
+                format!("not known: {TAKEN_ELSEWHERE}. {}", doubt(op).unwrap_or_default())
             }
             (None, Status::Returning(number)) => format!("being taken back: see {number}"),
             (None, Status::Returned(number)) if is_partly_spent(op) => {
@@ -294,14 +303,17 @@ fn is_partly_spent(operation: &Operation) -> bool {
 /// How an operation stands.
 fn sentence(operation: &Operation) -> String {
     let amount = operation.amount;
-    if let Some(error) = operation.failure() {
-        return format!("FAILED to {} {amount}: {error}.", kind(operation));
+    match operation.failure() {
+        Some(error @ Error::ClaimedElsewhere) => {
+            return format!("Deposited {amount}, but {error}.");
+        }
+        Some(error) => return format!("FAILED to {} {amount}: {error}.", kind(operation)),
+        None => {}
     }
     let cashed_out = operation.cashed_out();
     let what = match operation.kind {
         _ if operation.status == Status::Unknown => format!(
-            "It is NOT KNOWN whether the payment of {amount} was made: {}.",
-            why_unknown(operation)
+            "It is NOT KNOWN whether the token for {amount} was a new payment: {TAKEN_ELSEWHERE}."
         ),
         _ if cashed_out > Amount::ZERO => format!(
             "The mint has stopped issuing notes, so {cashed_out} goes to your account at the reserve \
@@ -343,14 +355,6 @@ fn sentence(operation: &Operation) -> String {
     }
 }
 
-fn why_unknown(operation: &Operation) -> String {
-    let spent = format!("another device has spent notes worth {}", operation.lost);
-    match operation.paid_out() {
-        Amount::ZERO => spent,
-        paid => format!("at least {paid} is paid, and of the rest {spent}"),
-    }
-}
-
 fn kind(operation: &Operation) -> &'static str {
     match operation.kind {
         Kind::Faucet(_) => "faucet",
@@ -374,6 +378,8 @@ fn status(operation: &Operation) -> &'static str {
         Status::Returning(_) => "returning",
         Status::Returned(_) => "returned",
         Status::Unknown => "unknown",
+        // The reserve has moved the money, and a member who heard "failed" would deposit again.
+        Status::Spent if matches!(operation.kind, Kind::Deposit(_)) => "elsewhere",
         Status::Spent | Status::Refused(_) | Status::Closed(_) => "failed",
     }
 }
@@ -426,6 +432,7 @@ fn error_json(error: &Error) -> Value {
     match error {
         Error::Spent { lost, kept } => (json["lost"], json["kept"]) = (json!(lost), json!(kept)),
         Error::PartlyPaid { paid, .. } => json["paid"] = json!(paid),
+        Error::TakenElsewhere { number } => json["operation"] = json!(number),
         _ => {}
     }
     if let Some(number) = error.unfinished() {
