@@ -35,7 +35,7 @@ impl Partition<'static> {
     /// How far the log and the vote journal have been fsynced.
     pub const WATERMARK: Self = Self { name: "ordering-synced", version: 1 };
     /// The consensus engine's journal.
-    pub const VOTES: Self = Self { name: "ordering-votes", version: 1 };
+    pub const VOTES: Self = Self { name: "ordering-votes", version: 2 };
     /// Whether this disk remembers all of the guardian's votes.
     pub const STANDING: Self = Self { name: "ordering-standing", version: 1 };
     /// The last things that each peer signed.

@@ -72,8 +72,12 @@ pub(crate) const MAILBOX_MESSAGES_MAX: usize = 256;
 
 /// The log starts a new file after this much, and deletes whole files.
 pub(crate) const SECTION_BYTES: u64 = if cfg!(test) { 32 << 10 } else { 32 << 20 };
+/// For how many coming views the vote journal has a file ready.
+pub(crate) const JOURNAL_SECTIONS_AHEAD: u64 = 2;
+/// One copy of a page of the vote journal, with its stamp. It holds a whole view of seven guardians.
+pub(crate) const JOURNAL_COPY_BYTES: usize = 2048;
 /// What the vote journal checksums and writes as one,
-pub(crate) const JOURNAL_PAGE_BYTES: usize = 4096;
+pub(crate) const JOURNAL_PAGE_BYTES: usize = JOURNAL_COPY_BYTES - 8;
 /// and how much of that the checksums take.
 pub(crate) const JOURNAL_PAGE_FOOTER_BYTES: usize = 12;
 /// What may wait for the disk before catching up pauses.

@@ -9,7 +9,7 @@ use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Wr
 use tokio::sync::mpsc;
 
 use super::{
-    spare,
+    mirror::Mirrored,
     vote_watermark::{VoteWatermark, length_after},
 };
 
@@ -20,7 +20,7 @@ pub(super) struct Fuse(mpsc::Sender<Error>);
 /// A section of the journal whose reads and changes succeed or never return. Its fsyncs are noted
 /// in the watermark.
 pub(super) struct Fused<B> {
-    pub blob: B,
+    pub blob: Mirrored<B>,
     pub fuse: Fuse,
     pub view: u64,
     pub watermark: VoteWatermark<B>,
@@ -75,13 +75,8 @@ impl<B: Blob> Blob for Fused<B> {
         buffers: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        let mut pages = buffers.into().coalesce().as_ref().to_vec();
-        let length = length_after(offset, &pages).unwrap_or_default();
-        spare::add(offset, &mut pages);
-        if spare::fits(self.length.load(Ordering::Relaxed)) && !spare::fits(length) {
-            // This write takes the place of the spare.
-            self.fuse.pass(self.watermark.sync().await).await?;
-        }
+        let pages = buffers.into().coalesce();
+        let length = length_after(offset, pages.as_ref()).unwrap_or_default();
         self.fuse.pass(self.blob.write_at(offset, pages, options).await).await?;
         self.length.fetch_max(length, Ordering::Relaxed);
         if options.contains(WriteOptions::SYNC) {

@@ -19,7 +19,8 @@ use commonware_runtime::{
 use harbormint_disk::{Partition, Quarantine};
 use harbormint_runtime::Overlay;
 
-use crate::limits::JOURNAL_PAGE_BYTES as PAGE_BYTES;
+use super::mirror::{PAIR_BYTES, STAMP};
+use crate::limits::JOURNAL_COPY_BYTES as PAGE_BYTES;
 
 /// What a disk writes whole or not at all.
 const SECTOR_BYTES: usize = 512;
@@ -89,15 +90,17 @@ impl<E: Storage> InspectedBlob<E> {
     }
 }
 
-/// Whether the first page of `cut` was never written whole. A page begins with an entry and ends
-/// with checksums, so neither of those sectors is blank unless it never reached the disk.
+/// Whether neither copy of the first page of `cut` was ever written whole. A page begins with an
+/// entry and ends with checksums, so neither of those sectors is blank unless it never reached the disk.
 ///
 /// A page that was torn between them passes for damage, which costs only a needless copy.
 fn looks_torn(cut: &[u8]) -> bool {
     let is_blank = |sector: &[u8]| sector.iter().all(|byte| *byte == 0);
-    cut.first_chunk::<PAGE_BYTES>().is_none_or(|page| {
-        is_blank(&page[..SECTOR_BYTES]) || is_blank(&page[PAGE_BYTES - SECTOR_BYTES..])
-    })
+    let lacks_an_end = |page: &[u8]| {
+        is_blank(&page[..SECTOR_BYTES])
+            || is_blank(&page[PAGE_BYTES - SECTOR_BYTES..PAGE_BYTES - STAMP.len()])
+    };
+    cut.first_chunk::<PAIR_BYTES>().is_none_or(|pair| pair.chunks(PAGE_BYTES).all(lacks_an_end))
 }
 
 impl<E: Storage> Blob for InspectedBlob<E> {
@@ -177,13 +180,16 @@ mod tests {
 
     #[test]
     fn only_a_page_that_is_short_or_lacks_an_end_looks_torn() {
-        let mut page = vec![0; PAGE_BYTES];
-        (page[0], page[PAGE_BYTES - 1]) = (1, 1);
-        assert!(!looks_torn(&page) && looks_torn(&page[..PAGE_BYTES - 1]));
-        for end in [0, PAGE_BYTES - 1] {
+        let (mut page, last) = (vec![0; PAGE_BYTES], PAGE_BYTES - STAMP.len() - 1);
+        page[last + 1..].copy_from_slice(STAMP);
+        (page[0], page[last]) = (1, 1);
+        assert!(!looks_torn(&page.repeat(2)) && looks_torn(&page.repeat(2)[..PAIR_BYTES - 1]));
+        for end in [0, last] {
             let mut torn = page.clone();
             torn[end] = 0;
-            assert!(looks_torn(&torn));
+            assert!(looks_torn(&torn.repeat(2)));
+            assert!(!looks_torn(&[&torn[..], &page].concat()));
+            assert!(!looks_torn(&[&page[..], &torn].concat()));
         }
     }
 }

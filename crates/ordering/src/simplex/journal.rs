@@ -8,11 +8,13 @@ use commonware_runtime::{ReadOptions, Storage, buffer::paged::CacheRef};
 use commonware_storage::journal::{Error as JournalError, segmented::variable as journal};
 use commonware_utils::{NZU16, NZUsize};
 use harbormint_disk::{Partition, Quarantine};
+use harbormint_runtime::Overlay;
 
 use super::{
     inspected::{OnCut, inspected},
+    mirror::MirroredDisk,
     spare,
-    vote_watermark::Lengths,
+    vote_watermark::{Lengths, VoteWatermark},
     votes::{Finalization, Vote, voter},
 };
 use crate::{
@@ -42,19 +44,21 @@ impl Journal {
         Ok(())
     }
 
-    /// Reads the journal of guardian `me`.
-    pub async fn read(
-        context: impl Runtime,
+    /// Reads the journal of guardian `me`. A section that has rotted outright is added to `synced`.
+    pub async fn read<E: Runtime>(
+        context: E,
         (scheme, me): (&Scheme, u8),
         quarantine: &Quarantine,
-        synced: &Lengths,
+        (watermark, synced): (&VoteWatermark<E::Blob>, &mut Lengths),
     ) -> Result<Self, Error> {
         let names = PARTITION.names(&context).await?;
         if names.is_empty() {
             return Err(Error::damaged(NAME, "it is missing"));
         }
+        watermark.condemn(synced, spare::rotten(&context).await?).await?;
         spare::mend(&context, synced).await?;
-        let context = inspected(context, PARTITION, OnCut::KeepCopy(quarantine.clone()));
+        let disk = inspected(context.child("file"), PARTITION, OnCut::KeepCopy(quarantine.clone()));
+        let context = Overlay::new(context).with_disk(MirroredDisk(disk));
         let config = journal::Config {
             partition: PARTITION.name.into(),
             compression: None,

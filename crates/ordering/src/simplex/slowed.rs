@@ -13,6 +13,7 @@ use harbormint_runtime::Overlay;
 use super::{
     clock::Dial,
     fuse::{Fuse, Fused},
+    stock::Stock,
     vote_watermark::{VoteWatermark, view_of},
 };
 use crate::Runtime;
@@ -24,8 +25,9 @@ pub(super) struct DialledClock<E> {
     pub dial: Arc<Dial<E>>,
 }
 
-pub(super) struct FusedDisk<E: Storage> {
+pub(super) struct FusedDisk<E: Runtime> {
     inner: E,
+    stock: Stock<E>,
     fuse: Fuse,
     watermark: VoteWatermark<E::Blob>,
 }
@@ -36,7 +38,8 @@ pub(super) fn slowed<E: Runtime>(
     fuse: Fuse,
     watermark: VoteWatermark<E::Blob>,
 ) -> Slowed<E> {
-    let disk = FusedDisk { inner: context.child("disk"), fuse, watermark };
+    let stock = Stock::new(context.child("sections"));
+    let disk = FusedDisk { inner: context.child("disk"), stock, fuse, watermark };
     Overlay::new(context).with_clock(DialledClock { dial }).with_disk(disk)
 }
 
@@ -64,25 +67,26 @@ impl<E: Clock> governor::clock::Clock for DialledClock<E> {
 
 impl<E: Clock> governor::clock::ReasonablyRealtime for DialledClock<E> {}
 
-impl<E: Storage> Storage for FusedDisk<E> {
+impl<E: Runtime> Storage for FusedDisk<E> {
     type Blob = Fused<E::Blob>;
 
     async fn open_versioned(
         &self,
-        partition: &str,
+        _: &str,
         name: &[u8],
         _: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let opened = self.inner.open_versioned(partition, name, Partition::VOTES.versions()).await;
-        let (blob, length, version) = self.fuse.pass(opened).await?;
-        let (fuse, watermark) = (self.fuse.clone(), self.watermark.clone());
         let view = view_of(name).expect("the journal has been read once already");
+        let (blob, length) = self.fuse.pass(self.stock.open(view).await).await?;
+        let (fuse, watermark) = (self.fuse.clone(), self.watermark.clone());
+        let version = *Partition::VOTES.versions().end();
         Ok((Fused { blob, fuse, view, watermark, length: 0.into() }, length, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
         if let Some(view) = name.and_then(view_of) {
             self.watermark.forget(view).await;
+            self.fuse.pass(self.stock.prune(view).await).await?;
         }
         match self.inner.remove(partition, name).await {
             missing @ Err(Error::BlobMissing(..) | Error::PartitionMissing(_)) => missing,

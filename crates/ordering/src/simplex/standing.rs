@@ -143,9 +143,10 @@ impl<E: Runtime> Standing<E> {
             };
         let mark = store.get(&KEY).and_then(|bytes| borsh::from_slice(bytes).ok());
         let (disk, mark) = (context.child("disk"), mark.unwrap_or(Mark::Recovering));
-        let (watermark, synced) = VoteWatermark::open(&context, quarantine).await?;
+        let (watermark, mut synced) = VoteWatermark::open(&context, quarantine).await?;
+        let noted = (&watermark, &mut synced);
         let journal =
-            Journal::read(context.child("journal"), (&scheme, me), quarantine, &synced).await;
+            Journal::read(context.child("journal"), (&scheme, me), quarantine, noted).await;
         let stage = Stage::Recovering(None);
         let mut standing = Self { disk, scheme, store: Some(store), mark, stage };
         let marked = match &standing.mark {

@@ -3,7 +3,7 @@
 //! The journal has a file for each view, called a section. The library drops whatever fails a
 //! checksum there, which is right only for what was never fsynced. So after each fsync, and before
 //! the vote leaves, we note how long the section is. An old note is still true, and a torn one says
-//! nothing. It is fsynced itself only at a start, and for a section that is too long to have a [spare](super::spare).
+//! nothing. It is fsynced itself only at a start. The [mirror](super::mirror) covers a lost one.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -12,7 +12,6 @@ use commonware_runtime::{Blob, Error as RuntimeError, Storage, WriteOptions};
 use harbormint_disk::{Partition, Quarantine};
 use tokio::sync::Mutex;
 
-use super::spare;
 use crate::{
     Digest, Error,
     anchor::hash,
@@ -39,8 +38,17 @@ impl<B: Blob> VoteWatermark<B> {
         Ok((Self(Arc::new(Mutex::new((blob, Lengths::new())))), parse(&note).unwrap_or_default()))
     }
 
+    /// Notes for good that these `views` have lost an unknown amount, before their sections are cut.
+    pub async fn condemn(&self, synced: &mut Lengths, views: Vec<u64>) -> Result<(), Error> {
+        if views.is_empty() {
+            return Ok(());
+        }
+        synced.extend(views.into_iter().map(|view| (view, u64::MAX)));
+        self.reset(synced.clone()).await
+    }
+
     /// Goes on from a journal that is fsynced and has been judged. The old note must not outlive a
-    /// power cut: it may say more than is left, or less of a section whose spare is torn.
+    /// power cut: it may say more than is left.
     pub async fn reset(&self, lengths: Lengths) -> Result<(), Error> {
         let (blob, noted) = &mut *self.0.lock().await;
         *noted = lengths;
@@ -53,13 +61,7 @@ impl<B: Blob> VoteWatermark<B> {
         let (blob, noted) = &mut *self.0.lock().await;
         let known = noted.entry(view).or_default();
         *known = length.max(*known);
-        let options =
-            if spare::fits(*known) { WriteOptions::default() } else { WriteOptions::SYNC };
-        blob.write_at(0, note(noted), options).await
-    }
-
-    pub async fn sync(&self) -> Result<(), RuntimeError> {
-        self.0.lock().await.0.sync().await
+        blob.write_at(0, note(noted), WriteOptions::default()).await
     }
 
     /// Leaves a section that has been pruned out of later notes.

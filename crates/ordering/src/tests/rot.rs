@@ -97,37 +97,79 @@ fn no_open_vote_is_lost_to_rot_though_a_power_cut_took_the_watermark() {
 }
 
 #[test]
-fn rot_in_a_view_too_long_for_a_spare_is_noticed_after_a_power_cut() {
+fn rot_in_a_long_view_is_mended_or_noticed_after_a_power_cut() {
     simulate(0, 31, async |world| {
         world.warm_up().await;
         (1..31).for_each(|node| kill(world, node));
         world.wait(100).await;
         lose_unsynced(world, 0);
-        // All finalizations rot, which leaves their views open. Nobody is there to tell.
-        let disk = &world.nodes[0].disk;
-        disk.files(JOURNAL).iter().filter(|it| it.1.len() > 2500).for_each(|(name, contents)| {
-            let length = |at| u16::from_be_bytes([contents[at], contents[at + 1]]);
-            if length(4084).max(length(4090)) > 2500 {
-                disk.flip(JOURNAL, name, 2500);
+        // All finalizations rot, which would leave their views open. Nobody is there to tell.
+        let mut long = world.nodes[0].disk.files(JOURNAL);
+        long.retain(|(_, contents)| contents.len() == 8192);
+        assert!(!long.is_empty());
+        let mut rot = async |offsets: &[usize]| {
+            let disk = &world.nodes[0].disk;
+            disk.take_from(&Disk::default(), "ordering-synced");
+            for (name, _) in &long {
+                offsets.iter().for_each(|at| disk.flip(JOURNAL, name, 4096 + at));
             }
-        });
-        world.start(0);
-        world.wait(100).await;
-        assert_eq!(world.role(0), Some(Role::Recovering));
+            world.start(0);
+            world.wait(500).await;
+            let role = world.role(0);
+            lose_unsynced(world, 0);
+            let files = world.nodes[0].disk.files(JOURNAL);
+            (role, long.iter().all(|file| files.contains(file)))
+        };
+        assert_eq!(rot(&[400]).await, (Some(Role::Probing), true));
+        // Both copies of their second page, and its stamp.
+        assert_eq!(rot(&[400, 2048 + 400, 2047]).await.0, Some(Role::Recovering));
     });
 }
 
 #[test]
 fn a_blank_page_of_votes_is_noticed_though_a_power_cut_took_the_watermark() {
-    harbormint_known_bug::fails(16, "it votes", || {
+    simulate(0, 4, async |world| {
+        let view = vote_unheard(world).await;
+        lose_unsynced(world, 0);
+        world.nodes[0].disk.blank(JOURNAL, |name| name == view.to_be_bytes());
+        world.start(0);
+        assert!(role_after_probe(world, 0).await == Role::Recovering, "it votes");
+    });
+}
+
+#[test]
+fn rot_in_both_copies_of_an_earlier_write_is_noticed_though_a_power_cut_took_the_watermark() {
+    simulate(0, 4, async |world| {
+        vote_unheard(world).await;
+        lose_unsynced(world, 0);
+        let disk = &world.nodes[0].disk;
+        disk.take_from(&Disk::default(), "ordering-synced");
+        // Every finalization is lost with it, so every view is open. Nobody is there to tell.
+        for (name, _) in disk.files(JOURNAL).iter().filter(|it| it.1.len() == 4096) {
+            [30, 2048 + 30].into_iter().for_each(|at| disk.flip(JOURNAL, name, at));
+        }
+        (1..3).for_each(|node| kill(world, node));
+        world.start(0);
+        world.wait(500).await;
+        assert_eq!(world.role(0), Some(Role::Recovering));
+    });
+}
+
+/// The library cuts a blank page off, and the proof of the loss with it.
+#[test]
+fn a_blank_page_of_votes_is_noticed_whenever_the_next_start_is_cut_short() {
+    for moment in 1..20 {
         simulate(0, 4, async |world| {
             let view = vote_unheard(world).await;
             lose_unsynced(world, 0);
             world.nodes[0].disk.blank(JOURNAL, |name| name == view.to_be_bytes());
             world.start(0);
-            assert!(role_after_probe(world, 0).await == Role::Recovering, "it votes");
+            world.wait(moment).await;
+            lose_unsynced(world, 0);
+            world.start(0);
+            assert_eq!(role_after_probe(world, 0).await, Role::Recovering, "{moment}");
         });
-    });
+    }
 }
 
 #[test]

@@ -1,0 +1,80 @@
+//! Makes the sections of the next views ahead of time, so that no vote waits for their stamps.
+
+use std::collections::BTreeMap;
+
+use commonware_runtime::{Error, Handle};
+use commonware_utils::sync::Mutex;
+use harbormint_disk::Partition;
+
+use super::mirror::{Mirrored, mirrored};
+use crate::{Runtime, limits::JOURNAL_SECTIONS_AHEAD};
+
+const PARTITION: Partition = Partition::VOTES;
+
+/// A section, its length, and whether its file was empty.
+type Opened<B> = Result<(Mirrored<B>, u64, bool), Error>;
+
+pub(super) struct Stock<E: Runtime> {
+    context: E,
+    state: Mutex<State<E::Blob>>,
+}
+
+struct State<B: Send + 'static> {
+    /// No section of a later view is open, here or in the library.
+    last_view: u64,
+    ahead: BTreeMap<u64, Handle<Opened<B>>>,
+}
+
+impl<E: Runtime> Stock<E> {
+    pub fn new(context: E) -> Self {
+        Self { context, state: Mutex::new(State { last_view: 0, ahead: BTreeMap::new() }) }
+    }
+
+    /// The section of `view`, and its length.
+    pub async fn open(&self, view: u64) -> Result<(Mirrored<E::Blob>, u64), Error> {
+        let made = {
+            let state = &mut *self.state.lock();
+            state.last_view = state.last_view.max(view);
+            state.ahead.remove(&view)
+        };
+        let (section, length, is_new) = match made {
+            Some(made) => made.await??,
+            None => open(&self.context, view).await?,
+        };
+        // A start opens all that there are, and must not add to them each time.
+        if is_new {
+            self.make_up_to(view + JOURNAL_SECTIONS_AHEAD);
+        }
+        Ok((section, length))
+    }
+
+    /// Deletes what was made for views before `view`, which the engine has skipped.
+    pub async fn prune(&self, view: u64) -> Result<(), Error> {
+        let skipped = Vec::from_iter(self.state.lock().ahead.extract_if(..view, |_, _| true));
+        for (view, made) in skipped {
+            drop(made.await??);
+            self.context.remove(PARTITION.name, Some(&view.to_be_bytes())).await?;
+        }
+        Ok(())
+    }
+
+    fn make_up_to(&self, last_view: u64) {
+        let state = &mut *self.state.lock();
+        for view in state.last_view + 1..=last_view {
+            let made = self.context.child("stock").spawn(move |disk| async move {
+                let opened = open(&disk, view).await?;
+                opened.0.stamp(1).await?;
+                Ok(opened)
+            });
+            state.ahead.insert(view, made);
+            state.last_view = view;
+        }
+    }
+}
+
+async fn open<E: Runtime>(disk: &E, view: u64) -> Opened<E::Blob> {
+    let name = view.to_be_bytes();
+    let (file, len, _) = disk.open_versioned(PARTITION.name, &name, PARTITION.versions()).await?;
+    let (section, length) = mirrored(file, len);
+    Ok((section, length, len == 0))
+}
