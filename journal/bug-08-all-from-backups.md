@@ -8,7 +8,7 @@
 That scene leaves the gateways running, and they showed a receipt from memory. A separate review restarted them too, and the note was spent twice with no warning.
 With the reserve down at the start, so was a note that had been redeemed, until the reserve came back.
 
-A gateway with `--receipt-file`, as in the guide, now saves its newest receipt and shows it after a restart. That covers both cases.
+A gateway now saves its newest receipt and shows it after a restart. That covers both cases.
 federation: `a_gateway_that_is_restarted_too_shows_the_receipt_that_it_saved` has the reserve down, and fails when the file is not read.
 
 It costs a gateway up to ten small files a second, each fsynced with its folder, which no call waits for. The file holds one request's summary, which every guardian has seen.
@@ -16,9 +16,32 @@ A gateway still works without it. A separate review found that one whose file hu
 federation: `a_receipt_file_that_hangs_stops_no_gateway` never ends without that.
 A file that could not be read is then left alone for that run, since it may be the only proof: `a_receipt_file_that_cannot_be_read_is_not_written_over`.
 
+At first that took `--receipt-file`, which `harbormint dev` and the bench did not give, and which an operator could forget. Now the flag only moves the file from its place beside the federation file.
+federation: `a_gateway_saves_its_receipt_without_being_told_to` fails without that. We did not make a gateway refuse to start if it cannot write there: it must be able to restart at any time, on a full disk too.
+
+## Payouts that were buried
+
+Guardians saw only the reserve's latest 32 payouts. Members bring receipts to the reserve themselves, so 32 of them could bury a lost payout before the guardians had looked. And a lost receipt
+that was brought late was buried by a busy mint within the 30 s between two looks. Either way the reserve held the proof, and nobody halted.
+
+To read every payout would cost each guardian thousands of receipts a second. But guardians deliver all the payouts of their ledger, in order, and only after they have looked. So if their ledger lacks any,
+it lacks the furthest that was ever delivered, or one that a member brought and that they never deliver. The reserve now keeps track of both, and adds the furthest and the oldest seven undelivered to its list.
+The undelivered ones that the ledger does hold leave the list as they are delivered, so a lost one comes up and stays.
+
+reserve: `members_do_not_bury_the_furthest_payout_that_guardians_have_delivered` and `a_busy_mint_does_not_bury_a_payout_that_no_guardian_delivers` fail without it.
+It costs two small tables, in version 3 of the reserve's database, a read and a write for each delivery, and a write for each payout that a member brings. The list has up to 40 receipts.
+
+One guardian's word counts as delivery, since the others stop once they have an acknowledgement. So a cheat can take a payout out of the undelivered, or fill their seven places by
+ordering acknowledgements that members were given. That leaves the latest 32, as before, and it takes a cheat on top of more than f restored disks.
+
+## Wallets
+
+Wallets hold receipts, and show none to guardians. To show the last one with the next request would tie the two together, for every member and every day. A retry has no receipt yet.
+A collect could show its own at no such cost, but it is rare, and the gateway that made the receipt has saved a later one. A redemption's receipt reaches the guardians through the reserve, and `harbormint proof show` takes any other.
+
 ## What is left, and why no fix is possible
 
-The loss goes unnoticed until a witness that was not restored has reached the guardians. There may be none: the gateways may be down, restored too or without the file, or all that is lost may be from their last 100 ms.
+The loss goes unnoticed until a witness that was not restored has reached the guardians. There may be none: the gateways may be down, restored too or unable to write their files, or all that is lost may be from their last 100 ms.
 
 Take two runs. In one, all guardians stop, and start again from those disks. In the other they run on in between, and go back to copies of the same disks. The reserve and the gateways are away in both.
 Each guardian has the same disk and hears the same messages, so it acts alike. In the first run it must serve: service returns unaided after a power cut, and only payouts wait for the reserve. So it serves in the second.

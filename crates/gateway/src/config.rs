@@ -33,7 +33,8 @@ pub struct Config {
     pub guardians: Vec<GuardianAddress>,
 
     /// Keep the newest receipt in this file, one for each gateway. Shown after a restart, it halts
-    /// guardians that have all gone back to backups. It may be lost at any time.
+    /// guardians that have all gone back to backups. It may be lost at any time. The default is
+    /// `gateway-IP-PORT.receipt`, beside the federation file.
     #[arg(long, env = "HARBORMINT_GATEWAY_RECEIPT_FILE", value_name = "FILE")]
     #[serde(default)]
     pub receipt_file: Option<PathBuf>,
@@ -85,6 +86,11 @@ pub struct GuardianAddress {
 }
 
 impl Config {
+    pub(crate) fn receipt_file(&self) -> PathBuf {
+        let name = format!("gateway-{}-{}.receipt", self.listen.ip(), self.listen.port());
+        self.receipt_file.clone().unwrap_or_else(|| self.federation.with_file_name(name))
+    }
+
     pub(crate) fn rate(&self) -> Option<RateLimit> {
         let calls_per_s = NonZeroU32::new(self.rate_limit)?;
         Some(RateLimit { calls_per_s, burst_calls: self.rate_burst })

@@ -28,7 +28,7 @@ pub fn serve(config: Config) -> io::Result<()> {
 /// [`serve`], showing `tap` all that passes between the gateway and the guardians.
 pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
     let federation = Arc::new(read_federation(&config)?);
-    let (tls, rate) = (read_tls(&config)?, config.rate());
+    let (tls, rate, receipt_file) = (read_tls(&config)?, config.rate(), config.receipt_file());
     let mut client = harbormint_client::Config::new(federation.clone());
     client.tap = tap;
     client.workers = config.threads.map_or_else(thread::available_parallelism, Ok)?;
@@ -43,7 +43,7 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
         let listener = http::listen(config.listen).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
         })?;
-        run(context, Entrance { listener, tls }, client, rate, config.receipt_file).await
+        run(context, Entrance { listener, tls }, client, rate, Some(receipt_file)).await
     })?
 }
 

@@ -123,15 +123,20 @@ impl Book {
                     Some(receipt) => self.pay(mint, receipt)?,
                     None => false,
                 };
-            paid.extend(all_paid.then_some(fact.id));
+            paid.extend(all_paid.then_some(fact));
         }
-        Ok(Paid::sign(&self.identity, mint, paid))
+        self.note_delivered(mint, &paid)?;
+        Ok(Paid::sign(&self.identity, mint, paid.iter().map(|fact| fact.id).collect()))
     }
 
     /// Pays on a whole receipt that was verified with this mint's federation file.
     pub fn present(&mut self, mint: FederationId, receipt: Genuine) -> Result<Paid> {
         let request = receipt.0.fact.id;
+        let length = self.tables.length()?;
         let paid = self.pay(mint, receipt.0)?.then_some(request);
+        if self.tables.length()? > length {
+            self.tables.add_undelivered(mint)?;
+        }
         Ok(Paid::sign(&self.identity, mint, paid.into_iter().collect()))
     }
 
@@ -168,6 +173,24 @@ impl Book {
             let fits = self.tables.supply()?.try_add(amount).is_ok_and(|all| all <= SUPPLY_MAX);
             (amount > FAUCET_AMOUNT_MAX || !fits).then_some(Refusal::FaucetLimit)
         })
+    }
+
+    /// Notes that a guardian's ledger has these payouts, which are made.
+    fn note_delivered(&self, mint: FederationId, paid: &[Acceptance]) -> Result<()> {
+        if self.tables.has_undelivered(mint)? {
+            for fact in paid {
+                self.tables.remove_undelivered(mint, payout_id(mint, fact.id))?;
+            }
+        }
+        let Some(last) = paid.last() else { return Ok(()) };
+        // Its word on the position is not taken, or one cheat could name the furthest for good.
+        let id = payout_id(mint, last.id);
+        match self.tables.movement(id)? {
+            Some(Movement::Payout { receipt, .. }) => {
+                self.tables.add_delivered(mint, id, receipt.fact.position)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Makes the payout of a good receipt, unless it is made. Returns whether it now is.

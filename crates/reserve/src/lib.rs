@@ -52,7 +52,8 @@ pub trait Reserve: Clone + Send + Sync + 'static {
     /// Delivers a redemption's whole receipt. Returns whether it is paid, now or earlier.
     fn present(&self, receipt: Receipt) -> impl Future<Output = Result<bool, Error>> + Send;
 
-    /// The receipts on which it last paid out of this federation's account, newest first.
+    /// The receipts on which it last paid out of this federation's account, newest first, and a few
+    /// older ones. If a ledger lacks any payout, one that it lacks comes to be among them and stays.
     ///
     /// They are not verified. Each speaks for itself, and that one is missing proves nothing.
     fn latest_payouts(&self) -> impl Future<Output = Result<Vec<Receipt>, Error>> + Send;

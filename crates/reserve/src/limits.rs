@@ -49,5 +49,9 @@ pub const CALLS_PER_COMMIT_MAX: usize = 512;
 /// How long the client waits for an answer.
 pub const CALL_TIMEOUT_MS: u64 = 20_000;
 
-/// Receipts in the answer about a mint's latest payouts.
+/// How many of a mint's latest payouts are shown to its guardians,
 pub const LATEST_PAYOUTS_MAX: usize = 32;
+/// how many of the oldest that none of them has delivered,
+pub const UNDELIVERED_PAYOUTS_MAX: usize = 7;
+/// and how many in all, with the furthest that one has.
+pub const SHOWN_PAYOUTS_MAX: usize = LATEST_PAYOUTS_MAX + UNDELIVERED_PAYOUTS_MAX + 1;

@@ -36,8 +36,8 @@ use crate::{
     folder,
     limits::{
         BODY_BYTES_MAX, BOOK_TIME_PER_SECOND, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX,
-        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, LATEST_PAYOUTS_MAX,
-        PAGE_MOVEMENTS_MAX,
+        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, PAGE_MOVEMENTS_MAX,
+        SHOWN_PAYOUTS_MAX,
     },
     price,
     wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
@@ -210,7 +210,7 @@ async fn latest_payouts(
     path: Result<Path<FederationId>, PathRejection>,
 ) -> Reply<Vec<Hex<Receipt>>> {
     let Path(mint) = path.map_err(malformed)?;
-    let payment = caller.pay(price::page(LATEST_PAYOUTS_MAX, desk.signatures_max())).await;
+    let payment = caller.pay(price::page(SHOWN_PAYOUTS_MAX, desk.signatures_max())).await;
     let receipts = desk.call(payment, move |book| book.latest_payouts(mint)).await?;
     Ok(Json(receipts.into_iter().map(Hex).collect()))
 }

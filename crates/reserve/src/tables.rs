@@ -2,7 +2,9 @@
 
 use borsh::BorshDeserialize;
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::{Account, Amount, Federation, FederationId, Receipt, decode, encode};
+use harbormint_protocol::{
+    Account, Amount, Federation, FederationId, Position, Receipt, decode, encode,
+};
 use rusqlite::{
     Connection, Error::SqliteFailure, OptionalExtension, Params, Result, Row, ffi,
     types::FromSqlError as Damaged,
@@ -10,7 +12,7 @@ use rusqlite::{
 
 use crate::{
     Movement, Refusal, SignedTransfer, Transfer,
-    limits::{LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX},
+    limits::{LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX, UNDELIVERED_PAYOUTS_MAX},
 };
 
 /// The database.
@@ -20,7 +22,7 @@ pub(crate) struct Tables(Connection);
 pub(crate) type MovementId = [u8; 32];
 
 /// The version of [`SCHEMA`], and of the encodings in it. SQLite keeps it as `user_version`.
-pub(crate) const VERSION: u32 = 2;
+pub(crate) const VERSION: u32 = 3;
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
 /// 128 MiB each, so that no page is written twice for one commit.
@@ -53,6 +55,16 @@ const SCHEMA: &str = "
     ) STRICT, WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS payouts_by_mint ON journal (substr(movement, 2, 32))
         WHERE substr(movement, 1, 1) = x'01';
+    CREATE TABLE IF NOT EXISTS undelivered (
+        mint BLOB,
+        number INTEGER,
+        PRIMARY KEY (mint, number)
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS furthest_delivered (
+        mint BLOB PRIMARY KEY,
+        position BLOB NOT NULL,
+        id BLOB NOT NULL
+    ) STRICT, WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS refusals (
         id BLOB PRIMARY KEY,
         refusal BLOB NOT NULL
@@ -172,13 +184,51 @@ impl Tables {
         self.0.prepare_cached(TRANSFERS)?.query_map(values, parse)?.collect()
     }
 
-    /// The receipts of `mint`'s last payouts, newest first.
+    /// The receipts of `mint`'s last payouts, newest first, and of two kinds that those may bury.
+    ///
+    /// Guardians deliver all the payouts of their ledger, in order, and only once they have seen this
+    /// list. So if their ledger lacks any, it lacks the furthest that was delivered, or one that
+    /// stays undelivered.
     pub fn latest_payouts(&self, mint: FederationId) -> Result<Vec<Receipt>> {
         // A payout's bytes are its case of `Movement`, its mint and its receipt.
-        let query = "SELECT substr(movement, 34) FROM journal INDEXED BY payouts_by_mint
-                     WHERE substr(movement, 1, 1) = x'01' AND substr(movement, 2, 32) = ?
-                     ORDER BY number DESC LIMIT ?";
-        self.0.prepare_cached(query)?.query_map((mint.0, LATEST_PAYOUTS_MAX), decoded)?.collect()
+        let query = "
+            SELECT substr(movement, 34) FROM journal WHERE number IN (
+                SELECT * FROM (
+                    SELECT number FROM journal INDEXED BY payouts_by_mint
+                    WHERE substr(movement, 1, 1) = x'01' AND substr(movement, 2, 32) = ?1
+                    ORDER BY number DESC LIMIT ?2
+                )
+                UNION ALL SELECT * FROM (
+                    SELECT number FROM undelivered WHERE mint = ?1 ORDER BY number LIMIT ?3
+                )
+                UNION ALL SELECT number FROM furthest_delivered JOIN journal USING (id)
+                    WHERE mint = ?1
+            ) ORDER BY number DESC";
+        let values = (mint.0, LATEST_PAYOUTS_MAX, UNDELIVERED_PAYOUTS_MAX);
+        self.0.prepare_cached(query)?.query_map(values, decoded)?.collect()
+    }
+
+    /// Notes that the last movement is a payout which no guardian has delivered.
+    pub fn add_undelivered(&self, mint: FederationId) -> Result<()> {
+        self.write("INSERT INTO undelivered VALUES (?, ?)", (mint.0, self.length()?))
+    }
+
+    /// Notes that a guardian has delivered the payout `id`, which was made without it.
+    pub fn remove_undelivered(&self, mint: FederationId, id: MovementId) -> Result<()> {
+        let query = "DELETE FROM undelivered
+                     WHERE mint = ? AND number = (SELECT number FROM journal WHERE id = ?)";
+        self.write(query, (mint.0, id))
+    }
+
+    pub fn has_undelivered(&self, mint: FederationId) -> Result<bool> {
+        self.0.prepare_cached("SELECT 1 FROM undelivered WHERE mint = ?")?.exists([mint.0])
+    }
+
+    /// Notes that the payout `id` is made, and that a guardian has delivered it at `position`.
+    pub fn add_delivered(&self, mint: FederationId, id: MovementId, at: Position) -> Result<()> {
+        let query = "INSERT INTO furthest_delivered VALUES (?1, ?2, ?3)
+                     ON CONFLICT DO UPDATE SET position = ?2, id = ?3 WHERE position < ?2";
+        self.write(query, (mint.0, at.0.to_be_bytes(), id))
     }
 
     /// How many movements there are. They are numbered from 1 and never removed.

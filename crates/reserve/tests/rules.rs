@@ -11,7 +11,7 @@ use harbormint_reserve::{
     Accounts, Error, LocalReserve, Movement, Refusal, Rejection, Reserve, Transfer,
     limits::{
         DELIVERY_PAYOUTS_MAX, ENDORSEMENTS_PER_GUARDIAN_MAX, FAUCET_AMOUNT_MAX, LATEST_PAYOUTS_MAX,
-        PAGE_MOVEMENTS_MAX, SUPPLY_MAX,
+        PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX, SUPPLY_MAX,
     },
 };
 
@@ -244,8 +244,43 @@ async fn the_latest_payouts_come_newest_first_however_many_transfers_follow() {
     for number in 1..=40 {
         reserve.transfer(cast.faucet(1, number)).await.unwrap();
     }
+    endorse(&cast, &reserve, 0, &Vec::from_iter(receipts.iter().map(|it| it.fact))).await;
     receipts.reverse();
     assert_eq!(reserve.latest_payouts().await.unwrap(), receipts[..LATEST_PAYOUTS_MAX]);
+}
+
+/// Guardians that went back to backups have gone on, and members bring their receipts themselves.
+#[tokio::test]
+async fn members_do_not_bury_the_furthest_payout_that_guardians_have_delivered() {
+    let (cast, reserve) = backed(100).await;
+    let lost = redemption(5, 1);
+    for guardian in 0..5 {
+        endorse(&cast, &reserve, guardian, &[redemption(4, 1), lost]).await;
+    }
+    // One that lags, and one that lies about the position.
+    endorse(&cast, &reserve, 5, &[redemption(4, 1)]).await;
+    let moved = Acceptance { position: redemption(99, 1).position, ..redemption(4, 1) };
+    endorse(&cast, &reserve, 6, &[moved]).await;
+    for at in 10..60 {
+        reserve.present(cast.receipt(0..5, redemption(at, 1))).await.unwrap();
+    }
+    let shown = reserve.latest_payouts().await.unwrap();
+    assert!(shown.len() == SHOWN_PAYOUTS_MAX && shown.iter().any(|it| it.fact == lost));
+}
+
+/// A member brings a lost receipt late, among others that the guardians do deliver.
+#[tokio::test]
+async fn a_busy_mint_does_not_bury_a_payout_that_no_guardian_delivers() {
+    let (cast, reserve) = backed(100).await;
+    let (lost, held) = (redemption(5, 1), Vec::from_iter((10..60).map(|at| redemption(at, 1))));
+    for fact in held[..10].iter().chain([&lost]) {
+        reserve.present(cast.receipt(0..5, *fact)).await.unwrap();
+    }
+    for guardian in 0..5 {
+        endorse(&cast, &reserve, guardian, &held).await;
+    }
+    let shown = reserve.latest_payouts().await.unwrap();
+    assert_eq!((shown.len(), shown[LATEST_PAYOUTS_MAX].fact), (LATEST_PAYOUTS_MAX + 1, lost));
 }
 
 /// `docs/reserve.md` has the same vector.

@@ -6,7 +6,7 @@
 use std::{cmp::Reverse, convert::Infallible, sync::Arc};
 
 use commonware_macros::select;
-use harbormint_reserve::{Reserve, limits::LATEST_PAYOUTS_MAX};
+use harbormint_reserve::{Reserve, limits::SHOWN_PAYOUTS_MAX};
 
 use crate::{
     Error, Runtime,
@@ -51,7 +51,7 @@ pub(crate) async fn run<E: Runtime>(
             context.sleep(COMPARE_PATIENCE).await;
             continue;
         };
-        receipts.truncate(LATEST_PAYOUTS_MAX);
+        receipts.truncate(SHOWN_PAYOUTS_MAX);
         receipts.sort_by_key(|receipt| Reverse(receipt.fact.position));
         for receipt in receipts {
             guardian.examine(Arc::new(receipt.into())).await;

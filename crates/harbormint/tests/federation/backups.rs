@@ -30,7 +30,7 @@ fn a_token_that_is_received_twice_closes_the_keyset_and_stops_no_guardian() {
         back_up(local, "old");
         local.start_all().unwrap();
         wallet("bob", &format!("receive {token}")).unwrap();
-        local.kill(GATEWAY).unwrap();
+        lose_gateway(local);
         restore(local, "old");
         local.start_all().unwrap();
 
@@ -69,7 +69,7 @@ fn a_payout_at_the_reserve_halts_all_until_the_right_disks_are_back() {
         local.start_all().unwrap();
         redeem(local, &member, &notes[..1]).await;
         // The gateway forgets its receipt, so only the reserve has one.
-        local.kill(GATEWAY).unwrap();
+        lose_gateway(local);
         back_up(local, "right");
         restore(local, "old");
         let before: Vec<_> = local.guardians().map(|node| log(local, node).len()).collect();
@@ -143,6 +143,24 @@ fn a_gateway_that_is_restarted_too_shows_the_receipt_that_it_saved() {
     });
 }
 
+#[test]
+fn a_gateway_saves_its_receipt_without_being_told_to() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        back_up(local, "old");
+        local.start_all().unwrap();
+        member.reissue(&notes).await;
+        let saved = |file| decode::<ShownReceipt>(&fs::read(file).unwrap()).unwrap().position();
+        wait_until(|| receipt_files(local).into_iter().map(saved).eq([Position(2)]));
+
+        local.kill(GATEWAY).unwrap();
+        restore(local, "old");
+        start_guardians(local);
+        local.start(GATEWAY).unwrap();
+        wait_until_halted(local, 2);
+    });
+}
+
 /// A pipe whose other end nobody opens is like a file on a hung disk.
 #[test]
 fn a_receipt_file_that_hangs_stops_no_gateway() {
@@ -185,7 +203,7 @@ fn an_operator_shows_a_members_receipt() {
         let show = format!("proof show receipt --federation {}", federation.display());
         assert!(shell.succeed(&show).contains("A quorum is past position 2"));
 
-        local.kill(GATEWAY).unwrap();
+        lose_gateway(local);
         restore(local, "old");
         local.start_all().unwrap();
         shell.refuse(&show);
@@ -201,7 +219,7 @@ fn another_history_is_proof_at_once_and_one_guardian_tells_the_others() {
         back_up(local, "old");
         local.start_all().unwrap();
         let receipt = redeem(local, &member, &[notes.remove(0)]).await;
-        local.kill(GATEWAY).unwrap();
+        lose_gateway(local);
         local.kill(Node::Reserve).unwrap();
         restore(local, "old");
         start_guardians(local);
@@ -227,7 +245,7 @@ fn a_redemption_that_is_accepted_again_does_not_pass_for_the_lost_one() {
         member.reissue(&notes[1..]).await;
         let request: Arc<_> = member.draft(&[]).paying(payout(8)).spend(&notes[..1]);
         let receipt = member.accepted(&request).await.receipt;
-        local.kill(GATEWAY).unwrap();
+        lose_gateway(local);
         local.kill(Node::Reserve).unwrap();
         restore(local, "old");
         start_guardians(local);
@@ -332,6 +350,17 @@ fn restore(local: &mut Local, name: &str) {
         fs::remove_dir_all(&data).unwrap();
         copy(data.with_extension(name), data);
     }
+}
+
+/// Stops the gateway, and takes the receipt that it has saved.
+fn lose_gateway(local: &mut Local) {
+    local.kill(GATEWAY).unwrap();
+    receipt_files(local).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+}
+
+fn receipt_files(local: &Local) -> Vec<PathBuf> {
+    let files = fs::read_dir(local.layout().root()).unwrap().map(|file| file.unwrap().path());
+    files.filter(|file| file.extension().is_some_and(|it| it == "receipt")).collect()
 }
 
 fn copy(from: PathBuf, to: PathBuf) {
