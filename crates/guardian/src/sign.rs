@@ -32,7 +32,7 @@ pub(crate) struct Drafts(Mutex<BTreeMap<RequestId, Draft>>);
 
 type Draft = oneshot::Receiver<Signed>;
 
-/// One request's shares. There are none if an output is no valid point, for which more than f
+/// One request's shares. There are none if an output is no valid point, for which t
 /// guardians must have vouched falsely.
 type Signed = Option<Vec<EncodedPoint>>;
 

@@ -241,13 +241,6 @@ fn a_request_that_makes_money_cannot_be_vouched_for() {
 }
 
 #[test]
-fn a_redemption_of_blank_notes_cannot_be_vouched_for() {
-    harbormint_known_bug::fails(15, "more than f vouchers are believed", || {
-        assert!(vouch(&DEALT, redemption(1, &[1])).is_err(), "more than f vouchers are believed");
-    });
-}
-
-#[test]
 fn an_overdraft_closes_the_keyset_which_then_pays_out_what_is_left() {
     let (closed, overdraft) = (Err(Conflict::KeysetClosed), Err(Conflict::Overdraft));
     let mut paid_in = request(6, &[9]);

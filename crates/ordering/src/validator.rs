@@ -31,11 +31,13 @@ pub trait Validator: Clone + Send + Sync + 'static {
 
 /// The guardians that have called a batch valid, its author first.
 ///
-/// Among f+1 of them one is honest, which settles it. So it is enough that f others check it.
+/// The word of t settles it, since t could sign whatever they like anyway. So it is enough that t−1
+/// others check it. Among f+1 one would be honest too, but only while no more than f cheat.
 #[derive(Clone, Debug)]
 pub struct Vouchers {
     tally: watch::Sender<Tally>,
-    faults: usize,
+    /// How many must check the batch, besides its author.
+    checkers: usize,
 }
 
 /// The sets of guardians have a bit for each.
@@ -56,10 +58,10 @@ struct Tally {
 
 impl Vouchers {
     /// Only `author` so far, with these working guardians `ahead` of us in the line to check.
-    pub(crate) fn new(author: u8, faults: usize, ahead: impl IntoIterator<Item = u8>) -> Self {
+    pub(crate) fn new(author: u8, checkers: usize, ahead: impl IntoIterator<Item = u8>) -> Self {
         let ahead = ahead.into_iter().fold(0, |all, peer| all | 1 << peer);
         let tally = Tally { vouched: 1 << author, ahead, ..Tally::default() };
-        Self { tally: watch::Sender::new(tally), faults }
+        Self { tally: watch::Sender::new(tally), checkers }
     }
 
     /// Lets one more wave go before us, until a vote waits for the batch or it is urgent.
@@ -67,8 +69,8 @@ impl Vouchers {
         self.tally.send_modify(|tally| tally.is_deferred = true);
     }
 
-    /// Waits until it is for us to check the batch. The first f in line do so at once, the next f
-    /// stand in after `patience`, and so on.
+    /// Waits until it is for us to check the batch. The first t−1 in line do so at once, and the
+    /// rest stand in after `patience`.
     pub async fn turn(&self, clock: &impl Clock, patience: Duration) {
         let (start, mut tally) = (clock.current(), self.tally.subscribe());
         while let wave @ 1.. = self.wave() {
@@ -129,7 +131,7 @@ impl Vouchers {
         self.tally.send_if_modified(|tally| !std::mem::replace(&mut tally.is_urgent, true));
     }
 
-    /// How many groups of f are before us.
+    /// How many waves are before us.
     fn wave(&self) -> u32 {
         let Tally { vouched, ahead, passed, is_deferred, is_awaited, is_urgent } =
             *self.tally.borrow();
@@ -137,12 +139,12 @@ impl Vouchers {
         if is_urgent {
             0
         } else {
-            place / self.faults as u32 + u32::from(is_deferred && !is_awaited)
+            place / self.checkers as u32 + u32::from(is_deferred && !is_awaited)
         }
     }
 
     fn suffice(&self, tally: &Tally) -> bool {
-        tally.vouched.count_ones() as usize > self.faults
+        tally.vouched.count_ones() as usize > self.checkers
     }
 }
 
@@ -166,7 +168,7 @@ mod tests {
     }
 
     #[test]
-    fn each_wave_has_f_guardians() {
+    fn each_wave_has_as_many_guardians_as_must_check() {
         let waves = [0, 1, 2, 3, 4, 5].map(|ahead| Vouchers::new(0, 2, 1..=ahead).wave());
         assert_eq!(waves, [0, 0, 1, 1, 2, 2]);
     }

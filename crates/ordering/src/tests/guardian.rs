@@ -30,6 +30,7 @@ const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
 pub struct Checker {
     clock: Arc<Context>,
     short_of_cores: bool,
+    guardian: Guardian,
 }
 
 impl Validator for Checker {
@@ -41,7 +42,7 @@ impl Validator for Checker {
         payload: Bytes,
         vouchers: Vouchers,
     ) -> impl Future<Output = Option<Bytes>> + 'static {
-        let Self { clock, short_of_cores } = self.clone();
+        let Self { clock, short_of_cores, guardian } = self.clone();
         if short_of_cores {
             vouchers.defer();
         }
@@ -52,7 +53,7 @@ impl Validator for Checker {
                     vouchers.linger(&*clock, VOUCHER_PATIENCE).await;
                 }
                 clock.sleep(Duration::from_millis(5)).await;
-                payload[0] != POISON
+                payload[0] != POISON || guardian.history.lock().credulous.contains(&guardian.node)
             };
             let is_valid = select! {
                 () = vouchers.enough() => true,
@@ -82,6 +83,8 @@ pub struct History {
     pub certified: u64,
     /// The node that appends invalid payloads.
     pub poisoner: Option<usize>,
+    /// The nodes that call those valid.
+    pub credulous: Vec<usize>,
     /// Whether guardians give way to others in the line to check a batch.
     pub short_of_cores: bool,
     pub appended: u64,
@@ -127,7 +130,8 @@ pub struct Guardian {
 impl Guardian {
     pub async fn run(self, machine: Machine, config: Config, channels: Channels<Port, Inlet>) {
         let short_of_cores = self.history.lock().short_of_cores;
-        let checker = Checker { clock: Arc::new(machine.inner().child("checker")), short_of_cores };
+        let clock = Arc::new(machine.inner().child("checker"));
+        let checker = Checker { clock, short_of_cores, guardian: self.clone() };
         let policer = Policer::new(machine.child("policer"), config.roster.clone());
         let mut tariffs = crate::tariffs(config.roster.len()).into_iter();
         let channels = channels.map(|(port, inlet)| {

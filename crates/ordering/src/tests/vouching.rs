@@ -127,3 +127,36 @@ fn valid_batches_after_a_forged_one_do_not_vouch_it_in() {
         });
     }
 }
+
+/// That is more cheats than are tolerated. They can halt the mint, but cannot have it take forgeries.
+#[test]
+fn fewer_than_t_cheats_cannot_vouch_a_forged_batch_in_and_its_author_is_named() {
+    // The forger comes first. The leader is a cheat, or is first in line to check it, or last.
+    let coalitions: [&[usize]; 5] =
+        [&[1, 2, 3], &[0, 2, 3], &[3, 4, 5], &[2, 3, 4, 5], &[1, 2, 3, 4]];
+    for cheats in coalitions {
+        simulate(0, 7, async |world| {
+            world.warm_up().await;
+            let (forger, mut newest) = (cheats[0], Tip::default());
+            world.network.links().tamper = Box::new(move |packet| {
+                if packet.channel == CONTROL
+                    && let Control::Report(mut report) = borsh::from_slice(&packet.bytes).unwrap()
+                {
+                    if packet.from == forger {
+                        newest = report.tips[forger];
+                    } else if cheats.contains(&packet.from) {
+                        report.tips[forger] = newest;
+                        packet.bytes = encode(&Control::Report(report)).into();
+                    }
+                }
+                true
+            });
+            // The accomplices vote for it too, and accuse nobody.
+            world.history().credulous = cheats.to_vec();
+            world.history().poisoner = Some(forger);
+            // The world fails the test if a forged batch is ordered.
+            world.wait(3000).await;
+            assert_eq!(world.convicted(), BTreeSet::from([forger]));
+        });
+    }
+}

@@ -18,12 +18,12 @@ async fn verifiers_per_request(world: &mut World) -> f64 {
 }
 
 #[test]
-fn f_guardians_verify_each_lane_also_while_two_are_down() {
+fn t_guardians_verify_each_lane_also_while_two_are_down() {
     simulate(7, async |world| {
-        assert_eq!(verifiers_per_request(world).await, 2.0);
+        assert_eq!(verifiers_per_request(world).await, 4.0);
         world.stop(3);
         world.stop(4);
-        assert_eq!(verifiers_per_request(world).await, 2.0);
+        assert_eq!(verifiers_per_request(world).await, 4.0);
     });
 }
 
@@ -35,7 +35,7 @@ fn others_stand_in_for_slow_verifiers() {
             world.delay(slow, Duration::from_secs(3));
         }
         world.pay_promptly(1).await;
-        assert!(verifiers_per_request(world).await > 2.0);
+        assert!(verifiers_per_request(world).await > 4.0);
     });
 }
 
