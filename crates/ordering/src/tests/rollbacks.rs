@@ -12,7 +12,10 @@ use crate::Role;
 
 #[test]
 fn a_far_guardian_notices_its_rollback_after_all_have_lost_power() {
-    for (seed, distance) in [(0, 50), (1, 300), (2, 2000)] {
+    // Without a pause, its last messages are still on their way, and tell the peers again.
+    let with_pauses = |(seed, distance)| [0, distance + 100].map(|pause| (seed, distance, pause));
+    for (seed, distance, pause) in [(0, 50), (1, 300), (2, 2000)].into_iter().flat_map(with_pauses)
+    {
         simulate(seed, 4, async |world| {
             world.warm_up().await;
             world.network.links().far.insert(0, ms(distance));
@@ -20,6 +23,9 @@ fn a_far_guardian_notices_its_rollback_after_all_have_lost_power() {
             world.wait(distance + 800).await;
             (0..4).for_each(|node| world.cut_power(node));
             world.restore(0, backup);
+            if pause > 0 {
+                world.wait(pause).await;
+            }
             world.start_all();
             assert_eq!(role_after_probe(world, 0).await, Role::Recovering);
             world.network.links().far.clear();

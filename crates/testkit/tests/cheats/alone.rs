@@ -13,6 +13,10 @@ fn trial(attack: Attack, deeds: &[&str], offences: &[&str]) {
     simulate(4, async |world| {
         world.cheat(CHEAT, attack, 1.0);
         world.pay_promptly(6).await;
+        // Some deeds need a certified checkpoint, and six rounds may end just short of the first.
+        if deeds.iter().any(|deed| !world.deeds(CHEAT, attack).contains_key(*deed)) {
+            world.pay_promptly(6).await;
+        }
         world.assert_did(CHEAT, attack, deeds);
         let found = world.assert_convicted(if attack.is_provable() { &[CHEAT] } else { &[] }).await;
         assert!(offences.iter().all(|offence| found.contains(offence)), "{found:?}");
