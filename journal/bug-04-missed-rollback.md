@@ -20,6 +20,10 @@ The simulator no longer excuses a panic after a disk error.
 
 So changed, chaos seeds 0 to 199 pass, and so do 200 mixed seeds of the simulator, 48 of its `rollback` family, and the probe's `old_folder_of_a_far_guardian`.
 
+We took two parts of the fix out, and ran ordering's `rollbacks::`. With milestones ignored, `a_guardian_whose_votes_reach_nobody_notices_by_its_milestone` and `any_one_folder_that_is_old_or_missing_at_all_guardians_is_noticed` fail.
+With `ordering-peers/` not read at a start, all passed: the far guardian's last messages were still on their way, and told its peers again.
+`a_far_guardian_notices_its_rollback_after_all_have_lost_power` now also waits until those are gone, and then fails.
+
 ## What is left
 
 The simulator excuses a double vote after any rollback that went unnoticed, without asking what the peers had saved. Its `rollback` family, in which they have saved enough, demands noticing.

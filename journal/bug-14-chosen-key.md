@@ -18,6 +18,8 @@ Every founder first sends a hash of its commitments, and deals only when it has 
 
 `no_coalition_below_t_chooses_the_key`, `a_chosen_key_has_no_proof_even_with_foresight` and the others in `ceremony/src/tests/rushing.rs`. A separate review read the fix, and found no way round it.
 
+With the check of the hash taken out of `dkg.rs`, the first fails, and three others. With that of the proof taken out, the second fails, and one other.
+
 ## What it cost
 
 One more round, and other messages in the ceremony.

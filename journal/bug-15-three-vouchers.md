@@ -1,6 +1,6 @@
 # Bug 15: three vouchers could empty the reserve with one blank request
 
-**Partly mended.**
+**Mended.** To have a forged note accepted now takes t cheats, who could sign a true one anyway.
 
 ## How it showed
 
@@ -8,26 +8,43 @@ Three guardians of seven vouched for a request with no signatures and wrong sums
 
 ## The cause
 
-A guardian takes the word of f+1 that a batch is valid, and that word covered everything.
+A guardian took the word of f+1 that a batch is valid, and that word covered everything.
 
 ## The fix
 
-It now covers only the cryptography. Every guardian checks the limits, the sums and the keysets of all that it orders or replays, names the author of a batch
+The word now covers only the cryptography. Every guardian checks the limits, the sums and the keysets of all that it orders or replays, names the author of a batch
 that fails, and pays out no more of a keyset than was issued. See [lost history](lost-history.md#every-other-way-to-stop-at-each-start).
 
-## The test
+That still let three have forged notes accepted, if the sums were right. So a guardian now verifies a batch itself unless t have vouched for it, its author included.
+The first honest guardian to call a batch valid has then verified it, if fewer than t cheat, and no block is final without an honest vote. One that finds it forged names its author.
 
-`a_request_that_makes_money_cannot_be_vouched_for` and `whatever_is_vouched_for_has_an_outcome_that_never_changes` in `ledger/tests/rules.rs`.
-`a_redemption_of_blank_notes_cannot_be_vouched_for` shows what is left, and is expected to fail.
+| way | outcome |
+|---|---|
+| Verify only redemptions at every guardian | Forged notes can first be reissued. |
+| Take the word of f+2 | Four could do what three did. |
+| Verify everything at every guardian | It stops nobody whom the next way does not, and a guardian that lags could skip nothing. |
+| **Take the word of t** | Five of seven verify each lane, where three did. |
+
+With that alone, `a_lone_batch_wakes_an_idle_leader` failed: 45.3 ms, where 45 are allowed. A guardian reported the first of the batches that it had verified together, and the others
+2 ms later. It now reports them at once, and every test of timing passes with its limits unchanged.
+
+## The tests
+
+ordering: `fewer_than_t_cheats_cannot_vouch_a_forged_batch_in_and_its_author_is_named` has coalitions of three and of four. With the word of f+1 it fails: "an invalid batch was ordered".
+It replaces a test that was expected to fail, which handed a blank note to `Verified::by_vouchers` with no guardian and no count of vouchers.
+ledger: `a_request_that_makes_money_cannot_be_vouched_for` and `whatever_is_vouched_for_has_an_outcome_that_never_changes` cover the first part.
 
 ## What it cost
 
-0.2 µs for a request.
+Each request is verified five times, where it was three: `t_guardians_verify_each_lane_also_while_two_are_down` counts that. A batch waits for the slowest of four reports, and not of two.
+
+MEASURED
+
+**It has not been run at peak on separate machines.** By arithmetic from [the last such runs](../docs/benchmarks.md#at-peak-on-separate-machines), `validate` took 65 µs of a guardian's 246, and at most doubles.
+So 15,000 a second take at most 4.7 of 8 cores, where they took 3.7. With two down they take about 5, since all five then verify everything. The runs that held 20,000 took about 4.8, and the one that held 25,000 took 5.8.
+We therefore expect 15,000 to hold, and 20,000 only narrowly and on good hosts. `one_machine.toml` was near its machine's limit, and may now pass it.
 
 ## What is left
 
-Three cheats can still have forged notes accepted if the sums are right, and nobody is named. No fix can keep three from stealing. Two quorums of five among
-seven share just three guardians, so those three can show each half of the honest four another order, and spend a note in both. The documents say that custody is 3 of 7.
-
-What could be had is evidence, since such a fork leaves double votes. It would take every guardian verifying every request, which is the design from before
-[sharing the work](sharing-the-work.md). Verifying only redemptions would not do, since forged notes can first be reissued. We did not go back to it.
+No design can keep three from stealing. Two quorums of five among seven share just three guardians, so those three can show each half of the honest four another order, and spend a note in both.
+That takes keeping the halves apart, and the two finalizations bear their double votes. The documents say that custody is 3 of 7.
