@@ -38,11 +38,19 @@ ledger: `a_request_that_makes_money_cannot_be_vouched_for` and `whatever_is_vouc
 
 Each request is verified five times, where it was three: `t_guardians_verify_each_lane_also_while_two_are_down` counts that. A batch waits for the slowest of four reports, and not of two.
 
-MEASURED
+These are from `one_machine.toml` at 400 a second for 10 s, with nothing preloaded, in turn and twice each. They are of a debug build on 16 cores that other work had overloaded, so only `validate` shows anything.
+Two earlier tries at 1,000 and 2,000 a second were starved of cores, before the fix as after it.
+
+| | word of | `validate`, µs a request | busiest guardian, µs | p99 in ms, of 1,000 allowed |
+|---|---|---|---|---|
+| all up | f+1 | 161, 131 | 969, 866 | 994, 1,475 |
+| | t | 222, 252 | 1,004, 1,466 | 1,123, 847 |
+| two down | f+1 | 221, 231 | 1,180, 1,677 | 762, 570 |
+| | t | 269, 313 | 1,200, 1,339 | 826, 978 |
 
 **It has not been run at peak on separate machines.** By arithmetic from [the last such runs](../docs/benchmarks.md#at-peak-on-separate-machines), `validate` took 65 µs of a guardian's 246, and at most doubles.
 So 15,000 a second take at most 4.7 of 8 cores, where they took 3.7. With two down they take about 5, since all five then verify everything. The runs that held 20,000 took about 4.8, and the one that held 25,000 took 5.8.
-We therefore expect 15,000 to hold, and 20,000 only narrowly and on good hosts. `one_machine.toml` was near its machine's limit, and may now pass it.
+We therefore expect 15,000 to hold, and 20,000 only narrowly and on good hosts. `one_machine.toml` was near its machine's limit, and may now be over it.
 
 ## What is left
 
