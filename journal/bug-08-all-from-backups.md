@@ -1,7 +1,7 @@
 # Bug 08: after all are restored from backups, a note is spent twice
 
 **Partly mended.** The overdraft no longer stops anybody, and a guardian that is shown a receipt from the lost time halts.
-[An overdrawn keyset](lost-history.md) has the cause, the fix, its tests and its cost. The probe's `all_from_backups` passes.
+[An overdrawn keyset](lost-history.md) has the cause, the fix, its tests and its cost. The probe's `all_from_backups` and `all_from_backups_unseen` pass.
 
 ## Gateways that restart too
 

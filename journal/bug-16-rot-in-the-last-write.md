@@ -45,7 +45,7 @@ All are in `ordering/src/tests/rot.rs`.
 | `rot_in_both_copies_of_an_earlier_write_is_noticed_though_a_power_cut_took_the_watermark` | without the rule of two checksums |
 
 `rot_in_a_long_view_is_mended_or_noticed_after_a_power_cut` has 31 guardians, whose views take two pages. `rot_in_a_view_that_is_decided_costs_no_vote`,
-`rot_in_the_last_write_of_the_log_is_noticed` and `no_moment_of_a_joint_power_cut_passes_for_rot` are controls.
+`rot_in_the_last_write_of_the_log_is_noticed` and `no_moment_of_a_joint_power_cut_passes_for_rot` are controls. The probe's `power_cut_of_all` passes.
 
 ## What it cost
 

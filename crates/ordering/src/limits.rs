@@ -41,6 +41,9 @@ pub(crate) const FINAL_DIGESTS_MAX: usize = 64;
 /// How far above its last committed block a guardian proposes. It votes twice as far.
 pub(crate) const LEAD_BLOCKS_MAX: u64 = 32;
 
+/// A leader slows down so that about so many of its proposals are not yet final. At 80 ms round
+/// trips, four or five are.
+pub(crate) const VIEWS_UNDER_WAY: u32 = 6;
 /// How far our engine may trail a finalization before blocks stop waiting for it.
 pub(crate) const ENGINE_LAG_VIEWS_MAX: u64 = 4;
 /// Messages that the engine works through one by one, at an fsync each. Of those that wait beyond
@@ -52,6 +55,8 @@ pub(crate) const CATCH_UP_BLOCKS: usize = 64;
 pub(crate) const PEER_REQUESTS_MAX: usize = 48;
 /// Batches in one answer.
 pub(crate) const ANSWER_BATCHES_MAX: usize = 64;
+/// Answers to one request for a stretch of a lane. Any two in a row weigh more than a payload may.
+pub(crate) const STRETCH_ANSWERS_MAX: usize = 2 * LANE_WINDOW_BYTES / PAYLOAD_BYTES_MAX;
 /// Blocks in one answer. With 31 guardians they just fit in a message.
 pub(crate) const ANSWER_BLOCKS_MAX: usize = 512;
 /// How fast one peer is served.
