@@ -31,6 +31,7 @@ pub struct Checker {
     clock: Arc<Context>,
     short_of_cores: bool,
     check_time_per_mib: Duration,
+    guardian: Guardian,
 }
 
 impl Validator for Checker {
@@ -42,7 +43,7 @@ impl Validator for Checker {
         payload: Bytes,
         vouchers: Vouchers,
     ) -> impl Future<Output = Option<Bytes>> + 'static {
-        let Self { clock, short_of_cores, check_time_per_mib } = self.clone();
+        let Self { clock, short_of_cores, check_time_per_mib, guardian } = self.clone();
         let extra_time = check_time_per_mib * (payload.len() >> 20) as u32;
         if short_of_cores {
             vouchers.defer();
@@ -54,7 +55,7 @@ impl Validator for Checker {
                     vouchers.linger(&*clock, VOUCHER_PATIENCE).await;
                 }
                 clock.sleep(Duration::from_millis(5) + extra_time).await;
-                payload[0] != POISON
+                payload[0] != POISON || guardian.history.lock().credulous.contains(&guardian.node)
             };
             let is_valid = select! {
                 () = vouchers.enough() => true,
@@ -84,6 +85,8 @@ pub struct History {
     pub certified: u64,
     /// The node that appends invalid payloads.
     pub poisoner: Option<usize>,
+    /// The nodes that call those valid.
+    pub credulous: Vec<usize>,
     /// Whether guardians give way to others in the line to check a batch.
     pub short_of_cores: bool,
     pub check_time_per_mib: Duration,
@@ -131,7 +134,7 @@ impl Guardian {
     pub async fn run(self, machine: Machine, config: Config, channels: Channels<Port, Inlet>) {
         let History { short_of_cores, check_time_per_mib, .. } = *self.history.lock();
         let clock = Arc::new(machine.inner().child("checker"));
-        let checker = Checker { clock, short_of_cores, check_time_per_mib };
+        let checker = Checker { clock, short_of_cores, check_time_per_mib, guardian: self.clone() };
         let policer = Policer::new(machine.child("policer"), config.roster.clone());
         let mut tariffs = crate::tariffs(config.roster.len()).into_iter();
         let channels = channels.map(|(port, inlet)| {
