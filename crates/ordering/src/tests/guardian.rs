@@ -30,6 +30,8 @@ const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
 pub struct Checker {
     clock: Arc<Context>,
     short_of_cores: bool,
+    /// How long a check takes.
+    cost: Duration,
 }
 
 impl Validator for Checker {
@@ -41,7 +43,7 @@ impl Validator for Checker {
         payload: Bytes,
         vouchers: Vouchers,
     ) -> impl Future<Output = Option<Bytes>> + 'static {
-        let Self { clock, short_of_cores } = self.clone();
+        let Self { clock, short_of_cores, cost } = self.clone();
         if short_of_cores {
             vouchers.defer();
         }
@@ -51,7 +53,7 @@ impl Validator for Checker {
                 if short_of_cores {
                     vouchers.linger(&*clock, VOUCHER_PATIENCE).await;
                 }
-                clock.sleep(Duration::from_millis(5)).await;
+                clock.sleep(cost).await;
                 payload[0] != POISON
             };
             let is_valid = select! {
@@ -72,6 +74,8 @@ pub struct History {
     pub ordered: BTreeSet<Bytes>,
     pub ordered_twice: usize,
     pub slowest: Duration,
+    /// The same for each node's own batches.
+    pub slowest_of: BTreeMap<usize, Duration>,
     pub evidence: Vec<Evidence>,
     /// How long each guardian waits between appends, if it appends.
     pub load: Option<Duration>,
@@ -84,6 +88,8 @@ pub struct History {
     pub poisoner: Option<usize>,
     /// Whether guardians give way to others in the line to check a batch.
     pub short_of_cores: bool,
+    /// The node that is still applying old blocks. It checks slowly, and is not ready.
+    pub replaying: Option<usize>,
     pub appended: u64,
 }
 
@@ -127,7 +133,10 @@ pub struct Guardian {
 impl Guardian {
     pub async fn run(self, machine: Machine, config: Config, channels: Channels<Port, Inlet>) {
         let short_of_cores = self.history.lock().short_of_cores;
-        let checker = Checker { clock: Arc::new(machine.inner().child("checker")), short_of_cores };
+        let is_replaying = self.history.lock().replaying == Some(self.node);
+        let cost = Duration::from_millis(if is_replaying { 500 } else { 5 });
+        let checker =
+            Checker { clock: Arc::new(machine.inner().child("checker")), short_of_cores, cost };
         let policer = Policer::new(machine.child("policer"), config.roster.clone());
         let mut tariffs = crate::tariffs(config.roster.len()).into_iter();
         let channels = channels.map(|(port, inlet)| {
@@ -137,6 +146,7 @@ impl Guardian {
         let (handle, mut events) = started.unwrap();
         let (appender, appends) = (self.clone(), handle.clone());
         machine.child("load").spawn(|machine| appender.append(machine, appends));
+        handle.set_ready(!is_replaying);
         let status = handle.status();
         let mut certified = 0;
         loop {
@@ -237,8 +247,10 @@ impl History {
         }
         for (_, payload) in &block.1 {
             self.ordered_twice += usize::from(!self.ordered.insert(payload.clone()));
-            if let Some((_, appended)) = self.waiting.remove(payload) {
-                self.slowest = self.slowest.max(crate::elapsed(appended, now));
+            if let Some((node, appended)) = self.waiting.remove(payload) {
+                let (took, own) =
+                    (crate::elapsed(appended, now), self.slowest_of.entry(node).or_default());
+                (self.slowest, *own) = (self.slowest.max(took), took.max(*own));
             }
         }
         self.blocks.insert(block.0.height(), block);

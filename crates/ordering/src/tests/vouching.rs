@@ -9,7 +9,7 @@ use std::{
 
 use super::{
     network::{BULK, CONTROL, Packet},
-    world::{ms, simulate},
+    world::{World, ms, simulate},
 };
 use crate::{
     Tip,
@@ -126,4 +126,36 @@ fn valid_batches_after_a_forged_one_do_not_vouch_it_in() {
             assert_eq!(world.convicted(), BTreeSet::from([forger]));
         });
     }
+}
+
+/// Until it has filled the gap in a lane it cannot vouch for it, however near the last block it is.
+#[test]
+fn no_lane_waits_for_a_returning_guardian_that_lacks_part_of_it() {
+    return_of_guardian_0(false);
+}
+
+#[test]
+fn no_lane_waits_for_a_returning_guardian_that_is_busy_with_old_blocks() {
+    return_of_guardian_0(true);
+}
+
+/// It is in line before the leader to check the lanes of guardians 5 and 6.
+fn return_of_guardian_0(is_replaying: bool) {
+    simulate(0, 7, async |world| {
+        let slowest_of_the_others = async |world: &World, milliseconds| {
+            world.history().slowest_of.clear();
+            world.wait(milliseconds).await;
+            world.history().slowest_of.remove(&0);
+            *world.history().slowest_of.values().max().unwrap()
+        };
+        world.warm_up().await;
+        let before = slowest_of_the_others(world, 1000).await;
+        world.cut_power(0);
+        world.wait(800).await;
+        world.history().replaying = is_replaying.then_some(0);
+        world.start(0);
+        let during = slowest_of_the_others(world, 3000).await;
+        assert!(during < before * 11 / 10, "{during:?} against {before:?}");
+        world.settle(2, &[]).await;
+    });
 }
