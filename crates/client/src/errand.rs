@@ -206,6 +206,11 @@ impl Errand {
         if self.timeouts > 0 {
             candidates = candidates.narrowed(world.pace.prompt(world.now));
         }
+        // A new session has earned nothing, so its requests would wait for the guardian's free time.
+        let warm = world.sessions.connected().without(world.pace.warming_up(world.now));
+        if warm.len() >= world.federation.t() {
+            candidates = candidates.narrowed(warm);
+        }
         world.pace.choose(candidates, preferred, world.now)
     }
 

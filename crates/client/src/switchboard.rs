@@ -222,6 +222,7 @@ impl<E: Runtime> Switchboard<E> {
         match news {
             News::Connected(session) => {
                 world.sessions.set(guardian, State::Connected(session));
+                world.pace.connected(guardian, world.now);
                 // The guardian may have lost its disk since it was last told.
                 if let Some(receipt) = world.receipts.furthest() {
                     world.sessions.send(guardian, Query::Show(Box::new(receipt)));

@@ -181,18 +181,6 @@ fn a_guardian_returns_from_rot() {
     assert!(text.contains("flipped bit") && report["rejoin_s"].is_number(), "{text}");
 }
 
-#[test]
-fn a_guardian_that_goes_live_slows_no_second() {
-    harbormint_known_bug::may_fail(63, || {
-        let folder = TempDir::new().unwrap();
-        let rejoin = r#"fault = [{ at_s = 0, for_s = 6, guardians = [3], kind = "kill" }]
-            expect = { rejoin_worst_second = 1.2 }"#;
-        let workload = plain("reissue = 1", rejoin).replace("3, rate = 10", "12, rate = 100");
-        fs::write(folder.path().join("rejoin.toml"), workload).unwrap();
-        succeeds(&mut harbormint(&folder, "bench rejoin.toml --work-dir work"));
-    });
-}
-
 /// Without guardian 0, which is paused for as long, every answer needs guardian 3.
 #[test]
 fn a_stale_guardian_is_slow_until_it_is_killed() {

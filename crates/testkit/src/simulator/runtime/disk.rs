@@ -88,6 +88,11 @@ impl Disk {
         Arc::new(Self { clock, state: Mutex::new(state) })
     }
 
+    /// Has syncs take up to `sync_time_max`.
+    pub fn set_sync_time(&self, sync_time_max: Duration) {
+        self.state.lock().sync_time_max = sync_time_max;
+    }
+
     /// Has syncs take up to `sync_time_max`, and now and then far longer.
     pub fn make_erratic(&self, sync_time_max: Duration) {
         let state = &mut *self.state.lock();

@@ -1,0 +1,97 @@
+//! A guardian comes back while a gateway is busy. Processors are free in simulated time, so what
+//! slows a member here would slow it on any machine.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_runtime::{Clock, Supervisor};
+use futures::future::{join, join_all};
+use harbormint_client::{Answer, Mint, Route};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_protocol::{
+    Amount, Denomination, Nonce, Note, OutputSecret, OwnedNote, Request, Serial, Tag, Terms,
+};
+use harbormint_reserve::{Accounts, Transfer};
+use rand::RngExt;
+
+use crate::world::{World, simulate_one_epoch};
+
+/// A fiftieth of the peak rate, and of the free time of a guardian with eight cores.
+const RATE: u32 = 300;
+const FREE_TIME_PER_SECOND: Duration = Duration::from_millis(10);
+
+const SECONDS: u32 = 9;
+
+#[test]
+fn a_guardian_that_goes_live_slows_no_request() {
+    simulate_one_epoch(4, async |world| {
+        world.machines.iter().for_each(|it| it.disk.set_sync_time(Duration::from_millis(1)));
+        let away = (world.leader() + 3) % 4;
+        world.stop(away);
+        world.setups[usize::from(away)].free_time_per_second = FREE_TIME_PER_SECOND;
+        deposit(world).await;
+        world.sleep(Duration::from_secs(3)).await;
+
+        let requests: Vec<_> = (0..RATE * SECONDS).map(|_| reissue(world)).collect();
+        let (clock, client) = (world.runtime.child("members"), world.client.clone());
+        let pay = async |(number, request)| {
+            clock.sleep(Duration::from_secs(1) * number / RATE).await;
+            let since = clock.current();
+            assert!(matches!(client.submit_via(request, Route::Any).await, Ok(Answer::Issued(_))));
+            clock.current().duration_since(since).unwrap()
+        };
+        let come_back = async {
+            world.sleep(Duration::from_secs(2)).await;
+            world.start(away);
+        };
+        let (waits, ()) = join(join_all((0..).zip(requests).map(pay)), come_back).await;
+
+        // In the first second the gateway has earned nothing anywhere. The next is the measure.
+        let slowest = waits.chunks(RATE as usize).skip(1).map(|it| *it.iter().max().unwrap());
+        let slowest: Vec<_> = slowest.collect();
+        assert!(slowest.iter().all(|it| *it <= slowest[0] * 6 / 5), "{slowest:?}");
+        assert!(world.requests_at(away, "admitted") > u64::from(RATE) / 4, "it was passed over");
+    });
+}
+
+/// Enough to back all the notes that [`reissue`] makes up.
+async fn deposit(world: &mut World) {
+    let [owner, claim] = [(); 2].map(|()| SigningKey::random(&mut world.runtime));
+    let (terms, tag) = terms(world, &[Denomination::new(16).unwrap()]);
+    let federation = &world.federation;
+    let (bank, amount) = (federation.charter().reserve.identity, Amount(1 << 16));
+    let pay_in = Transfer::deposit(owner.public(), federation.account(), amount, claim.public());
+    for transfer in [Transfer::faucet(owner.public(), amount, Nonce([0; 32])), pay_in] {
+        world.reserve().transfer(transfer.sign(&bank, &owner)).await.unwrap();
+    }
+    let attested = world.client.attest_deposit(pay_in.id(&bank)).await.unwrap();
+    let request = Arc::new(Request::deposit(federation.id(), attested, &claim, terms, &tag));
+    assert!(matches!(world.client.submit_via(request, Route::Any).await, Ok(Answer::Issued(_))));
+}
+
+/// Of about retail size.
+fn reissue(world: &mut World) -> Arc<Request> {
+    let keyset = world.federation.active_keyset().id();
+    let notes = [(); 6].map(|()| {
+        let key = SigningKey::random(&mut world.runtime);
+        let (serial, denomination) = (Serial::of(&key), Denomination::new(0).unwrap());
+        let signature = world.mint_keys[0].sign_message(&serial.0);
+        OwnedNote { note: Note { keyset, denomination, serial, signature }, key }
+    });
+    let (terms, tag) = terms(world, &notes.each_ref().map(|it| it.note.denomination));
+    Arc::new(Request::spend(world.federation.id(), &notes, terms, &tag))
+}
+
+fn terms(world: &mut World, wanted: &[Denomination]) -> (Terms, SigningKey) {
+    let (keyset, tag) =
+        (world.federation.active_keyset().id(), SigningKey::random(&mut world.runtime));
+    let output = |it: &Denomination| OutputSecret::from_seed(*it, &world.runtime.random()).output();
+    (
+        Terms {
+            tag: Tag::of(&tag),
+            keyset,
+            outputs: wanted.iter().map(output).collect(),
+            payout: None,
+        },
+        tag,
+    )
+}
