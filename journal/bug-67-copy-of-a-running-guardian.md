@@ -16,7 +16,7 @@ The benchmark waits until the kernel says that the whole process has stopped.
 
 ## The test
 
-`no_thread_runs_on_in_a_guardian_that_is_seen_to_be_paused` fails without the wait, and passed 24 runs of 24 with it. Storm 51017 then held, with its 23 faults. No separate review has seen this fix.
+`no_thread_runs_on_in_a_guardian_that_is_seen_to_be_paused` fails without the wait, and passed 24 runs of 24 with it. Storm 51017 then held, with its 23 faults. A separate review read the fix, and found no case in which the wait ends early or never.
 
 ## What it cost
 
