@@ -12,7 +12,7 @@ use axum::{
     extract::{Request, State},
     http::{
         HeaderMap, StatusCode,
-        header::{CONTENT_TYPE, RETRY_AFTER},
+        header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONTENT_TYPE, RETRY_AFTER},
     },
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -30,7 +30,11 @@ use harbormint_protocol::{
     limits::{FRAME_BYTES_MAX, READ_ITEMS_MAX, REQUEST_BYTES_MAX},
     price,
 };
-use harbormint_transport::{fair::Rewarded, version::VERSION};
+use harbormint_transport::{
+    fair::Rewarded,
+    http::{Effect, Site},
+    version::VERSION,
+};
 use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 
@@ -63,12 +67,12 @@ struct Call {
     code: u16,
 }
 
-pub fn router(
+pub fn site(
     registry: impl Metrics,
     quorum: Quorum,
     screen: Screen,
     limiter: Option<Limiter>,
-) -> io::Result<Router> {
+) -> io::Result<Site> {
     let federation = Bytes::from(serde_json::to_vec_pretty(quorum.federation().as_ref())?);
     let desk = Desk {
         quorum,
@@ -105,7 +109,16 @@ pub fn router(
         router = router.route(endpoint.path(), post(handler));
     }
     // Nothing here depends on who asks, so any web page may.
-    Ok(router.layer(CorsLayer::permissive().vary([])).with_state(Arc::new(desk)))
+    let router = router.layer(CorsLayer::permissive().vary([])).with_state(Arc::new(desk));
+    Ok(Site { router, turned_out })
+}
+
+fn turned_out(effect: Effect) -> Response {
+    let error = match effect {
+        Effect::None => limits::BUSY,
+        Effect::Unknown => Error::Unknown("the gateway is full, and gave up the call".into()),
+    };
+    ([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], problem(&error)).into_response()
 }
 
 async fn proofs(State(desk): State<Arc<Desk>>) -> Json<Vec<PublishedProof>> {

@@ -88,9 +88,8 @@ async fn run(
     }
     let capacity =
         http::Capacity { connections: connections_max(), bytes: HELD_BYTES_MAX, time_per_second };
-    let router = routes::router(context, quorum, screen, rate.map(Limiter::new))?;
-    match http::serve(entrance, router, capacity, |address, http| budgets.payer(address, http))
-        .await {}
+    let site = routes::site(context, quorum, screen, rate.map(Limiter::new))?;
+    match http::serve(entrance, site, capacity, |address, http| budgets.payer(address, http)).await {}
 }
 
 fn read_federation(config: &Config) -> io::Result<Federation> {

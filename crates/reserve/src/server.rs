@@ -10,7 +10,7 @@ use axum::{
         DefaultBodyLimit, Path, Query, State,
         rejection::{JsonRejection, PathRejection, QueryRejection},
     },
-    http::StatusCode,
+    http::{StatusCode, header::ACCESS_CONTROL_ALLOW_ORIGIN},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
@@ -19,7 +19,7 @@ use harbormint_protocol::{Account, Bulletin, Federation, FederationId, Paid, Rec
 use harbormint_transport::{
     descriptors_max,
     fair::{Allowance, Budget, Payment, Size},
-    http,
+    http::{self, Effect, Site},
 };
 use serde::Deserialize;
 use tokio::{
@@ -80,7 +80,7 @@ pub async fn serve_on(
         let _lock = lock;
         keep(book, waiting)
     });
-    let routes = Router::new()
+    let router = Router::new()
         .route("/ready", get(async || "ready\n"))
         .route("/mints/{mint}/deposits/{transfer}", get(deposit))
         .route("/mints/{mint}/endorsements", post(endorse))
@@ -103,7 +103,7 @@ pub async fn serve_on(
     let budget = Budget::new(Size { per_second: time, burst: time }, move || start.elapsed());
     let greet = |caller: SocketAddr, _: &_| budget.allowance(caller.ip());
     tokio::select! {
-        never = http::serve(listener, routes, capacity, greet) => match never {},
+        never = http::serve(listener, Site { router, turned_out }, capacity, greet) => match never {},
         never = budget.run(sleep) => match never {},
         kept = keeper => kept?.map_err(io::Error::other),
     }
@@ -261,6 +261,14 @@ async fn journal(
     let Query(Bookmark { after }) = query.map_err(malformed)?;
     let payment = caller.pay(price::page(PAGE_MOVEMENTS_MAX, desk.signatures_max())).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.journal(after)).await?)))
+}
+
+fn turned_out(effect: Effect) -> Response {
+    let error = match effect {
+        Effect::None => Rejection::Busy.into(),
+        Effect::Unknown => Error::Unknown("it is full, and gave up the call".into()),
+    };
+    ([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], error).into_response()
 }
 
 fn malformed<E>(_: E) -> Rejection {

@@ -87,6 +87,12 @@ pub const RUNNING_PARTS: u32 = 10;
 /// A room is overfull while evicted guests still hold over one part in this many of it.
 pub const LEAVING_PARTS: usize = 8;
 
+/// One part in this many of a room may be excused for useful work,
+pub const EXCUSED_PARTS: usize = 2;
+
+/// and one in this many for wear. In a room that was all excused, any newcomer would hold the most.
+pub const EXCUSED_WEAR_PARTS: usize = 4;
+
 // HTTP.
 
 /// Connections that may wait to be accepted.
@@ -94,6 +100,10 @@ pub const LISTEN_BACKLOG: u32 = 4_096;
 
 /// Connections that have been thrown out and are not yet closed.
 pub const CLOSING_MAX: usize = 32;
+
+/// How long such a connection stays open for its calls' errors to be written. It is short, since a
+/// newcomer may be waiting for the socket.
+pub const FAREWELL: Duration = Duration::from_millis(2);
 
 /// The pause after the system has failed to accept a connection.
 pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -108,7 +118,7 @@ pub const HEAD_BYTES_MAX: usize = 16 << 10;
 pub const READ_BYTES_PREPAID: usize = 8 << 10;
 
 /// What the same price buys of HTTP/2, if it is not paid from earnings. Ten bytes of that make a
-/// call, which has been decoded and given a task before it can pay.
+/// frame, and one a header.
 pub const READ_BYTES_DENSE: usize = 1 << 10;
 
 /// A shorter read counts as this long, for its system call.

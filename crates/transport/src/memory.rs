@@ -80,26 +80,28 @@ impl Memory {
         }
     }
 
-    /// Lets a connection that does useful work rank as a new one does, however worn it is.
+    /// Counts a call that has come with this `head`. It is `guest` that makes way for it.
     ///
-    /// Otherwise strangers who each hold less would turn it out, with all its calls.
-    pub fn excuse_wear(&self) {
-        self.wear.lock().iter().for_each(Place::excuse);
-    }
-
-    /// Counts a call that has come with this `head`.
-    pub fn call(&self, head: &Parts, uri_bytes: usize) -> Place {
-        self.buffers.lock().iter_mut().for_each(Place::renew);
-        self.wear.lock().iter_mut().for_each(Place::renew);
-        self.wear(WEAR_BYTES_PER_CALL);
+    /// The connection's own places become younger than the call's, so they are the last to go. They
+    /// are also excused as far as they may be, or strangers who each hold less would turn them out.
+    pub fn call(&self, guest: &Guest, head: &Parts, uri_bytes: usize, has_earnings: bool) -> Place {
         let headers = head
             .headers
             .iter()
             .map(|(name, value)| PIECE_BYTES + name.as_str().len() + value.len());
-        self.hold(head.method.as_str().len() + uri_bytes + headers.sum::<usize>())
+        let bytes = CALL_BYTES + head.method.as_str().len() + uri_bytes + headers.sum::<usize>();
+        let call = self.rooms.calls.take(guest, bytes);
+        self.wear(WEAR_BYTES_PER_CALL);
+        let (mut buffers, mut wear) = (self.buffers.lock(), self.wear.lock());
+        buffers.iter_mut().chain(&mut *wear).for_each(Place::renew);
+        wear.iter().for_each(Place::excuse_as_wear);
+        if has_earnings {
+            buffers.iter().chain(&*wear).chain([&call]).for_each(Place::excuse);
+        }
+        call
     }
 
-    /// Counts a call or an answer of this length.
+    /// Counts an answer of this length.
     pub fn hold(&self, bytes: usize) -> Place {
         self.rooms.calls.take(&self.guest, CALL_BYTES + bytes)
     }

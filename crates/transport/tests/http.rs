@@ -12,11 +12,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Extension, Router, body::Bytes, routing::get};
+use axum::{Extension, Router, body::Bytes, response::IntoResponse, routing::get};
 use futures::{FutureExt, future::select_all};
 use harbormint_transport::{
     fair::Allowance,
-    http::{self, Capacity},
+    http::{self, Capacity, Effect, Site},
     price,
 };
 use tokio::{
@@ -69,12 +69,19 @@ async fn a_call_that_waits_for_its_answer_still_counts_as_memory() {
     for _ in 0..12 {
         let mut stream = TcpStream::connect(address).await.unwrap();
         stream.write_all(&call).await.unwrap();
-        hang_ups.push(async move { stream.read_u8().await }.boxed());
+        hang_ups.push(
+            async move {
+                let mut heard = Vec::new();
+                _ = stream.read_to_end(&mut heard).await;
+                heard
+            }
+            .boxed(),
+        );
         // Bodies that arrived together would be counted together in any case.
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     let first = timeout(Duration::from_secs(20), select_all(hang_ups)).await;
-    assert!(first.expect("all calls are still held").0.is_err());
+    assert!(first.expect("all calls are still held").0.starts_with(b"HTTP/1.1 503"));
 }
 
 /// Others would have to wait until the overdraft was made up for. `HEAD` has a page made too.
@@ -172,12 +179,9 @@ async fn unfinished_calls_do_not_turn_out_a_worn_connection_that_does_useful_wor
     call_beside_a_crowd(Duration::from_secs(1), &unfinished_call()).await;
 }
 
-#[test]
-fn nor_one_that_has_no_earnings() {
-    harbormint_known_bug::may_fail(66, || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        runtime.unwrap().block_on(call_beside_a_crowd(Duration::ZERO, &unfinished_call()));
-    });
+#[tokio::test]
+async fn nor_one_that_has_no_earnings() {
+    call_beside_a_crowd(Duration::ZERO, &unfinished_call()).await;
 }
 
 fn unfinished_call() -> Vec<u8> {
@@ -216,6 +220,96 @@ async fn call_beside_a_crowd(reward: Duration, opening: &[u8]) {
     }
 }
 
+/// A server with a room of 1 MiB. `/` earns and answers, and other calls wait for ever.
+fn start_with_excuses(connections: usize) -> SocketAddr {
+    let listener = http::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let (address, time_per_second) = (listener.local_addr().unwrap(), Duration::from_secs(1));
+    let earn = async |Extension(it): Extension<Allowance>| it.earn(Duration::from_secs(100));
+    let router =
+        Router::new().route("/", get(earn)).fallback(async |_: Bytes| pending::<()>().await);
+    let turned_out = |effect: Effect| format!("turned out: {effect:?}.").into_response();
+    let capacity = Capacity { connections, bytes: 1 << 20, time_per_second };
+    tokio::spawn(http::serve(listener, Site { router, turned_out }, capacity, |_, it| it.clone()));
+    address
+}
+
+/// Sends `frames` and a ping, and returns all that came before the ping's answer.
+async fn exchange(stream: &mut TcpStream, frames: &[u8]) -> String {
+    let mut heard = Vec::new();
+    stream.write_all(frames).await.unwrap();
+    // An answer may leave after the answer to a ping that came with its call.
+    for ping in [b"ping one", b"ping two", b"ping six"] {
+        stream.write_all(&frame(6, ping)).await.unwrap();
+        while !heard.ends_with(ping) {
+            heard.push(stream.read_u8().await.expect("it was hung up on"));
+        }
+    }
+    String::from_utf8_lossy(&heard).into()
+}
+
+async fn multiplex_from(host: u8, address: SocketAddr) -> TcpStream {
+    let mut stream = connect_from(host, address).await;
+    exchange(&mut stream, &[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &*frame(4, b"")].concat()).await;
+    stream
+}
+
+/// `POST /index.html`, once for each number. A body that is not whole never comes.
+fn posts(numbers: std::ops::Range<u8>, is_whole: bool) -> Vec<u8> {
+    let flags = 4 + u8::from(is_whole);
+    numbers.flat_map(|it| [0, 0, 3, 1, flags, 0, 0, 0, 2 * it + 1, 0x83, 0x86, 0x85]).collect()
+}
+
+/// They come to twice the room, and each holds less than 20 calls do.
+async fn crowd_at(address: SocketAddr) -> Vec<TcpStream> {
+    let mut crowd = Vec::new();
+    for host in 2..62 {
+        crowd.push(connect_from(host, address).await);
+        crowd.last_mut().unwrap().write_all(&unfinished_call()).await.unwrap();
+        _ = crowd.last_mut().unwrap().read_u8().await;
+    }
+    crowd
+}
+
+#[tokio::test]
+async fn the_largest_holder_is_told_of_each_call_that_makes_way_and_keeps_its_connection() {
+    for (is_whole, effect) in [(false, "None"), (true, "Unknown")] {
+        let address = start_with_excuses(100);
+        let mut proxy = multiplex_from(1, address).await;
+        assert!(!exchange(&mut proxy, &posts(0..50, is_whole)).await.contains("turned out"));
+        let _crowd = crowd_at(address).await;
+        let heard = exchange(&mut proxy, b"").await;
+        let told = heard.matches(&format!("turned out: {effect}.")).count();
+        assert!(told >= 30 && told == heard.matches("turned out").count(), "{heard}");
+    }
+}
+
+#[tokio::test]
+async fn the_calls_of_one_that_does_useful_work_do_not_make_way_for_strangers() {
+    let address = start_with_excuses(100);
+    let mut proxy = multiplex_from(1, address).await;
+    exchange(&mut proxy, &[0, 0, 3, 1, 5, 0, 0, 0, 1, 0x82, 0x86, 0x84]).await;
+    let heard = exchange(&mut proxy, &posts(1..50, true)).await;
+    let _crowd = crowd_at(address).await;
+    assert!(!(heard + &exchange(&mut proxy, b"").await).contains("turned out"));
+}
+
+#[tokio::test]
+async fn a_connection_that_loses_its_seat_has_its_calls_answered_first() {
+    let address = start_with_excuses(2);
+    let mut multiplexed = multiplex_from(1, address).await;
+    exchange(&mut multiplexed, &posts(0..50, true)).await;
+    let mut plain = connect_from(2, address).await;
+    plain.write_all(&unfinished_call()[..100]).await.unwrap();
+    plain.read_u8().await.unwrap();
+
+    let _newcomers = [connect_from(3, address).await, connect_from(4, address).await];
+    for (mut stream, calls) in [(multiplexed, 50), (plain, 1)] {
+        let mut heard = Vec::new();
+        _ = stream.read_to_end(&mut heard).await;
+        assert_eq!(String::from_utf8_lossy(&heard).matches("turned out").count(), calls);
+    }
+}
+
 /// Counts its clones, of which the server makes one for each call that it takes in.
 struct Counting(Arc<AtomicU32>);
 
@@ -232,12 +326,9 @@ async fn few_calls_are_taken_in_ahead_of_what_is_paid_for() {
 }
 
 /// One read's price covers the decoding of about 16.
-#[test]
-fn no_more_calls_are_taken_in_than_their_read_has_paid_for() {
-    harbormint_known_bug::may_fail(64, || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        runtime.unwrap().block_on(assert_taken_in_unpaid_at_most(16));
-    });
+#[tokio::test]
+async fn no_more_calls_are_taken_in_than_their_read_has_paid_for() {
+    assert_taken_in_unpaid_at_most(16).await;
 }
 
 async fn assert_taken_in_unpaid_at_most(calls: u32) {

@@ -1,13 +1,17 @@
 //! An HTTP/1.1 and HTTP/2 server that strangers cannot fill or hold up. It needs a Tokio runtime.
 
+mod calls;
+mod toll;
+
 use std::{
     convert::Infallible,
     future::pending,
     io,
     net::SocketAddr,
+    pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -16,16 +20,15 @@ use axum::{
     BoxError, Router,
     body::{Body, to_bytes},
     extract::Request,
-    http::header::CONTENT_LENGTH,
+    http::{
+        HeaderValue, Version,
+        header::{CONNECTION, CONTENT_LENGTH},
+    },
     response::Response,
 };
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
-use futures::{
-    FutureExt, StreamExt, TryStreamExt,
-    channel::mpsc,
-    future::{self, Either},
-};
+use futures::{StreamExt, TryStreamExt, channel::mpsc, future::OptionFuture};
 use hyper::{
     body::Incoming,
     service::{Service, service_fn},
@@ -47,8 +50,8 @@ use crate::{
     Guest, Place, Room,
     fair::{Allowance, Budget, Size},
     limits::{
-        ACCEPT_RETRY_DELAY, CLOSING_MAX, HEAD_BYTES_MAX, IDLE_TIMEOUT, LISTEN_BACKLOG, PIECE_BYTES,
-        STREAMS_MAX, TLS_BYTES, TLS_HANDSHAKE_BYTES, WINDOW_BYTES,
+        ACCEPT_RETRY_DELAY, CLOSING_MAX, HEAD_BYTES_MAX, LISTEN_BACKLOG, PIECE_BYTES, STREAMS_MAX,
+        TLS_BYTES, TLS_HANDSHAKE_BYTES, WINDOW_BYTES,
     },
     memory::{Memory, Rooms},
     metered::Metered,
@@ -56,6 +59,9 @@ use crate::{
     price,
     tls::Tls,
 };
+use calls::Calls;
+pub use calls::{Effect, Site};
+use toll::Toll;
 
 /// What all of a server's clients may hold between them. See [`Room`].
 #[derive(Clone, Copy, Debug)]
@@ -91,11 +97,11 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Serves `router`. Each call has as an extension what `greet` made of its connection's address
+/// Serves `site`. Each call has as an extension what `greet` made of its connection's address
 /// and allowance.
 pub async fn serve<T: Clone + Send + Sync + 'static>(
     entrance: impl Into<Entrance>,
-    router: Router,
+    site: impl Into<Site>,
     capacity: Capacity,
     greet: impl Fn(SocketAddr, &Allowance) -> T,
 ) -> Infallible {
@@ -103,13 +109,13 @@ pub async fn serve<T: Clone + Send + Sync + 'static>(
     let budget = Budget::new(Size { per_second: time, burst: time }, move || start.elapsed());
     tokio::select! {
         never = budget.run(sleep) => never,
-        never = accept(entrance.into(), router, capacity, &budget, greet) => never,
+        never = accept(entrance.into(), site.into(), capacity, &budget, greet) => never,
     }
 }
 
 async fn accept<T: Clone + Send + Sync + 'static>(
     Entrance { listener, tls }: Entrance,
-    router: Router,
+    site: Site,
     capacity: Capacity,
     budget: &Budget,
     greet: impl Fn(SocketAddr, &Allowance) -> T,
@@ -125,9 +131,10 @@ async fn accept<T: Clone + Send + Sync + 'static>(
                 let greeting = greet(address, &allowance);
                 let (seat, memory) =
                     (Mutex::new(seats.take(&guest, 1)), Arc::new(rooms.enter(guest)));
-                let (pages, calls) = (pages.clone(), Arc::default());
-                let connection = Connection { allowance, seat, memory, pages, calls };
-                let conversation = connection.attend(stream, tls.clone(), router.clone(), greeting);
+                let (pages, (calls, is_multiplexed)) = (pages.clone(), Default::default());
+                let connection =
+                    Connection { allowance, seat, memory, pages, calls, is_multiplexed };
+                let conversation = connection.attend(stream, tls.clone(), site.clone(), greeting);
                 tokio::spawn(async move {
                     conversation.await;
                     drop(socket);
@@ -148,6 +155,8 @@ struct Connection {
     memory: Arc<Memory>,
     pages: Arc<Pages>,
     calls: Arc<Calls>,
+    /// Whether its calls have come in HTTP/2.
+    is_multiplexed: AtomicBool,
 }
 
 impl Connection {
@@ -155,29 +164,38 @@ impl Connection {
         self,
         stream: TcpStream,
         tls: Option<Tls>,
-        router: Router,
+        site: Site,
         greeting: T,
     ) {
         // Failing to set this option only makes a connection slower.
         let _ = stream.set_nodelay(true);
         let stream = Metered::new(stream, self.allowance.clone(), self.memory.clone());
-        let served = async {
-            let Some(tls) = tls else { return self.converse(stream, 0, router, greeting).await };
+        let mut served = pin!(async {
+            let Some(tls) = tls else { return self.converse(stream, 0, site, greeting).await };
             // It is large, and would take up room in every plain connection too.
             Box::pin(async {
                 drop(self.allowance.pay(price::HANDSHAKE).await);
                 let handshake = self.memory.buffer(TLS_HANDSHAKE_BYTES);
                 let stream = tls.accept(stream).await?;
                 drop(handshake);
-                self.converse(stream, TLS_BYTES, router, greeting).await
+                self.converse(stream, TLS_BYTES, site, greeting).await
             })
             .await
-        };
+        });
         tokio::select! {
             biased;
             () = self.memory.guest.evicted() => {}
-            served = served => served.unwrap_or_else(|error| debug!(%error, "a connection failed")),
-            () = self.calls.idle() => {}
+            served = &mut served => {
+                return served.unwrap_or_else(|error| debug!(%error, "a connection failed"));
+            }
+            () = self.calls.idle() => return,
+        }
+        if self.calls.turn_out() {
+            tokio::select! {
+                biased;
+                _ = served => {}
+                () = self.calls.told(self.is_multiplexed.load(Relaxed)) => {}
+            }
         }
     }
 
@@ -185,40 +203,16 @@ impl Connection {
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         stream_bytes: usize,
-        router: Router,
+        site: Site,
         greeting: T,
     ) -> Result<(), BoxError> {
         let mut stream = BufReader::with_capacity(b"PRI".len(), stream);
         self.memory.open(stream.fill_buf().await?, stream_bytes);
-        let router = TowerToHyperService::new(router);
+        let stream = Toll::new(stream, self.allowance.clone(), self.memory.clone());
+        let router = TowerToHyperService::new(site.router);
         let service = service_fn(|mut request: Request<Incoming>| {
-            self.seat.lock().renew();
-            if !self.allowance.balance().is_zero() {
-                self.memory.excuse_wear();
-            }
             request.extensions_mut().insert(greeting.clone());
-            let (request, take_in) = self.arriving(request);
-            let page =
-                request.method().is_safe().then(|| (self.pages.clone(), request.uri().clone()));
-            let (under_way, response) = (self.calls.begin(), router.call(request));
-            let (memory, allowance) = (self.memory.clone(), self.allowance.clone());
-            let answer = async move {
-                // No handler runs until its future is polled.
-                drop(allowance.pay(price::MESSAGE).await);
-                let prepaid = page.as_ref().map_or(0, |(pages, uri)| pages.length(uri.path()));
-                if prepaid > 0 {
-                    drop(allowance.pay(price::bytes(prepaid)).await);
-                }
-                let (_under_way, Ok(response)) = (under_way, response.await);
-                let (response, length) = leaving(response, &memory).await?;
-                allowance.charge(price::bytes(length.saturating_sub(prepaid)));
-                page.inspect(|(pages, uri)| pages.note(uri.path(), length));
-                Ok::<_, axum::Error>(response)
-            };
-            future::select(Box::pin(take_in), Box::pin(answer)).map(|ended| match ended {
-                Either::Left((never, _)) => match never {},
-                Either::Right((answer, _)) => answer,
-            })
+            Box::pin(self.call(request, &router, site.turned_out))
         });
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(HEAD_BYTES_MAX);
@@ -229,19 +223,77 @@ impl Connection {
         http.serve_connection(TokioIo::new(stream), service).await
     }
 
-    /// Counts a call's memory as the bytes come, so announcing takes nothing.
+    /// Has `router` answer a call, unless the call is turned out first.
+    fn call(
+        &self,
+        request: Request<Incoming>,
+        router: &TowerToHyperService<Router>,
+        turned_out: fn(Effect) -> Response,
+    ) -> impl Future<Output = Result<Response, axum::Error>> + use<> {
+        let (is_multiplexed, is_safe) =
+            (request.version() == Version::HTTP_2, request.method().is_safe());
+        self.is_multiplexed.store(is_multiplexed, Relaxed);
+        // An HTTP/2 call makes way alone, and its connection goes on.
+        let alone = is_multiplexed.then(|| self.memory.guest.companion());
+        let is_whole = Arc::new(AtomicBool::new(false));
+        let (request, take_in) =
+            self.arriving(request, alone.as_ref().unwrap_or(&self.memory.guest), is_whole.clone());
+        let page = is_safe.then(|| (self.pages.clone(), request.uri().clone()));
+        let (mut under_way, response) = (self.calls.begin(), router.call(request));
+        let (memory, allowance) = (self.memory.clone(), self.allowance.clone());
+        async move {
+            let answer = async {
+                // No handler runs until its future is polled. HTTP/2 has paid its toll.
+                if !is_multiplexed {
+                    drop(allowance.pay(price::MESSAGE).await);
+                }
+                let prepaid = page.as_ref().map_or(0, |(pages, uri)| pages.length(uri.path()));
+                if prepaid > 0 {
+                    drop(allowance.pay(price::bytes(prepaid)).await);
+                }
+                let Ok(response) = response.await;
+                let (response, length) = leaving(response, &memory).await?;
+                allowance.charge(price::bytes(length.saturating_sub(prepaid)));
+                page.inspect(|(pages, uri)| pages.note(uri.path(), length));
+                Ok(response)
+            };
+            tokio::select! {
+                biased;
+                () = under_way.turned_out() => {}
+                Some(()) = OptionFuture::from(alone.as_ref().map(Guest::evicted)) => {}
+                never = take_in => match never {},
+                answer = answer => return answer,
+            }
+            let has_begun = !is_safe && is_whole.load(Relaxed);
+            let mut response = turned_out(if has_begun { Effect::Unknown } else { Effect::None });
+            if !is_multiplexed {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok(leaving(response, &memory).await?.0)
+        }
+    }
+
+    /// Counts a call's memory against `guest` as the bytes come, so announcing takes nothing.
     ///
     /// The future takes in the body, also while the call waits, since the library would keep it
     /// uncounted. It is to be polled until the call is answered, and holds the call's place.
     fn arriving(
         &self,
         request: Request<Incoming>,
+        guest: &Guest,
+        is_whole: Arc<AtomicBool>,
     ) -> (Request, impl Future<Output = Infallible> + use<>) {
         // All that is kept is copied: a part of the library's buffer would keep the whole.
         let (mut head, body) = request.into_parts();
         let uri = head.uri.to_string();
-        let place = self.memory.call(&head, uri.len());
+        let has_earnings = !self.allowance.balance().is_zero();
+        let place = self.memory.call(guest, &head, uri.len(), has_earnings);
         head.uri = uri.parse().unwrap_or_default();
+        let mut seat = self.seat.lock();
+        seat.renew();
+        if has_earnings {
+            seat.excuse();
+        }
 
         let (pieces, taken_in) = mpsc::unbounded();
         let take_in = async move {
@@ -249,11 +301,15 @@ impl Connection {
             while let Some(piece) = body.next().await {
                 let piece = piece.map(|piece| Bytes::copy_from_slice(&piece));
                 place.grow(PIECE_BYTES + piece.as_ref().map_or(0, Bytes::len));
+                if has_earnings {
+                    place.excuse();
+                }
                 let is_broken = piece.is_err();
                 if pieces.unbounded_send(piece).is_err() || is_broken {
                     break;
                 }
             }
+            is_whole.store(true, Relaxed);
             drop((body, pieces));
             pending().await
         };
@@ -288,57 +344,5 @@ struct Unread {
 impl AsRef<[u8]> for Unread {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
-    }
-}
-
-/// Counts one connection's calls.
-#[derive(Default)]
-struct Calls {
-    begun: AtomicU64,
-    ended: AtomicU64,
-}
-
-/// Ends a call when dropped, which is also how a client cancels one.
-struct UnderWay(Arc<Calls>);
-
-impl Calls {
-    fn begin(self: &Arc<Self>) -> UnderWay {
-        self.begun.fetch_add(1, Relaxed);
-        UnderWay(self.clone())
-    }
-
-    /// Returns once no call has been under way for [`IDLE_TIMEOUT`].
-    ///
-    /// This one rule ends a connection that sends nothing, drips its headers or does not read.
-    async fn idle(&self) {
-        loop {
-            let ended = self.ended.load(Relaxed);
-            sleep(IDLE_TIMEOUT).await;
-            if self.begun.load(Relaxed) == ended {
-                return;
-            }
-        }
-    }
-}
-
-impl Drop for UnderWay {
-    fn drop(&mut self) {
-        self.0.ended.fetch_add(1, Relaxed);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::time::timeout;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_connection_is_idle_only_while_no_call_is_under_way() {
-        let calls = Arc::new(Calls::default());
-        let call = calls.begin();
-        assert!(timeout(10 * IDLE_TIMEOUT, calls.idle()).await.is_err());
-        drop(call);
-        assert!(timeout(2 * IDLE_TIMEOUT, calls.idle()).await.is_ok());
     }
 }

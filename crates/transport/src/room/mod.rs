@@ -7,6 +7,9 @@
 //! A place that is taken away is free only once its holder has noticed. Whoever lets in more should
 //! wait while the room is [overfull](Room::is_overfull), or a burst outruns the evictions.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +20,10 @@ use std::{
 use commonware_utils::sync::Mutex;
 use tokio::sync::Notify;
 
-use crate::{limits::LEAVING_PARTS, source::Source};
+use crate::{
+    limits::{EXCUSED_PARTS, EXCUSED_WEAR_PARTS, LEAVING_PARTS},
+    source::Source,
+};
 
 /// A budget. Clones share it.
 #[derive(Clone)]
@@ -39,7 +45,8 @@ struct Places {
     capacity: usize,
     modest: usize,
     used: usize,
-    excused: usize,
+    /// For each [`Ground`].
+    excuses: [Excuses; 2],
     next_number: u64,
     holdings: BTreeMap<Source, Holding>,
     /// The last is the next to lose a place.
@@ -54,8 +61,10 @@ struct Places {
 #[derive(Default)]
 struct Holding {
     used: usize,
-    /// How much of that is [excused](Place::excuse).
-    excused: usize,
+    /// How much of that it has asked to be [excused](Place::excuse) on each [`Ground`],
+    claimed: [usize; 2],
+    /// and how much is.
+    excused: [usize; 2],
     /// Oldest first.
     taken: BTreeMap<u64, Taken>,
 }
@@ -63,7 +72,22 @@ struct Holding {
 struct Taken {
     guest: Guest,
     size: usize,
-    excused: usize,
+    claimed: [usize; 2],
+}
+
+/// Why a place is not held against its source.
+#[derive(Clone, Copy)]
+enum Ground {
+    UsefulWork,
+    Wear,
+}
+
+/// All that is excused on one [`Ground`].
+#[derive(Default)]
+struct Excuses {
+    sum: usize,
+    /// The last is the next to lose some.
+    ranking: BTreeSet<(usize, Source)>,
 }
 
 /// How much a source holds, and the number of its oldest place.
@@ -85,7 +109,7 @@ impl Room {
 
     /// Gives `guest` a place of this size, at the cost of other places if need be.
     pub fn take(&self, guest: &Guest, size: usize) -> Place {
-        let number = self.0.lock().add(Taken { guest: guest.clone(), size, excused: 0 });
+        let number = self.0.lock().add(Taken { guest: guest.clone(), size, claimed: [0; 2] });
         Place { room: self.clone(), source: guest.0, number }
     }
 
@@ -111,6 +135,11 @@ impl Guest {
     /// A connection from `address`.
     pub fn new(address: IpAddr) -> Self {
         Self(address.into(), Arc::default())
+    }
+
+    /// Another guest from the same source, which is evicted apart from this one.
+    pub(crate) fn companion(&self) -> Self {
+        Self(self.0, Arc::default())
     }
 
     /// Whom it is counted against.
@@ -142,27 +171,31 @@ impl Place {
         places.make_room();
     }
 
-    /// Holds its present size against its source no longer. It still takes room.
+    /// Holds its present size against its source no longer, for the useful work that it does. It
+    /// still takes room.
     ///
-    /// At most half of the room is excused. In a room full of that, any newcomer would hold the most.
+    /// At most half of the room is excused so, and those who ask for more share that half.
     pub fn excuse(&self) {
-        let mut places = self.room.0.lock();
-        let left = places.capacity / 2 - places.excused;
-        places.change(self.source, |holding| {
-            if let Some(taken) = holding.taken.get_mut(&self.number) {
-                let more = left.min(taken.size - taken.excused);
-                holding.excused += more;
-                taken.excused += more;
-            }
-        });
+        self.room.0.lock().excuse(self.source, self.number, Ground::UsefulWork);
+    }
+
+    /// The same for what a connection has grown by, which it cannot give back. Anybody can claim
+    /// that, so it has a quarter of the room to itself.
+    pub(crate) fn excuse_as_wear(&self) {
+        self.room.0.lock().excuse(self.source, self.number, Ground::Wear);
     }
 
     /// Makes this the youngest place.
     pub fn renew(&mut self) {
         let mut places = self.room.0.lock();
-        if let Some(taken) = places.remove(self.source, self.number) {
-            self.number = places.add(taken);
-        }
+        places.next_number += 1;
+        let youngest = places.next_number;
+        places.change(self.source, |holding| {
+            if let Some(taken) = holding.taken.remove(&self.number) {
+                holding.taken.insert(youngest, taken);
+                self.number = youngest;
+            }
+        });
     }
 }
 
@@ -182,7 +215,6 @@ impl Places {
         let number = self.next_number;
         self.change(taken.guest.0, |holding| {
             holding.used += taken.size;
-            holding.excused += taken.excused;
             holding.taken.insert(number, taken);
         });
         self.make_room();
@@ -193,7 +225,10 @@ impl Places {
         self.change(source, |holding| {
             holding.taken.remove(&number).inspect(|taken| {
                 holding.used -= taken.size;
-                holding.excused -= taken.excused;
+                for (ground, claimed) in taken.claimed.into_iter().enumerate() {
+                    holding.claimed[ground] -= claimed;
+                    holding.excused[ground] = holding.excused[ground].min(holding.claimed[ground]);
+                }
             })
         })
     }
@@ -206,6 +241,28 @@ impl Places {
             self.leaving.insert(oldest, size);
             self.leaving_sum += size;
             guest.1.notify_one();
+        }
+    }
+
+    /// Excuses a place. If that makes too much, the source that is excused most loses some of it.
+    fn excuse(&mut self, source: Source, number: u64, ground: Ground) {
+        let parts = match ground {
+            Ground::UsefulWork => EXCUSED_PARTS,
+            Ground::Wear => EXCUSED_WEAR_PARTS,
+        };
+        let ground = ground as usize;
+        self.change(source, |holding| {
+            if let Some(taken) = holding.taken.get_mut(&number) {
+                holding.claimed[ground] += taken.size - taken.claimed[ground];
+                taken.claimed[ground] = taken.size;
+                holding.excused[ground] = holding.claimed[ground];
+            }
+        });
+        while let Excuses { sum, ranking } = &self.excuses[ground]
+            && let excess @ 1.. = sum.saturating_sub(self.capacity / parts)
+            && let Some(&(most, source)) = ranking.last()
+        {
+            self.change(source, |holding| holding.excused[ground] -= excess.min(most.div_ceil(2)));
         }
     }
 
@@ -228,10 +285,12 @@ impl Places {
             self.ranking.remove(&(rank, source));
         }
         self.used -= holding.used;
-        self.excused -= holding.excused;
+        let excused = holding.excused;
         let result = change(holding);
         self.used += holding.used;
-        self.excused += holding.excused;
+        for (ground, excuses) in self.excuses.iter_mut().enumerate() {
+            excuses.change(source, excused[ground], holding.excused[ground]);
+        }
         match holding.rank(self.modest) {
             Some(rank) => _ = self.ranking.insert((rank, source)),
             None => _ = self.holdings.remove(&source),
@@ -240,96 +299,19 @@ impl Places {
     }
 }
 
-impl Holding {
-    fn rank(&self, modest: usize) -> Option<Rank> {
-        Some(((self.used - self.excused).max(modest), Reverse(*self.taken.keys().next()?)))
+impl Excuses {
+    fn change(&mut self, source: Source, from: usize, to: usize) {
+        if from != to {
+            self.sum = self.sum - from + to;
+            self.ranking.remove(&(from, source));
+            self.ranking.extend((to > 0).then_some((to, source)));
+        }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    fn guest(host: u8) -> Guest {
-        Guest::new([10, 0, 0, host].into())
-    }
-
-    #[test]
-    fn the_source_that_holds_most_makes_way_and_among_equals_the_oldest() {
-        let (room, guests) = (Room::new(10), [1, 2, 3, 3].map(guest));
-        let evicted = || guests.each_ref().map(|guest| guest.evicted().now_or_never().is_some());
-        let _held =
-            [(0, 3), (1, 3), (2, 3), (3, 3)].map(|(who, size)| room.take(&guests[who], size));
-        assert_eq!(evicted(), [false, false, true, false]);
-        let _newcomer = room.take(&guest(4), 3);
-        assert_eq!(evicted(), [true, false, false, false]);
-    }
-
-    #[test]
-    fn among_the_modest_the_oldest_makes_way_even_for_a_larger_newcomer() {
-        let (room, guests) = (Room::with_modest(6, 4), [1, 2, 3, 4].map(guest));
-        let evicted = || guests.each_ref().map(|guest| guest.evicted().now_or_never().is_some());
-        let held =
-            [(0, 2), (1, 2), (2, 1), (3, 3)].map(|(who, size)| room.take(&guests[who], size));
-        assert_eq!(evicted(), [true, false, false, false]);
-        held[3].grow(2);
-        assert_eq!(evicted(), [false, false, false, true]);
-    }
-
-    #[test]
-    fn what_is_excused_takes_room_but_is_not_held_against_its_source() {
-        let (room, guests) = (Room::new(10), [1, 2, 3].map(guest));
-        let evicted = || guests.each_ref().map(|guest| guest.evicted().now_or_never().is_some());
-        let (mut large, _small) = (room.take(&guests[0], 6), room.take(&guests[1], 3));
-        large.excuse();
-        large.renew();
-        let _newcomer = room.take(&guests[2], 2);
-        assert_eq!(evicted(), [false, true, false]);
-        large.grow(3);
-        assert_eq!(evicted(), [true, false, false]);
-    }
-
-    #[test]
-    fn a_source_that_is_excused_cannot_keep_newcomers_out() {
-        let (room, newcomer) = (Room::new(100), guest(2));
-        let held = [(); 10].map(|()| room.take(&guest(1), 10));
-        held.iter().for_each(Place::excuse);
-        let _place = room.take(&newcomer, 1);
-        assert!(newcomer.evicted().now_or_never().is_none());
-    }
-
-    #[test]
-    fn a_room_is_overfull_until_the_evicted_have_left() {
-        let room = Room::new(80);
-        let (first, second) = (room.take(&guest(1), 10), room.take(&guest(1), 70));
-        let _third = room.take(&guest(2), 10);
-        assert!(!room.is_overfull());
-        first.grow(1);
-        let mut cleared = room.cleared().boxed();
-        assert!(room.is_overfull() && (&mut cleared).now_or_never().is_none());
-        drop(second);
-        assert!(room.is_overfull());
-        drop(first);
-        assert!(cleared.now_or_never().is_some());
-    }
-
-    #[test]
-    fn the_oldest_place_goes_first_and_only_when_the_room_is_full() {
-        let (room, guests) = (Room::new(10), [(); 3].map(|()| guest(1)));
-        let evicted = || guests.each_ref().map(|guest| guest.evicted().now_or_never().is_some());
-        let (mut renewed, oldest) = (room.take(&guests[0], 4), room.take(&guests[1], 4));
-        renewed.renew();
-        drop(room.take(&guests[2], 2));
-        let youngest = room.take(&guests[2], 2);
-        assert_eq!(evicted(), [false; 3]);
-
-        youngest.grow(1);
-        assert_eq!(evicted(), [false, true, false]);
-        // What was taken away is not given back a second time.
-        drop(oldest);
-        youngest.grow(4);
-        assert_eq!(evicted(), [true, false, false]);
+impl Holding {
+    fn rank(&self, modest: usize) -> Option<Rank> {
+        let held_against = self.used.saturating_sub(self.excused.iter().sum());
+        Some((held_against.max(modest), Reverse(*self.taken.keys().next()?)))
     }
 }
