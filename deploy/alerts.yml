@@ -101,10 +101,10 @@ groups:
         annotations: { summary: "Deposits and payouts wait for the reserve." }
 
       - alert: PayoutsPilingUp
-        expr: harbormint_health_unpaid > 10000
+        expr: harbormint_health_unpaid > 5000
         for: 2m
         labels: { severity: page }
-        annotations: { summary: "{{ $value }} payouts wait. One gateway may bring 10,500, and all together 21,000." }
+        annotations: { summary: "{{ $value }} payouts wait. At 10,000, redemptions are turned away." }
 
       - alert: RedemptionsTurnedAway
         expr: rate(harbormint_requests_total{fate="no_payout_room"}[5m]) > 0

@@ -86,7 +86,7 @@ IN_PART = {
     36: "no cheats",
     39: "only what strangers can send",
     45: "no cheating founder",
-    49: "from one address; several may leave 21,000 unpaid",
+    49: "from one address",
     60: "only the protocol and some commands",
 }
 

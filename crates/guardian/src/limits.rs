@@ -172,6 +172,9 @@ pub const PAYOUT_INTERVAL: Duration = Duration::from_millis(100);
 pub const PAYOUT_INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// A delivery that fails, or is not answered in time, is followed by one of this many payouts.
 pub const DELIVERY_PAYOUTS_MIN: usize = 128;
+
+/// One part in this many of the room for unpaid payouts is kept for clients that hold little of it.
+pub const PAYOUT_ROOM_KEPT_PARTS: usize = 8;
 /// How long an acknowledgement may take to be ordered before the payout is delivered again.
 pub const PAYOUT_ORDERING_PATIENCE: Duration = Duration::from_secs(5);
 

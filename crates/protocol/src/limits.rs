@@ -42,7 +42,9 @@ pub const BULLETIN_STATEMENTS_MAX: usize = 1 << PATH_LEN_MAX;
 
 /// Payouts that may await the reserve's acknowledgement. Each lane has an equal part of this room.
 /// It bounds the books in a checkpoint, at 82 bytes each.
-pub const UNPAID_MAX: usize = 21_000;
+///
+/// Redemptions are turned away at 10,000. The last eighth is kept for clients that have few waiting.
+pub const UNPAID_MAX: usize = 10_000 * 8 / 7;
 
 /// A guardian keeps a watch for at least this long. A client that waits longer renews it.
 pub const WATCH_LIFE_MS: u64 = 20_000;

@@ -51,7 +51,7 @@ pub(crate) async fn run<E: Runtime>(
         let mut paid = deliver(&guardian, reserve.clone(), &due).await;
         if paid.is_some() && guardian.context.current() < began + RESERVE_TIMEOUT / 2 {
             size = (size * 2).min(DELIVERY_PAYOUTS_MAX);
-        } else if paid.is_none() && due.len() > DELIVERY_PAYOUTS_MIN {
+        } else if paid.is_none() && due.len() > DELIVERY_PAYOUTS_MIN && may_deliver(&guardian) {
             // A narrow link never carries a long delivery in time, and a crowded reserve hangs up on
             // it. A short one tells those from an outage.
             paid = deliver(&guardian, reserve.clone(), &due[..DELIVERY_PAYOUTS_MIN]).await;
@@ -77,14 +77,19 @@ pub(crate) async fn run<E: Runtime>(
     }
 }
 
+/// To be asked before every call, since a guardian may have halted during the one before.
+fn may_deliver<E: Runtime>(guardian: &Guardian<E>) -> bool {
+    guardian.monitor.read(|status| status.phase == Phase::Live && status.unpaid > 0)
+        && guardian.lost_history.may_pay()
+}
+
 /// The oldest `size` payouts for which this guardian has no acknowledgement.
 async fn due<E: Runtime>(
     guardian: &Guardian<E>,
     unordered: &mut Unordered,
     size: usize,
 ) -> Vec<Acceptance> {
-    let is_idle = guardian.monitor.read(|status| status.phase != Phase::Live || status.unpaid == 0);
-    if is_idle || !guardian.lost_history.may_pay() {
+    if !may_deliver(guardian) {
         return Vec::new();
     }
     let state = guardian.state.read().await;

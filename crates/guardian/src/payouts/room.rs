@@ -1,8 +1,9 @@
 //! Shares this guardian's room for unpaid payouts among its clients.
 //!
-//! A client may take a place only while it holds fewer than are free: the dynamic threshold of
-//! Choudhury and Hahne, "Dynamic queue length thresholds for shared-memory packet switches" (1998).
-//! So one flooder gets half of the room, k get 1/(k+1) each, and a newcomer finds a place at once.
+//! Anybody may take a place until an eighth is left. Then a client may only while it holds fewer than
+//! are free: the dynamic threshold of Choudhury and Hahne, "Dynamic queue length thresholds for
+//! shared-memory packet switches" (1998). So one flooder leaves an eighth of the room, many leave as
+//! much as each of them has, and a newcomer finds a place at once.
 //!
 //! This is only admission. The ledger enforces the room itself.
 
@@ -17,7 +18,7 @@ use std::{
 use commonware_utils::sync::Mutex;
 use harbormint_transport::Source;
 
-use crate::checked::Waiting;
+use crate::{checked::Waiting, limits::PAYOUT_ROOM_KEPT_PARTS};
 
 pub(crate) struct PayoutRoom {
     places: usize,
@@ -63,7 +64,9 @@ impl PayoutRoom {
     fn admits(&self, holders: &mut Holders, client: Source) -> bool {
         let taken = self.unapplied.load(Relaxed) + self.unpaid.load(Relaxed);
         holders.keep_latest(taken);
-        holders.counts.get(&client).copied().unwrap_or(0) < self.places.saturating_sub(taken)
+        let free = self.places.saturating_sub(taken);
+        free > self.places / PAYOUT_ROOM_KEPT_PARTS
+            || holders.counts.get(&client).copied().unwrap_or(0) < free
     }
 }
 
@@ -79,6 +82,8 @@ impl Holders {
 
 #[cfg(test)]
 mod tests {
+    use harbormint_protocol::limits::{GUARDIANS_MAX, UNPAID_MAX};
+
     use super::*;
 
     fn client(number: u8) -> Source {
@@ -97,19 +102,31 @@ mod tests {
             let places = [1, 2].map(|number| flood(&room, number));
             assert!(room.is_open_to(client(3)));
             unpaid += places.iter().map(Vec::len).sum::<usize>();
-            assert!(unpaid <= 3_500, "{unpaid}");
+            assert!(unpaid <= 3_750, "{unpaid}");
             unpaid -= 300;
             room.set_unpaid(unpaid);
         }
     }
 
+    /// An alert tells operators this figure.
     #[test]
-    fn a_client_gets_half_of_what_is_free_and_a_lost_batch_frees_its_places() {
+    fn redemptions_are_turned_away_at_ten_thousand_and_no_crowd_leaves_many_more() {
+        for n in 4..=GUARDIANS_MAX {
+            let room = PayoutRoom::new(UNPAID_MAX / n);
+            let held: Vec<_> = (0..=u8::MAX).map(|number| flood(&room, number)).collect();
+            let (first, all) = (n * held[0].len(), n * held.iter().map(Vec::len).sum::<usize>());
+            assert!(first.abs_diff(10_000) <= n && !held[6].is_empty(), "{first} of {n}");
+            assert!(all < 11_500, "{all} of {n}");
+        }
+    }
+
+    #[test]
+    fn the_last_eighth_is_for_other_clients_and_a_lost_batch_frees_its_places() {
         let room = PayoutRoom::new(4_000);
         let (first, second) = (flood(&room, 1), flood(&room, 2));
-        assert_eq!([first.len(), second.len()], [2_000, 1_000]);
+        assert_eq!([first.len(), second.len()], [3_500, 250]);
         drop((first, second));
-        assert_eq!(flood(&room, 2).len(), 2_000);
+        assert_eq!(flood(&room, 2).len(), 3_500);
         room.set_unpaid(4_000);
         assert!(!room.is_open_to(client(3)));
     }

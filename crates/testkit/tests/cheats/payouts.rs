@@ -1,6 +1,7 @@
 //! Neither a guardian nor a client can use up the room for unpaid payouts.
 
 use std::{
+    cmp::Reverse,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -11,18 +12,22 @@ use std::{
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::Clock;
 use futures::future::join_all;
-use harbormint_client::{Answer, Error as ClientError, Mint, Route};
+use harbormint_client::{Answer, Config, Error as ClientError, Mint, Quorum, Route};
 use harbormint_crypto::ed25519::SigningKey;
+use harbormint_guardian::Phase;
 use harbormint_ordering::{Header, LaneName, SignedBatch, wire::Bulk};
 use harbormint_protocol::{
-    Account, Amount, Bulletin, Denomination, Deposit, Entry, Nonce, Note, OutputSecret, OwnedNote,
-    Paid, Payout, Receipt, Request, Serial, Tag, Terms, TransferId, encode,
+    Acceptance, Account, Amount, Bulletin, Denomination, Deposit, Digest, Entry, Fact, GuardianId,
+    Mark, Nonce, Note, OpenBulletin, OutputSecret, OwnedNote, Paid, Payout, Position, Receipt,
+    Request, RequestId, Serial, Tag, Terms, TransferId, encode,
 };
-use harbormint_reserve::{Accounts, Error, LocalReserve, Reserve, Transfer};
+use harbormint_reserve::{
+    Accounts, Error, LocalReserve, Reserve, Transfer, limits::ENDORSEMENTS_PER_GUARDIAN_MAX,
+};
 use harbormint_testkit::simulator::runtime::Context;
 use harbormint_transport::keys;
 
-use crate::world::{World, simulate_one_epoch};
+use crate::world::{World, behind_proxy, simulate_one_epoch};
 
 const CHEAT: u8 = 3;
 const CHEATS_ACCOUNT: Account = Account([3; 32]);
@@ -51,24 +56,23 @@ fn a_cheat_fills_only_its_own_room_and_every_accepted_redemption_is_paid() {
         let honest = redemption(world, MEMBERS_ACCOUNT);
         let answer = world.client.submit_via(honest, Route::Any).await;
         assert!(matches!(answer, Ok(Answer::Issued(_))), "{answer:?}");
-        assert_eq!(world.status(0).unpaid, 5_250 + 1);
+        assert_eq!(world.status(0).unpaid, 2_857 + 1);
         world.pay_promptly(1).await;
 
         reserve.is_down.store(false, Relaxed);
         world.sleep(Duration::from_secs(2)).await;
         assert_eq!(reserve.local.balance(MEMBERS_ACCOUNT).await, Ok(Amount(1)));
-        assert_eq!(reserve.local.balance(CHEATS_ACCOUNT).await, Ok(Amount(5_250)));
-        assert_eq!((world.status(0).unpaid, world.status(0).redeemed), (0, 5_251));
+        assert_eq!(reserve.local.balance(CHEATS_ACCOUNT).await, Ok(Amount(2_857)));
+        assert_eq!((world.status(0).unpaid, world.status(0).redeemed), (0, 2_858));
     });
 }
 
 #[test]
-fn a_client_gets_half_of_each_guardians_room_and_is_then_told_that_payouts_wait() {
+fn a_client_brings_ten_thousand_and_is_then_told_that_payouts_wait() {
     simulate_one_epoch(4, async |world| {
         back(world, Denomination::new(14).unwrap()).await;
         world.setups[0].reserve.is_down.store(true, Relaxed);
-        let half = 4 * world.federation.unpaid_per_lane_max() / 2;
-        let requests: Vec<_> = (0..half + 10).map(|_| redemption(world, MEMBERS_ACCOUNT)).collect();
+        let requests: Vec<_> = (0..10_010).map(|_| redemption(world, MEMBERS_ACCOUNT)).collect();
         let is_accepted = async |request: &Arc<Request>| loop {
             match world.client.submit_via(request.clone(), Route::Any).await {
                 Ok(Answer::Issued(_)) => break true,
@@ -81,9 +85,15 @@ fn a_client_gets_half_of_each_guardians_room_and_is_then_told_that_payouts_wait(
         for some in requests.chunks(500) {
             accepted.extend(join_all(some.iter().map(is_accepted)).await);
         }
-        assert_eq!(accepted.into_iter().filter(|it| *it).count(), half);
+        assert_eq!(accepted.into_iter().filter(|it| *it).count(), 10_000);
         // An alert goes by this label.
         assert!(world.requests("no_payout_room") >= 10);
+
+        let mut config = Config::new(world.federation.clone());
+        config.addresses.extend((0..4).map(|it| (GuardianId(it), behind_proxy(it))));
+        let other = Quorum::start(world.stranger().await, config);
+        let answer = other.submit_via(redemption(world, CHEATS_ACCOUNT), Route::Any).await;
+        assert!(matches!(answer, Ok(Answer::Issued(_))), "{answer:?}");
     });
 }
 
@@ -123,6 +133,77 @@ fn a_backlog_is_paid_although_long_deliveries_are_hung_up_on() {
         assert_eq!(reserve.local.balance(CHEATS_ACCOUNT).await, Ok(Amount(600)));
         assert_eq!(world.status(0).unpaid, 0);
     });
+}
+
+/// Anybody can hand the reserve a guardian's bulletins. His oldest redemptions fill two guardians'
+/// piles there, and have higher ids than the newer ones.
+#[test]
+fn a_member_cannot_wedge_the_payouts_with_the_guardians_word_on_his_oldest_ones() {
+    simulate_one_epoch(4, async |world| {
+        let (reserve, count) =
+            (world.setups[0].reserve.clone(), ENDORSEMENTS_PER_GUARDIAN_MAX + 600);
+        back(world, Denomination::new(14).unwrap()).await;
+        reserve.is_down.store(true, Relaxed);
+        let mut requests: Vec<_> = (0..count).map(|_| redemption(world, MEMBERS_ACCOUNT)).collect();
+        requests.sort_by_cached_key(|request| Reverse(request.summary().id(world.federation.id())));
+        let redeem = async |request: &Arc<Request>| loop {
+            match world.client.submit_via(request.clone(), Route::Any).await {
+                Ok(Answer::Issued(issued)) => break issued.receipt.fact,
+                Err(ClientError::Busy { .. }) => {}
+                other => panic!("{other:?}"),
+            }
+        };
+        let mut facts = Vec::new();
+        for some in requests.chunks(512) {
+            facts.extend(join_all(some.iter().map(redeem)).await);
+        }
+        for some in facts[..ENDORSEMENTS_PER_GUARDIAN_MAX].chunks(512) {
+            for guardian in 0..2 {
+                let bulletin = attest(world, guardian, some).into_bulletin();
+                assert_eq!(reserve.local.endorse(vec![bulletin]).await.unwrap().requests, []);
+            }
+        }
+
+        reserve.is_down.store(false, Relaxed);
+        world.sleep(Duration::from_secs(10)).await;
+        assert_eq!(reserve.local.balance(MEMBERS_ACCOUNT).await, Ok(Amount(count as u64)));
+        assert_eq!(world.status(0).unpaid, 0);
+    });
+}
+
+/// The first delivery is too long for the link. The short one that follows it would pass.
+#[test]
+fn a_guardian_that_halts_during_a_delivery_makes_no_other() {
+    simulate_one_epoch(4, async |world| {
+        let reserve = world.setups[0].reserve.clone();
+        back(world, Denomination::new(14).unwrap()).await;
+        reserve.is_down.store(true, Relaxed);
+        flood_lane(world, 2, 300);
+        world.sleep(Duration::from_secs(4)).await;
+        assert!(reserve.slow_link.set(world.stranger().await).is_ok());
+        reserve.is_down.store(false, Relaxed);
+        world.sleep(Duration::from_secs(8)).await;
+
+        let payout = Some(Payout { account: MEMBERS_ACCOUNT, amount: Amount(1) });
+        let lost = Acceptance { id: RequestId([1; 32]), position: Position(1), payout };
+        let attestations = (0..3).map(|guardian| attest(world, guardian, &[lost]).attestation(0));
+        let shown = Some(Box::new(Receipt::new(lost, attestations.collect()).into()));
+        let config = Config { shown, ..Config::new(world.federation.clone()) };
+        let _witness = Quorum::start(world.stranger().await, config);
+        world.sleep(Duration::from_secs(30)).await;
+        assert!(
+            (0..3).all(|guardian| matches!(world.status(guardian).phase, Phase::Halted { .. }))
+        );
+        assert_eq!(reserve.local.balance(CHEATS_ACCOUNT).await, Ok(Amount(0)));
+    });
+}
+
+fn attest(world: &World, guardian: u8, facts: &[Acceptance]) -> OpenBulletin {
+    let mark = Mark { position: Position(0), head: Digest([0; 32]) };
+    let header = harbormint_protocol::Header { guardian: GuardianId(guardian), mark };
+    let identity = &world.setups[usize::from(guardian)].keys.identity;
+    let statements = facts.iter().map(|fact| fact.statement()).collect();
+    Bulletin::sign(identity, world.federation.id(), header, statements)
 }
 
 /// Deposits the worth of one large note. The dealer's key then stands in for making change of it.
