@@ -35,6 +35,6 @@ transport: `idle_connections_do_not_turn_out_a_busy_one` and `unfinished_calls_d
 **What it cost.** Each HTTP server states twice the budget that it did. A gateway holds 16,384 plain HTTP/1.1 connections that have spoken, or about 3,000 in HTTP/2 over TLS, or 200 that
 have carried a great deal, where it held 32,768 of any kind. Beyond that one is closed: of the address that holds most, or else the longest unused. A body is copied once more, and a connection yields its thread after each 8 KiB. We did not measure the peak rate again.
 
-**What is left.** What a connection counts as is an estimate of the library's insides. Whoever is turned out is hung up on, and gets no error's number.
-Strangers at hundreds of addresses can still [have the largest holder turned out](bug-66-largest-holder.md).
+**What is left.** What a connection counts as is an estimate of the library's insides.
+Who is turned out, and what it is told, is [bug 66](bug-66-largest-holder.md).
 The time that such a burst takes is [bug 64](bug-64-dense-reads.md).

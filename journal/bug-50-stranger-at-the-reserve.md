@@ -14,6 +14,9 @@ transport: `a_call_that_waits_for_its_answer_still_counts_as_memory`. The three 
 and the bodies took the reserve to 376 MiB. The false receipts and the bodies had the old form, which the reserve now rejects as malformed.
 A separate review sent them in the new form, from 200 addresses, and saw each rejected for its signature. Under either flood a deposit and a redemption took 0.3 s at most, and bodies of 6.5 MB took the reserve to 326 MiB.
 
+A later review took each part of the fix out, and saw its test fail: a page found with `OFFSET`, a page of the journal that pays nothing, and a call whose place is dropped with its body.
+With no bound on a delivery's payouts the third test still passed, since its delivery also has too many bulletins. `neither_few_long_bulletins_nor_many_short_ones_pass_those_bounds` tells the two apart.
+
 **What it cost.** The reserve's database has another table.
 
 **What is left.** Transfers are free in this simulated reserve, so they can fill its disk. Guardians earn nothing there, and a flood from 200 addresses makes a deposit take about 2 s.

@@ -10,6 +10,8 @@
 
 **The test.** federation: `strangers_of_every_manner_and_origin_cannot_keep_a_guardian_out`. The probe's `idle_on_the_peers_port` was run again: three rejoins took 0.6 to 0.8 s, and 0.6 s without the stranger.
 
+A separate review had the gate refuse newcomers when its room is full, as the handshakes once did. The test then failed with "the guardian is kept out".
+
 **What it cost.** The peers' handshake begins with a knock.
 
 **What is left.** More calls than one core can refuse, about 12,000 a second, still delay a peer's.

@@ -19,7 +19,7 @@ the program's last message cannot panic.
 ## The test
 
 `a_log_that_cannot_be_written_stops_no_server` runs a whole federation with its logs on `/dev/full`. It does not pass on the program from before.
-`a_reader_that_stalls_holds_up_nobody_and_later_gets_the_first_lines` shows the other half.
+`a_reader_that_stalls_holds_up_nobody_and_later_gets_the_first_lines` shows the other half. A separate review took the 100 ms limit out, and that test then hung until it was killed after 20 s.
 
 ## What it cost
 

@@ -10,8 +10,8 @@ use harbormint_protocol::{Acceptance, Account, Amount, GuardianId, Nonce, Payout
 use harbormint_reserve::{
     Accounts, Error, LocalReserve, Movement, Refusal, Rejection, Reserve, Transfer,
     limits::{
-        DELIVERY_PAYOUTS_MAX, ENDORSEMENTS_PER_GUARDIAN_MAX, FAUCET_AMOUNT_MAX, LATEST_PAYOUTS_MAX,
-        PAGE_MOVEMENTS_MAX, SUPPLY_MAX,
+        DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX, ENDORSEMENTS_PER_GUARDIAN_MAX,
+        FAUCET_AMOUNT_MAX, LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX, SUPPLY_MAX,
     },
 };
 
@@ -199,6 +199,15 @@ async fn a_delivery_is_bounded_and_holds_only_redemptions() {
     for facts in [vec![reissue], vec![redemption(1, 1); DELIVERY_PAYOUTS_MAX + 1]] {
         let answer = reserve.endorse(cast.endorsements(0, &facts)).await;
         assert_eq!(answer, Err(Rejection::Malformed.into()));
+    }
+}
+
+#[tokio::test]
+async fn neither_few_long_bulletins_nor_many_short_ones_pass_those_bounds() {
+    let (cast, reserve) = backed(100).await;
+    for (count, length) in [(3, DELIVERY_PAYOUTS_MAX / 2), (DELIVERY_BULLETINS_MAX + 1, 1)] {
+        let bulletin = cast.bulletin(0, &vec![redemption(1, 1); length]).into_bulletin();
+        assert_eq!(reserve.endorse(vec![bulletin; count]).await, Err(Rejection::Malformed.into()));
     }
 }
 

@@ -84,6 +84,10 @@ pub const REWARDS_REMEMBERED: usize = 1 << 18;
 /// The unfinished work that a budget has paid for is one part in this many of what it gives in a second.
 pub const RUNNING_PARTS: u32 = 10;
 
+/// The same for HTTP. Its work waits for nothing but a thread, first come first served, and a call waits
+/// behind all of it at each of its dozen steps.
+pub const HTTP_RUNNING_PARTS: u32 = 500;
+
 /// A room is overfull while evicted guests still hold over one part in this many of it.
 pub const LEAVING_PARTS: usize = 8;
 

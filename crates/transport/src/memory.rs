@@ -102,8 +102,12 @@ impl Memory {
     }
 
     /// Counts an answer of this length.
-    pub fn hold(&self, bytes: usize) -> Place {
-        self.rooms.calls.take(&self.guest, CALL_BYTES + bytes)
+    pub fn hold(&self, bytes: usize, has_earnings: bool) -> Place {
+        let answer = self.rooms.calls.take(&self.guest, CALL_BYTES + bytes);
+        if has_earnings {
+            answer.excuse();
+        }
+        answer
     }
 
     pub fn is_overfull(&self) -> bool {

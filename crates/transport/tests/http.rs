@@ -310,6 +310,40 @@ async fn a_connection_that_loses_its_seat_has_its_calls_answered_first() {
     }
 }
 
+/// Prices are estimates, and a machine may be busy. Then paid work queues for the threads, unfairly.
+#[tokio::test]
+async fn a_member_waits_behind_few_of_a_flood_that_costs_more_than_it_pays() {
+    const STRANGERS: u32 = 800;
+    assert!(harbormint_transport::descriptors_max() > 4 * STRANGERS as usize);
+    let (listener, served) = (http::listen(([127, 0, 0, 1], 0).into()).unwrap(), Arc::default());
+    let (address, count) = (listener.local_addr().unwrap(), Arc::<AtomicU32>::clone(&served));
+    let router = Router::new().fallback(async move || {
+        std::thread::sleep(4 * price::MESSAGE);
+        count.fetch_add(1, Relaxed).to_string() + "."
+    });
+    let time_per_second = Duration::from_secs(1);
+    let capacity = Capacity { connections: 1_000, bytes: 1 << 30, time_per_second };
+    tokio::spawn(http::serve(listener, router, capacity, |_, _| ()));
+
+    let (mut member, mut flood) = (connect_from(1, address).await, Vec::new());
+    for _ in 0..STRANGERS {
+        flood.push(connect_from(2, address).await);
+    }
+    for stranger in &mut flood {
+        stranger.write_all(&b"GET / HTTP/1.1\r\n\r\n".repeat(100)).await.unwrap();
+    }
+    while served.load(Relaxed) < 4 * STRANGERS {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let before = served.load(Relaxed);
+    for _ in 0..10 {
+        member.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        while member.read_u8().await.unwrap() != b'.' {}
+    }
+    let ahead = (served.load(Relaxed) - before) / 10;
+    assert!(ahead < STRANGERS / 4, "{ahead} calls came between two of the member's");
+}
+
 /// Counts its clones, of which the server makes one for each call that it takes in.
 struct Counting(Arc<AtomicU32>);
 

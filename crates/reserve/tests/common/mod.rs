@@ -58,7 +58,7 @@ impl Cast {
         Receipt::new(fact, guardians.map(attest).collect())
     }
 
-    fn bulletin(&self, guardian: u8, facts: &[Acceptance]) -> OpenBulletin {
+    pub fn bulletin(&self, guardian: u8, facts: &[Acceptance]) -> OpenBulletin {
         let mark = Mark { position: Position(0), head: Digest([0; 32]) };
         let header = Header { guardian: GuardianId(guardian), mark };
         let identity = &self.dealt.guardians[usize::from(guardian)].identity;

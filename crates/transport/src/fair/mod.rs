@@ -79,6 +79,8 @@ pub struct Stake {
 
 struct Shared {
     size: Size,
+    /// How much work may be under way.
+    running_max: Duration,
     /// The time since some fixed moment.
     now: Box<dyn Fn() -> Duration + Send + Sync>,
     state: Mutex<State>,
@@ -129,11 +131,21 @@ impl Budget {
 
     /// A budget that pays those who wait only while [`Self::run`] is polled.
     pub fn new(size: Size, now: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        Self::with_running_parts(size, RUNNING_PARTS, now)
+    }
+
+    /// The same, with work under way for one part in `parts` of what it gives in a second.
+    pub(crate) fn with_running_parts(
+        size: Size,
+        parts: u32,
+        now: impl Fn() -> Duration + Send + Sync + 'static,
+    ) -> Self {
         let state =
             State { full_at: Duration::ZERO, running: Duration::ZERO, waiting: Queue::default() };
         let (merits, changed, spent_ns) = Default::default();
         Self(Arc::new(Shared {
             size,
+            running_max: size.per_second / parts,
             now: Box::new(now),
             state: Mutex::new(state),
             merits,
@@ -193,13 +205,13 @@ impl Shared {
     /// never shuts out cheaper.
     fn time_until_able(&self, state: &State, price: Duration) -> Option<Duration> {
         let spare = self.time_to_refill(self.size.burst.saturating_sub(price));
-        (state.running + 2 * self.weight(price) <= self.size.per_second / RUNNING_PARTS)
+        (state.running + 2 * self.weight(price) <= self.running_max)
             .then(|| state.full_at.saturating_sub(spare + (self.now)()))
     }
 
     /// What work counts as while it runs.
     fn weight(&self, price: Duration) -> Duration {
-        price.min(self.size.per_second / RUNNING_PARTS / 4)
+        price.min(self.running_max / 4)
     }
 
     fn grant(&self, state: &mut State, payer: Allowance, price: Duration) -> Payment {

@@ -42,6 +42,7 @@ use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
+    task::yield_now,
     time::{Instant, sleep},
 };
 use tracing::{debug, warn};
@@ -50,8 +51,8 @@ use crate::{
     Guest, Place, Room,
     fair::{Allowance, Budget, Size},
     limits::{
-        ACCEPT_RETRY_DELAY, CLOSING_MAX, HEAD_BYTES_MAX, LISTEN_BACKLOG, PIECE_BYTES, STREAMS_MAX,
-        TLS_BYTES, TLS_HANDSHAKE_BYTES, WINDOW_BYTES,
+        ACCEPT_RETRY_DELAY, CLOSING_MAX, HEAD_BYTES_MAX, HTTP_RUNNING_PARTS, LISTEN_BACKLOG,
+        PIECE_BYTES, STREAMS_MAX, TLS_BYTES, TLS_HANDSHAKE_BYTES, WINDOW_BYTES,
     },
     memory::{Memory, Rooms},
     metered::Metered,
@@ -106,7 +107,11 @@ pub async fn serve<T: Clone + Send + Sync + 'static>(
     greet: impl Fn(SocketAddr, &Allowance) -> T,
 ) -> Infallible {
     let (start, time) = (Instant::now(), capacity.time_per_second);
-    let budget = Budget::new(Size { per_second: time, burst: time }, move || start.elapsed());
+    let budget = Budget::with_running_parts(
+        Size { per_second: time, burst: time },
+        HTTP_RUNNING_PARTS,
+        move || start.elapsed(),
+    );
     tokio::select! {
         never = budget.run(sleep) => never,
         never = accept(entrance.into(), site.into(), capacity, &budget, greet) => never,
@@ -245,14 +250,16 @@ impl Connection {
             let answer = async {
                 // No handler runs until its future is polled. HTTP/2 has paid its toll.
                 if !is_multiplexed {
-                    drop(allowance.pay(price::MESSAGE).await);
+                    // It runs while it waits for a thread, or pipelined calls would queue there.
+                    let _payment = allowance.pay(price::MESSAGE).await;
+                    yield_now().await;
                 }
                 let prepaid = page.as_ref().map_or(0, |(pages, uri)| pages.length(uri.path()));
                 if prepaid > 0 {
                     drop(allowance.pay(price::bytes(prepaid)).await);
                 }
                 let Ok(response) = response.await;
-                let (response, length) = leaving(response, &memory).await?;
+                let (response, length) = leaving(response, &memory, &allowance).await?;
                 allowance.charge(price::bytes(length.saturating_sub(prepaid)));
                 page.inspect(|(pages, uri)| pages.note(uri.path(), length));
                 Ok(response)
@@ -269,7 +276,7 @@ impl Connection {
             if !is_multiplexed {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            Ok(leaving(response, &memory).await?.0)
+            Ok(leaving(response, &memory, &allowance).await?.0)
         }
     }
 
@@ -327,12 +334,16 @@ impl Connection {
 
 /// Counts an answer until it has been written. Also returns the length of what was made for it,
 /// which `HEAD` does not send.
-async fn leaving(response: Response, memory: &Memory) -> Result<(Response, usize), axum::Error> {
+async fn leaving(
+    response: Response,
+    memory: &Memory,
+    allowance: &Allowance,
+) -> Result<(Response, usize), axum::Error> {
     let (head, body) = response.into_parts();
     let bytes = to_bytes(body, usize::MAX).await?;
     let announced = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
     let length = announced.unwrap_or(bytes.len());
-    let _place = memory.hold(bytes.len());
+    let _place = memory.hold(bytes.len(), !allowance.balance().is_zero());
     Ok((Response::from_parts(head, Bytes::from_owner(Unread { bytes, _place }).into()), length))
 }
 
