@@ -15,6 +15,7 @@ mod folder;
 mod journal;
 pub mod limits;
 mod local;
+mod merit;
 mod price;
 mod server;
 mod tables;

@@ -39,6 +39,7 @@ use crate::{
         CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, LATEST_PAYOUTS_MAX,
         PAGE_MOVEMENTS_MAX,
     },
+    merit::Newest,
     price,
     wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
 };
@@ -92,7 +93,7 @@ pub async fn serve_on(
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         // Nothing here depends on who asks, so any web page may.
         .layer(CorsLayer::permissive().vary([]))
-        .with_state(Arc::new(Desk { identity, mints, calls }));
+        .with_state(Arc::new(Desk { identity, mints, calls, newest: Newest::default() }));
     let connections = CONNECTIONS_MAX.min(descriptors_max() / 4 * 3);
     let capacity = http::Capacity {
         connections,
@@ -101,7 +102,10 @@ pub async fn serve_on(
     };
     let (start, time) = (Instant::now(), BOOK_TIME_PER_SECOND);
     let budget = Budget::new(Size { per_second: time, burst: time }, move || start.elapsed());
-    let greet = |caller: SocketAddr, _: &_| budget.allowance(caller.ip());
+    let greet = |address: SocketAddr, http: &Allowance| Caller {
+        http: http.clone(),
+        book: budget.allowance(address.ip()),
+    };
     tokio::select! {
         never = http::serve(listener, Site { router, turned_out }, capacity, greet) => match never {},
         never = budget.run(sleep) => match never {},
@@ -115,6 +119,14 @@ struct Desk {
     /// Guardians' signatures are checked here, to spare the book's one thread.
     mints: Vec<Federation>,
     calls: mpsc::Sender<Call>,
+    newest: Newest,
+}
+
+/// One connection's means of paying.
+#[derive(Clone)]
+struct Caller {
+    http: Allowance,
+    book: Allowance,
 }
 
 /// Does its work in the book, and returns the way to tell its caller once that is on disk.
@@ -170,68 +182,76 @@ impl Desk {
 
 async fn deposit(
     State(desk): State<Arc<Desk>>,
-    Extension(caller): Extension<Allowance>,
+    Extension(caller): Extension<Caller>,
     path: Result<Path<(FederationId, TransferId)>, PathRejection>,
 ) -> Reply<Option<Signed<Deposited>>> {
     let Path((mint, transfer)) = path.map_err(malformed)?;
-    let payment = caller.pay(price::LOOK_UP).await;
+    let payment = caller.book.pay(price::LOOK_UP).await;
     let deposit = desk.call(payment, move |book| book.deposit(mint, transfer)).await?;
     Ok(Json(deposit.map(|deposit| desk.sign(Deposited { mint, deposit }))))
 }
 
 async fn endorse(
     State(desk): State<Arc<Desk>>,
-    Extension(caller): Extension<Allowance>,
+    Extension(caller): Extension<Caller>,
     path: Result<Path<FederationId>, PathRejection>,
     body: Result<Json<Vec<Hex<Bulletin>>>, JsonRejection>,
 ) -> Reply<Paid> {
     let (Path(mint), Json(bulletins)) = (path.map_err(malformed)?, body.map_err(malformed)?);
     let bulletins: Vec<_> = bulletins.into_iter().map(|Hex(bulletin)| bulletin).collect();
-    let payment = caller.pay(price::delivery(&bulletins)).await;
+    let payment = caller.book.pay(price::delivery(&bulletins)).await;
     let delivery = Delivery::open(desk.federation(mint)?, bulletins)?;
-    Ok(Json(desk.call(payment, move |book| book.endorse(mint, &delivery)).await?))
+    let endorse = move |book: &mut Book| Ok((book.endorse(mint, &delivery)?, delivery));
+    let (paid, delivery) = desk.call(payment, endorse).await?;
+    if let Some((guardian, position)) = delivery.last_of(paid.requests.len())
+        && desk.newest.advances(mint, guardian, position)
+    {
+        caller.http.add_merit();
+        caller.book.add_merit();
+    }
+    Ok(Json(paid))
 }
 
 async fn present(
     State(desk): State<Arc<Desk>>,
-    Extension(caller): Extension<Allowance>,
+    Extension(caller): Extension<Caller>,
     path: Result<Path<FederationId>, PathRejection>,
     body: Result<Json<Hex<Receipt>>, JsonRejection>,
 ) -> Reply<Paid> {
     let (Path(mint), Json(Hex(receipt))) = (path.map_err(malformed)?, body.map_err(malformed)?);
-    let payment = caller.pay(price::receipt(receipt.attestations.len())).await;
+    let payment = caller.book.pay(price::receipt(receipt.attestations.len())).await;
     let receipt = Genuine::verify(desk.federation(mint)?, receipt)?;
     Ok(Json(desk.call(payment, move |book| book.present(mint, receipt)).await?))
 }
 
 async fn latest_payouts(
     State(desk): State<Arc<Desk>>,
-    Extension(caller): Extension<Allowance>,
+    Extension(caller): Extension<Caller>,
     path: Result<Path<FederationId>, PathRejection>,
 ) -> Reply<Vec<Hex<Receipt>>> {
     let Path(mint) = path.map_err(malformed)?;
-    let payment = caller.pay(price::page(LATEST_PAYOUTS_MAX, desk.signatures_max())).await;
+    let payment = caller.book.pay(price::page(LATEST_PAYOUTS_MAX, desk.signatures_max())).await;
     let receipts = desk.call(payment, move |book| book.latest_payouts(mint)).await?;
     Ok(Json(receipts.into_iter().map(Hex).collect()))
 }
 
 async fn transfer(
     State(desk): State<Arc<Desk>>,
-    Extension(caller): Extension<Allowance>,
+    Extension(caller): Extension<Caller>,
     body: Result<Json<SignedTransfer>, JsonRejection>,
 ) -> Reply<Signed<Verdict>> {
     let Json(transfer) = body.map_err(malformed)?;
-    let payment = caller.pay(price::TRANSFER).await;
+    let payment = caller.book.pay(price::TRANSFER).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.transfer(transfer)).await??)))
 }
 
 async fn balance(
     State(desk): State<Arc<Desk>>,
-    Extension(caller): Extension<Allowance>,
+    Extension(caller): Extension<Caller>,
     path: Result<Path<Account>, PathRejection>,
 ) -> Reply<Signed<Balance>> {
     let Path(account) = path.map_err(malformed)?;
-    let payment = caller.pay(price::LOOK_UP).await;
+    let payment = caller.book.pay(price::LOOK_UP).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.balance(account)).await?)))
 }
 
@@ -243,23 +263,23 @@ struct Bookmark {
 
 async fn transfers(
     State(desk): State<Arc<Desk>>,
-    Extension(caller): Extension<Allowance>,
+    Extension(caller): Extension<Caller>,
     path: Result<Path<Account>, PathRejection>,
     query: Result<Query<Bookmark>, QueryRejection>,
 ) -> Reply<Signed<Transfers>> {
     let (Path(account), Query(Bookmark { after })) =
         (path.map_err(malformed)?, query.map_err(malformed)?);
-    let payment = caller.pay(price::page(PAGE_MOVEMENTS_MAX, 1)).await;
+    let payment = caller.book.pay(price::page(PAGE_MOVEMENTS_MAX, 1)).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.transfers(account, after)).await?)))
 }
 
 async fn journal(
     State(desk): State<Arc<Desk>>,
-    Extension(caller): Extension<Allowance>,
+    Extension(caller): Extension<Caller>,
     query: Result<Query<Bookmark>, QueryRejection>,
 ) -> Reply<Signed<Page>> {
     let Query(Bookmark { after }) = query.map_err(malformed)?;
-    let payment = caller.pay(price::page(PAGE_MOVEMENTS_MAX, desk.signatures_max())).await;
+    let payment = caller.book.pay(price::page(PAGE_MOVEMENTS_MAX, desk.signatures_max())).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.journal(after)).await?)))
 }
 

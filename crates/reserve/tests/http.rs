@@ -2,7 +2,15 @@
 
 mod common;
 
-use std::{path::Path, time::Duration};
+use std::{
+    net::IpAddr,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{Router, extract::Request};
 use common::{Cast, PAYEE, redemption};
@@ -193,6 +201,41 @@ async fn a_flood_of_dear_calls_waits_outside_the_line_for_the_book() {
     let (pages, ..) = tokio::join!(flood, transfer, release);
     let ahead = pages.into_iter().filter(|page| page.as_ref().unwrap().length == 0).count();
     assert!(ahead < 100, "{ahead} pages were read ahead of the transfer");
+}
+
+/// Without merit, each of its calls would wait for one of every stranger's.
+#[tokio::test]
+async fn a_guardian_that_has_delivered_a_payout_is_not_lost_in_a_crowd() {
+    const STRANGERS: u8 = 60;
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let (reserve, url) = start(&cast, folder.path()).await;
+    reserve.transfer(cast.faucet(1, 0)).await.unwrap();
+    reserve.transfer(cast.deposit(1, 0)).await.unwrap();
+    for guardian in 0..5 {
+        reserve.endorse(cast.endorsements(guardian, &[redemption(1, 1)])).await.unwrap();
+    }
+
+    let served = Arc::new(AtomicUsize::new(0));
+    for host in 0..STRANGERS {
+        let from = IpAddr::from([127, 0, 1, 1 + host]);
+        let stranger = reqwest::Client::builder().local_address(from).build().unwrap();
+        let (page, served) = (format!("{url}/journal"), served.clone());
+        tokio::spawn(async move {
+            while let Ok(answer) = stranger.get(&page).send().await {
+                _ = answer.bytes().await;
+                served.fetch_add(1, Relaxed);
+            }
+        });
+    }
+    while served.load(Relaxed) < 2 * usize::from(STRANGERS) {
+        sleep(Duration::from_millis(10)).await;
+    }
+    let before = served.load(Relaxed);
+    for _ in 0..10 {
+        reserve.journal(0).await.unwrap();
+    }
+    let ahead = (served.load(Relaxed) - before) / 10;
+    assert!(ahead < usize::from(STRANGERS) / 2, "{ahead} calls came between two of its");
 }
 
 #[tokio::test]
