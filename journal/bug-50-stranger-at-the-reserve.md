@@ -19,4 +19,4 @@ With no bound on a delivery's payouts the third test still passed, since its del
 
 **What it cost.** The reserve's database has another table.
 
-**What is left.** Transfers are free in this simulated reserve, so they can fill its disk. Guardians earn nothing there, and a flood from 200 addresses makes a deposit take about 2 s.
+**What is left.** Transfers are free in this simulated reserve, so they can fill its disk. What a flood from hundreds of addresses leaves to guardians is [bug 64](bug-64-dense-reads.md).

@@ -140,6 +140,8 @@ impl Payer {
                     .into_iter()
                     .chain(self.questions.iter().map(|(allowance, _)| allowance))
                     .for_each(|it| it.earn(reward));
+                // Earnings are a connection's, and a proxy keeps opening new ones.
+                self.http.add_merit();
             }
             // The member is not to blame for these.
             Err(Error::Busy { .. } | Error::PayoutsBacklogged | Error::Unknown(_)) => {
