@@ -23,7 +23,7 @@ The probe's `wedged_payouts`, `far_reserve` and `many_unpaid_payouts` were then 
 A later review found that the short delivery went out even if the guardian had halted for lost history during the long one. Now it asks again whether it may deliver.
 cheats: `a_guardian_that_halts_during_a_delivery_makes_no_other` fails without that. The member's attack is now in CI too:
 `a_member_cannot_wedge_the_payouts_with_the_guardians_word_on_his_oldest_ones` fails if a long backlog goes out by its 512 lowest ids.
-guardian: `redemptions_are_turned_away_at_ten_thousand_and_no_crowd_leaves_many_more` holds the figures for every size of federation.
+guardian: `redemptions_are_turned_away_at_ten_thousand_and_no_crowd_leaves_many_more` holds the figures for every size of federation. `many_unpaid_payouts` now accepts 9,996.
 
 **What it cost.** The ledger's rule has changed: a lane of seven holds 1,632 and not 4,000. So an outage of the reserve turns redemptions away sooner. Beside a flooder at one address, the others are sure of an eighth of the room, where they had half. At 10,000 a second through one
 gateway, up to 6,000 had been unpaid at a time. We did not run that again.

@@ -30,13 +30,14 @@ On real processes, 4,000 connections from 250 addresses sent small calls, while 
 | before | 1 of 20 | 0 of 20 |
 | with the toll alone | 13 of 20, 4.0 s | 20 of 20, 2.4 s |
 | with less under way too | 20 of 20, 1.7 s | 13 of 20, 4.4 s |
-| with merit too | 20 of 20, 0.18 s | GATEWAYS |
+| with merit too | 20 of 20, 0.18 s | 20 of 20, 0.18 s |
 
-Those scenes try nine other kinds of cheap bytes too. In the probe, members and guardians share one address, so at the reserve its members gain by the guardians' merit.
+Those scenes try nine other kinds of cheap bytes too, and the last runs kept every rule. In the probe, members and guardians share one address, and so their merit.
+A member who is new has none: against a reserve alone, such a caller's look-up took 0.07 s under the small calls, where it had taken 3.3 s.
 
 They also ended development builds, on a debugging assertion of the h2 library that a release does not have. Development builds now leave it out too.
 
 **What it cost.** A connection without earnings pays 80 ns for a byte of HTTP/2, and not 10. An HTTP/1.1 call yields its thread once more. We did not measure the peak rate again.
 
-**What is left** are limits of the design. A caller with neither merit nor earnings has one address's part: beside those 250, a proxy got 3 to 15 calls a second. A reserve that has restarted knows no guardian until it has paid something,
+**What is left** are limits of the design. A caller with neither merit nor earnings has one address's part: beside those 250, a proxy got 2 to 22 calls a second. A reserve that has restarted knows no guardian until it has paid something,
 and a cheating guardian can take most of the merit there. Calls that a stranger left in the kernel's buffers are still worked off after it has gone, at their price.
