@@ -14,9 +14,10 @@ use crate::log::Log;
 
 /// What is logged unless `HARBORMINT_LOG` says otherwise.
 ///
-/// The consensus engine warns of each bad message, with which a peer could fill the disk.
+/// The consensus engine warns of each bad message, with which a peer could fill the disk. So could any
+/// stranger, with the HTTP/2 library's warnings.
 const LOG_DEFAULT: &str =
-    "warn,harbormint=info,commonware_consensus=error,commonware_resolver=error";
+    "warn,harbormint=info,commonware_consensus=error,commonware_resolver=error,h2=error";
 
 const LAST_WORDS_TIME_MAX: Duration = Duration::from_secs(5);
 

@@ -1,11 +1,12 @@
 //! In HTTP/2 a few bytes make a call, and one byte a header. A burst of them fills no server.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{fs, net::SocketAddr, time::Duration};
 
 use futures::future::join_all;
 use harbormint_protocol::GuardianId;
+use harbormint_testkit::local::Node;
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     time::{sleep, timeout},
 };
@@ -32,7 +33,34 @@ fn nor_do_calls_that_leave_their_connections_large_and_heads_that_never_end() {
     });
 }
 
+/// The library warns of each answer to a ping that it never sent.
+#[test]
+fn a_stranger_cannot_fill_a_servers_log() {
+    const STRAYS: usize = 1_000;
+    let ping =
+        |flags, payload: &[u8; 8]| [&[0, 0, 8, PING, flags, 0, 0, 0, 0], &payload[..]].concat();
+    let frames = [ping(ACK, b"unasked!").repeat(STRAYS), ping(0, b"all read")].concat();
+    with_federation(4, async |local, _| {
+        let ports = local.ports();
+        for (node, port) in [
+            (guardian(0), ports.guardian(GuardianId(0))[2]),
+            (Node::Gateway(0), ports.gateway(0)),
+            (Node::Reserve, ports.reserve()),
+        ] {
+            let (mut stream, mut heard) = (open(port).await, Vec::new());
+            stream.write_all(&frames).await.unwrap();
+            while !heard.ends_with(b"all read") {
+                heard.push(stream.read_u8().await.unwrap());
+            }
+            let lines = fs::read_to_string(local.layout().log(node)).unwrap().lines().count();
+            assert!(lines < STRAYS / 4, "{node} has logged {lines} lines");
+        }
+    });
+}
+
 const HEADERS: u8 = 1;
+const PING: u8 = 6;
+const ACK: u8 = 1;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 
