@@ -207,8 +207,8 @@ FROM journal WHERE is_payout GROUP BY copy, key, content;
 -- 4: what the reserve calls paid is in its journal
 SELECT id, id IN (SELECT key FROM journal WHERE is_payout) AS kept FROM called_paid;
 
--- payouts: the ledger never holds more than 21,000 that are unacknowledged
-SELECT position, payouts - (position::HUGEINT - explained) AS unpaid, unpaid <= 21_000 AS kept
+-- payouts: the ledger never holds more than 11,428 that are unacknowledged
+SELECT position, payouts - (position::HUGEINT - explained) AS unpaid, unpaid <= 11_428 AS kept
 FROM counted WHERE position > 0;
 
 -- payouts: only a redemption is told that there is no room
