@@ -169,11 +169,25 @@ async fn pay(allowance: &Allowance, price: Duration) -> Result<Payment, Error> {
 
 #[cfg(test)]
 mod tests {
-    use std::future::{pending, ready};
+    use std::{
+        cell::RefCell,
+        future::{pending, ready},
+        sync::{
+            Arc,
+            atomic::{AtomicU64, Ordering::Relaxed},
+        },
+    };
 
     use commonware_runtime::{Runner, Supervisor, deterministic};
-    use futures::FutureExt;
-    use harbormint_protocol::{Inputs, KeysetId, Rejection, Tag, Terms};
+    use futures::{
+        FutureExt,
+        executor::block_on,
+        future::{join_all, select},
+    };
+    use harbormint_client::Issued;
+    use harbormint_protocol::{
+        Acceptance, Inputs, KeysetId, Position, Receipt, Rejection, RequestId, Tag, Terms,
+    };
 
     use super::*;
 
@@ -211,6 +225,42 @@ mod tests {
             payer.screen(&request, ready(Ok(()))).now_or_never();
             assert_eq!(EARNED - payer.screen.balance(), price::reward(&request));
         });
+    }
+
+    /// How many of a crowd's 1,000 calls are served before the 10 of a new connection are, if its
+    /// address has had a request accepted.
+    fn ahead_of_a_member(rewarded: &Rewarded) -> usize {
+        const PRICE: Duration = Duration::from_millis(1);
+        let nanoseconds = Arc::new(AtomicU64::new(0));
+        let (clock, size) = (nanoseconds.clone(), Size { per_second: 1_000 * PRICE, burst: PRICE });
+        let http = Budget::new(size, move || Duration::from_nanos(clock.load(Relaxed)));
+        let member = with_member(|payer, request| {
+            let fact = Acceptance { id: RequestId([0; 32]), position: Position(1), payout: None };
+            let issued = Issued { receipt: Receipt::new(fact, vec![]), signatures: vec![] };
+            let payer = Payer { http: http.allowance(payer.address), ..payer };
+            payer
+                .submit(&request, 7, rewarded, None, ready(Ok(Answer::Issued(issued))))
+                .now_or_never();
+            payer.address
+        });
+
+        let (crowd, served) =
+            ((0..100).map(|host| IpAddr::from([10, 0, 1, host])), RefCell::new(vec![]));
+        let calls = crowd.chain([member]).flat_map(|it| [it; 10]).map(async |address| {
+            drop(http.allowance(address).pay(PRICE).await);
+            served.borrow_mut().push(address);
+        });
+        // Time passes only while the budget waits for it.
+        let run = http.run(|time| ready(nanoseconds.fetch_add(time.as_nanos() as u64, Relaxed)));
+        block_on(select(join_all(calls), pin!(run)));
+        served.take().iter().rposition(|it| *it == member).unwrap() - 9
+    }
+
+    #[test]
+    fn an_accepted_request_is_merit_in_http_and_its_retry_is_none() {
+        let rewarded = Rewarded::default();
+        let [first, retry] = [(); 2].map(|()| ahead_of_a_member(&rewarded));
+        assert!(first < 200 && retry > 800, "{first} and {retry} calls came first");
     }
 
     #[test]
