@@ -30,6 +30,8 @@ Whoever was cut off lost all its calls, and got no error's number.
 
 In the probe's `crowds_at_the_reserve` and `crowds_at_the_gateways`, a proxy with no earnings lost no call to any flood from 250 addresses. It keeps only 8 calls under way, and the program from before did not hang up on it either, in the four floods that we tried on that.
 
+A separate review followed each way in which a call is turned out. Only a call that reads, or whose handler has not seen the end of its body, is told that it did nothing, and the wallet takes only a signed refusal as the end of a transfer.
+
 **What it cost.** A call takes a few more locks. A connection that is turned out with calls under way keeps its socket 2 ms longer. We did not measure the peak rate again.
 
 **What is left** are limits of the design. A client without earnings sends nothing that a stranger could not, so it gets one address's part of a full server, and errors for the rest. Strangers who earn, or who wear out

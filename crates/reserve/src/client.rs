@@ -2,9 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use harbormint_crypto::ed25519::PublicKey;
+use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_protocol::{
-    Account, Amount, Bulletin, Deposit, Federation, Paid, Receipt, RequestId, TransferId,
+    Account, Amount, Bulletin, Deposit, Federation, GuardianId, Paid, Receipt, RequestId,
+    TransferId,
 };
 use harbormint_transport::{read_body, tls};
 use reqwest::{Client, RequestBuilder};
@@ -14,6 +15,7 @@ use crate::{
     Accounts, Error, Page, Reserve, SignedTransfer, Transfer,
     endorsements::redemption,
     limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS},
+    merit::{PASS_HEADER, Pass},
     wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
 };
 
@@ -25,6 +27,7 @@ pub struct HttpReserve {
     federation: Arc<Federation>,
     url: Arc<str>,
     http: Client,
+    pass: Option<Arc<str>>,
 }
 
 impl HttpReserve {
@@ -35,7 +38,13 @@ impl HttpReserve {
         // On a system that knows no authorities, each call fails and says so.
         let http = tls::client_for([&*url]).build().or_else(|_| tls::client_for([]).build());
         let http = http.expect("plain HTTP needs no set-up");
-        Self { federation: Arc::new(federation.clone()), url, http }
+        Self { federation: Arc::new(federation.clone()), url, http, pass: None }
+    }
+
+    /// Has each call show that it is this guardian's, so that it is not lost in a crowd.
+    pub fn of_guardian(self, guardian: GuardianId, identity: &SigningKey) -> Self {
+        let pass = Pass::new((self.federation.id(), guardian), identity);
+        Self { pass: Some(pass.to_hex().into()), ..self }
     }
 
     /// How many movements the journal has now. No recording of an older answer can pass for this.
@@ -61,7 +70,7 @@ impl HttpReserve {
     }
 
     async fn get<T: DeserializeOwned>(&self, path: String) -> Result<T, Error> {
-        send(self.http.get(format!("{}{path}", self.url))).await
+        send(self.with_pass(self.http.get(format!("{}{path}", self.url)))).await
     }
 
     async fn post<T: DeserializeOwned>(
@@ -69,7 +78,14 @@ impl HttpReserve {
         path: &str,
         body: &(impl Serialize + ?Sized),
     ) -> Result<T, Error> {
-        send(self.http.post(format!("{}{path}", self.url)).json(body)).await
+        send(self.with_pass(self.http.post(format!("{}{path}", self.url)).json(body))).await
+    }
+
+    fn with_pass(&self, call: RequestBuilder) -> RequestBuilder {
+        match &self.pass {
+            Some(pass) => call.header(PASS_HEADER, &**pass),
+            None => call,
+        }
     }
 
     fn check(&self, paid: Paid, delivered: &[RequestId]) -> Result<Paid, Error> {

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use harbormint_protocol::{
-    Acceptance, Attestation, Bulletin, Federation, GuardianId, OpenBulletin, Position, Receipt,
-    RequestId, Statement,
+    Acceptance, Attestation, Bulletin, Federation, OpenBulletin, Position, Receipt, RequestId,
+    Statement,
 };
 
 use crate::{
@@ -36,12 +36,6 @@ impl Delivery {
         }
         let opened = bulletins.into_iter().map(|bulletin| bulletin.open(federation));
         opened.collect::<Option<_>>().map(Self).ok_or(Rejection::BadSignature)
-    }
-
-    /// Who attests the last of the first `count` redemptions, and its position.
-    pub fn last_of(&self, count: usize) -> Option<(GuardianId, Position)> {
-        let (fact, attest) = self.redemptions().nth(count.checked_sub(1)?)?;
-        Some((attest().guardian(), fact.position))
     }
 
     /// Each redemption, with the way to make its attestation. Most never need one.

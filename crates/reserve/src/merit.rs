@@ -1,37 +1,71 @@
-//! Tells guardians from strangers, by the payouts that they deliver.
+//! Tells guardians from strangers, by the pass that they show with each call.
 //!
 //! A guardian asks about every deposit, so one address's part of a flooded server is too little for
-//! it. Its signature alone says nothing, since anybody can send its bulletins again.
+//! it. Each has one piece of merit, at the address that it last called from. Deliveries cannot stand
+//! in for a pass: any member can hand in a guardian's bulletins, and a cheat can sign any number.
 
 use std::{
     collections::BTreeMap,
-    sync::{Mutex, PoisonError},
+    sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use harbormint_protocol::{FederationId, GuardianId, Position};
+use axum::http::HeaderMap;
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::ed25519::{Signature, SigningKey};
+use harbormint_protocol::{Federation, FederationId, GuardianId, decode, encode, hash};
+use harbormint_transport::{Source, fair::Standing};
 
-/// For each guardian, the newest payout that was acknowledged on its word.
+pub(crate) const PASS_HEADER: &str = "harbormint-pass";
+
+/// A guardian shows this to nobody but the reserve. It is good for nothing but merit.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pass {
+    pub holder: Holder,
+    signature: Signature,
+}
+
+type Holder = (FederationId, GuardianId);
+
+/// Where each guardian last called from, and its merit there in HTTP and at the book.
 #[derive(Default)]
-pub(crate) struct Newest(Mutex<BTreeMap<(FederationId, GuardianId), Position>>);
+pub(crate) struct Known(Mutex<Whereabouts>);
 
-impl Newest {
-    /// Notes that the payout at `position` is acknowledged, and says whether it is the newest so far.
-    pub fn advances(&self, mint: FederationId, guardian: GuardianId, position: Position) -> bool {
-        let mut all = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let newest = all.entry((mint, guardian)).or_insert(Position(0));
-        std::mem::replace(newest, position.max(*newest)) < position
+type Whereabouts = BTreeMap<Holder, (Source, [Standing; 2])>;
+
+impl Pass {
+    pub fn new(holder: Holder, identity: &SigningKey) -> Self {
+        Self { holder, signature: identity.sign(&message(holder)) }
+    }
+
+    pub fn shown(headers: &HeaderMap) -> Option<Self> {
+        decode(&hex::decode(headers.get(PASS_HEADER)?).ok()?).ok()
+    }
+
+    pub fn to_hex(&self) -> String {
+        hex::encode(encode(self))
+    }
+
+    pub fn verify(&self, federation: &Federation) -> bool {
+        let guardian = federation.guardian(self.holder.1);
+        guardian.is_some_and(|it| it.identity.verify(&message(self.holder), &self.signature))
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+fn message(holder: Holder) -> [u8; 32] {
+    hash("harbormint/1/pass", &holder).0
+}
 
-    #[test]
-    fn a_delivery_that_is_sent_again_is_no_merit() {
-        let (newest, mint) = (Newest::default(), FederationId([0; 32]));
-        let advances = [(0, 5), (0, 5), (1, 5), (0, 4), (0, 5), (0, 6)]
-            .map(|(guardian, at)| newest.advances(mint, GuardianId(guardian), Position(at)));
-        assert_eq!(advances, [true, false, true, false, false, true]);
+impl Known {
+    pub fn is_at(&self, holder: Holder, source: Source) -> bool {
+        self.lock().get(&holder).is_some_and(|(at, _)| *at == source)
+    }
+
+    /// The address that it had before loses the merit.
+    pub fn move_to(&self, holder: Holder, source: Source, merit: [Standing; 2]) {
+        self.lock().insert(holder, (source, merit));
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Whereabouts> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

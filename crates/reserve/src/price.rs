@@ -16,7 +16,7 @@ pub const LOOK_UP: Duration = Duration::from_micros(50);
 pub const TRANSFER: Duration = Duration::from_micros(150);
 
 /// Checking a guardian's signature.
-const SIGNATURE: Duration = Duration::from_micros(50);
+pub const SIGNATURE: Duration = Duration::from_micros(50);
 
 /// Checking a receipt with so many attestations, and paying on it.
 pub fn receipt(attestations: usize) -> Duration {

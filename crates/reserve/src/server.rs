@@ -7,17 +7,18 @@ use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
 use axum::{
     Extension, Json, Router,
     extract::{
-        DefaultBodyLimit, Path, Query, State,
+        DefaultBodyLimit, Path, Query, Request, State,
         rejection::{JsonRejection, PathRejection, QueryRejection},
     },
     http::{StatusCode, header::ACCESS_CONTROL_ALLOW_ORIGIN},
+    middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Account, Bulletin, Federation, FederationId, Paid, Receipt, TransferId};
 use harbormint_transport::{
-    descriptors_max,
+    Source, descriptors_max,
     fair::{Allowance, Budget, Payment, Size},
     http::{self, Effect, Site},
 };
@@ -39,7 +40,7 @@ use crate::{
         CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, PAGE_MOVEMENTS_MAX,
         SHOWN_PAYOUTS_MAX,
     },
-    merit::Newest,
+    merit::{Known, Pass},
     price,
     wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
 };
@@ -81,6 +82,7 @@ pub async fn serve_on(
         let _lock = lock;
         keep(book, waiting)
     });
+    let desk = Arc::new(Desk { identity, mints, calls, known: Known::default() });
     let router = Router::new()
         .route("/ready", get(async || "ready\n"))
         .route("/mints/{mint}/deposits/{transfer}", get(deposit))
@@ -90,10 +92,11 @@ pub async fn serve_on(
         .route("/accounts/{account}", get(balance))
         .route("/accounts/{account}/transfers", get(transfers))
         .route("/journal", get(journal))
+        .layer(middleware::from_fn_with_state(desk.clone(), recognise))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         // Nothing here depends on who asks, so any web page may.
         .layer(CorsLayer::permissive().vary([]))
-        .with_state(Arc::new(Desk { identity, mints, calls, newest: Newest::default() }));
+        .with_state(desk);
     let connections = CONNECTIONS_MAX.min(descriptors_max() / 4 * 3);
     let capacity = http::Capacity {
         connections,
@@ -103,6 +106,7 @@ pub async fn serve_on(
     let (start, time) = (Instant::now(), BOOK_TIME_PER_SECOND);
     let budget = Budget::new(Size { per_second: time, burst: time }, move || start.elapsed());
     let greet = |address: SocketAddr, http: &Allowance| Caller {
+        source: address.ip().into(),
         http: http.clone(),
         book: budget.allowance(address.ip()),
     };
@@ -119,12 +123,13 @@ struct Desk {
     /// Guardians' signatures are checked here, to spare the book's one thread.
     mints: Vec<Federation>,
     calls: mpsc::Sender<Call>,
-    newest: Newest,
+    known: Known,
 }
 
 /// One connection's means of paying.
 #[derive(Clone)]
 struct Caller {
+    source: Source,
     http: Allowance,
     book: Allowance,
 }
@@ -180,6 +185,23 @@ impl Desk {
     }
 }
 
+/// Gives a guardian its [merit](crate::merit). A call with a bad pass is a stranger's.
+async fn recognise(
+    State(desk): State<Arc<Desk>>,
+    Extension(Caller { source, http, book }): Extension<Caller>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let pass = Pass::shown(request.headers()).filter(|it| !desk.known.is_at(it.holder, source));
+    if let Some(pass @ Pass { holder: (mint, _), .. }) = pass {
+        let _payment = book.pay(price::SIGNATURE).await;
+        if desk.federation(mint).is_ok_and(|federation| pass.verify(federation)) {
+            desk.known.move_to(pass.holder, source, [http.standing(), book.standing()]);
+        }
+    }
+    next.run(request).await
+}
+
 async fn deposit(
     State(desk): State<Arc<Desk>>,
     Extension(caller): Extension<Caller>,
@@ -201,15 +223,7 @@ async fn endorse(
     let bulletins: Vec<_> = bulletins.into_iter().map(|Hex(bulletin)| bulletin).collect();
     let payment = caller.book.pay(price::delivery(&bulletins)).await;
     let delivery = Delivery::open(desk.federation(mint)?, bulletins)?;
-    let endorse = move |book: &mut Book| Ok((book.endorse(mint, &delivery)?, delivery));
-    let (paid, delivery) = desk.call(payment, endorse).await?;
-    if let Some((guardian, position)) = delivery.last_of(paid.requests.len())
-        && desk.newest.advances(mint, guardian, position)
-    {
-        caller.http.add_merit();
-        caller.book.add_merit();
-    }
-    Ok(Json(paid))
+    Ok(Json(desk.call(payment, move |book| book.endorse(mint, &delivery)).await?))
 }
 
 async fn present(

@@ -15,7 +15,9 @@ use std::{
 use axum::{Router, extract::Request};
 use common::{Cast, PAYEE, redemption};
 use futures::future::join_all;
-use harbormint_protocol::{Amount, Federation, Paid, TransferId};
+use harbormint_protocol::{
+    Acceptance, Amount, Federation, GuardianId, Paid, Position, TransferId, encode, hash,
+};
 use harbormint_reserve::{
     Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, identity,
     limits::DELIVERY_PAYOUTS_MAX, save_identity, serve_on,
@@ -203,25 +205,47 @@ async fn a_flood_of_dear_calls_waits_outside_the_line_for_the_book() {
     assert!(ahead < 100, "{ahead} pages were read ahead of the transfer");
 }
 
+fn client_at(address: [u8; 4]) -> reqwest::Client {
+    reqwest::Client::builder().local_address(IpAddr::from(address)).build().expect("it is plain")
+}
+
 /// Without merit, each of its calls would wait for one of every stranger's.
 #[tokio::test]
-async fn a_guardian_that_has_delivered_a_payout_is_not_lost_in_a_crowd() {
+async fn a_guardian_is_not_lost_in_a_crowd_whatever_cheats_and_members_show() {
     const STRANGERS: u8 = 60;
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
     let (reserve, url) = start(&cast, folder.path()).await;
-    reserve.transfer(cast.faucet(1, 0)).await.unwrap();
-    reserve.transfer(cast.deposit(1, 0)).await.unwrap();
-    for guardian in 0..5 {
-        reserve.endorse(cast.endorsements(guardian, &[redemption(1, 1)])).await.unwrap();
+    let (mint, keys) = (cast.dealt.federation.id(), &cast.dealt.guardians);
+    reserve.transfer(cast.faucet(100, 0)).await.unwrap();
+    reserve.transfer(cast.deposit(100, 0)).await.unwrap();
+
+    // A member hands in the guardians' word on his redemptions. A cheat signs an old one ever anew.
+    let members = (1..10).flat_map(|at| (0..7).map(move |guardian| (guardian, redemption(at, 1))));
+    let cheats = (2..50).map(|at| (6, Acceptance { position: Position(at), ..redemption(1, 1) }));
+    let (other, path) = (client_at([127, 0, 2, 0]), format!("{url}/mints/{mint}/endorsements"));
+    for (guardian, fact) in members.chain(cheats) {
+        let body = [hex::encode(encode(&cast.bulletin(guardian, &[fact]).into_bulletin()))];
+        other.post(&path).json(&body).send().await.unwrap().error_for_status().unwrap();
     }
+    // The cheat shows its pass from many addresses, and the crowd shows one that it has forged.
+    let pass_of = |guardian| {
+        let holder = (mint, GuardianId(guardian));
+        hex::encode(encode(&(holder, keys[6].identity.sign(&hash("harbormint/1/pass", &holder).0))))
+    };
+    for host in 1..50 {
+        let call = client_at([127, 0, 2, host]).get(format!("{url}/ready"));
+        call.header("harbormint-pass", pass_of(6)).send().await.unwrap();
+    }
+    let reserve = reserve.of_guardian(GuardianId(0), &keys[0].identity);
 
     let served = Arc::new(AtomicUsize::new(0));
     for host in 0..STRANGERS {
-        let from = IpAddr::from([127, 0, 1, 1 + host]);
-        let stranger = reqwest::Client::builder().local_address(from).build().unwrap();
-        let (page, served) = (format!("{url}/journal"), served.clone());
+        let stranger = client_at([127, 0, 1, 1 + host]);
+        let (page, forged, served) = (format!("{url}/journal"), pass_of(0), served.clone());
         tokio::spawn(async move {
-            while let Ok(answer) = stranger.get(&page).send().await {
+            while let Ok(answer) =
+                stranger.get(&page).header("harbormint-pass", &forged).send().await
+            {
                 _ = answer.bytes().await;
                 served.fetch_add(1, Relaxed);
             }

@@ -107,7 +107,8 @@ impl Config {
             listen_clients: listen(self.listen_clients, &public.client_address, "listen-clients")?,
             peers,
             folder: Folder::at(&self.data),
-            reserve: HttpReserve::new(&federation, self.reserve_url.as_deref()),
+            reserve: HttpReserve::new(&federation, self.reserve_url.as_deref())
+                .of_guardian(me, &keys.identity),
             cores,
             free_time_per_second: FREE_TIME_PER_CORE * cores.get() as u32,
             // The rest is for the status pages and the peers' port.

@@ -25,6 +25,14 @@ impl Merits {
         self.total += 1;
     }
 
+    pub fn remove(&mut self, source: Source) {
+        let Some(count) = self.counts.get_mut(&source) else { return };
+        (*count, self.total) = (*count - 1, self.total - 1);
+        if *count == 0 {
+            self.counts.remove(&source);
+        }
+    }
+
     /// How many sources `source` counts as, in a `crowd` of so many.
     ///
     /// Merit adds up to one more crowd, so it takes at most half from those who have none, and

@@ -77,6 +77,10 @@ pub struct Stake {
     earned: Duration,
 }
 
+/// One piece of a source's merit, which it loses when this is dropped.
+#[must_use]
+pub struct Standing(Budget, Source);
+
 struct Shared {
     size: Size,
     /// How much work may be under way.
@@ -310,6 +314,12 @@ impl Allowance {
         self.0.budget.0.merits.lock().add(self.0.flow.source);
     }
 
+    /// The same for a server that knows who its useful clients are, and counts no work.
+    pub fn standing(&self) -> Standing {
+        self.add_merit();
+        Standing(self.0.budget.clone(), self.0.flow.source)
+    }
+
     /// Returns once its balance is at least `amount`.
     pub async fn has_earned(&self, amount: Duration) {
         loop {
@@ -388,6 +398,12 @@ impl Stake {
             state.full_at = state.full_at.saturating_sub(time);
             state.waiting.refund(&purse.flow, free);
         });
+    }
+}
+
+impl Drop for Standing {
+    fn drop(&mut self) {
+        self.0.0.merits.lock().remove(self.1);
     }
 }
 
