@@ -68,6 +68,7 @@ def main():
     parser.add_argument("--program", type=Path, default=ROOT / "target/release/harbormint")
     parser.add_argument("--folder", type=Path, default=ROOT / "target/promises")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
+    parser.add_argument("--rate", type=int, help="replace the rate of every phase")
     parser.add_argument("--sample", type=int, default=10, metavar="N")
     parser.add_argument("--keep", action="store_true", help="keep records that pass")
     options = parser.parse_args()
@@ -78,7 +79,7 @@ def main():
         print(f"==> {name}, seed {options.seed}, in {folder}", flush=True)
         folder.mkdir(parents=True)
         workload, plan = ROOT / f"workloads/promises/{name}.toml", PLANS.get(name, Plan())
-        failures = run(workload, plan, folder, options.program, options.seed)
+        failures = run(workload, plan, folder, options.program, options.seed, options.rate)
         failures += check(plan, folder, options.sample)
         print(*failures or ["No promise was broken."], sep="\n")
         print(f"==> {name} took {time.monotonic() - start:.0f} s\n", flush=True)
@@ -90,9 +91,13 @@ def main():
     sys.exit(f"Failed: {', '.join(failed)}" if failed else 0)
 
 
-def run(workload: Path, plan: Plan, folder: Path, program: Path, seed: int) -> list[str]:
+def run(
+    workload: Path, plan: Plan, folder: Path, program: Path, seed: int, rate: int | None
+) -> list[str]:
     """Makes the record, and returns what went wrong meanwhile."""
     options, failures = ("--seed", seed, "--report", folder / "bench.json"), []
+    if rate:
+        options += "--rate", rate
     with (
         (folder / "bench.log").open("a") as log,
         bench.running(program, workload, folder, *options, log=log) as running,
