@@ -1,7 +1,6 @@
 """Two guardians that cheat for long enough to reach a limit."""
 
 import asyncio
-import json
 from asyncio import sleep
 
 from scenes import checkpoints_agree, quantile, told, two_cheat
@@ -9,12 +8,6 @@ from stage import EVERYONE, NEVER, TINY, scene
 from wire import get_json
 
 PART = 3_000  # of the room for unpaid payouts, each guardian's
-
-
-def deeds(s, g, attack):
-    with open(s.rig.cheats[g].replace(".json", ".deeds"), "a+") as file:
-        file.seek(0)
-        return json.loads(file.read() or "{}").get(attack, {})
 
 
 def redemptions_file(s, g):
@@ -44,7 +37,7 @@ async def cheats_fill_the_room(s):
         return max([(await s.metrics(s.ports[g] + 2))["harbormint_health_unpaid"] for g in honest])
 
     async def full():
-        sent = sum(deeds(s, g, "flood_redemptions").get("own_redemption", 0) for g in s.two)
+        sent = sum(s.deeds(g, "flood_redemptions").get("own_redemption", 0) for g in s.two)
         return sent == len(theirs) and await unpaid() >= 2 * PART
 
     assert await s.until(full, 90), f"the cheats left only {await unpaid():.0f} unpaid"
@@ -151,7 +144,7 @@ async def pruning_past_cheats(s):
     s.order(**attacks, bad_checkpoints=1.0)
     await four_epochs("false checkpoints")
     for g in s.two:
-        assert deeds(s, g, "replay") and deeds(s, g, "bad_checkpoints"), "a cheat did nothing"
+        assert s.deeds(g, "replay") and s.deeds(g, "bad_checkpoints"), "a cheat did nothing"
     s.rig.kill(*s.two)
     pruned(await four_epochs("the cheats are gone"), "the cheats are gone")
     await s.ledger_is_whole(36, "pruning past cheats", honest)

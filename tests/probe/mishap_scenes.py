@@ -189,8 +189,7 @@ async def lures(s, attack):
     """The cheat leads, and has begun this attack."""
 
     async def lured():
-        with open(f"{s.rig.folder}/orders.deeds", "a+") as deeds:
-            return deeds.seek(0) == 0 and "lured" in deeds.read()
+        return "lured" in s.deeds(s.bad, attack)
 
     for _ in range(3):
         await cheat_leads(s)
@@ -248,24 +247,30 @@ async def censoring_leader(s):
     await nobody_framed(s)
 
 
-@scene(before=one_cheat, flood=True)
+async def near_cheat(s):
+    """A victim drops a batch that comes before it has asked for it, and stops asking once the real
+    block is notarized. So the cheat's wires space its batches out, and the others' are long."""
+    await one_cheat(s)
+    await relayed_peers(s)
+    s.rig.delay, s.rig.delays = 0.002, {(a, b): 0.1 for a in s.honest for b in s.honest}
+
+
+@scene(before=near_cheat, limit=700, flood=True)
 async def stuffing_leader(s):
-    """A leader has each guardian fetch junk for blocks that only it is shown."""
+    """A leader has each guardian fetch junk for blocks that only it is shown: twelve times 8 MiB,
+    which is three times what a lane holds."""
     before = {g: s.usage(g)[0] for g in s.honest}
 
-    async def grown():
-        return any(s.usage(g)[0] > before[g] + 400 for g in s.honest)
+    async def all_laid():
+        return s.deeds(s.bad, "stuff")["lured"] > 12 * len(s.honest)
 
     await lures(s, "stuff")
-    await s.until(grown, 60)
+    assert await s.until(all_laid, 480), "the cheat has laid too few lures"
+    grown = {g: s.usage(g)[0] - before[g] for g in s.honest}
+    s.note(f"the honest grew by {sorted(grown.values())} MB")
+    assert max(grown.values()) >= 32, "the junk has filled no lane"
     for g in s.honest:
-        s.ok(
-            39,
-            "a leader's junk takes at most 400 MB",
-            s.usage(g)[0] <= before[g] + 400,
-            g,
-            f"from {before[g]} to {s.usage(g)[0]} MB",
-        )
+        s.ok(39, "a leader's junk takes at most 64 MB", grown[g] <= 64, g, f"{grown[g]} MB")
     await s.serves(13, "members are served past a cheating leader", "stuff")
     await nobody_framed(s)
 

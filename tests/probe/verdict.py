@@ -83,7 +83,7 @@ IN_PART = {
     14: "not at full size or rate",
     17: "not at full size",
     36: "not up to the 2 GiB that a cheat can make others keep",
-    39: "only what strangers can send",
+    39: "of a cheat's junk, only lures are sent until memory levels off",
     45: "no cheating founder",
     49: "from one address; several may leave 21,000 unpaid",
     60: "only the protocol and some commands",
