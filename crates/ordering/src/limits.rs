@@ -41,6 +41,9 @@ pub(crate) const FINAL_DIGESTS_MAX: usize = 64;
 /// How far above its last committed block a guardian proposes. It votes twice as far.
 pub(crate) const LEAD_BLOCKS_MAX: u64 = 32;
 
+/// A leader slows down so that about so many of its proposals are not yet final. At 80 ms round
+/// trips, four or five are.
+pub(crate) const VIEWS_UNDER_WAY: u32 = 6;
 /// How far our engine may trail a finalization before blocks stop waiting for it.
 pub(crate) const ENGINE_LAG_VIEWS_MAX: u64 = 4;
 /// Messages that the engine works through one by one, at an fsync each. Of those that wait beyond
@@ -52,6 +55,8 @@ pub(crate) const CATCH_UP_BLOCKS: usize = 64;
 pub(crate) const PEER_REQUESTS_MAX: usize = 48;
 /// Batches in one answer.
 pub(crate) const ANSWER_BATCHES_MAX: usize = 64;
+/// Answers to one request for a stretch of a lane. Any two in a row weigh more than a payload may.
+pub(crate) const STRETCH_ANSWERS_MAX: usize = 2 * LANE_WINDOW_BYTES / PAYLOAD_BYTES_MAX;
 /// Blocks in one answer. With 31 guardians they just fit in a message.
 pub(crate) const ANSWER_BLOCKS_MAX: usize = 512;
 /// How fast one peer is served.
@@ -72,8 +77,12 @@ pub(crate) const MAILBOX_MESSAGES_MAX: usize = 256;
 
 /// The log starts a new file after this much, and deletes whole files.
 pub(crate) const SECTION_BYTES: u64 = if cfg!(test) { 32 << 10 } else { 32 << 20 };
+/// For how many coming views the vote journal has a file ready.
+pub(crate) const JOURNAL_SECTIONS_AHEAD: u64 = 2;
+/// One copy of a page of the vote journal, with its stamp. It holds a whole view of seven guardians.
+pub(crate) const JOURNAL_COPY_BYTES: usize = 2048;
 /// What the vote journal checksums and writes as one,
-pub(crate) const JOURNAL_PAGE_BYTES: usize = 4096;
+pub(crate) const JOURNAL_PAGE_BYTES: usize = JOURNAL_COPY_BYTES - 8;
 /// and how much of that the checksums take.
 pub(crate) const JOURNAL_PAGE_FOOTER_BYTES: usize = 12;
 /// What may wait for the disk before catching up pauses.

@@ -125,6 +125,43 @@ fn a_backup_warns_that_what_was_pending_in_it_may_not_have_failed() {
     assert!(ended["warning"].as_str().is_some_and(|it| it.contains("has a copy")), "{ended}");
 }
 
+#[test]
+fn a_copy_takes_no_locked_token_for_a_payment_and_one_that_it_recovers_has_not_failed() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let (alice, shop) =
+        (Member::funded(&local, folder.path()), Member::join(&local, folder.path().join("shop")));
+    let payee = shop.succeeds("address")["address"].as_str().unwrap().to_owned();
+    let copy = Member(folder.path().join("copy"));
+    assert!(Command::new("cp").arg("-a").args([&shop.0, &copy.0]).status().unwrap().success());
+    let locked = alice.token(&format!("lock 16 --to {payee}"));
+    assert_eq!(copy.exits(1, &format!("receive --offline {locked}"))["error"]["code"], 718);
+
+    copy.succeeds(&format!("recover {locked}"));
+    assert_eq!(shop.exits(3, &format!("receive {locked} --timeout 600"))["error"]["code"], 726);
+    let said = shop.says("history");
+    assert!(said.contains("not known") && !said.contains("failed"), "{said}");
+}
+
+#[test]
+fn a_deposit_that_another_device_has_claimed_is_not_called_failed() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let alice = Member::join(&local, folder.path().join("alice"));
+    alice.succeeds("faucet 20");
+    local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
+    alice.exits(3, "deposit 20 --timeout 1");
+    let copy = Member(folder.path().join("copy"));
+    assert!(Command::new("cp").arg("-a").args([&alice.0, &copy.0]).status().unwrap().success());
+    local.guardians().for_each(|guardian| local.resume(guardian).unwrap());
+    // The restore claims it under a tag of its new series.
+    assert_eq!(copy.succeeds("restore")["balance"]["spendable"], 20);
+
+    let said = alice.says("check") + &alice.says("history");
+    assert!(said.contains("has claimed") && !said.to_lowercase().contains("failed"), "{said}");
+    assert_eq!(alice.status_of(&json!({ "number": 2 })), "elsewhere");
+}
+
 /// The original asks again under another tag, so the backup's request is not the one that was paid.
 #[test]
 fn a_backup_does_not_say_that_a_payout_failed_which_the_original_has_made() {
@@ -148,17 +185,15 @@ fn a_backup_does_not_say_that_a_payout_failed_which_the_original_has_made() {
     alice.succeeds("check");
     assert_eq!(alice.succeeds("account")["amount"], 300);
 
-    for (command, words) in [("check", "NOT KNOWN"), ("history", "not known")] {
+    for (command, words) in [("check", "The reserve paid 300"), ("history", "300  done")] {
         let said = first.says(command);
         assert!(said.contains(words) && !said.to_lowercase().contains("failed"), "{said}");
     }
     let (checked, history) = (second.succeeds("check"), second.succeeds("history"));
     for op in [&checked["finished"][0], &history["operations"][2]] {
-        assert_eq!(
-            json!([op["kind"], op["status"], op["error"]]),
-            json!(["redeem", "unknown", null])
-        );
+        assert_eq!(json!([op["kind"], op["status"], op["error"]]), json!(["redeem", "done", null]));
     }
+    assert_eq!(alice.succeeds("account")["amount"], 300);
 }
 
 #[test]
