@@ -7,7 +7,7 @@ from scenes import checkpoints_agree, quantile, told, two_cheat
 from stage import EVERYONE, NEVER, TINY, scene
 from wire import get_json
 
-PART = 3_000  # of the room for unpaid payouts, each guardian's
+PART = 11_428 // 7  # of the room for unpaid payouts, each guardian's
 
 
 def redemptions_file(s, g):
