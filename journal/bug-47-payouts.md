@@ -26,6 +26,6 @@ cheats: `a_guardian_that_halts_during_a_delivery_makes_no_other` fails without t
 guardian: `redemptions_are_turned_away_at_ten_thousand_and_no_crowd_leaves_many_more` holds the figures for every size of federation. `many_unpaid_payouts` now accepts 9,996.
 
 **What it cost.** The ledger's rule has changed: a lane of seven holds 1,632 and not 4,000. So an outage of the reserve turns redemptions away sooner. Beside a flooder at one address, the others are sure of an eighth of the room, where they had half. At 10,000 a second through one
-gateway, up to 6,000 had been unpaid at a time. We did not run that again.
+gateway, up to 6,000 had been unpaid at a time. We could not run that again on a quiet machine. A separate review ran it at 2,000 a second on a crowded one, beside the program from before: neither turned a redemption away, and both missed the limit on latency.
 
 **What is left.** The link must carry 128 payouts, or 21 KB, and their answer in 15 s. While the reserve is down, members behind one gateway share that gateway's room.

@@ -16,7 +16,7 @@
 An accepted request is merit at a gateway. At the reserve each guardian shows a signed pass, and has one piece of merit at the address that it last called from.
 
 **A separate review** broke the first merit at the reserve, which went to whoever delivered a payout newer than any acknowledged on that guardian's word. A member took it by handing in the bulletins on his own redemptions,
-and a cheat by signing one paid redemption at ever higher positions. Beside 60 strangers a guardian then waited behind 58 and 59 calls, as if it had none. Nor had it any before its first payout. The pass mends all three.
+and a cheat by signing one paid redemption at ever higher positions. Beside 60 strangers a guardian then waited behind 58 and 59 calls, as if it had none. Nor had it any before its first payout. The pass mends all three, and `crowds_at_the_reserve` kept its rules with it.
 The review found no way to put the toll out of step with the library, and no call that is told it did nothing after it has begun.
 
 **The tests.** Each was seen to fail with its part taken out.
