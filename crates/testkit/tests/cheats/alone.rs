@@ -13,10 +13,6 @@ fn trial(attack: Attack, deeds: &[&str], offences: &[&str]) {
     simulate(4, async |world| {
         world.cheat(CHEAT, attack, 1.0);
         world.pay_promptly(6).await;
-        // Some deeds need a certified checkpoint, and six rounds may end just short of the first.
-        if deeds.iter().any(|deed| !world.deeds(CHEAT, attack).contains_key(*deed)) {
-            world.pay_promptly(6).await;
-        }
         world.assert_did(CHEAT, attack, deeds);
         let found = world.assert_convicted(if attack.is_provable() { &[CHEAT] } else { &[] }).await;
         assert!(offences.iter().all(|offence| found.contains(offence)), "{found:?}");
@@ -72,14 +68,26 @@ fn forged_batches() {
 
 #[test]
 fn framing() {
-    let deeds = [
-        "false_accusation",
-        "batch_in_false_name",
-        "vote_in_false_name",
-        "bulletin_in_false_name",
-        "forged_endorsement",
-    ];
-    trial(Frame, &deeds, &[]);
+    simulate(4, async |world| {
+        world.cheat(CHEAT, Frame, 1.0);
+        world.pay_promptly(6).await;
+        let deeds = [
+            "false_accusation",
+            "batch_in_false_name",
+            "vote_in_false_name",
+            "bulletin_in_false_name",
+        ];
+        world.assert_did(CHEAT, Frame, &deeds);
+        // The first epoch ends with the last of those rounds. The cheat forges its endorsement in the
+        // news that follows, which goes out by the clock.
+        world.sleep(Duration::from_millis(500)).await;
+        world.assert_did(CHEAT, Frame, &["forged_endorsement"]);
+        world.assert_convicted(&[]).await;
+        // Members are served as promptly while it goes on forging.
+        world.pay_promptly(6).await;
+        world.assert_convicted(&[]).await;
+        world.assert_honest_again().await;
+    });
 }
 
 #[test]
