@@ -1,6 +1,6 @@
 # Bug 12: one false report hid a theft from the audit
 
-**Mended.** What is left is no longer a matter of false reports, and passes by itself.
+**Mended.**
 
 ## How it showed
 
@@ -27,6 +27,11 @@ that the balance cannot cover. That review also had a halted guardian report in 
 A third had the thieves take the id of a member's redemption, for a payout of 1. The reserve then acknowledged the true one as made. Now it, and the audit, compare the account and the
 amount too. `a_theft_does_not_pass_for_a_payout_whose_name_the_thief_has_taken` shows that.
 
+A fourth showed that a theft still passed for any payout that waited behind the oldest: with redemptions of 1 and 512 under way and 512 stolen, the audit said "fully backed".
+Totals cannot say which payouts were made, but they are exact once all are. So the audit now keeps its reports, and clears the mint only when t of their guardians have said that no redemption
+up to their report's position waits, and it has read the journal since. At least f+1 of those are honest and show the theft, and it passes over only f.
+`a_theft_does_not_pass_for_a_payout_that_is_under_way` fails without that.
+
 ## The test
 
 `one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future`, which fails on the program from before, and `f_liars_move_the_end_of_the_ledger_neither_past_a_theft_nor_before_a_receipt`.
@@ -36,7 +41,8 @@ show the reviews' cases.
 ## What it cost
 
 With f guardians silent or lying, and another more than ten seconds behind the last payout, there is no verdict. A report gained the fields `is_halted` and `oldest_unpaid`.
+An audit of a busy mint takes a second or more longer. If payouts stay under way for its whole `--timeout`, a sound mint gets no verdict, where it was called backed.
 
 ## What is left
 
-A payout that can be made hides a theft of its size until it is made, or on a mint that is never idle until the next checkpoint. While payouts are stuck, the shortfall that is shown may be too low. Totals cannot say which payouts were made.
+While payouts wait, a shortfall that is shown may be too low. The verdict is right all the same. A theft that is made while the audit runs may show only in the next.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use harbormint_protocol::{Federation, Payout, Position, RequestId, TransferId};
+use harbormint_protocol::{Acceptance, Federation, Position, RequestId, TransferId};
 use harbormint_reserve::{Accounts, HttpReserve, Movement};
 
 use crate::Error;
@@ -23,8 +23,8 @@ pub struct Journal {
     /// Is missing from the balance that the reserve signs, with no movement to show for it.
     pub vanished: u128,
     pub deposit_ids: BTreeSet<TransferId>,
-    /// What was paid on each good receipt.
-    pub paid: BTreeMap<RequestId, Option<Payout>>,
+    /// What each good receipt says.
+    pub paid: BTreeMap<RequestId, Acceptance>,
 }
 
 impl Journal {
@@ -98,7 +98,7 @@ impl Journal {
                 Movement::Payout { receipt, .. }
                     if receipt.verify(federation) && !self.paid.contains_key(&receipt.fact.id) =>
                 {
-                    self.paid.insert(receipt.fact.id, receipt.fact.payout);
+                    self.paid.insert(receipt.fact.id, receipt.fact);
                     self.payouts.push((receipt.fact.position, amount));
                 }
                 _ => self.unordered += amount,
@@ -130,8 +130,8 @@ mod fuzz {
     use harbormint_fuzz::Target;
     use harbormint_guardian::Totals;
     use harbormint_protocol::{
-        Acceptance, Account, Amount, Bulletin, Dealt, Digest, Fact, GuardianId, Header, Mark,
-        Payout, Receipt, decode, encode,
+        Account, Amount, Bulletin, Dealt, Digest, Fact, GuardianId, Header, Mark, Payout, Receipt,
+        decode, encode,
     };
     use harbormint_reserve::Transfer;
     use rand::{SeedableRng, rngs::StdRng};

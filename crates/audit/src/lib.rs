@@ -13,7 +13,7 @@ use std::time::Duration;
 use harbormint_guardian::Totals;
 use harbormint_protocol::{Federation, GuardianId, Position};
 use harbormint_reserve::HttpReserve;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     guardians::Answer,
@@ -63,6 +63,8 @@ pub enum Error {
     TooFewGuardians(Vec<String>),
     #[error("too few guardians have reached position {0}, for which the reserve has paid")]
     Behind(Position),
+    #[error("payouts are still under way, and could hide a loss of their size")]
+    PayoutsWait,
     #[error("cannot read the reserve's journal: {0}")]
     Reserve(#[from] harbormint_reserve::Error),
     #[error("the reserve's journal is unsound at movement {number}: {flaw}")]
@@ -71,7 +73,8 @@ pub enum Error {
     Tls(#[from] reqwest::Error),
 }
 
-/// Audits a mint, on a Tokio runtime. `timeout` is for each call to a guardian.
+/// Audits a mint, on a Tokio runtime. `timeout` is for each call to a guardian, and for payouts that
+/// are under way.
 pub async fn audit(
     federation: &Federation,
     reserve: &HttpReserve,
@@ -82,31 +85,62 @@ pub async fn audit(
     let mut journal = Journal::default();
     journal.read_on(federation, reserve).await?;
     let answers = ask_until_level(federation, &mut journal, timeout).await?;
-    journal.close(federation, reserve).await?;
 
-    let certified = answers.iter().filter_map(|answer| answer.certified.as_ref());
-    let checkpoint = certified.max_by_key(|it| it.checkpoint.epoch).map(|it| CheckpointFindings {
-        epoch: it.checkpoint.epoch,
-        signers: it.endorsement.signatures.len(),
-        reckoning: Reckoning::new(Totals::from(&it.checkpoint.books), &journal),
-    });
-    let reckon = |answer: &Answer| (answer.guardian, Reckoning::new(answer.totals, &journal));
-    let (reporter, current) = believed(answers.iter().map(reckon).collect(), federation.f());
-    let alarms = answers.iter().filter(|answer| answer.totals.closed_keysets > 0).count();
-    let is_overdrawn = alarms > federation.f()
-        || checkpoint.as_ref().is_some_and(|it| it.reckoning.totals.closed_keysets > 0);
-    Ok(Findings {
-        checkpoint,
-        reports: answers.len(),
-        reporter,
-        current,
-        is_overdrawn,
-        is_halted: answers.iter().filter(|answer| answer.is_halted).count() > federation.f(),
-        movements: journal.length,
+    // A theft passes for payouts that are under way. So these books clear the mint only once their
+    // guardians say that all their redemptions are paid, and the journal has been read since.
+    let (deadline, mut later) = (Instant::now() + timeout, Vec::new());
+    loop {
+        journal.close(federation, reserve).await?;
+        let findings = Findings::new(federation, &answers, &journal);
+        let paid_up = answers.iter().filter(|answer| is_paid_up(answer, &later, &journal));
+        if !findings.is_backed() || paid_up.count() >= federation.t() {
+            return Ok(findings);
+        }
+        if Instant::now() > deadline {
+            return Err(Error::PayoutsWait);
+        }
+        sleep(ROUND_INTERVAL).await;
+        let round = guardians::ask(federation, timeout).await?;
+        later.extend(round.into_iter().map(|answer| (answer.guardian, answer.totals)));
+    }
+}
+
+/// Whether the guardian has said, in `answer` or `later`, that no redemption in those books waits.
+fn is_paid_up(answer: &Answer, later: &[(GuardianId, Totals)], journal: &Journal) -> bool {
+    let position = answer.totals.position;
+    let own = later.iter().filter(|(guardian, _)| *guardian == answer.guardian).map(|it| &it.1);
+    // One that has restarted may report from further back.
+    own.chain([&answer.totals]).filter(|totals| totals.position >= position).any(|totals| {
+        let is_later = |(id, _)| journal.paid.get(&id).is_some_and(|it| it.position > position);
+        totals.oldest_unpaid.is_none_or(is_later)
     })
 }
 
 impl Findings {
+    fn new(federation: &Federation, answers: &[Answer], journal: &Journal) -> Self {
+        let certified = answers.iter().filter_map(|answer| answer.certified.as_ref());
+        let checkpoint =
+            certified.max_by_key(|it| it.checkpoint.epoch).map(|it| CheckpointFindings {
+                epoch: it.checkpoint.epoch,
+                signers: it.endorsement.signatures.len(),
+                reckoning: Reckoning::new(Totals::from(&it.checkpoint.books), journal),
+            });
+        let reckon = |answer: &Answer| (answer.guardian, Reckoning::new(answer.totals, journal));
+        let (reporter, current) = believed(answers.iter().map(reckon).collect(), federation.f());
+        let alarms = answers.iter().filter(|answer| answer.totals.closed_keysets > 0).count();
+        let is_overdrawn = alarms > federation.f()
+            || checkpoint.as_ref().is_some_and(|it| it.reckoning.totals.closed_keysets > 0);
+        Self {
+            checkpoint,
+            reports: answers.len(),
+            reporter,
+            current,
+            is_overdrawn,
+            is_halted: answers.iter().filter(|answer| answer.is_halted).count() > federation.f(),
+            movements: journal.length,
+        }
+    }
+
     /// The verdict.
     pub fn is_backed(&self) -> bool {
         self.shortfall() == 0 && !self.is_overdrawn && !self.is_halted

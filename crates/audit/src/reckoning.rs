@@ -37,8 +37,8 @@ impl Reckoning {
         }
         // A theft passes for the payouts that wait, since totals do not say which those are. But
         // they are made oldest first, so one that the theft has left unpayable ends up the oldest.
-        let waiting =
-            totals.oldest_unpaid.filter(|(id, it)| journal.paid.get(id) != Some(&Some(*it)));
+        let paid_on = |id: &_| journal.paid.get(id).and_then(|fact| fact.payout);
+        let waiting = totals.oldest_unpaid.filter(|(id, it)| paid_on(id) != Some(*it));
         let waiting = waiting.map_or(0, |(_, it)| u128::from(it.amount.0));
         Self {
             totals,

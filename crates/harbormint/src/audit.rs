@@ -17,7 +17,7 @@ pub struct Command {
     /// The mint's invite code.
     invite: String,
 
-    /// How long to wait for the federation file, and for each guardian.
+    /// How long to wait for the federation file, for each guardian, and for payouts under way.
     #[arg(long, default_value_t = 30, value_name = "SECONDS")]
     timeout: u32,
 }
@@ -26,8 +26,8 @@ const NO_VERDICT: u8 = 3;
 
 const TAKEN_ON_TRUST: &str = "\
 Taken on the guardians' word: the totals. Nobody can count blind notes, so a quorum that signs notes
-  off the books is not seen here. Nor do the books say which deposits and payouts they hold, so one
-  that is still on its way can hide a loss of the same size until it arrives.
+  off the books is not seen here. Nor do the books say which deposits they hold, so one that is
+  still on its way can hide a loss of the same size until it arrives.
 Taken on the reserve's word: that this is its whole journal, and that the money is there.";
 
 impl Command {

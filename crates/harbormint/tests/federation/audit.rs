@@ -5,7 +5,11 @@ use std::{
     fs,
     path::Path,
     process::Command,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use axum::{
@@ -20,7 +24,7 @@ use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Reserve};
 use harbormint_testkit::local::{Local, Node};
 use rusqlite::Connection;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, sync::RwLock, time::sleep};
 
 use crate::{
     harness::{Member, PROGRAM, guardian, payout, with_federation, with_rules},
@@ -78,15 +82,20 @@ async fn forge(local: &Local, member: &Member, fact: Acceptance) {
 }
 
 /// Keeps the guardians from seeing a thief's receipt, as a busy mint's later payouts do. They would
-/// halt on it at some moment.
-pub async fn bury_thefts(local: &mut Local) {
+/// halt on it at some moment. Their payouts wait while the lock that it returns is held for writing.
+pub async fn bury_thefts(local: &mut Local) -> Arc<RwLock<()>> {
     let (reserve, listener) =
         (local.url(Node::Reserve), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let url = format!("http://{}", listener.local_addr().unwrap());
     let http = harbormint_transport::tls::client_for([]).build().unwrap();
+    let gate = Arc::new(RwLock::new(()));
+    let passage = gate.clone();
     let pass = async move |method: Method, uri: Uri, body: Bytes| {
         if method == Method::GET && uri.path().ends_with("/payouts") {
             return Ok((StatusCode::OK, Bytes::from("[]")));
+        }
+        if method == Method::POST {
+            drop(passage.read().await);
         }
         let call = http.request(method, format!("{reserve}{uri}")).body(body);
         let answer = call.header("content-type", "application/json").send().await;
@@ -105,6 +114,7 @@ pub async fn bury_thefts(local: &mut Local) {
         local.kill(node).unwrap();
     }
     local.start_all().unwrap();
+    gate
 }
 
 fn copy_folder(from: &Path, to: &Path) {
@@ -352,6 +362,25 @@ fn a_theft_does_not_pass_for_the_payout_that_it_has_made_impossible() {
         rob(local, &member, Position(2), 512).await;
         redeem(&member, &notes, 512).await;
         audit(&invite(local), 1, "shortfall of 512.").await;
+    });
+}
+
+/// The balance covers both payouts, and the second is as large as the theft.
+#[test]
+fn a_theft_does_not_pass_for_a_payout_that_is_under_way() {
+    with_federation(4, async |local, member| {
+        let gate = bury_thefts(local).await;
+        let notes = member.deposit(&[0, 9, 10]).await;
+        let closed = gate.write().await;
+        redeem(&member, &notes[..1], 1).await;
+        redeem(&member, &notes[1..2], 512).await;
+        rob(local, &member, Position(2), 512).await;
+        let open_later = async {
+            sleep(Duration::from_secs(3)).await;
+            drop(closed);
+        };
+        let invite = invite(local);
+        tokio::join!(audit(&invite, 1, "shortfall of 512."), open_later);
     });
 }
 
