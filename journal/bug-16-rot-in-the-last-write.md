@@ -30,11 +30,12 @@ That need not tell rot from a tear, so a joint power cut halts nobody.
 
 A first copy is written with the stamp alone and fsynced, before the file grows past it. Later writes put the same bytes there, so no tear can take them.
 A file that is longer and lacks the stamp has rotted. So has a page that was written twice and has no good checksum in either copy, since a tear spares the older one.
-Either finding is fsynced in the watermark before the library cuts the page off. `stock.rs` stamps the files of the next two views while the present one runs.
+A separate review found two losses that no tear explains, and that still passed: rot in both copies of a page before one that was written twice, and a second write that only the second copy bore witness to. Both now count.
+Each finding is fsynced in the watermark before the library cuts the page off. `stock.rs` stamps the files of the next two views while the present one runs.
 
 ## The tests
 
-All are in `ordering/src/tests/rot.rs`.
+They are in `ordering/src/tests/rot.rs`, and the last two in `simplex/spare/tests.rs`.
 
 | test | fails |
 |---|---|
@@ -43,9 +44,12 @@ All are in `ordering/src/tests/rot.rs`.
 | `a_blank_page_of_votes_is_noticed_though_a_power_cut_took_the_watermark` | without the stamp. It was expected to fail, and is otherwise unchanged |
 | `a_blank_page_of_votes_is_noticed_whenever_the_next_start_is_cut_short` | if the finding is not fsynced first |
 | `rot_in_both_copies_of_an_earlier_write_is_noticed_though_a_power_cut_took_the_watermark` | without the rule of two checksums |
+| `rot_in_both_copies_of_a_page_that_later_writes_have_left_behind_is_noticed` | if each page is judged by itself |
+| `either_copy_shows_that_a_page_was_written_twice` | if only the first copy's checksums are counted |
 
 `rot_in_a_long_view_is_mended_or_noticed_after_a_power_cut` has 31 guardians, whose views take two pages. `rot_in_a_view_that_is_decided_costs_no_vote`,
-`rot_in_the_last_write_of_the_log_is_noticed` and `no_moment_of_a_joint_power_cut_passes_for_rot` are controls. The probe's `power_cut_of_all` passes.
+`rot_in_the_last_write_of_the_log_is_noticed` and `no_moment_of_a_joint_power_cut_passes_for_rot` are controls. So is `no_power_cut_or_kill_in_a_long_view_passes_for_rot_or_loses_an_entry`,
+with 500 runs of 20 boots each. In the review the probe's `power` group passed on a debug build, and a folder of version 1 was refused with a message and left as it was.
 
 ## What it cost
 

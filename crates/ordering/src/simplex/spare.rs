@@ -29,22 +29,33 @@ pub(super) async fn rotten(storage: &impl Storage) -> Result<Vec<u64>, Error> {
     let mut views = Vec::new();
     for name in PARTITION.names(storage).await? {
         let (file, len) = PARTITION.open(storage, &name).await?;
+        let mut follows_a_gap = false;
         for at in (0..stamped_pairs(len)).map(|pair| pair * PAIR_BYTES as u64) {
             let pair =
                 PARTITION.read(&name, &file, at, PAIR_BYTES.min((len - at) as usize)).await?;
-            views.extend(view_of(&name).filter(|_| is_rotten(&pair)));
+            views.extend(view_of(&name).filter(|_| is_rotten(&pair, follows_a_gap)));
+            follows_a_gap |= best_length(&pair) < ROOM_BYTES as u64;
         }
     }
     Ok(views)
 }
 
 /// A torn write keeps the stamp. Unless it is the page's first, it also keeps what the other
-/// checksum covers.
-fn is_rotten(pair: &[u8]) -> bool {
-    let (footer, stamp) = pair[ROOM_BYTES..COPY_BYTES].split_at(FOOTER_BYTES);
-    let is_rewritten = footer.chunks(FOOTER_BYTES / 2).all(|slot| slot[..2] != [0, 0]);
-    let is_lost = pair.as_chunks::<COPY_BYTES>().0.iter().all(|copy| sound_length(copy) == 0);
-    stamp != STAMP || is_rewritten && is_lost
+/// checksum covers, and all the pages before, which were fsynced with that.
+fn is_rotten(pair: &[u8], follows_a_gap: bool) -> bool {
+    let has_both = |copy: &[u8; COPY_BYTES]| {
+        copy[ROOM_BYTES..JOURNAL_PAGE_BYTES]
+            .chunks(FOOTER_BYTES / 2)
+            .all(|slot| slot[..2] != [0, 0])
+    };
+    let is_rewritten = pair.as_chunks().0.iter().any(has_both);
+    let stamp = &pair[JOURNAL_PAGE_BYTES..COPY_BYTES];
+    stamp != STAMP || is_rewritten && (follows_a_gap || best_length(pair) == 0)
+}
+
+fn best_length(pair: &[u8]) -> u64 {
+    let copies = pair.as_chunks::<COPY_BYTES>().0;
+    copies.iter().map(|copy| sound_length(copy)).max().unwrap_or_default()
 }
 
 /// Mends every section. A page that has lost what was `synced` for certain has rotted, and is left
@@ -88,3 +99,6 @@ fn sound_length(page: &[u8]) -> u64 {
     };
     footer.as_chunks().0.iter().filter_map(sound).max().unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests;

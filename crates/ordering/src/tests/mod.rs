@@ -9,7 +9,7 @@ mod floods;
 mod guardian;
 mod halts;
 mod lures;
-mod machine;
+pub(crate) mod machine;
 mod network;
 mod repairs;
 mod rollbacks;
