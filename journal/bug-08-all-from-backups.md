@@ -18,6 +18,8 @@ A file that could not be read is then left alone for that run, since it may be t
 
 At first that took `--receipt-file`, which `harbormint dev` and the bench did not give, and which an operator could forget. Now the flag only moves the file from its place beside the federation file.
 federation: `a_gateway_saves_its_receipt_without_being_told_to` fails without that. We did not make a gateway refuse to start if it cannot write there: it must be able to restart at any time, on a full disk too.
+A separate review ran `dev` twice, founded a federation anew beside the old file, and ran gateways in a read-only folder and two on port 0, which share a file. No guardian halted and no gateway stopped.
+Beside a federation file in `/etc` the default will seldom be writable, so there the flag is still needed, as the guide says.
 
 ## Payouts that were buried
 

@@ -1,6 +1,6 @@
 # Bug 57: an unreadable sector, or a stray file, is a crash loop that blames a full disk
 
-**Mended.**
+**Partly mended.** A stray file whose name is all in hex is not passed over.
 
 ## How it showed
 
@@ -26,4 +26,8 @@ Our first form said `cannot read` of a failed write in opening the vote journal,
 
 ## What is left
 
-A bad sector in a file's header, in a watermark or in `ordering-peers/` stops the guardian with that message. A stray file with a name in lower-case hex is taken for one of ours.
+A bad sector in a file's header, in a watermark or in `ordering-peers/` stops the guardian with that message.
+
+A stray file whose name is pairs of lower-case hex digits, such as `2027`, is taken for one of ours. A separate review put one in each folder. In `ordering-votes/` it sends the whole journal to the quarantine, and the guardian recovers.
+In `federation/` and `guardian/` the guardian stops, and takes the folder for another's. In `checkpoints/`, `proofs/` and `halt/` it is moved aside, and one of 3 bytes was deleted as a torn write. Elsewhere it was passed over.
+No file of the mint is lost. Each folder would have to know the lengths of its own names, which we have not tried. recovery: `a_stray_file_with_a_name_in_hex_is_passed_over` is expected to fail.

@@ -27,6 +27,21 @@ fn stray_files_are_passed_over_and_outlive_a_repair() {
 }
 
 #[test]
+fn a_stray_file_with_a_name_in_hex_is_passed_over() {
+    play(4, SHORT_EPOCHS, |stage| {
+        stage.pass_epochs(3, 2);
+        stage.kill(&[3]);
+        let stray = stage.data(3).join("ordering-votes/2027");
+        fs::write(&stray, "keep these").unwrap();
+        stage.start(&[3]);
+        let is_spared = stray.exists() && !stage.log(3).contains("empty or old");
+        harbormint_known_bug::fails(57, "taken for one of ours", || {
+            assert!(is_spared, "it was taken for one of ours");
+        });
+    });
+}
+
+#[test]
 fn the_folder_of_another_guardian_is_not_taken_for_ones_own() {
     play(4, SHORT_EPOCHS, |stage| {
         stage.pass_epochs(3, 2);
