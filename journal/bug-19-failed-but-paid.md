@@ -45,7 +45,7 @@ A separate review found that a copy of the files could make a pending payment by
 
 A redemption or lock is now written down with its first request, and every later one follows from the one before: the same salt and the next counter after error 202,
 and for a later part the next counter, a derived salt and the fewest notes as change. After error 201 the wallet reads which notes are spent, and *then* looks up its tag.
-A copy moves on only from a tag that is taken, and the ledger took that tag before the copy's request. So if t guardians show a note spent, and t then show the tag free, no copy has made the payment,
+A copy moves on only from a tag that is taken, and the ledger took that tag before the copy's request. So if the tag is free at a position by which a note is spent, no copy has made the payment,
 and none can. If the tag is taken, the wallet goes on as after error 202, until it gets the copy's receipt or comes to a free tag.
 
 A *locked token* that proves spent was "failed" on the command line, even after the wallet had called it final, and "Not known" in the browser. Only a device with the
@@ -62,7 +62,15 @@ Several hundred more seeds found one bug that this fix had caused, in the web wa
 counted its change in the history again. On the command line it counted such a lock twice as unclaimed. A restore now knows a pending payment by its inputs digest, and each wallet has a test that failed before that.
 The change of a *later part* that a copy has made is still listed as restored. The balance has it once.
 
-**It costs** one more read after a payment is refused for spent notes. If a copy has been in use, the refusal takes three round trips for each request that the copy has made since, and
+A separate review found two more ways to a false "failed", in both wallets. Each has a test in `copies.rs` and in `restores.test.ts`, and all four failed first.
+
+- **Guardians that are behind.** "Spent" takes f+1 readings, not t, so with one cheat the t that then show the tag free may all be from before it was taken. The wallet now compares the readings'
+  [positions](../docs/wallet.md#why-no-money-is-lost). A cheat that claims a false one can neither bring the failure about nor put it off.
+- **A second try.** A redemption that was the first to meet a closed keyset was followed by one with the exact notes, and any copy from while the first was pending said "failed". That try is now left to the member.
+
+It also saw both tests of the claimed deposit fail with their fix taken out.
+
+**It costs** two more reads after a payment is refused for spent notes. If a copy has been in use, the refusal takes four round trips for each request that the copy has made since, and
 shows the gateway that those tags and the payment are one member's. The wallet would have come to each of these tags with its next request. Error 726 and the status `elsewhere` are new.
 
 ## The web wallet

@@ -67,9 +67,7 @@ export function wordingOf(operation: Operation): Wording {
     const warning =
       kind === "receive" && lost > 0n
         ? "If this browser's data was copied while the token waited here, the other copy may have received it."
-        : kind === "redeem" && problem.code === Code.keysetClosed
-          ? "The wallet in which it was begun may have gone on with the exact notes, as its next redemption."
-          : undefined;
+        : undefined;
     return { title: title === "Received" ? "Not received" : title, warning, ...failed };
   }
   const out = cashedOut(operation);

@@ -1,7 +1,7 @@
 // Who does the curve arithmetic. A restore has many seconds of it, which a crew can share among cores.
 
 import { blindAll, serialsOf, unblindAll } from "./protocol/outputs.ts";
-import { readCheck, readFind } from "./protocol/readings.ts";
+import { readCheck, readFind, readFreeAt, readSpentBy } from "./protocol/readings.ts";
 import { signAll } from "./protocol/request.ts";
 import { publicKeys } from "./protocol/signing.ts";
 import { verifyReceipt } from "./protocol/statements.ts";
@@ -12,6 +12,8 @@ export const JOBS = {
   publicKeys,
   readCheck,
   readFind,
+  readFreeAt,
+  readSpentBy,
   serialsOf,
   signAll,
   unblindAll,

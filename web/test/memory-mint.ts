@@ -30,6 +30,8 @@ export class MemoryMint {
   readonly spent = new Map<Hex, Hex>();
   /** Those that were made, by their ids. */
   readonly transfers = new Map<Hex, Transfer>();
+  /** Whether it issues no more notes. */
+  isClosed = false;
   readonly #refusedTransfers = new Set<Hex>();
   readonly #balances = new Map<Hex, bigint>();
   #movements = 0n;
@@ -59,7 +61,8 @@ export class MemoryMint {
     if (path === "attest-deposit") return this.#attest(decode(bytes32, bytes));
     const { nonce, keys } = decode(struct({ nonce: bytes32, keys: list(bytes32) }), bytes);
     const reading = <T>(find: (key: Hex) => T) => {
-      return { nonce, position: 0n, items: keys.map((key) => ({ key, answer: find(key) })) };
+      const items = keys.map((key) => ({ key, answer: find(key) }));
+      return { nonce, position: BigInt(this.records.size), items };
     };
     return Statement.write(
       path === "check"
@@ -83,8 +86,9 @@ export class MemoryMint {
 
     if (this.records.get(tag)?.acceptance.id !== id) {
       const isSpent = handedIn.some((it) => this.spent.has(it));
-      if (isSpent || this.records.has(tag)) {
-        const fact = { id, conflict: isSpent ? Code.spent : Code.tagUsed };
+      if (isSpent || this.records.has(tag) || (this.isClosed && outputs.length > 0)) {
+        const otherwise = this.records.has(tag) ? Code.tagUsed : Code.keysetClosed;
+        const fact = { id, conflict: isSpent ? Code.spent : otherwise };
         const attestations = this.#sign({ kind: "refused", value: fact });
         return { kind: "refused", value: { fact, attestations } };
       }
@@ -185,12 +189,18 @@ const HASTY_JOBS: typeof JOBS = {
   signAll: (signers) => signers.map(() => "00".repeat(64)),
   readCheck: (_mint, _question, bytes) => answersIn(bytes),
   readFind: (_mint, _question, bytes) => answersIn(bytes),
+  readSpentBy: (_mint, _question, bytes) => positionIn(bytes),
+  readFreeAt: (_mint, _question, bytes) => (answersIn(bytes)[0] ? null : positionIn(bytes)),
   verifyReceipt: () => {},
 };
 
 function answersIn<T>(bytes: Uint8Array): T[] {
   const { items } = decode(Statement, bytes).value as unknown as { items: { answer: T }[] };
   return items.map(({ answer }) => answer);
+}
+
+function positionIn(bytes: Uint8Array): bigint {
+  return (decode(Statement, bytes).value as { position: bigint }).position;
 }
 
 const keys = new Map<Hex, Hex>();

@@ -1,10 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { u64, u8 } from "../core/protocol/borsh.ts";
-import { settleCheck } from "../core/protocol/readings.ts";
+import { list, u64, u8 } from "../core/protocol/borsh.ts";
+import { readFreeAt, readSpentBy, settleCheck } from "../core/protocol/readings.ts";
 import { hash, publicKey, sign } from "../core/protocol/signing.ts";
-import { Statement, type Attested } from "../core/protocol/statements.ts";
+import { Attested, Statement } from "../core/protocol/statements.ts";
 import { exampleMint, repeated } from "./example.ts";
 
 const mint = exampleMint();
@@ -29,15 +29,33 @@ test("a repeated, old, forged or misplaced answer does not count", () => {
   }
 });
 
+test("one guardian cannot move the position by which a note is spent, or at which a tag is free", () => {
+  const bytes = (...answers: Attested[]) => list(Attested).write(answers);
+  const spent = (guardian: number, position: bigint) => says(guardian, true, { position });
+  const spentBy = (...answers: Attested[]) => readSpentBy(mint, question, bytes(...answers));
+  assert.equal(spentBy(spent(0, 0n), spent(1, 9n), says(2, false)), 9n);
+  assert.equal(spentBy(spent(0, 99n), spent(1, 9n), spent(2, 8n)), 9n);
+  assert.throws(() => spentBy(spent(0, 0n), spent(0, 0n), says(2, false)), { code: 721 });
+
+  const items = [{ key: question.keys[0]!, answer: null }];
+  const free = [99n, 3n, 2n].map((position, guardian) =>
+    signed(guardian, { kind: "found", value: { nonce: question.nonce, position, items } }),
+  );
+  assert.equal(readFreeAt(mint, question, bytes(...free)), 3n);
+});
+
 function says(
   guardian: number,
   answer: boolean,
-  { nonce = question.nonce, key = question.keys[0]! } = {},
+  { nonce = question.nonce, key = question.keys[0]!, position = 1n } = {},
 ): Attested {
-  const statement: Statement = {
+  return signed(guardian, {
     kind: "checked",
-    value: { nonce, position: 1n, items: [{ key, answer }] },
-  };
+    value: { nonce, position, items: [{ key, answer }] },
+  });
+}
+
+function signed(guardian: number, statement: Statement): Attested {
   const header = { guardian, position: 1n, head: repeated("41") };
   const root = hash("leaf", Statement.write(statement));
   const digest = hash(

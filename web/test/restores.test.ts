@@ -3,6 +3,9 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { wordingOf } from "../app/wording.ts";
+import type { Purse } from "../core/index.ts";
+import { decode } from "../core/protocol/borsh.ts";
+import { Statement } from "../core/protocol/statements.ts";
 import { AccountText } from "../core/protocol/text.ts";
 import { startOf } from "../core/wallet/counters.ts";
 import { fails } from "./known-bug.ts";
@@ -205,6 +208,45 @@ test("a restore does not count again what a copy has made of a pending payment",
   await world.run(phone.wallet.resume());
   const lines = (await phone.purse()).operations.map((it) => wordingOf(it).change);
   assert.deepEqual([lines.reduce((sum, it) => sum + it), await phone.spendable()], [98n, 98n]);
+});
+
+test("guardians that are behind do not make a payout fail that a copy has made", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  const { wallet } = await world.copyOf(phone);
+  await world.run(wallet.faucet(8n).then(() => wallet.deposit(8n)));
+  phone.network = without(/submit/);
+  const payment = await world.run(phone.wallet.redeem(10n));
+  await world.run((await world.copyOf(phone)).wallet.finish(payment));
+
+  phone.network = async ({ url, deliver }) => {
+    const said = url.endsWith("/find") && decode(Statement, deliver());
+    if (!said || said.kind !== "found") return deliver();
+    const items = said.value.items.map(({ key }) => ({ key, answer: null }));
+    return Statement.write({ kind: "found", value: { ...said.value, position: 1n, items } });
+  };
+  assert.equal((await world.run(phone.wallet.finish(payment))).status, "pending");
+  phone.network = SOUND;
+  assert.equal((await world.run(phone.wallet.finish(payment))).status, "done");
+});
+
+test("copies agree on the first redemption to meet a closed keyset, and the next is made", async (t) => {
+  const world = new Simulation(t);
+  const [phone, shop] = [await world.member(100n), "77".repeat(32)];
+  const redeem = () => world.run(phone.wallet.redeem(7n, AccountText.format(shop)));
+  world.mint.isClosed = true;
+  const purses: Purse[] = [];
+  phone.network = async ({ url, deliver }) => {
+    if (url.endsWith("/submit")) purses.push(await phone.purse());
+    return deliver();
+  };
+  const { status } = await redeem();
+  const backup = await world.copyOf(phone);
+  await backup.disk.write(() => purses[0]!);
+  await world.run(backup.wallet.resume());
+  const inBackup = (await backup.purse()).operations.at(-1)!.status;
+  assert.deepEqual([status, inBackup, world.mint.balance(shop)], ["failed", "failed", 0n]);
+  assert.deepEqual([(await redeem()).status, world.mint.balance(shop)], ["done", 7n]);
 });
 
 test("a deposit that another device has claimed is not called failed", async (t) => {

@@ -4,7 +4,9 @@
 //! answers. "Unspent" or "absent" needs t, which include an honest signer of any earlier receipt.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_protocol::{Attested, Federation, Nonce, Reading, Record, Serial, Statement, Tag};
+use harbormint_protocol::{
+    Attested, Federation, Nonce, Position, Reading, Record, Serial, Statement, Tag,
+};
 
 /// Signed answers to one read, by different guardians, in ascending order of their numbers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +33,26 @@ impl Readings {
     ) -> Option<Vec<Option<Record>>> {
         let records = records(federation, nonce, tags, self.statements())?;
         self.are_signed(federation).then_some(records)
+    }
+
+    /// A position by which an honest guardian had the note spent, if these are genuine and show one.
+    pub fn spent_by(&self, federation: &Federation, serial: Serial) -> Option<Position> {
+        let positions = self.statements().filter_map(|statement| match statement {
+            Statement::Checked(it) if it.items.contains(&(serial, true)) => Some(it.position),
+            _ => None,
+        });
+        let mut positions: Vec<_> = positions.collect();
+        positions.sort_unstable();
+        positions.get(federation.f()).copied().filter(|_| self.are_signed(federation))
+    }
+
+    /// Whether these are genuine, and an honest guardian had no record under the tag at `position` or later.
+    pub fn show_free(&self, federation: &Federation, tag: Tag, position: Position) -> bool {
+        let free = self.statements().filter(|statement| {
+            matches!(statement, Statement::Found(it)
+                if it.position >= position && it.items.contains(&(tag, None)))
+        });
+        free.count() > federation.f() && self.are_signed(federation)
     }
 
     fn statements(&self) -> impl Iterator<Item = &Statement> {

@@ -111,13 +111,8 @@ impl Wallet {
             let change = |surplus| Ok(restock(surplus, &left, self.fee()));
             let payout = Some(Payout { account, amount });
             let operation = self.spend(Kind::Redeem(account), amount, &taken, change, payout)?;
-            match self.succeed(network, operation).await {
-                // That has failed for good, but a closed keyset still takes the exact notes.
-                Err(Error::Closed(Conflict::KeysetClosed))
-                    if is_change_free
-                        && select(self.spendable(amount)?, amount).missing == Amount::ZERO => {}
-                outcome => return outcome,
-            }
+            // No second try follows a closed keyset's refusal: a copy of the files would not know of it.
+            return self.succeed(network, operation).await;
         }
     }
 

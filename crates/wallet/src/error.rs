@@ -21,8 +21,8 @@ pub enum Error {
     #[error("another device with your 12 words has claimed this deposit")]
     ClaimedElsewhere,
     #[error(
-        "{0}. The wallet has kept the notes. Those in its balance can be redeemed in amounts that \
-         need no change, for as long as the mint has money left"
+        "{0}. The wallet has kept the notes. From now on, those in its balance can be redeemed in \
+         amounts that need no change, for as long as the mint has money left"
     )]
     Closed(Conflict),
     #[error("there is no wallet in {}: give a mint's invite code to `join`, or to `restore`", .0.display())]

@@ -359,7 +359,7 @@ pub(crate) async fn outcomes(
 
 /// A payment's notes may have been spent by this very payment, which a copy of the files has made under
 /// a later tag. A copy moves on only from a tag that is taken, so a payment has failed only if its tag
-/// is still free after one of its notes is seen spent. Otherwise it goes the way that a copy would have.
+/// was still free when one of its notes was spent. Otherwise it goes the way that a copy would have.
 async fn outcome(
     network: &Network<impl Mint, impl Accounts + Reserve>,
     kind: Kind,
@@ -371,8 +371,12 @@ async fn outcome(
             Conflict::TagUsed => Outcome::TagUsed,
             why @ (Conflict::KeysetClosed | Conflict::Overdraft) => Outcome::Closed(why),
             Conflict::InputSpent => {
-                let spent = network.which_are_spent(request.inputs.notes()).await?;
-                if kind.is_payment() && network.find(&[request.terms.tag]).await? != [None] {
+                let notes = request.inputs.notes();
+                let spent = network.which_are_spent(notes).await?;
+                if kind.is_payment()
+                    && let Some(at) = spent.iter().position(|spent| *spent)
+                    && !network.is_free_after(notes[at].serial, request.terms.tag).await?
+                {
                     return Ok(Outcome::TagUsed);
                 }
                 Outcome::Spent(spent)

@@ -144,9 +144,31 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         let spent = self.mint.ask(self.timeout, |mint| async move {
             // A refusal takes only f+1 guardians, so a read may come from others that are behind.
             let spent = Some(self.read(mint, serials).await?).filter(|spent| spent.contains(&true));
-            spent.ok_or_else(|| Miss::new("some guardians are behind"))
+            spent.ok_or_else(behind)
         });
         spent.await
+    }
+
+    /// Whether `tag` was still free when the note was spent. If not, it has a record now.
+    ///
+    /// "Spent" takes only f+1 guardians, so the t that then show no record may all be behind them, or cheat.
+    pub(crate) async fn is_free_after(&self, spent: Serial, tag: Tag) -> Result<bool, Error> {
+        let position = self.mint.ask(self.timeout, |mint| async move {
+            // The second takes t answers to settle, so a cheat's false position is not one of only f+1.
+            let serials = vec![spent, Serial(rand::random())];
+            let readings = mint.check(Nonce(rand::random()), serials).await?;
+            readings.spent_by(&self.federation, spent).ok_or_else(behind)
+        });
+        let position = position.await?;
+        let is_free = self.mint.ask(self.timeout, |mint| async move {
+            let nonce = Nonce(rand::random());
+            let readings = mint.find(nonce, vec![tag]).await?;
+            if readings.records(&self.federation, nonce, &[tag]).ok_or_else(forged)? != [None] {
+                return Ok(false);
+            }
+            readings.show_free(&self.federation, tag, position).then_some(true).ok_or_else(behind)
+        });
+        is_free.await
     }
 
     async fn look_up(&self, mint: &M, tags: &[Tag]) -> Result<Vec<Option<Record>>, Miss> {
@@ -172,6 +194,10 @@ pub(crate) async fn at_once<A>(
 /// Does arithmetic on another thread, so that questions which are asked at once use all cores.
 pub(crate) async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     spawn_blocking(work).await.unwrap_or_else(|error| resume_unwind(error.into_panic()))
+}
+
+fn behind() -> Miss {
+    Miss::new("some guardians are behind")
 }
 
 fn forged() -> Miss {

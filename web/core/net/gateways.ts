@@ -98,6 +98,25 @@ export class Gateways {
     );
   }
 
+  /**
+   * Whether the tag was still free when the note was spent. If not, it has a record now. "Spent" takes
+   * only f+1 guardians, so the t that then show no record may all be behind them, or cheat.
+   */
+  async isFreeAfter(spent: Hex, tag: Hex): Promise<boolean> {
+    const { crew, mint } = this;
+    // The second takes t answers to settle, so a cheat's false position is not one of only f+1.
+    const note = { nonce: random32(), keys: [spent, random32()] };
+    const spentBy = await this.#post("/check", Read.write(note), (bytes) =>
+      crew.run("readSpentBy", mint.roster, note, bytes),
+    );
+    const question = { nonce: random32(), keys: [tag] };
+    return this.#post("/find", Read.write(question), async (bytes) => {
+      const freeAt = await crew.run("readFreeAt", mint.roster, question, bytes);
+      believe(freeAt === null || freeAt >= spentBy, "some guardians are behind");
+      return freeAt !== null;
+    });
+  }
+
   /** Throws unless a quorum answers. It is asked before money is tied up in a request. */
   async ping(): Promise<void> {
     await this.#check([random32()]);

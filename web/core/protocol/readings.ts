@@ -14,13 +14,12 @@ export interface Question {
 
 /** Whether each serial is spent. Throws if the answers leave any of them open. */
 export function settleCheck(mint: Roster, question: Question, answers: Attested[]): boolean[] {
-  return settle(mint, question, answers, bool, (it) => (it.kind === "checked" ? it.value : null));
+  return settle(mint, readingsIn(mint, question, answers, checked), question, bool);
 }
 
 /** The record under each tag, if any. Throws if the answers leave any of them open. */
 export function settleFind(mint: Roster, question: Question, answers: Attested[]) {
-  const reading = (it: Statement) => (it.kind === "found" ? it.value : null);
-  return settle(mint, question, answers, option(Record), reading);
+  return settle(mint, readingsIn(mint, question, answers, found), question, option(Record));
 }
 
 /** `settleCheck` on the bytes that a gateway sent. */
@@ -33,29 +32,60 @@ export function readFind(mint: Roster, question: Question, bytes: Uint8Array) {
   return settleFind(mint, question, decode(list(Attested), bytes));
 }
 
-function settle<Answer>(
+/** A position by which an honest guardian had the first serial spent. Throws if the answers show none. */
+export function readSpentBy(mint: Roster, question: Question, bytes: Uint8Array): bigint {
+  const positions = readingsIn(mint, question, decode(list(Attested), bytes), checked)
+    .filter(({ items }) => items[0]!.answer)
+    .map(({ position }) => position);
+  believe(positions.length > mint.f, "too few guardians show it spent");
+  return positions.sort((a, b) => Number(a - b))[mint.f]!;
+}
+
+/** A position at which an honest guardian had no record under the only tag, or null if it has one. */
+export function readFreeAt(mint: Roster, question: Question, bytes: Uint8Array): bigint | null {
+  const readings = readingsIn(mint, question, decode(list(Attested), bytes), found);
+  if (settle(mint, readings, question, option(Record))[0]) return null;
+  const positions = readings.filter(({ items }) => !items[0]!.answer).map((it) => it.position);
+  return positions.sort((a, b) => Number(b - a))[mint.f]!;
+}
+
+interface Reading<Answer> {
+  nonce: Hex;
+  position: bigint;
+  items: { key: Hex; answer: Answer }[];
+}
+
+const checked = (it: Statement) => (it.kind === "checked" ? it.value : null);
+const found = (it: Statement) => (it.kind === "found" ? it.value : null);
+
+/** The genuine answers to this very question, one for each guardian. */
+function readingsIn<Answer>(
   mint: Roster,
   { nonce, keys }: Question,
   answers: Attested[],
-  codec: Codec<Answer>,
-  readingOf: (statement: Statement) => { nonce: Hex; items: { key: Hex; answer: Answer }[] } | null,
-): Answer[] {
+  readingOf: (statement: Statement) => Reading<Answer> | null,
+): Reading<Answer>[] {
   believe(answers.length <= mint.n, "more answers than guardians");
-  const byGuardian = new Map<number, Answer[]>();
+  const byGuardian = new Map<number, Reading<Answer>>();
   for (const attested of answers) {
     const reading = readingOf(attested.statement);
     if (reading?.nonce !== nonce) continue;
     if (reading.items.map(({ key }) => key).join() !== keys.join()) continue;
-    if (!isAttested(mint, attested)) continue;
-    byGuardian.set(
-      attested.attestation.header.guardian,
-      reading.items.map(({ answer }) => answer),
-    );
+    if (isAttested(mint, attested)) byGuardian.set(attested.attestation.header.guardian, reading);
   }
+  return [...byGuardian.values()];
+}
+
+function settle<Answer>(
+  mint: Roster,
+  readings: Reading<Answer>[],
+  { keys }: Question,
+  codec: Codec<Answer>,
+): Answer[] {
   return keys.map((_, index) => {
     const votes = new Map<Hex, { answer: Answer; count: number }>();
-    for (const all of byGuardian.values()) {
-      const answer = all[index] as Answer;
+    for (const { items } of readings) {
+      const { answer } = items[index]!;
       const form = bytesToHex(codec.write(answer));
       votes.set(form, { answer, count: (votes.get(form)?.count ?? 0) + 1 });
     }

@@ -59,10 +59,10 @@ export function cashedOut(operation: Operation): bigint {
 
 /** Whether a request for new notes has been refused for good, as any other would be. */
 export function hasMetClosedKeyset({ operations }: Purse): boolean {
-  return operations.some(({ problem }) => problem?.code === Code.keysetClosed);
+  return operations.some((it) => it.problem?.code === Code.keysetClosed || cashedOut(it) > 0n);
 }
 
 const OWN_NOTES: Operation["kind"][] = ["change", "redeem", "lock"];
 const WHAT_IS_LEFT =
-  "You keep your notes, and can redeem amounts that need no change while its money lasts.";
+  "You keep your notes, and from now on can redeem amounts that need no change while its money lasts.";
 const LOCKED_IS_STUCK = "This wallet cannot redeem a part of a locked payment.";

@@ -218,14 +218,11 @@ export class Wallet {
     const exact = { amount, isExact: true, countMax: Infinity, signal };
     const countMax = isFree ? INPUT_NOTES_MAX : Infinity;
     const need = { ...exact, isExact: false, isDiscreet, countMax };
-    const outcome = await this.#payOut(payout, need).catch((error) => {
+    // This is a refused merge. No second try follows a refused payout: a copy would not know of it.
+    return this.#payOut(payout, need).catch((error) => {
       if (!(error instanceof Problem && error.code === Code.keysetClosed)) throw error;
       return this.#payOut(payout, exact);
     });
-    // That has failed for good, but a closed keyset still takes the exact notes.
-    const isRefused = outcome.problem?.code === Code.keysetClosed;
-    const hasExact = isRefused && choose((await this.#read()).notes, exact);
-    return hasExact ? this.#payOut(payout, exact) : outcome;
   }
 
   async #payOut(payout: Payout, need: Need): Promise<Operation> {

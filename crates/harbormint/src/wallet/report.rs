@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt::Display, time::SystemTime};
 
-use harbormint_protocol::{Address, Amount, Conflict, Invite, LockedToken, Payee, Token, encode};
+use harbormint_protocol::{Address, Amount, Invite, LockedToken, Payee, Token, encode};
 use harbormint_wallet::{Balance, Error, Kind, Operation, Status, Wallet};
 use serde_json::{Value, json};
 
@@ -44,10 +44,6 @@ fn doubt(operation: &Operation) -> Option<&'static str> {
         (_, Status::Unknown) => Some(
             "If this wallet is a backup or has a copy, that may have finished this very payment: \
              look there before you ask the payer to pay again.",
-        ),
-        (Kind::Redeem(_), Status::Closed(Conflict::KeysetClosed)) => Some(
-            "Its command may have gone on with the exact notes, as the next operation of the wallet \
-             in which it ran.",
         ),
         (Kind::Receive | Kind::Accept, Status::Spent) => Some(
             "If this wallet is a backup or has a copy, that may have received this very token.",

@@ -80,11 +80,13 @@ async fn the_wallet_stops_tidying_once_it_has_been_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_redemption_that_is_the_first_to_meet_it_is_made_with_the_exact_notes() {
+async fn a_redemption_that_is_the_first_to_meet_it_fails_and_the_next_has_the_exact_notes() {
     let world = World::new(1);
     let (mut alice, network) = (Member::funded(&world, 100).await, world.honest());
     let address = alice.address();
     world.state().closed_with = Some(Amount(100));
+    assert_eq!(alice.redeem(&network, Amount(7), address).await.unwrap_err().code(), 203);
+    assert_eq!((alice.holds(), alice.at_reserve(&world).await), (spendable(100), 0));
     alice.redeem(&network, Amount(7), address).await.unwrap();
     assert_eq!((alice.holds(), alice.at_reserve(&world).await), (spendable(93), 7));
 }

@@ -7,7 +7,11 @@ use harbormint_wallet::{Kind, Status, Wallet};
 
 use crate::{
     Member,
-    fake::{Call, Conduct::Honest, World},
+    fake::{
+        Call,
+        Conduct::{Honest, Lags, Overstates},
+        World,
+    },
     fees::{NOTES, holding},
     restores::dies,
     token,
@@ -40,6 +44,48 @@ async fn a_payout_that_a_copy_makes_while_its_command_waits_is_not_called_failed
         assert_eq!(said.unwrap().status, Status::Done);
         alice.prove(&world, 70).await;
     }
+}
+
+/// "Spent" takes only f+1 guardians, so the t that then show the tag free may all be behind, or cheat.
+#[tokio::test(start_paused = true)]
+async fn guardians_that_are_behind_do_not_make_a_payout_fail_that_a_copy_has_made() {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 100).await);
+    let address = alice.address();
+    take_tags(&world, &alice, 1).await;
+    assert!(dies(&world, 0, alice.redeem(&network, Amount(30), address)).await);
+    alice.copy().resume(&network).await.unwrap();
+
+    let ended = alice.resume(&world.network(&[Lags], Honest)).await.unwrap();
+    assert!(ended.is_empty(), "it is paid, and ended as {:?}", ended[0].status);
+    assert_eq!(alice.resume(&network).await.unwrap()[0].status, Status::Done);
+    assert_eq!(alice.at_reserve(&world).await, 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guardian_that_claims_to_be_far_ahead_does_not_keep_a_payment_from_failing() {
+    let world = World::new(1);
+    let mut alice = Member::funded(&world, 100).await;
+    Member::with_seed(&world, alice.seed()).restore(&world.honest(), None).await.unwrap();
+    let (network, address) = (world.network(&[Overstates], Honest), alice.address());
+    assert_eq!(alice.redeem(&network, Amount(30), address).await.unwrap_err().code(), 201);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_agree_on_the_first_redemption_to_meet_a_closed_keyset() {
+    let world = World::new(1);
+    let (network, mut alice) =
+        (world.network(&[Honest, Honest], Honest), Member::funded(&world, 100).await);
+    let address = alice.address();
+    world.state().closed_with = Some(Amount(100));
+    world.state().moments_left = Some(0);
+    let (said, mut backup) =
+        tokio::join!(alice.wallet.redeem(&network, Amount(7), address), async {
+            world.crashed.notified().await;
+            Member::copied_from(&alice.folder)
+        });
+    let is_made = backup.resume(&network).await.unwrap()[0].failure().is_none();
+    assert_eq!((said.is_ok(), alice.at_reserve(&world).await == 7), (is_made, is_made));
 }
 
 #[tokio::test(start_paused = true)]

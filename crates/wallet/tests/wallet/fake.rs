@@ -81,6 +81,10 @@ pub enum Conduct {
     Races,
     /// Has no room for payouts.
     Backlogged,
+    /// Shows reads by a guardian that is up to date, a cheat, and two that have executed nothing yet.
+    Lags,
+    /// Is honest, but the quickest guardian to check a note claims the last position that there is.
+    Overstates,
 }
 
 #[derive(Clone)]
@@ -170,6 +174,15 @@ impl World {
         (0..signers).map(attest).collect()
     }
 
+    fn position(&self) -> Position {
+        Position(self.state().records.len() as u64)
+    }
+
+    /// What each of these guardians says.
+    fn read(&self, said: [(u8, Statement); 3]) -> Readings {
+        Readings(said.map(|(guardian, it)| self.attest(it, guardian + 1).pop().unwrap()).into())
+    }
+
     fn certify<F: Fact>(&self, fact: F, signers: u8) -> Certificate<F> {
         let attested = self.attest(fact.statement(), signers).into_iter();
         Certificate::new(fact, attested.map(|attested| attested.attestation).collect())
@@ -238,9 +251,12 @@ impl Mint for Route {
                     world.state().spent.insert(request.inputs.notes()[0].serial.ledger_key());
                     world.order(request)
                 }
-                Conduct::Honest | Conduct::Stalls | Conduct::Miscollects | Conduct::Backlogged => {
-                    world.order(request)
-                }
+                Conduct::Honest
+                | Conduct::Stalls
+                | Conduct::Miscollects
+                | Conduct::Backlogged
+                | Conduct::Lags
+                | Conduct::Overstates => world.order(request),
             }
         };
         Ok(self.call_as(Call::Submit, answer).await?)
@@ -255,8 +271,26 @@ impl Mint for Route {
         };
         world.state().asked.push(serials.clone());
         let is_spent = |serial: Serial| world.state().spent.contains(&serial.ledger_key());
+        let at = |position, is_current: bool| {
+            let items = serials.iter().map(|&s| (s, is_current && is_spent(s))).collect();
+            Statement::Checked(Reading { nonce, position, items })
+        };
+        let (now, start, end) = (world.position(), Position(0), Position(u64::MAX));
+        if *conduct == Conduct::Lags {
+            return Ok(world.read([
+                (0, at(now, true)),
+                (1, at(start, true)),
+                (2, at(start, false)),
+            ]));
+        }
+        if *conduct == Conduct::Overstates {
+            let mut all = world.read([(0, at(end, true)), (1, at(now, true)), (2, at(now, true))]);
+            // A gateway waits for no more answers than settle the read.
+            all.0.truncate(if serials.iter().all(|&s| is_spent(s)) { 2 } else { 3 });
+            return Ok(all);
+        }
         let items = serials.into_iter().map(|s| (s, is_spent(s) || signers != 3));
-        let reading = Reading { nonce, position: Position(0), items: items.collect() };
+        let reading = Reading { nonce, position: world.position(), items: items.collect() };
         self.call(async { Ok(Readings(world.attest(Statement::Checked(reading), signers))) }).await
     }
 
@@ -300,9 +334,17 @@ impl Mint for Route {
             Conduct::Replays => (Nonce([0; 32]), 4, true),
             _ => (nonce, 3, false),
         };
+        if *conduct == Conduct::Lags {
+            let at = |position| {
+                let items = tags.iter().map(|&tag| (tag, None)).collect();
+                Statement::Found(Reading { nonce, position, items })
+            };
+            let (now, start) = (world.position(), Position(0));
+            return Ok(world.read([(1, at(now)), (2, at(start)), (3, at(start))]));
+        }
         let record = |tag| world.state().records.get(&tag).filter(|_| !hides).cloned();
         let items = tags.into_iter().map(|tag| (tag, record(tag))).collect();
-        let reading = Reading { nonce, position: Position(0), items };
+        let reading = Reading { nonce, position: world.position(), items };
         let found = async { Ok(Readings(world.attest(Statement::Found(reading), signers))) };
         self.call_as(Call::Find, found).await
     }
