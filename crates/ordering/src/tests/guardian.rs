@@ -30,7 +30,10 @@ const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
 pub struct Checker {
     clock: Arc<Context>,
     short_of_cores: bool,
+    /// How long a check takes.
+    cost: Duration,
     check_time_per_mib: Duration,
+    guardian: Guardian,
 }
 
 impl Validator for Checker {
@@ -42,7 +45,7 @@ impl Validator for Checker {
         payload: Bytes,
         vouchers: Vouchers,
     ) -> impl Future<Output = Option<Bytes>> + 'static {
-        let Self { clock, short_of_cores, check_time_per_mib } = self.clone();
+        let Self { clock, short_of_cores, cost, check_time_per_mib, guardian } = self.clone();
         let extra_time = check_time_per_mib * (payload.len() >> 20) as u32;
         if short_of_cores {
             vouchers.defer();
@@ -53,8 +56,8 @@ impl Validator for Checker {
                 if short_of_cores {
                     vouchers.linger(&*clock, VOUCHER_PATIENCE).await;
                 }
-                clock.sleep(Duration::from_millis(5) + extra_time).await;
-                payload[0] != POISON
+                clock.sleep(cost + extra_time).await;
+                payload[0] != POISON || guardian.history.lock().credulous.contains(&guardian.node)
             };
             let is_valid = select! {
                 () = vouchers.enough() => true,
@@ -74,6 +77,8 @@ pub struct History {
     pub ordered: BTreeSet<Bytes>,
     pub ordered_twice: usize,
     pub slowest: Duration,
+    /// The same for each node's own batches.
+    pub slowest_of: BTreeMap<usize, Duration>,
     pub evidence: Vec<Evidence>,
     /// How long each guardian waits between appends, if it appends.
     pub load: Option<Duration>,
@@ -84,9 +89,13 @@ pub struct History {
     pub certified: u64,
     /// The node that appends invalid payloads.
     pub poisoner: Option<usize>,
+    /// The nodes that call those valid.
+    pub credulous: Vec<usize>,
     /// Whether guardians give way to others in the line to check a batch.
     pub short_of_cores: bool,
     pub check_time_per_mib: Duration,
+    /// The node that is still applying old blocks. It checks slowly, and is not ready.
+    pub replaying: Option<usize>,
     pub appended: u64,
 }
 
@@ -130,8 +139,11 @@ pub struct Guardian {
 impl Guardian {
     pub async fn run(self, machine: Machine, config: Config, channels: Channels<Port, Inlet>) {
         let History { short_of_cores, check_time_per_mib, .. } = *self.history.lock();
+        let is_replaying = self.history.lock().replaying == Some(self.node);
+        let cost = Duration::from_millis(if is_replaying { 500 } else { 5 });
         let clock = Arc::new(machine.inner().child("checker"));
-        let checker = Checker { clock, short_of_cores, check_time_per_mib };
+        let checker =
+            Checker { clock, short_of_cores, cost, check_time_per_mib, guardian: self.clone() };
         let policer = Policer::new(machine.child("policer"), config.roster.clone());
         let mut tariffs = crate::tariffs(config.roster.len()).into_iter();
         let channels = channels.map(|(port, inlet)| {
@@ -141,6 +153,7 @@ impl Guardian {
         let (handle, mut events) = started.unwrap();
         let (appender, appends) = (self.clone(), handle.clone());
         machine.child("load").spawn(|machine| appender.append(machine, appends));
+        handle.set_ready(!is_replaying);
         let status = handle.status();
         let mut certified = 0;
         loop {
@@ -241,8 +254,10 @@ impl History {
         }
         for (_, payload) in &block.1 {
             self.ordered_twice += usize::from(!self.ordered.insert(payload.clone()));
-            if let Some((_, appended)) = self.waiting.remove(payload) {
-                self.slowest = self.slowest.max(crate::elapsed(appended, now));
+            if let Some((node, appended)) = self.waiting.remove(payload) {
+                let (took, own) =
+                    (crate::elapsed(appended, now), self.slowest_of.entry(node).or_default());
+                (self.slowest, *own) = (self.slowest.max(took), took.max(*own));
             }
         }
         self.blocks.insert(block.0.height(), block);
