@@ -61,9 +61,13 @@ A backup that is written over the files would keep their inodes, so the anchor i
 `a_locked_token_pays_one_of_two_copies…`, in [`copies.rs`](../crates/wallet/tests/wallet/copies.rs), was expected to fail and now passes. Beside it are the backup that is written back and the folder that is renamed, and
 [`reports.rs`](../crates/harbormint/tests/wallet/reports.rs) has `cp -a` with real processes.
 
-It costs two more syncs for each locked token, and version 4 of the wallet's files. A wallet that is moved to another disk gets a new address, as does one on a file system that does not keep its inodes.
+A separate review found that the old anchor's removal was not synced. After a power cut it could be back, and a backup that was then put in took the token again. The test of that in
+[`mishaps.rs`](../crates/harbormint/tests/wallet/mishaps.rs) failed first. On real processes, `chmod`, `chown`, `touch`, a rename, a symbolic link and an anchor with other contents kept the address. A missing anchor and a
+round trip through `tar` changed it, and the token that was under way was recovered. A restore then found all the money. No remount or container was tried.
 
-**What is left** is a copy that nothing on the device can tell from the original: an image of a whole disk, or a browser's data, where a page sees only what it has stored. Such a copy has the same inputs as the
+It costs three more syncs for each locked token, and version 4 of the wallet's files. A wallet that is moved to another disk gets a new address, as does one on a file system that does not keep its inodes.
+
+**What is left** is a copy that nothing on the device can tell from the original: an image or snapshot of a whole file system, or a browser's data, where a page sees only what it has stored. Such a copy has the same inputs as the
 original had, so it must give the same answer, and refusing in both would end offline payments. A restore ends it. The test of this in `web/test/tills.test.ts` is expected to fail.
 
 ## The web wallet

@@ -42,12 +42,13 @@ impl Anchor {
         }
     }
 
-    /// An earlier anchor would vouch for a backup from its time.
+    /// An earlier anchor would vouch for a backup from its time, also one that a power cut brings back.
     pub fn remove_others(&self, folder: &Path) -> io::Result<()> {
         for entry in fs::read_dir(folder)? {
             let name = entry?.file_name();
             if name != *self.name && name.to_string_lossy().starts_with(PREFIX) {
                 fs::remove_file(folder.join(name))?;
+                File::open(folder)?.sync_all()?;
             }
         }
         Ok(())

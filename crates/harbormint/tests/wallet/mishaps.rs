@@ -53,6 +53,24 @@ fn a_token_that_was_printed_after_a_kill_outlasts_a_power_cut() {
 }
 
 #[test]
+fn a_backup_that_is_put_back_after_a_power_cut_does_not_take_a_locked_token_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (local, disk) = (federation(folder.path()), bad_disk(folder.path()));
+    let alice = Member::funded(&local, folder.path());
+    let shop = Member::join(&local, folder.path().join("shop"));
+    let payee = shop.succeeds("address")["address"].as_str().unwrap().to_owned();
+    let receive = format!("receive --offline {}", alice.token(&format!("lock 16 --to {payee}")));
+    let mut names = fs::read_dir(&shop.0).unwrap().map(|file| file.unwrap().file_name());
+    let anchor = names.find(|name| name.to_string_lossy().starts_with("anchor-")).unwrap();
+    let backup = fs::read(shop.0.join("wallet.sqlite")).unwrap();
+
+    assert!(shop.command(&receive).env("LD_PRELOAD", &disk).output().unwrap().status.success());
+    _ = fs::rename(shop.0.join("unsynced-anchor"), shop.0.join(anchor));
+    fs::write(shop.0.join("wallet.sqlite"), backup).unwrap();
+    assert_eq!(shop.exits(1, &receive)["error"]["code"], 718);
+}
+
+#[test]
 fn whichever_sync_fails_a_redemption_with_status_1_is_never_paid_and_any_other_is() {
     let folder = tempfile::tempdir().unwrap();
     let (local, disk) = (federation(folder.path()), bad_disk(folder.path()));
