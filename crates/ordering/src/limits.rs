@@ -92,7 +92,7 @@ pub(crate) const UNDELIVERED_BYTES_MAX: usize = 128 << 20;
 /// Events that wait for the reader, and as many again that wait for the disk.
 pub(crate) const EVENTS_MAX: usize = 16;
 
-/// The least time between two reports of batches that we have checked.
+/// The least time between two reports of batches that we have checked, on average.
 pub(crate) const NEWS_GAP: Duration = Duration::from_millis(2);
 
 /// How many leader timeouts a view may take in all.

@@ -373,7 +373,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     fn report(&mut self, now: SystemTime) {
-        self.last_report = now;
+        // After a pause two may go at once. A batch waits for the last of its t vouchers.
+        self.last_report = (self.last_report + NEWS_GAP).clamp(now - NEWS_GAP, now);
         let complaint = self.complaints.is_complaining().then_some(self.progress.term);
         let is_voting = self.standing.role() == Role::Voting;
         self.replica.report(is_voting, complaint, self.questions.lag.usual_view());
