@@ -26,13 +26,18 @@ The first honest guardian to call a batch valid has then verified it, if fewer t
 | **Take the word of t** | Five of seven verify each lane, where three did. |
 
 With that alone, `a_lone_batch_wakes_an_idle_leader` failed: 45.3 ms, where 45 are allowed. A guardian reported the first of the batches that it had verified together, and the others
-2 ms later. It now reports them at once, and every test of timing passes with its limits unchanged.
+2 ms later. It now reports them at once. That was not enough: after other changes the test failed again, as did 9 of 16 seeds of it.
+Now two reports may follow each other at once after a pause, at the same average rate. The test passes with its limit unchanged, though 2 of those 16 seeds still take 45.3 ms.
 
 ## The tests
 
 ordering: `fewer_than_t_cheats_cannot_vouch_a_forged_batch_in_and_its_author_is_named` has coalitions of three and of four. With the word of f+1 it fails: "an invalid batch was ordered".
 It replaces a test that was expected to fail, which handed a blank note to `Verified::by_vouchers` with no guardian and no count of vouchers.
 ledger: `a_request_that_makes_money_cannot_be_vouched_for` and `whatever_is_vouched_for_has_an_outcome_that_never_changes` cover the first part.
+
+A separate review read every path by which a batch comes to count as valid: reports, blocks that a quorum voted for, final blocks, jumps and the log. It found none on which fewer than t get a forged one past an honest guardian.
+It did find that the fix cost honest leaders their terms, which is [bug 71](bug-71-leader-blamed-for-vouchers.md), and reopened a part of [bug 65](bug-65-hindered-repair.md#what-is-left).
+Two cheats that vouch for nothing delay batches by one wait for a stand-in, as they could before: in simulation the slowest took 0.35 s.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # Bug 65: an author kept honest guardians from fetching its lane
 
-**Mended.**
+**Partly mended.** A cheat can still cost an honest leader its term, if that is too slow to fetch or to check 8 MiB. Service goes on.
 
 ## How it showed
 
@@ -52,5 +52,13 @@ A leader may leave out a forked lane for ever. Its author is convicted, and has 
 
 ## What is left
 
-The bytes must still travel. By arithmetic, a leader needs a link that brings 8 MiB in a quarter of a second: 270 Mbit/s, or a little more than the peak rate takes. On a slower one an author can
-still cost it its term, though nothing else. Nobody can tell such a leader from a censor that pretends to fetch, so more time for the one is more time for the other.
+The bytes must still travel. By arithmetic, a leader needs a link that brings 8 MiB in a quarter of a second: 270 Mbit/s, or a little more than the peak rate takes. The fix for [bug 71](bug-71-leader-blamed-for-vouchers.md)
+adds up to 250 ms to that. On a slower link an author can still cost it its term. Nobody can tell such a leader from a censor that pretends to fetch, so more time for the one is more time for the other.
+
+A separate review found that the seventh way is open again to two cheats, since [a batch takes t vouchers](bug-15-three-vouchers.md). They complete a quorum of reports, and tell the leader nothing.
+It must then check the lane itself, in less than a second. To propose on the word of fewer would bring bug 15 back.
+
+Each has a test that is expected to fail: `a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane`, at 50 Mbit/s, and `a_leader_has_time_to_check_a_heavy_lane_that_fewer_than_t_have_vouched_for_to_it`.
+In `service_goes_on_while_an_author_keeps_heavy_lanes_from_leaders_on_slow_links` six terms were lost in about 10 s, and no honest batch took over 1.2 s.
+
+By reading, that review found no way to have an honest lane taken for forked, to count a guardian's word twice, or to get more bytes a second out of a peer by `GetStretch`.

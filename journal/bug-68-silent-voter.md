@@ -30,6 +30,9 @@ That rests on nobody's word, and f cheats can slow it only to the pace of the ho
 
 `a_cheat_that_reports_and_does_not_vote_costs_no_more_than_a_dead_one` in `ordering/src/tests/halts.rs`, which failed without the fix.
 
+A separate review tried round trips of up to 300 ms with and without the fix, and cheats that hold back their word. The fix cost no term there.
+But the others did not allow for the leader's new wait, which showed at 350 ms and was mended with [bug 71](bug-71-leader-blamed-for-vouchers.md).
+
 ## What it cost
 
 Nothing changes while a view is final within 180 ms. Beyond that, blocks are fewer and larger, and a batch waits about a twelfth of that time for the next, where it waited 15 ms.

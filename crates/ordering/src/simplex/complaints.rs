@@ -1,11 +1,13 @@
 //! Ends the term of a leader that meets every timeout but leaves batches waiting.
 //!
-//! A wait starts when a quorum reports that it could order a batch. By then f+1 honest guardians
-//! hold it, so an honest leader has it or can fetch it, whatever its author does. Waits beyond an
-//! allowance add up for each lane. A *censor* is late on one lane even with time allowed for
-//! fetching. A *dawdler* is late on f+1 lanes with none allowed: one of those has an honest author,
-//! who sent the leader its batches. A dawdler that proposes in bursts, just before each timeout,
-//! keeps half of those waits short. So the leader's silences add up as well.
+//! A wait starts when a quorum reports that it could order a batch, and we have held it for a leader
+//! timeout. By then f+1 honest guardians hold it, so an honest leader has it or can fetch it,
+//! whatever its author does. Waits beyond an allowance add up for each lane.
+//!
+//! A *censor* is late on one lane even with time allowed for fetching. A *dawdler* is late on f+1
+//! lanes with none allowed: one of those has an honest author, who sent the leader its batches. A
+//! dawdler that proposes in bursts, just before each timeout, keeps half of those waits short. So
+//! the leader's silences add up as well.
 //!
 //! Those waits end with a proposal, so that the leader is not blamed for the votes of others. But it
 //! can show a guardian a block that is never ordered. So the wait for the commit has a limit too.

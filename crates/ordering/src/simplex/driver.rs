@@ -336,8 +336,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         }
         self.timeouts.tick(quorum_is_up, self.questions.lag.slow_view(), now);
         // A cheat may report that it is quick, and not vote. What it really takes shows as a queue.
-        let queued = self.timeouts.longest_under_way(term, now) / VIEWS_UNDER_WAY;
-        self.questions.set_pace(peers.view_cost().max(queued), timeout);
+        self.questions.set_pace(peers.view_cost().max(self.queued()), timeout);
         self.dial.set_slowdown(self.timeouts.slowdown());
         let keys = self.federation.guardians().zip(&self.federation.roster);
         let absent = keys.filter(|(peer, _)| !peers.is_up(*peer, timeout, now));
@@ -350,7 +349,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             // A slow disk has raised the slowdown already.
             let allowance = self.timing.heartbeat * 3 / 2 * self.timeouts.slowdown();
             self.complaints.waited(passed, allowance, timeout);
-            let (held, ordered) = (self.replica.owed_by_leader(), &self.replica.head().tips);
+            let (held, ordered) = (self.replica.owed_by_leader(now), &self.replica.head().tips);
             let patience = self.patience();
             self.backlog.update(passed - excused, &held, ordered);
             self.complaints.ordered(ordered, patience, now);
@@ -407,10 +406,15 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
         // The leader keeps the quorum's pace. Cheats may have told it that they are slow, and us
         // that they are quick, so that it waits for any one slow disk. That is for half a timeout
-        // at most, of which a quarter is allowed anyway.
-        let excused = peers.dearest_view(self.leader()).min(timeout / 4);
+        // at most, of which a quarter is allowed anyway. It waits for its open proposals likewise.
+        let excused = peers.dearest_view(self.leader()).max(self.queued()).min(timeout / 4);
         let pace = peers.view_cost().min(timeout / 2).max(excused);
         Patience { timeout, slow_view: self.questions.lag.slow_view().max(pace) }
+    }
+
+    /// The gap between proposals that those still open call for, as of the last tick.
+    fn queued(&self) -> Duration {
+        self.timeouts.longest_under_way(self.progress.term, self.last_tick) / VIEWS_UNDER_WAY
     }
 
     fn leader(&self) -> u8 {

@@ -52,6 +52,8 @@ pub struct Links {
     pub held: BTreeMap<(usize, usize), SystemTime>,
     /// Nodes whose packets take so much longer.
     pub far: BTreeMap<usize, Duration>,
+    /// Nodes whose link takes so long to bring a MiB of bulk data.
+    pub narrow: BTreeMap<usize, Duration>,
     /// May alter a packet, or return false to drop it.
     pub tamper: Box<dyn FnMut(&mut Packet) -> bool + Send>,
     /// Every different vote, by the node that sent it and its view.
@@ -59,6 +61,7 @@ pub struct Links {
     context: Context,
     nodes: BTreeMap<usize, (PublicKey, Vec<Queue>)>,
     in_flight: BTreeMap<(SystemTime, u64), Packet>,
+    busy_until: BTreeMap<usize, SystemTime>,
     sent: u64,
 }
 
@@ -71,11 +74,13 @@ impl Network {
             cut: BTreeSet::new(),
             held: BTreeMap::new(),
             far: BTreeMap::new(),
+            narrow: BTreeMap::new(),
             tamper: Box::new(|_| true),
             votes: BTreeMap::new(),
             context: context.child("links"),
             nodes: BTreeMap::new(),
             in_flight: BTreeMap::new(),
+            busy_until: BTreeMap::new(),
             sent: 0,
         };
         let network = Self(Arc::new((Mutex::new(links), Notify::new())));
@@ -133,7 +138,13 @@ impl Links {
         {
             let jitter = self.context.random_range(0..=self.jitter.as_millis() as u64);
             let (now, held) = (self.context.current(), self.held.get(&(packet.from, packet.to)));
-            let departure = held.map_or(now, |until| now.max(*until));
+            let mut departure = held.map_or(now, |until| now.max(*until));
+            if let Some(per_mib) = self.narrow.get(&packet.to).filter(|_| packet.channel == BULK) {
+                let busy_until = self.busy_until.entry(packet.to).or_insert(now);
+                let takes = *per_mib * packet.bytes.len() as u32 / (1 << 20);
+                departure = departure.max(*busy_until) + takes;
+                *busy_until = departure;
+            }
             let delay = self.delay + self.far.get(&packet.from).copied().unwrap_or_default();
             let arrival = departure + delay + Duration::from_millis(jitter);
             self.sent += 1;

@@ -228,6 +228,64 @@ fn a_leader_need_not_check_a_heavy_lane_that_it_has_fetched_late() {
     });
 }
 
+/// The leader's link brings 50 Mbit/s, a fifth of what the peak rate takes.
+#[test]
+fn a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane() {
+    harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
+        simulate(0, 7, async |world| {
+            world.come_to_rest().await;
+            world.cut_power(AUTHOR);
+            world.network.links().narrow.insert(LEADER, ms(170));
+            let height = world.height();
+            hide_heavy(world, &HOLDERS, 0, PAYLOAD_BYTES_MAX);
+            world.wait(4000).await;
+            assert_repaired(world, height);
+        });
+    });
+}
+
+/// The author and an accomplice make up the quorum of reports, and tell only those who hold the
+/// lane. So the leader has the word of four, and must check it all itself.
+#[test]
+fn a_leader_has_time_to_check_a_heavy_lane_that_fewer_than_t_have_vouched_for_to_it() {
+    harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
+        simulate(0, 7, async |world| {
+            world.history().check_time_per_mib = ms(1000);
+            world.come_to_rest().await;
+            world.cut_power(AUTHOR);
+            world.cut_power(0);
+            world.network.links().cut.extend([(0, LEADER), (AUTHOR, LEADER), (0, 5), (AUTHOR, 5)]);
+            let height = world.height();
+            let tip = hide_heavy(world, &[2, 3, 4], 0, PAYLOAD_BYTES_MAX);
+            for _ in 0..80 {
+                [0, AUTHOR].into_iter().for_each(|cheat| report(world, cheat, tip));
+                world.wait(50).await;
+            }
+            assert_repaired(world, height);
+        });
+    });
+}
+
+/// Whoever leads is on such a link, and the author goes on. That may cost terms, but not service.
+#[test]
+fn service_goes_on_while_an_author_keeps_heavy_lanes_from_leaders_on_slow_links() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        world.cut_power(AUTHOR);
+        world.history().load = Some(ms(200));
+        for round in 0..5 {
+            let leader = world.leader(0);
+            world.network.links().narrow = [(leader, ms(170))].into();
+            let holders = Vec::from_iter((0..AUTHOR).filter(|it| *it != leader));
+            hide_heavy(world, &holders, round, PAYLOAD_BYTES_MAX);
+            world.wait(2000).await;
+        }
+        world.settle(5, &[AUTHOR]).await;
+        let slowest = world.history().slowest;
+        assert!(slowest < ms(2000), "{slowest:?}");
+    });
+}
+
 /// The author's own report makes a quorum that seems to hold the lane. It does not vote, so the
 /// block needs one of the two that must fetch it all.
 #[test]

@@ -93,6 +93,37 @@ fn cheats_that_vouch_to_the_leader_alone_cost_one_wave() {
     }
 }
 
+/// The others hear a quorum vouch for each batch at once. The leader hears three, and waits its turn.
+#[test]
+fn cheats_that_vouch_to_all_but_the_leader_cannot_unseat_it() {
+    for cheats in [[3, 4], [2, 5]] {
+        let slowest = slowest_under_attack(cheats, |packet| {
+            if packet.channel == CONTROL
+                && packet.to == 1
+                && let Control::Report(mut report) = borsh::from_slice(&packet.bytes).unwrap()
+            {
+                report.tips.fill(Default::default());
+                packet.bytes = encode(&Control::Report(report)).into();
+            }
+            true
+        });
+        assert!(slowest < ms(5 * 40 + 50 + 150), "{slowest:?}");
+    }
+}
+
+/// A quorum has vouched as soon as the leader may propose, and the proposal has yet to travel.
+#[test]
+fn a_leader_keeps_its_term_on_long_round_trips() {
+    for delay in [100, 150, 175] {
+        simulate(0, 7, async |world| {
+            world.warm_up().await;
+            world.network.links().delay = ms(delay);
+            world.wait(8000).await;
+            assert_eq!(world.metric("leader_changes_total"), [0; 7], "{delay} ms one way");
+        });
+    }
+}
+
 #[test]
 fn valid_batches_after_a_forged_one_do_not_vouch_it_in() {
     // The leader is a cheat, or first in line to check the forger, or last.
