@@ -6,12 +6,13 @@ The window also bounds how far a slow guardian that cannot jump falls behind: th
 
 ## The test
 
-simulator: `members_are_served_though_the_guardian_that_they_need_cannot_jump`, a storm of a minute, from a separate review that saw it fail before the window.
-One seed proves little. Seeds 0 to 17 of `--ordeal long-unsigned` pass.
+The three in `cheats/window.rs`: `two_cheats_cannot_fill_the_disks_and_service_returns_with_the_absent_guardian`, `restarts_open_no_new_window_and_an_empty_disk_can_end_the_pause`
+and `a_slow_guardian_is_left_no_further_behind_than_the_window`. Two separate reviews each took the window out, and saw all three fail. The slow guardian fell 636 blocks behind, where 272 are allowed.
 
-A second review took the window out, and that test still passed. Both older tests in `cheats/window.rs` failed. So does the one that it added for the slow guardian,
-`a_slow_guardian_is_left_no_further_behind_than_the_window`: without the window, the guardian was 295 blocks behind after a minute, where 272 are allowed.
-By reading, it found no way for endorsements shown late or to a few, or for restarts, to keep the window shut while t honest guardians run.
+The simulator's `members_are_served_though_the_guardian_that_they_need_cannot_jump`, a storm of a minute, failed before the window. It now passes without it, so it no longer shows this bug.
+Seeds 0 to 17 of `--ordeal long-unsigned` pass.
+
+By reading, the first of those reviews found no way for endorsements shown late or to a few, or for restarts, to keep the window shut while t honest guardians run.
 
 ## What is left
 
