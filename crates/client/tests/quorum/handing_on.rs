@@ -222,3 +222,45 @@ fn an_idle_session_is_kept_and_a_silent_one_replaced() {
         assert_eq!((fewest, scene.quorum.connected()), (6, 7));
     });
 }
+
+/// New sessions get no requests, but only as long as others take them.
+#[test]
+fn requests_get_past_two_obstacles_among_the_five_older_sessions() {
+    use Conduct::{Busy, Censors, Mute, Rejects};
+    for conduct in [Mute, Censors, Busy, Rejects] {
+        simulate(async |scene| {
+            scene.sleep(4_000).await;
+            for state in [Conduct::Dead, Conduct::Honest] {
+                (0..2).for_each(|guardian| scene.fakes.set(guardian, state));
+            }
+            scene.sleep(200).await;
+            (2..4).for_each(|guardian| scene.fakes.set(guardian, conduct));
+            let took = scene.load(0..400, 5).await;
+            assert!(took.iter().all(|took| *took < ms(1_100)), "{conduct:?}: {took:?}");
+            assert!(took[100..].iter().all(|took| *took < ms(400)), "{conduct:?}: {took:?}");
+            assert!(scene.fakes.submits().iter().all(|guardian| *guardian >= 2));
+
+            (2..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::Honest));
+            assert!(scene.reissue(400, exactly(0)).await < ms(300));
+            assert_eq!(scene.fakes.submits().last(), Some(&0));
+        });
+    }
+}
+
+#[test]
+fn sessions_that_end_in_turn_hold_up_no_request() {
+    for (guardians, gap_ms) in [(7, 300), (7, 1_600), (2, 100)] {
+        simulate(async |scene| {
+            let restart = async {
+                for turn in 0..8_000 / gap_ms {
+                    scene.sleep(gap_ms).await;
+                    for state in [Conduct::Dead, Conduct::Honest] {
+                        scene.fakes.set(turn as usize % guardians, state);
+                    }
+                }
+            };
+            let (took, ()) = join!(scene.load(0..400, 20), restart);
+            assert!(took.iter().all(|took| *took < ms(600)), "{guardians}, {gap_ms}: {took:?}");
+        });
+    }
+}
