@@ -40,10 +40,13 @@ On real processes: four guardians 80 ms apart and two gateways on 8 cores of one
 
 The 1.37 came 5 s after going live, and 1.4 s after the guardian had taken up its part. Its signing was waiting for its one core, and nothing waited for free time. We did not find out why the core fell short just then.
 
+A separate review tried the first fix against two mute, censoring, busy or rejecting guardians among the five older sessions, and against sessions that end in turn or again and again
+(`handing_on.rs` of the client's tests). No request was lost, and none waited over 1.1 s. The 3 s are measured on the monotonic clock.
+
 ## What it cost
 
 The others take a returning guardian's part of the requests for 3 s longer. A peer that is behind in a lane, or not ready, may have its batches checked once more. In the runs above the busiest guardian took 492 to 515 µs a request before, and 497 to 530 after.
 
 ## What is left
 
-It has not been measured again on separate machines, at peak, or under overload. A gateway that restarts is new at all guardians at once, so at a high rate its own first second is still slow.
+It has not been measured again on separate machines, at peak, or under overload. A gateway that restarts is new at all guardians at once, so at a high rate its own first second is still slow. With fewer than t older sessions, as when two guardians of seven return while a third is down, a new session gets its part at once, as before.

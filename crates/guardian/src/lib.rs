@@ -55,6 +55,7 @@ mod reply;
 mod report;
 mod resources;
 mod run;
+mod seat;
 mod session;
 mod sign;
 mod spread;

@@ -17,7 +17,7 @@ use harbormint_protocol::{
 use harbormint_reserve::Reserve;
 use harbormint_transport::{
     Place, Room, price as wire,
-    session::{self, Receiver},
+    session::{Call, Receiver},
 };
 use tokio::sync::{mpsc, watch};
 
@@ -34,6 +34,7 @@ use crate::{
     read::{self, Read},
     reply::{self, Outbox},
     resources::{Commons, Metered, Resources},
+    seat::{Seat, Stage},
 };
 
 /// Where one client's work goes.
@@ -70,6 +71,11 @@ pub(crate) async fn listen<E: Runtime>(
     let (mut sessions, seats) = (FuturesUnordered::new(), Room::new(sessions_max));
     let sockets_max = sessions_max + SESSIONS_CLOSING_MAX;
     loop {
+        // Callers wait while too many are closing. To hang up would hit whoever came next.
+        let is_overfull = sessions.len() >= sockets_max;
+        let accept = async {
+            if is_overfull { std::future::pending().await } else { listener.accept().await }
+        };
         select! {
             changed = live.changed() => {
                 changed.map_err(|_| Error::Stopped)?;
@@ -79,10 +85,10 @@ pub(crate) async fn listen<E: Runtime>(
                 sessions.extend(moving.map(|task| task.spawn(&context, &guardian.context)));
             },
             () = context.sleep(SAMPLE_INTERVAL) => {},
-            accepted = listener.accept() => match accepted {
-                Ok((address, sink, stream)) if *live.borrow() && sessions.len() < sockets_max => {
+            accepted = accept => match accepted {
+                Ok((address, sink, stream)) if *live.borrow() => {
                     let resources = commons.enter(address.ip());
-                    let seat = seats.take(&resources.guest, 1);
+                    let seat = Seat::take(seats.clone(), resources.guest.clone(), Stage::Silent);
                     let work = serve(
                         context.child("handshake"),
                         guardian.clone(),
@@ -142,15 +148,16 @@ async fn serve<E: Runtime>(
     guardian: Arc<Guardian<E>>,
     reserve: impl Reserve,
     resources: Arc<Resources>,
-    seat: Place,
+    seat: Seat,
     (sink, stream): (SinkOf<E>, StreamOf<E>),
 ) {
+    let Ok(call) = Call::hear(&context, sink, resources.meter(stream)).await else { return };
+    let seat = seat.advance(Stage::Handshake);
     drop(resources.frames.pay(wire::HANDSHAKE).await);
     let (namespace, identity) = (guardian.federation.id().0, &guardian.keys.identity);
-    let stream = resources.meter(stream);
-    let handshake =
-        session::accept(context, &namespace, identity, sink, stream, FRAME_BYTES_MAX as u32);
+    let handshake = call.accept(context, &namespace, identity, FRAME_BYTES_MAX as u32);
     let Ok((sender, receiver)) = handshake.await else { return };
+    let seat = seat.advance(Stage::Session);
 
     let (outbox, replies) = Outbox::new(resources.clone());
     let (admit, candidates) = admit::Queue::new(outbox.clone());
@@ -171,7 +178,7 @@ async fn serve<E: Runtime>(
 async fn read_frames<E: Runtime>(
     guardian: &Arc<Guardian<E>>,
     outbox: &Outbox,
-    mut seat: Place,
+    mut seat: Seat,
     mut receiver: Receiver<Metered<StreamOf<E>>>,
     received: mpsc::Sender<Received>,
 ) {

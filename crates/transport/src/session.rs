@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use commonware_p2p::Ingress;
 use commonware_runtime::{Clock, IoBufs, Network, Resolver, Sink, SinkOf, Stream, StreamOf};
-use commonware_stream::{Upgrader, cups, sake};
+use commonware_stream::{Upgrader, cups, sake, utils::codec::Error as FrameError};
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use rand_core::CryptoRng;
 
@@ -57,19 +57,44 @@ pub async fn open<O: Sink, I: Stream>(
 
 /// Answers a client's [`dial`] on a connection that a listener has just accepted.
 ///
-/// A slow client can make this wait for 20 s, so give each connection a task of its own.
+/// A slow client can make this wait for 40 s, so give each connection a task of its own.
 pub async fn accept<O: Sink, I: Stream>(
     context: impl Clock + CryptoRng,
     namespace: &[u8],
     identity: &SigningKey,
-    mut sink: O,
+    sink: O,
     stream: I,
     message_bytes_max: u32,
 ) -> Result<(Sender<O>, Receiver<I>), Error> {
-    let deadline = context.sleep(HANDSHAKE_TIMEOUT);
-    let (namespace, anyone) = (scoped(namespace), |_| async { true });
-    let answer = async {
-        let (stream, verdict) = version::greet(&mut sink, stream).await;
+    let call = Call::hear(&context, sink, stream).await?;
+    call.accept(context, namespace, identity, message_bytes_max).await
+}
+
+/// A connection on which a client has greeted. This is [`accept`] in two steps.
+pub struct Call<O, I>(O, Greeted<I>);
+
+impl<O: Sink, I: Stream> Call<O, I> {
+    /// Waits for the greeting, which an honest client sends right behind its call.
+    pub async fn hear(clock: &impl Clock, mut sink: O, stream: I) -> Result<Self, Error> {
+        before(clock.sleep(HANDSHAKE_TIMEOUT), async {
+            let (mut stream, verdict) = version::greet(&mut sink, stream).await;
+            let greeting = stream.check().await;
+            greeting.map_err(|error| explain(FrameError::RecvFailed(error).into(), &verdict))?;
+            Ok::<_, Error>(Self(sink, stream))
+        })
+        .await
+    }
+
+    /// The handshake.
+    pub async fn accept(
+        self,
+        context: impl Clock + CryptoRng,
+        namespace: &[u8],
+        identity: &SigningKey,
+        message_bytes_max: u32,
+    ) -> Result<(Sender<O>, Receiver<I>), Error> {
+        let (Self(sink, stream), deadline) = (self, context.sleep(HANDSHAKE_TIMEOUT));
+        let (namespace, anyone) = (scoped(namespace), |_| async { true });
         let answer = handshake(identity).listen(
             context,
             &namespace,
@@ -78,10 +103,9 @@ pub async fn accept<O: Sink, I: Stream>(
             stream,
             sink,
         );
-        answer.await.map_err(|error| explain(error, &verdict))
-    };
-    let (_, sender, receiver) = before(deadline, answer).await?;
-    Ok((Sender(sender), Receiver(receiver)))
+        let (_, sender, receiver) = before(deadline, answer).await?;
+        Ok((Sender(sender), Receiver(receiver)))
+    }
 }
 
 /// The sending half. After an error or a cancelled call, drop the session.

@@ -89,8 +89,9 @@ impl<I> Greeted<I> {
     }
 }
 
-impl<I: Stream> Stream for Greeted<I> {
-    async fn recv(&mut self, len: usize) -> Result<IoBufs, IoError> {
+impl<I: Stream> Greeted<I> {
+    /// Reads the greeting, unless that has been done.
+    pub(crate) async fn check(&mut self) -> Result<(), IoError> {
         if let Some(verdict) = &self.verdict {
             let ours = greeting();
             let theirs = self.stream.recv(ours.len()).await?.coalesce();
@@ -103,6 +104,13 @@ impl<I: Stream> Stream for Greeted<I> {
             }
             self.verdict = None;
         }
+        Ok(())
+    }
+}
+
+impl<I: Stream> Stream for Greeted<I> {
+    async fn recv(&mut self, len: usize) -> Result<IoBufs, IoError> {
+        self.check().await?;
         self.stream.recv(len).await
     }
 

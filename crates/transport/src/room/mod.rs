@@ -142,6 +142,12 @@ impl Guest {
         Self(self.0, Arc::default())
     }
 
+    /// The same guest, counted only with its source's others of this `kind`. So a crowd of one kind
+    /// throws out its own.
+    pub fn of_kind(&self, kind: u8) -> Self {
+        Self(self.0.apart(kind), self.1.clone())
+    }
+
     /// Whom it is counted against.
     pub fn source(&self) -> Source {
         self.0

@@ -1,0 +1,37 @@
+# Bug 69: idle connections threw out a gateway's session with a guardian
+
+**Mended.**
+
+## How it showed
+
+`crowds::ten_thousand_idle_connections_at_each_port` failed now and then: the gateway said "try later" half a second after a crowd had come to a guardian's client port.
+The gateway's log of such a run shows its session with that guardian ending three times, and then a dial that was cut off in the handshake. Another guardian was dead,
+so the gateway had no quorum, and refused every call until its next dial, up to a second later. No answer was wrong.
+
+## The cause
+
+All of an address's connections were one group, of which the longest silent made way. Behind a proxy everybody has one address. An idle gateway sends a frame every 500 ms, so whoever opened as many
+connections in that time as there are seats threw it out, without sending a byte. That is 16,384, or 1,248 under a limit of 2,048 open files.
+
+Getting back in was as hard. Each silent connection paid for a handshake from the free time, so a real one waited behind them and lost its seat meanwhile. And while 64 connections were closing, the guardian hung up on every newcomer.
+
+## The fix
+
+- Seats are counted apart for connections that are silent, in a handshake and in a session. The largest group makes way, so a crowd throws out its own.
+- A handshake is paid for once the client's greeting has come.
+- While too many connections are closing, newcomers wait to be accepted.
+
+## The tests
+
+`cheats/seats.rs` has two, in simulated time. Without the fix, `connections_that_finish_no_handshake_throw_out_no_session` loses the session, and
+`silent_connections_neither_throw_out_a_handshake_nor_hold_it_up` gets "too few guardians can be reached". The third part of the fix has no test of its own.
+The test that first showed the bug is unchanged.
+
+## What it cost
+
+A connection may take 20 s to greet and 20 s more for the handshake, where it had 20 s for both. The guardian's own greeting, 8 bytes, is sent unpaid.
+
+## What is left
+
+A crowd that greets and then stalls leaves sessions in place, but still competes with new handshakes from its own address, and for that address's free time.
+A crowd with as many addresses as there are seats still throws out whoever has been silent longest.
