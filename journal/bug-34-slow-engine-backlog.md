@@ -13,7 +13,7 @@ Simplex drops what a finalization has overtaken only from its mailbox's overflow
 
 ## The fix
 
-It holds 16 (`ENGINE_BACKLOG_MESSAGES_MAX`). The overflow loses nothing but duplicates and what is overtaken.
+It holds few (`ENGINE_BACKLOG_MESSAGES_MAX`): 16 at first, and 6 since [bug 72](bug-72-files-made-in-vain.md). The overflow loses nothing but duplicates and what is overtaken.
 
 ## The test
 

@@ -41,3 +41,5 @@ We did not measure the peak rate again. No format changed.
 ## What is left
 
 A slow guardian that is needed still sets the pace, as in [bug 34](bug-34-slow-engine-backlog.md).
+
+The test's comparison holds for its own seed, and in 14 of 16 cases with [eight seeds](bug-72-files-made-in-vain.md#the-test). So a silent cheat can still cost a little more than a dead one.

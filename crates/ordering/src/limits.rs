@@ -48,7 +48,7 @@ pub(crate) const VIEWS_UNDER_WAY: u32 = 6;
 pub(crate) const ENGINE_LAG_VIEWS_MAX: u64 = 4;
 /// Messages that the engine works through one by one, at an fsync each. Of those that wait beyond
 /// these, a finalization replaces all that it has overtaken. So a slow disk builds no backlog.
-pub(crate) const ENGINE_BACKLOG_MESSAGES_MAX: usize = 16;
+pub(crate) const ENGINE_BACKLOG_MESSAGES_MAX: usize = 6;
 /// Final blocks whose batches are fetched at once.
 pub(crate) const CATCH_UP_BLOCKS: usize = 64;
 /// Unanswered requests to one peer. It queues twice as many.

@@ -6,7 +6,10 @@ use commonware_runtime::{Error, Handle};
 use commonware_utils::sync::Mutex;
 use harbormint_disk::Partition;
 
-use super::mirror::{Mirrored, mirrored};
+use super::{
+    mirror::{Mirrored, mirrored},
+    votes::term_of,
+};
 use crate::{Runtime, limits::JOURNAL_SECTIONS_AHEAD};
 
 const PARTITION: Partition = Partition::VOTES;
@@ -32,17 +35,19 @@ impl<E: Runtime> Stock<E> {
 
     /// The section of `view`, and its length.
     pub async fn open(&self, view: u64) -> Result<(Mirrored<E::Blob>, u64), Error> {
-        let made = {
+        let (made, is_leap) = {
             let state = &mut *self.state.lock();
+            let is_leap = view > state.last_view + 1 && term_of(view) == term_of(view - 1);
             state.last_view = state.last_view.max(view);
-            state.ahead.remove(&view)
+            (state.ahead.remove(&view), is_leap)
         };
         let (section, length, is_new) = match made {
             Some(made) => made.await??,
             None => open(&self.context, view).await?,
         };
-        // A start opens all that there are, and must not add to them each time.
-        if is_new {
+        // A start opens all that there are, and must not add to them each time. An engine that leaps
+        // is too slow already, and would leap over these too.
+        if is_new && !is_leap {
             self.make_up_to(view + JOURNAL_SECTIONS_AHEAD);
         }
         Ok((section, length))

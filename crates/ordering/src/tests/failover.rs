@@ -141,6 +141,25 @@ fn a_slow_disk_that_was_not_needed_builds_no_backlog() {
     assert!(later < at_once + ms(2000), "ten blocks took {at_once:?} at once, and {later:?} later");
 }
 
+/// Such an engine leaps from one finalization to the next, and each leap takes a new file.
+#[test]
+fn a_disk_that_is_slow_to_make_files_is_soon_of_use() {
+    let took = simulate(0, 7, async |world| {
+        world.warm_up().await;
+        world.nodes[5].disk.slow_down(ms(70));
+        world.nodes[5].disk.slow_down_folders(ms(70));
+        world.wait(30_000).await;
+        kill(world, DOWN, Death::Clean).await;
+        let began = world.context.current();
+        // What was under way is final by then.
+        world.wait(500).await;
+        let height = world.height();
+        world.wait_until(60, "another block", |world| world.height() > height).await;
+        crate::elapsed(began, world.context.current())
+    });
+    assert!(took < ms(7500), "{took:?}");
+}
+
 #[test]
 fn two_that_come_back_link_by_link_hold_up_no_block() {
     simulate(0, 7, async |world| {

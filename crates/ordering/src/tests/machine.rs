@@ -27,6 +27,9 @@ struct Files {
     hung: Option<&'static str>,
     /// What an fsync takes beyond the usual.
     slowness: Duration,
+    /// What an fsync of a folder takes. Files are made and deleted one at a time, as on a real disk.
+    folder_fsync: Duration,
+    folder_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -113,6 +116,10 @@ impl Disk {
         self.0.lock().slowness = by;
     }
 
+    pub fn slow_down_folders(&self, by: Duration) {
+        self.0.lock().folder_fsync = by;
+    }
+
     pub fn hang(&self, partition: &'static str) {
         self.0.lock().hung = Some(partition);
     }
@@ -195,6 +202,19 @@ pub struct Drive {
     pub clock: Arc<Context>,
 }
 
+impl Drive {
+    async fn change_folder(&self, fsyncs: u32) {
+        let (fsync, lock) = {
+            let files = self.disk.0.lock();
+            (files.folder_fsync, files.folder_lock.clone())
+        };
+        if !fsync.is_zero() {
+            let _turn = lock.lock().await;
+            self.clock.sleep(fsync * fsyncs).await;
+        }
+    }
+}
+
 impl Storage for Drive {
     type Blob = File;
 
@@ -205,6 +225,10 @@ impl Storage for Drive {
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(File, u64, BlobVersion), Error> {
         let key = (partition.to_owned(), name.to_vec());
+        if !self.disk.0.lock().by_name.contains_key(&key) {
+            // Its folder, the folder above that, and its header.
+            self.change_folder(3).await;
+        }
         let contents = self.disk.0.lock().by_name.entry(key).or_default().clone();
         let size = contents.lock().written.len() as u64;
         let (disk, clock) = (self.disk.clone(), self.clock.clone());
@@ -212,6 +236,7 @@ impl Storage for Drive {
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.change_folder(1).await;
         let files = &mut self.disk.0.lock().by_name;
         files.retain(|key, _| key.0 != partition || name.is_some_and(|name| key.1 != name));
         Ok(())
