@@ -52,8 +52,9 @@ pub fn prepare(tethered: bool) {
 /// Says why the process is about to end.
 pub fn report(error: &anyhow::Error) {
     soon(|| process::exit(1));
-    // `eprintln!` would panic if the log cannot be written.
-    _ = writeln!(io::stderr(), "error: {error:#}");
+    // `eprintln!` would panic if the log cannot be written. And it writes piece by piece, so two
+    // processes that share a log and fail together would garble each other's words.
+    _ = io::stderr().write_all(format!("error: {error:#}\n").as_bytes());
 }
 
 /// Ends the process even if its last words wait for a reader that has stalled.
