@@ -146,6 +146,21 @@ fn a_bad_code_is_refused_and_a_founder_with_other_terms_is_named() {
     assert!(!shell.path("1/keys").exists());
 }
 
+/// Founders who fail together may share a log. Here each write arrives as a datagram of its own.
+#[test]
+fn an_error_is_written_in_one_piece() {
+    use std::os::{fd::OwnedFd, unix::net::UnixDatagram};
+
+    let ((log, reader), mut first) = (UnixDatagram::pair().unwrap(), [0; 4096]);
+    let mut command = std::process::Command::new(crate::harness::PROGRAM);
+    command.args(["setup", "code", "--name", "org", "--address", "localhost:1"]);
+    command.args(["--identity", "/dev/null/identity"]).stderr(OwnedFd::from(log));
+    assert!(!command.status().unwrap().success());
+    let length = reader.recv(&mut first).unwrap();
+    let line = String::from_utf8_lossy(&first[..length]);
+    assert!(line.starts_with("error: ") && line.ends_with('\n'), "{line:?}");
+}
+
 /// Four operators who have made their codes, each in a folder of their own.
 struct Founders {
     shell: Shell,
