@@ -32,6 +32,9 @@ Totals cannot say which payouts were made, but they are exact once all are. So t
 up to their report's position waits, and it has read the journal since. At least f+1 of those are honest and show the theft, and it passes over only f.
 `a_theft_does_not_pass_for_a_payout_that_is_under_way` fails without that.
 
+A fifth had the thieves take the id of the oldest redemption that waited, for a receipt dated in the future. That redemption then seemed to come after the reports, so nothing in them seemed to wait, and a mint that lacked 512 was "fully backed".
+The date of a receipt beyond the ledger's end now counts for nothing. `a_payout_that_is_dated_in_the_future_does_not_vouch_for_those_behind_it` fails without that.
+
 ## The test
 
 `one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future`, which fails on the program from before, and `f_liars_move_the_end_of_the_ledger_neither_past_a_theft_nor_before_a_receipt`.

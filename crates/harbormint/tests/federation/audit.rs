@@ -384,6 +384,30 @@ fn a_theft_does_not_pass_for_a_payout_that_is_under_way() {
     });
 }
 
+/// The thieves take the oldest redemption's name, and date it after the guardians' reports.
+#[test]
+fn a_payout_that_is_dated_in_the_future_does_not_vouch_for_those_behind_it() {
+    with_federation(4, async |local, member| {
+        let gate = bury_thefts(local).await;
+        let notes = member.deposit(&[0, 9, 10]).await;
+        let closed = gate.write().await;
+        let oldest = member.draft(&[]).paying(payout(1)).spend(&notes[..1]);
+        member.accepted(&oldest).await;
+        redeem(&member, &notes[1..2], 512).await;
+        rob(local, &member, Position(2), 512).await;
+        // It goes to the mint's own account, so it leaves no gap. Fees would cover one too.
+        let payout = Some(Payout { account: member.federation.account(), amount: Amount(1) });
+        let (id, position) = (member.id(&oldest), Position(1 << 40));
+        forge(local, &member, Acceptance { id, position, payout }).await;
+        let open_later = async {
+            sleep(Duration::from_secs(3)).await;
+            drop(closed);
+        };
+        let invite = invite(local);
+        tokio::join!(audit(&invite, 1, "shortfall of 512."), open_later);
+    });
+}
+
 /// The thief takes the name of the member's redemption, for a payout of 1 to another account.
 #[test]
 fn a_theft_does_not_pass_for_a_payout_whose_name_the_thief_has_taken() {
