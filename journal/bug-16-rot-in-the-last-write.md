@@ -49,7 +49,7 @@ They are in `ordering/src/tests/rot.rs`, and the last two in `simplex/spare/test
 
 `rot_in_a_long_view_is_mended_or_noticed_after_a_power_cut` has 31 guardians, whose views take two pages. `rot_in_a_view_that_is_decided_costs_no_vote`,
 `rot_in_the_last_write_of_the_log_is_noticed` and `no_moment_of_a_joint_power_cut_passes_for_rot` are controls. So is `no_power_cut_or_kill_in_a_long_view_passes_for_rot_or_loses_an_entry`,
-with 500 runs of 20 boots each. In the review the probe's `power` group passed on a debug build, and a folder of version 1 was refused with a message and left as it was.
+with 500 runs of 20 boots each. Another review found no tear that passes for rot in 3,000 such runs, with several entries to an fsync and some larger than the write buffer. In the review the probe's `power` group passed on a debug build, and a folder of version 1 was refused with a message and left as it was.
 
 ## What it cost
 
