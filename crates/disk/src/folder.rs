@@ -43,8 +43,11 @@ impl Folder {
     /// that a folder which is refused stays as it was.
     pub async fn check_versions(&self, disk: &impl Storage) -> Result<(), Error> {
         for partition in Partition::ALL {
-            for name in partition.names(disk).await? {
-                if !self.has_header(partition.path(&name))? {
+            for name in partition.names_with_strays(disk).await? {
+                // Another version may have other names, but its files have the runtime's header.
+                let file = partition.path(&name);
+                let is_stray = !partition.can_hold(&name) && !self.begins_as_header(&file);
+                if is_stray || !self.has_header(file)? {
                     continue;
                 }
                 match partition.open(disk, &name).await {
@@ -112,6 +115,13 @@ impl Folder {
             // The copy, its partition, and the data folder.
             to.ancestors().take(3).try_for_each(|path| File::open(path)?.sync_all())
         })
+    }
+
+    fn begins_as_header(&self, file: &str) -> bool {
+        let Some(root) = &self.0 else { return true };
+        let mut magic = [0; 3];
+        File::open(root.join(file)).and_then(|mut opened| opened.read_exact(&mut magic)).is_ok()
+            && magic == *b"CWI"
     }
 
     /// Looks at a file's header for the two cases that the runtime would get wrong.

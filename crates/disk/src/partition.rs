@@ -58,8 +58,33 @@ impl Partition<'static> {
 }
 
 impl Partition<'_> {
+    /// Whether a file of this name can be its own. Any other is a stray, and is left alone.
+    ///
+    /// Only the name counts, since damage may leave nothing else to know a file by.
+    pub fn can_hold(self, name: &[u8]) -> bool {
+        match self {
+            Partition::OWNER | Partition::GUARDIAN | Partition::SEGMENTS => name.len() == 32,
+            Partition::CHECKPOINTS | Partition::LOG | Partition::VOTES => name.len() == 8,
+            Partition::PROOFS => str::from_utf8(name).is_ok_and(is_charge),
+            Partition::HALT => name == b"receipt",
+            Partition::WATERMARK => matches!(name, b"end" | b"votes"),
+            Partition::STANDING => matches!(name, b"left" | b"right"),
+            Partition::PEERS => matches!(name, b"a" | b"b"),
+            _ => true,
+        }
+    }
+
     /// The names of its files, sorted.
     pub async fn names(self, disk: &impl Storage) -> Result<Vec<Vec<u8>>, Error> {
+        let mut names = self.names_with_strays(disk).await?;
+        names.retain(|name| self.can_hold(name));
+        Ok(names)
+    }
+
+    pub(crate) async fn names_with_strays(
+        self,
+        disk: &impl Storage,
+    ) -> Result<Vec<Vec<u8>>, Error> {
         let mut names = match disk.scan(self.name).await {
             Err(RuntimeError::PartitionMissing(_)) => Vec::new(),
             names => names.map_err(|cause| Error::unreadable(self.name, cause))?,
@@ -126,4 +151,10 @@ impl Partition<'_> {
     pub fn path(self, name: &[u8]) -> String {
         format!("{}/{}", self.name, hex::encode(name))
     }
+}
+
+/// A guardian's number and its offence, as in `3-double_vote`.
+fn is_charge(name: &str) -> bool {
+    name.split_once('-')
+        .is_some_and(|(guardian, offence)| guardian.parse::<u8>().is_ok() && !offence.is_empty())
 }

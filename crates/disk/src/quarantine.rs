@@ -151,6 +151,7 @@ impl Quarantine {
             let aside = Partition { name: &aside(partition), ..partition };
             let copies = aside.names(disk).await?;
             let parts = copies.iter().filter_map(|copy| copy.split_last_chunk());
+            let parts = parts.filter(|(name, _)| partition.can_hold(name));
             entries.extend(parts.map(|(name, &suffix)| Entry {
                 partition,
                 name: name.to_vec(),

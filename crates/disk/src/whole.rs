@@ -23,6 +23,7 @@ pub async fn write(
     name: &[u8],
     contents: &[u8],
 ) -> Result<(), Error> {
+    debug_assert!(partition.can_hold(name), "it would be taken for a stray");
     let (blob, len) = partition.open(disk, name).await?;
     if !is_unfinished(&partition.read(name, &blob, 0, len as usize).await?) {
         return Ok(());

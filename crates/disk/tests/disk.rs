@@ -14,6 +14,8 @@ use harbormint_runtime as runtime;
 
 const LOG: Partition = Partition::LOG;
 const COPIES: Partition = Partition { name: "damaged-ordering-log", ..LOG };
+const A: &[u8] = &[0xa; 8];
+const B: &[u8] = &[0xb; 8];
 
 async fn put(disk: &impl Storage, name: &[u8], bytes: &[u8]) {
     let (blob, _) = LOG.open(disk, name).await.unwrap();
@@ -66,8 +68,8 @@ fn a_move_that_is_cut_short_loses_nothing_and_is_finished_without_a_second_copy(
     let (quarantine, files) = (Quarantine::default(), [vec![1; 3000], vec![2; 5000]]);
     let run = |seed: &u64| {
         let fill = async |disk: &Context| {
-            put(disk, b"a", &files[0]).await;
-            put(disk, b"b", &files[1]).await;
+            put(disk, A, &files[0]).await;
+            put(disk, B, &files[1]).await;
         };
         let take = async |disk: &Context| quarantine.take_all(disk, LOG).await;
         cut_short(*seed, fill, take, async |disk, _| {
@@ -83,7 +85,7 @@ fn a_move_that_is_cut_short_loses_nothing_and_is_finished_without_a_second_copy(
 fn a_whole_file_that_is_cut_short_is_absent_and_not_damaged() {
     let (quarantine, bytes) = (Quarantine::default(), vec![7; 3000]);
     let run = |seed: &u64| {
-        let write = async |disk: &Context| whole::write(disk, LOG, b"a", &bytes).await;
+        let write = async |disk: &Context| whole::write(disk, LOG, A, &bytes).await;
         cut_short(
             *seed,
             async |_| (),
@@ -102,13 +104,13 @@ fn a_whole_file_that_is_cut_short_is_absent_and_not_damaged() {
 fn a_whole_file_outlives_a_failed_read_and_a_second_write() {
     Runner::default().start(async |disk| {
         let quarantine = Quarantine::default();
-        whole::write(&disk, LOG, b"a", b"first").await.unwrap();
+        whole::write(&disk, LOG, A, b"first").await.unwrap();
         disk.storage_fault_config().write().read_rate = Some(probability!(1.0));
         let read = whole::read_all(&disk, &quarantine, LOG).await;
         assert!(matches!(read, Err(Error::Unreadable { .. })));
 
         disk.storage_fault_config().write().read_rate = None;
-        whole::write(&disk, LOG, b"a", b"second").await.unwrap();
+        whole::write(&disk, LOG, A, b"second").await.unwrap();
         assert_eq!(whole::read_all(&disk, &quarantine, LOG).await.unwrap()[0].1, b"first"[..]);
     });
 }
@@ -119,20 +121,20 @@ fn a_full_quarantine_takes_nothing_and_gives_up_only_what_is_replaced() {
         Runner::default().start(async |disk| {
             let quarantine = Quarantine::default().with_bound(bound);
             for len in [10, 20, 30, 40] {
-                put(&disk, &[len], &vec![0; len.into()]).await;
-                quarantine.take(&disk, LOG, &[len]).await.unwrap();
+                put(&disk, &[len; 8], &vec![0; len.into()]).await;
+                quarantine.take(&disk, LOG, &[len; 8]).await.unwrap();
             }
-            put(&disk, b"last", b"last").await;
+            put(&disk, A, b"last").await;
             let held = Size { files: 4, bytes: 100 };
-            let full = Error::QuarantineFull { file: LOG.path(b"last"), held };
-            assert_eq!(quarantine.take(&disk, LOG, b"last").await, Err(full));
+            let full = Error::QuarantineFull { file: LOG.path(A), held };
+            assert_eq!(quarantine.take(&disk, LOG, A).await, Err(full));
             assert_eq!(contents(&disk, LOG).await, [b"last"]);
 
             let entries = quarantine.entries(&disk).await.unwrap();
             quarantine.make_room(&disk, entries[..3].to_vec()).await.unwrap();
             let left = quarantine.entries(&disk).await.unwrap();
             assert_eq!(left, [entries[0].clone(), entries[3].clone()]);
-            quarantine.take(&disk, LOG, b"last").await.unwrap();
+            quarantine.take(&disk, LOG, A).await.unwrap();
         });
     }
 }
@@ -141,10 +143,10 @@ fn a_full_quarantine_takes_nothing_and_gives_up_only_what_is_replaced() {
 #[test]
 fn no_flipped_bit_passes_for_another_version_or_for_an_unfinished_write() {
     let root = tempfile::tempdir().unwrap();
-    let (folder, path) = (Folder::at(root.path()), root.path().join(LOG.path(b"a")));
+    let (folder, path) = (Folder::at(root.path()), root.path().join(LOG.path(A)));
     let config = runtime::Config::new().with_storage_directory(root.path());
     runtime::Runner::new(config).start(async |disk| {
-        whole::write(&disk, LOG, b"a", b"contents").await.unwrap();
+        whole::write(&disk, LOG, A, b"contents").await.unwrap();
         let sound = fs::read(&path).unwrap();
         for bit in (0..13 * 8).chain(4096 * 8..4098 * 8).chain([sound.len() * 8 - 1]) {
             let mut rotten = sound.clone();
@@ -167,8 +169,43 @@ fn another_version_in_any_partition_is_refused() {
             let (known, found) = (partition.version, partition.version + 1);
             Partition { version: found, ..partition }.open(&disk, b"a").await.unwrap();
             let refusal = Error::Version { file: partition.path(b"a"), found, known };
+            assert_eq!(Folder::default().check_versions(&disk).await, Err(refusal));
+
+            // And under a name that this version would give.
+            partition.remove(&disk, b"a").await.unwrap();
+            let names = [A, &[0; 32], b"3-double_vote", b"receipt", b"end", b"left", b"a"];
+            let name = names.into_iter().find(|name| partition.can_hold(name)).unwrap();
+            Partition { version: found, ..partition }.open(&disk, name).await.unwrap();
+            let refusal = Error::Version { file: partition.path(name), found, known };
             assert_eq!(Folder::default().check_versions(&disk).await, Err(refusal.clone()));
             assert_eq!(Quarantine::default().take_all(&disk, partition).await, Err(refusal));
         });
     }
+}
+
+#[test]
+fn a_stray_file_is_neither_listed_nor_moved_nor_counted_as_set_aside() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = Folder::at(root.path());
+    let config = runtime::Config::new().with_storage_directory(root.path());
+    runtime::Runner::new(config).start(async |disk| {
+        let (quarantine, mut strays) = (folder.quarantine(), Vec::new());
+        for name in Partition::ALL.iter().map(|partition| partition.name) {
+            for place in [name.to_owned(), format!("damaged-{name}")] {
+                fs::create_dir(root.path().join(&place)).unwrap();
+                for (name, len) in [("01", 0), ("2027", 3), (&"ff".repeat(20), 5000)] {
+                    let path = root.path().join(&place).join(name);
+                    fs::write(&path, vec![7; len]).unwrap();
+                    strays.push((path, len));
+                }
+            }
+        }
+        folder.check_versions(&disk).await.unwrap();
+        for &partition in Partition::ALL {
+            assert_eq!(whole::read_all(&disk, &quarantine, partition).await.unwrap(), []);
+            quarantine.take_all(&disk, partition).await.unwrap();
+        }
+        assert_eq!(quarantine.entries(&disk).await.unwrap(), []);
+        assert!(strays.iter().all(|(path, len)| fs::read(path).unwrap() == vec![7; *len]));
+    });
 }

@@ -69,10 +69,12 @@ fn a_rotten_proof_is_kept() {
         let mut rotten = fs::read(&folder::files(&data.join("checkpoints"))[0]).unwrap();
         *rotten.last_mut().unwrap() ^= 1;
         fs::create_dir_all(data.join("proofs")).unwrap();
-        fs::write(data.join("proofs/00"), &rotten).unwrap();
+        // It is named `3-bad_share`.
+        let proof = data.join("proofs/332d6261645f7368617265");
+        fs::write(&proof, &rotten).unwrap();
         stage.start(&[3]);
         stage.wait_for("the proof to be moved", |_| {
-            (holds(&data, "proofs", &rotten) && !data.join("proofs/00").exists()).then_some(())
+            (holds(&data, "proofs", &rotten) && !proof.exists()).then_some(())
         });
     });
 }

@@ -31,13 +31,16 @@ fn a_stray_file_with_a_name_in_hex_is_passed_over() {
     play(4, SHORT_EPOCHS, |stage| {
         stage.pass_epochs(3, 2);
         stage.kill(&[3]);
-        let stray = stage.data(3).join("ordering-votes/2027");
-        fs::write(&stray, "keep these").unwrap();
+        let kinds = folder::KINDS.iter().chain(&["guardian", "proofs", "halt"]);
+        let strays = Vec::from_iter(kinds.map(|kind| stage.data(3).join(kind).join("2027")));
+        for stray in &strays {
+            fs::create_dir_all(stray.parent().unwrap()).unwrap();
+            fs::write(stray, "keep these").unwrap();
+        }
         stage.start(&[3]);
-        let is_spared = stray.exists() && !stage.log(3).contains("empty or old");
-        harbormint_known_bug::fails(57, "taken for one of ours", || {
-            assert!(is_spared, "it was taken for one of ours");
-        });
+        stage.pass_epochs(3, 2);
+        assert!(strays.iter().all(|stray| fs::read(stray).unwrap() == b"keep these"));
+        assert!(!stage.log(3).contains("empty or old") && !stage.log(3).contains("aside"));
     });
 }
 

@@ -25,7 +25,7 @@ fn an_unknown_version_in_any_file_stops_every_guardian_with_nothing_touched() {
         everyone.iter().for_each(|guardian| stage.settle(*guardian));
         stage.kill(&everyone);
         // A crash can leave a file without its header. That must not be given our version either.
-        let blank = stage.data(0).join("checkpoints/00");
+        let blank = stage.data(0).join("checkpoints/0000000000000000");
         fs::write(blank, []).unwrap();
         let (older, newer) = (header(0), header(9));
 

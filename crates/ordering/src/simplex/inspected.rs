@@ -170,7 +170,9 @@ impl<E: Storage> Storage for InspectedDisk<E> {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.0.disk.scan(partition).await
+        let mut names = self.0.disk.scan(partition).await?;
+        names.retain(|name| self.0.partition.can_hold(name));
+        Ok(names)
     }
 }
 

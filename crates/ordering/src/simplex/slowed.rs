@@ -97,7 +97,11 @@ impl<E: Runtime> Storage for FusedDisk<E> {
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         match self.inner.scan(partition).await {
             missing @ Err(Error::PartitionMissing(_)) => missing,
-            names => self.fuse.pass(names).await,
+            names => {
+                let mut names = self.fuse.pass(names).await?;
+                names.retain(|name| Partition::VOTES.can_hold(name));
+                Ok(names)
+            }
         }
     }
 }
