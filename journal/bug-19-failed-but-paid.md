@@ -65,10 +65,13 @@ The change of a *later part* that a copy has made is still listed as restored. T
 A separate review found two more ways to a false "failed", in both wallets. Each has a test in `copies.rs` and in `restores.test.ts`, and all four failed first.
 
 - **Guardians that are behind.** "Spent" takes f+1 readings, not t, so with one cheat the t that then show the tag free may all be from before it was taken. The wallet now compares the readings'
-  [positions](../docs/wallet.md#why-no-money-is-lost). A cheat that claims a false one can neither bring the failure about nor put it off.
+  [positions](../docs/wallet.md#why-no-money-is-lost). A cheat that claims a false one cannot bring the failure about.
 - **A second try.** A redemption that was the first to meet a closed keyset was followed by one with the exact notes, and any copy from while the first was pending said "failed". That try is now left to the member.
 
 It also saw both tests of the claimed deposit fail with their fix taken out.
+
+Another review found that comparing positions had caused a bug. A gateway could pass on one cheat's far too high position among only f+1 readings of "spent". The wallet kept that, no honest
+route could reach it, and the refused payment stayed pending. Now one route answers both reads, so its miss brings in the next. `a gateway that backs…` failed first in both wallets.
 
 **It costs** two more reads after a payment is refused for spent notes. If a copy has been in use, the refusal takes four round trips for each request that the copy has made since, and
 shows the gateway that those tags and the payment are one member's. The wallet would have come to each of these tags with its next request. Error 726 and the status `elsewhere` are new.

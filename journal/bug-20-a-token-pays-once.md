@@ -63,7 +63,8 @@ A backup that is written over the files would keep their inodes, so the anchor i
 
 A separate review found that the old anchor's removal was not synced. After a power cut it could be back, and a backup that was then put in took the token again. The test of that in
 [`mishaps.rs`](../crates/harbormint/tests/wallet/mishaps.rs) failed first. On real processes, `chmod`, `chown`, `touch`, a rename, a symbolic link and an anchor with other contents kept the address. A missing anchor and a
-round trip through `tar` changed it, and the token that was under way was recovered. A restore then found all the money. No remount or container was tried.
+round trip through `tar` changed it, and the token that was under way was recovered. A restore then found all the money. Another review kept the address across a bind mount, and across remounts of an overlay. It could not mount a loop device.
+A wallet in the lower layer of two overlays, as in two containers from one image, had one address in both, and each took the same token: that is the snapshot below.
 
 It costs three more syncs for each locked token, and version 4 of the wallet's files. A wallet that is moved to another disk gets a new address, as does one on a file system that does not keep its inodes.
 

@@ -17,7 +17,7 @@ Denominations alone found the payer of 99 locked payments in 100, a deposit show
 
 The last row came later. A redemption handed in the exact notes, which showed which had run out. Handing in what covers the amount brought it to 4.0, the largest note to 3.6, and what covers it with a whole stock as change to 2.4.
 Both wallets now do the last, where there is no fee. `a_redemption_shows_nothing_of_what_was_paid` was expected to fail, and passes. It costs more new notes in a redemption, and a larger note is set aside while that is pending.
-The first redemption to meet a closed keyset now fails with error 203, and the member must repeat it, which takes the exact notes. The wallet did that by itself, until a separate review showed that a copy then [called a paid redemption failed](bug-19-failed-but-paid.md#copies). Two lines of the vectors changed.
+The first redemption to meet a closed keyset now fails with error 203, and the member must repeat it, which takes the exact notes. The wallet did that by itself, until a separate review showed that a copy then [called a paid redemption failed](bug-19-failed-but-paid.md#copies). Before this fix it succeeded at once if the wallet had the exact notes. We keep the fix: the refusal is true, comes once and only after an overdraft, and says to try again. Two lines of the vectors changed.
 
 [`privacy.rs`](../crates/wallet/tests/wallet/privacy.rs) has the tests of the tags.
 

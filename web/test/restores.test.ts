@@ -230,6 +230,20 @@ test("guardians that are behind do not make a payout fail that a copy has made",
   assert.equal((await world.run(phone.wallet.finish(payment))).status, "done");
 });
 
+test("a gateway that backs a guardian's false position does not keep a payment from failing", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  const other = await world.device((await phone.purse()).words);
+  await world.run(other.wallet.resume());
+  phone.network = async ({ url, deliver }) => {
+    const said = url === "first/check" && decode(Statement, deliver());
+    if (!said || said.kind !== "checked") return deliver();
+    return Statement.write({ kind: "checked", value: { ...said.value, position: 2n ** 64n - 1n } });
+  };
+  const { status, problem } = await world.run(phone.wallet.redeem(10n));
+  assert.deepEqual([status, problem?.code], ["failed", 201]);
+});
+
 test("copies agree on the first redemption to meet a closed keyset, and the next is made", async (t) => {
   const world = new Simulation(t);
   const [phone, shop] = [await world.member(100n), "77".repeat(32)];

@@ -22,7 +22,8 @@ pub enum Error {
     ClaimedElsewhere,
     #[error(
         "{0}. The wallet has kept the notes. From now on, those in its balance can be redeemed in \
-         amounts that need no change, for as long as the mint has money left"
+         amounts that need no change, for as long as the mint has money left. If this was the first \
+         refusal, try to redeem again"
     )]
     Closed(Conflict),
     #[error("there is no wallet in {}: give a mint's invite code to `join`, or to `restore`", .0.display())]

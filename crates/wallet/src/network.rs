@@ -1,12 +1,19 @@
 //! Asking the mint and the reserve. Only answers that verify get past this file.
 
-use std::{panic::resume_unwind, sync::Arc, time::Duration};
+use std::{
+    panic::resume_unwind,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use harbormint_client::{Answer, Issued, Mint};
 use harbormint_protocol::{
-    Address, Amount, Certificate, Deposit, Federation, Nonce, Note, Receipt, Record, Request,
-    Serial, Summary, Tag, limits::READ_ITEMS_MAX,
+    Address, Amount, Certificate, Deposit, Federation, Nonce, Note, Position, Receipt, Record,
+    Request, Serial, Summary, Tag, limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{
     self as reserve, Accounts, HttpReserve, Refusal, Reserve, SignedTransfer, Transfer,
@@ -153,14 +160,16 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     ///
     /// "Spent" takes only f+1 guardians, so the t that then show no record may all be behind them, or cheat.
     pub(crate) async fn is_free_after(&self, spent: Serial, tag: Tag) -> Result<bool, Error> {
-        let position = self.mint.ask(self.timeout, |mint| async move {
+        // The lowest position counts, so that a slow guardian need not catch up with a busy mint.
+        let lowest = &AtomicU64::new(u64::MAX);
+        // One route answers both, so a position that is too high is a miss of the one that gave it.
+        let is_free = self.mint.ask(self.timeout, |mint| async move {
             // The second takes t answers to settle, so a cheat's false position is not one of only f+1.
             let serials = vec![spent, Serial(rand::random())];
             let readings = mint.check(Nonce(rand::random()), serials).await?;
-            readings.spent_by(&self.federation, spent).ok_or_else(behind)
-        });
-        let position = position.await?;
-        let is_free = self.mint.ask(self.timeout, |mint| async move {
+            let Position(by) = readings.spent_by(&self.federation, spent).ok_or_else(behind)?;
+            let position = Position(lowest.fetch_min(by, Relaxed).min(by));
+
             let nonce = Nonce(rand::random());
             let readings = mint.find(nonce, vec![tag]).await?;
             if readings.records(&self.federation, nonce, &[tag]).ok_or_else(forged)? != [None] {

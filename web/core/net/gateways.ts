@@ -106,14 +106,21 @@ export class Gateways {
     const { crew, mint } = this;
     // The second takes t answers to settle, so a cheat's false position is not one of only f+1.
     const note = { nonce: random32(), keys: [spent, random32()] };
-    const spentBy = await this.#post("/check", Read.write(note), (bytes) =>
-      crew.run("readSpentBy", mint.roster, note, bytes),
-    );
     const question = { nonce: random32(), keys: [tag] };
-    return this.#post("/find", Read.write(question), async (bytes) => {
-      const freeAt = await crew.run("readFreeAt", mint.roster, question, bytes);
-      believe(freeAt === null || freeAt >= spentBy, "some guardians are behind");
-      return freeAt !== null;
+    let spentBy: bigint | undefined;
+    // One gateway answers both, so a position that is too high is a miss of the one that gave it.
+    return ask(this.connection, this.urls, {
+      before: { path: "/check", body: Read.write(note) },
+      path: "/find",
+      body: Read.write(question),
+      async verify(found, checked) {
+        const position = await crew.run("readSpentBy", mint.roster, note, checked!);
+        // The lowest counts, so that a slow guardian need not catch up with a busy mint.
+        if (spentBy === undefined || position < spentBy) spentBy = position;
+        const freeAt = await crew.run("readFreeAt", mint.roster, question, found);
+        believe(freeAt === null || freeAt >= spentBy, "some guardians are behind");
+        return freeAt !== null;
+      },
     });
   }
 

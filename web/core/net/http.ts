@@ -19,8 +19,10 @@ export interface Call<T> {
   hasPayout?: boolean;
   path: string;
   body?: Uint8Array | string;
+  /** What is asked just before, at the same URL. */
+  before?: { path: string; body: Uint8Array };
   /** Throws unless the answer is true, and answers this very call. */
-  verify(answer: Uint8Array): T | Promise<T>;
+  verify(answer: Uint8Array, toBefore?: Uint8Array): T | Promise<T>;
 }
 
 /**
@@ -51,10 +53,13 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
     for (let pauseMs = RETRY_MS_MIN; !signal.aborted && !connection.isOffline();) {
       let heldMs = 0;
       try {
-        const bytes = await fetchOnce(connection, url, call, tries++ > 0, signal);
+        const isRetry = tries++ > 0;
+        const first =
+          call.before && (await fetchOnce(connection, url, call.before, isRetry, signal));
+        const bytes = await fetchOnce(connection, url, call, isRetry, signal);
         answered.add(url);
         const start = performance.now();
-        const answer = await (async () => call.verify(bytes))().catch((error) => {
+        const answer = await (async () => call.verify(bytes, first))().catch((error) => {
           owedMs += heldMs = performance.now() - start;
           throw error;
         });
@@ -117,7 +122,7 @@ class Overloaded {
 async function fetchOnce(
   connection: Connection,
   url: string,
-  { path, body }: Call<unknown>,
+  { path, body }: Pick<Call<unknown>, "path" | "body">,
   isRetry: boolean,
   signal: AbortSignal,
 ): Promise<Uint8Array> {

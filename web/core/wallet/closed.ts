@@ -64,5 +64,5 @@ export function hasMetClosedKeyset({ operations }: Purse): boolean {
 
 const OWN_NOTES: Operation["kind"][] = ["change", "redeem", "lock"];
 const WHAT_IS_LEFT =
-  "You keep your notes, and from now on can redeem amounts that need no change while its money lasts.";
+  "You keep your notes, and from now on can redeem amounts that need no change while its money lasts. If this was the first refusal, try to redeem again.";
 const LOCKED_IS_STUCK = "This wallet cannot redeem a part of a locked payment.";

@@ -9,7 +9,7 @@ use crate::{
     Member,
     fake::{
         Call,
-        Conduct::{Honest, Lags, Overstates},
+        Conduct::{BacksOverstater, Honest, Lags, Overstates},
         World,
     },
     fees::{NOTES, holding},
@@ -68,6 +68,15 @@ async fn a_guardian_that_claims_to_be_far_ahead_does_not_keep_a_payment_from_fai
     let mut alice = Member::funded(&world, 100).await;
     Member::with_seed(&world, alice.seed()).restore(&world.honest(), None).await.unwrap();
     let (network, address) = (world.network(&[Overstates], Honest), alice.address());
+    assert_eq!(alice.redeem(&network, Amount(30), address).await.unwrap_err().code(), 201);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_backs_such_a_claim_does_not_keep_a_payment_from_failing() {
+    let world = World::new(1);
+    let mut alice = Member::funded(&world, 100).await;
+    Member::with_seed(&world, alice.seed()).restore(&world.honest(), None).await.unwrap();
+    let (network, address) = (world.network(&[BacksOverstater, Honest], Honest), alice.address());
     assert_eq!(alice.redeem(&network, Amount(30), address).await.unwrap_err().code(), 201);
 }
 

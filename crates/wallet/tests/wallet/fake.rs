@@ -85,6 +85,8 @@ pub enum Conduct {
     Lags,
     /// Is honest, but the quickest guardian to check a note claims the last position that there is.
     Overstates,
+    /// Passes that claim on with only one true reading of "spent".
+    BacksOverstater,
 }
 
 #[derive(Clone)]
@@ -256,7 +258,8 @@ impl Mint for Route {
                 | Conduct::Miscollects
                 | Conduct::Backlogged
                 | Conduct::Lags
-                | Conduct::Overstates => world.order(request),
+                | Conduct::Overstates
+                | Conduct::BacksOverstater => world.order(request),
             }
         };
         Ok(self.call_as(Call::Submit, answer).await?)
@@ -282,6 +285,9 @@ impl Mint for Route {
                 (1, at(start, true)),
                 (2, at(start, false)),
             ]));
+        }
+        if *conduct == Conduct::BacksOverstater {
+            return Ok(world.read([(0, at(end, true)), (1, at(now, true)), (2, at(start, false))]));
         }
         if *conduct == Conduct::Overstates {
             let mut all = world.read([(0, at(end, true)), (1, at(now, true)), (2, at(now, true))]);
