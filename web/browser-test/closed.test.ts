@@ -1,7 +1,7 @@
 // A mint whose guardians were all restored from backups, so that its keyset is overdrawn.
 
 import assert from "node:assert/strict";
-import { cpSync, rmSync } from "node:fs";
+import { cpSync, readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { cashedOut, MemoryStore, Wallet } from "../core/index.ts";
@@ -28,12 +28,15 @@ test("at a closed keyset a member keeps the notes, hears why, and can redeem", a
   await mint.restart(eachFolder((data, backup) => cpSync(data, backup, { recursive: true })));
   const [ada, forgotten] = [await member(100n), await member(1n << 30n)];
   const tooLarge = await forgotten.lock(1n << 29n, (await ada.overview()).address);
-  await mint.restart(
+  await mint.restart(() => {
     eachFolder((data, backup) => {
       rmSync(data, { recursive: true });
       cpSync(backup, data, { recursive: true });
-    }),
-  );
+    })();
+    // The gateway forgets too. The receipt that it has saved would halt the guardians.
+    const root = join(mint.folder, "mint");
+    for (const name of readdirSync(root)) if (name.endsWith(".receipt")) rmSync(join(root, name));
+  });
   const [bo, cy] = [await member(70n), await member(8n)];
   const locked = await cy.lock(8n, (await bo.overview()).address);
 
