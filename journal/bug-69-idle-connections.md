@@ -1,6 +1,6 @@
 # Bug 69: idle connections threw out a gateway's session with a guardian
 
-**Mended.**
+**Partly mended.** A crowd at a gateway's own address can still throw it out, if it opens real sessions.
 
 ## How it showed
 
@@ -20,11 +20,14 @@ Getting back in was as hard. Each silent connection paid for a handshake from th
 - Seats are counted apart for connections that are silent, in a handshake and in a session. The largest group makes way, so a crowd throws out its own.
 - A handshake is paid for once the client's greeting has come.
 - While too many connections are closing, newcomers wait to be accepted.
+- A session keeps its seat until it has ended. A separate review found that one whose client had hung up gave its seat back, and went on to work off its questions at the pace of the free time.
+  Nothing could throw it out, so 64 of those and a silent crowd kept the guardian from accepting anybody, from any address.
 
 ## The tests
 
-`cheats/seats.rs` has two, in simulated time. Without the fix, `connections_that_finish_no_handshake_throw_out_no_session` loses the session, and
+`cheats/seats.rs` has them, in simulated time. Without the fix, `connections_that_finish_no_handshake_throw_out_no_session` loses the session, and
 `silent_connections_neither_throw_out_a_handshake_nor_hold_it_up` gets "too few guardians can be reached". The third part of the fix has no test of its own.
+Without the fourth, `strangers_who_ask_and_hang_up_do_not_keep_the_guardian_from_accepting` fails.
 The test that first showed the bug is unchanged.
 
 ## What it cost
@@ -34,4 +37,7 @@ A connection may take 20 s to greet and 20 s more for the handshake, where it ha
 ## What is left
 
 A crowd that greets and then stalls leaves sessions in place, but still competes with new handshakes from its own address, and for that address's free time.
-A crowd with as many addresses as there are seats still throws out whoever has been silent longest.
+An address can hold a seat in each of the three stages. So a crowd with a third as many addresses as there are seats throws out whoever has been silent longest.
+
+Sessions from one address are still one group. A crowd that fills the seats with sessions, and speaks on each more often than an idle gateway does, throws that gateway out.
+`a_crowd_of_sessions_that_talk_throws_out_no_gateway` shows it, and is expected to fail. No fix has been tried: sessions are anonymous, and an idle gateway has earned nothing by which to tell it apart.

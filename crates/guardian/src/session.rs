@@ -157,7 +157,8 @@ async fn serve<E: Runtime>(
     let (namespace, identity) = (guardian.federation.id().0, &guardian.keys.identity);
     let handshake = call.accept(context, &namespace, identity, FRAME_BYTES_MAX as u32);
     let Ok((sender, receiver)) = handshake.await else { return };
-    let seat = seat.advance(Stage::Session);
+    // It is kept after the client has hung up, or what that has asked could not be thrown out.
+    let mut seat = seat.advance(Stage::Session);
 
     let (outbox, replies) = Outbox::new(resources.clone());
     let (admit, candidates) = admit::Queue::new(outbox.clone());
@@ -165,7 +166,7 @@ async fn serve<E: Runtime>(
     let (deposits, transfers) = chores::Queue::new(resources);
     let session = Session { outbox, admit, chores, deposits };
     let (received, queries) = mpsc::channel(FRAME_QUERIES_MAX);
-    let read = read_frames(&guardian, &session.outbox, seat, receiver, received);
+    let read = read_frames(&guardian, &session.outbox, &mut seat, receiver, received);
     select! {
         () = join(read, answer_queries(&guardian, &session, queries)).map(drop) => {},
         () = reply::write(&guardian, replies, sender) => {},
@@ -178,7 +179,7 @@ async fn serve<E: Runtime>(
 async fn read_frames<E: Runtime>(
     guardian: &Arc<Guardian<E>>,
     outbox: &Outbox,
-    mut seat: Seat,
+    seat: &mut Seat,
     mut receiver: Receiver<Metered<StreamOf<E>>>,
     received: mpsc::Sender<Received>,
 ) {

@@ -4,15 +4,20 @@
 
 use std::time::Duration;
 
-use commonware_runtime::{Clock, Network, Sink, Supervisor};
+use commonware_runtime::{Clock, Network, Sink, SinkOf, StreamOf, Supervisor};
 use futures::future::{join, join_all};
 use harbormint_client::{Config, Mint, Quorum};
-use harbormint_protocol::{GuardianId, Nonce, Serial};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_protocol::{limits::FRAME_BYTES_MAX, *};
 use harbormint_testkit::simulator::runtime::Context;
-use harbormint_transport::version::VERSION;
+use harbormint_transport::{
+    session::{self, Receiver, Sender},
+    version::VERSION,
+};
 
 use crate::world::{World, behind_proxy, simulate};
 
+const SEATS: u32 = 1_024;
 /// Five times the guardian's seats, and more than all of them between two of a gateway's frames.
 const CROWD: u32 = 5_000;
 const GAP: Duration = Duration::from_micros(100);
@@ -52,6 +57,78 @@ fn silent_connections_neither_throw_out_a_handshake_nor_hold_it_up() {
         })
         .await;
     });
+}
+
+/// Each leaves questions behind that take long to pay for. Such a session still has a socket.
+#[test]
+fn strangers_who_ask_and_hang_up_do_not_keep_the_guardian_from_accepting() {
+    simulate(4, async |world| {
+        let (home, den) = (world.stranger().await, world.stranger().await);
+        world.stop(3);
+        let frame = encode(&vec![accusation(world); 50]);
+        for (mut sender, _) in join_all((0..100).map(|_| dial(world, &den))).await {
+            sender.send(frame.clone()).await.unwrap();
+        }
+        world.sleep(Duration::from_secs(1)).await;
+        let call = async |number| {
+            world.sleep(GAP * number).await;
+            den.dial(behind_proxy(0).parse().unwrap()).await
+        };
+        let _silent = join_all((0..SEATS).map(call)).await;
+
+        let gateway = start_gateway(world, &home);
+        world.sleep(Duration::from_secs(5)).await;
+        assert_eq!(gateway.connected(), 3, "the guardian accepts nobody");
+        read(&gateway).await;
+    });
+}
+
+/// A gateway that is idle has been silent for longer than a crowd that talks.
+#[test]
+fn a_crowd_of_sessions_that_talk_throws_out_no_gateway() {
+    harbormint_known_bug::fails(69, "the gateway has lost its session", || {
+        simulate(4, async |world| {
+            let home = world.stranger().await;
+            world.stop(3);
+            let gateway = start_gateway(world, &home);
+            gateway.wait_connected(3).await.unwrap();
+            let talk = async |number| {
+                world.sleep(Duration::from_millis(3) * number).await;
+                let (mut sender, _receiver) = dial(world, &home).await;
+                for _ in 0..15 {
+                    let _ = sender.send(encode(&Vec::<Query>::new())).await;
+                    world.sleep(Duration::from_millis(400)).await;
+                }
+            };
+            join(join_all((0..SEATS * 3 / 2).map(talk)), async {
+                for _ in 0..7_000 {
+                    world.sleep(Duration::from_millis(1)).await;
+                    assert_eq!(gateway.connected(), 3, "the gateway has lost its session");
+                }
+            })
+            .await;
+        });
+    });
+}
+
+/// A proof that does not hold. It has no answer.
+fn accusation(world: &World) -> Query {
+    let mark = Mark { position: Position(0), head: Digest([0; 32]) };
+    let header = Header { guardian: GuardianId(1), mark };
+    let said = vec![Statement::Shares(Shares { id: RequestId([0; 32]), shares: Vec::new() })];
+    let forger = SigningKey::from_seed([0; 32]);
+    let lie = Bulletin::sign(&forger, world.federation.id(), header, said).attested(0);
+    Query::Accuse(Box::new(Proof::Outvoted { lie, others: Vec::new() }))
+}
+
+async fn dial(
+    world: &World,
+    home: &Context,
+) -> (Sender<SinkOf<Context>>, Receiver<StreamOf<Context>>) {
+    let (namespace, address) = (world.federation.id().0, behind_proxy(0));
+    let identity = world.federation.guardian(GuardianId(0)).unwrap().identity;
+    let context = home.child("stranger");
+    session::dial(context, &namespace, &address, identity, FRAME_BYTES_MAX as u32).await.unwrap()
 }
 
 fn start_gateway(world: &World, home: &Context) -> Quorum {
