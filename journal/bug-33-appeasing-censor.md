@@ -31,4 +31,4 @@ No format changed. A guardian whose own commits are stuck for 2 s now complains,
 
 ## What is left
 
-A leader can still hold one lane back by about half a second, or once by 2 s with such help from the network.
+A leader can still [hold one lane back](bug-71-leader-blamed-for-vouchers.md#what-it-cost) by over a second, or once by 2 s with such help from the network.

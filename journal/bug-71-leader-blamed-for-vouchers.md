@@ -35,7 +35,18 @@ Both failed without the fix, and the second with only its first part. We did not
 
 ## What it cost
 
-By arithmetic, at 80 ms round trips a leader can hold a batch back some 140 ms longer than before bug 15 was mended, and keep its term. A censor is caught as much later.
+A leader can hold batches back for longer, and keep its term. Another review measured that in simulation, over runs of 6 s at 80 ms round trips, where the slowest batch usually takes 0.25 s.
+These are the worst of some 70 patterns of delay, and `ordering/src/tests/delays.rs` keeps a few:
+
+| The slowest batch, if the leader holds back | without this fix | with it |
+|---|---|---|
+| one lane, in bursts | 1.08 s | 1.40 s |
+| all lanes, in bursts | 0.71 s | 0.93 s |
+| one lane, steadily | | 0.93 s |
+| all lanes, steadily | | 0.45 s |
+
+By reading, it found no way to make the wait endless. Open proposals excuse a quarter of a timeout at most, and a cheat cannot have an honest lane's batch dropped and held anew.
+
 Every test of censors and dawdlers passes with its limits unchanged. No format changed.
 
 ## What is left

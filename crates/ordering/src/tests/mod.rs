@@ -4,6 +4,7 @@ mod chaos;
 mod cheats;
 mod crashes;
 mod crowding;
+mod delays;
 mod failover;
 mod floods;
 mod guardian;
