@@ -11,6 +11,14 @@ Gateways and guardians did the same. A log that shares a disk with the data woul
 
 **The test.** federation: `a_stranger_cannot_fill_a_servers_log` tries all three servers. It fails with the old filter. The first case now adds no line.
 
-**What it cost.** Nothing.
+**Another review** read every warning and error in our code and the libraries that serve, and sent 1,060 kinds of odd calls and junk to each of five ports. That added one line in all. But it found two ways that were left:
 
-**What is left.** An operator who sets `HARBORMINT_LOG` replaces the filter, and should keep `h2=error` in it.
+- `HARBORMINT_LOG` replaces the filter, so even `info` or `warn` brought the bug back.
+- A reserve logs each payout that a mint cannot cover, and anybody can present such a receipt again. One that had lost its book logged 10,779 lines in 6 s, also on its guardians' own retries.
+
+So each place in the code may now log 1,000 warnings or errors at once, and then one a second (`repeats.rs`). That reserve then logged 1,007 lines.
+federation: `nor_when_its_operator_asks_for_all_warnings` fails without the limit, with 10,001 lines.
+
+**What it cost.** Lines beyond that limit are lost, and nothing counts them.
+
+**What is left.** The levels `debug` and `trace` have no limit, on purpose.

@@ -12,6 +12,7 @@ mod log;
 mod pages;
 mod process;
 mod proof;
+mod repeats;
 mod reserve;
 mod setup;
 mod show_receipt;

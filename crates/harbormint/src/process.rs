@@ -8,9 +8,9 @@ use std::{
 
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, layer::SubscriberExt, util::SubscriberInitExt};
 
-use crate::log::Log;
+use crate::{log::Log, repeats::Repeats};
 
 /// What is logged unless `HARBORMINT_LOG` says otherwise.
 ///
@@ -30,6 +30,8 @@ pub fn prepare(tethered: bool) {
         .with_env_filter(filter)
         .with_writer(move || log.clone())
         .with_ansi(io::stderr().is_terminal())
+        .finish()
+        .with(Repeats::default())
         .init();
 
     // A broken invariant stops the process. Without this, a debug build would lose one task and

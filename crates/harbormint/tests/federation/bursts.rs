@@ -1,6 +1,11 @@
 //! In HTTP/2 a few bytes make a call, and one byte a header. A burst of them fills no server.
 
-use std::{fs, net::SocketAddr, time::Duration};
+use std::{
+    fs::{self, File},
+    net::SocketAddr,
+    process::{Command, Stdio},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use harbormint_protocol::GuardianId;
@@ -13,7 +18,7 @@ use tokio::{
 
 use crate::{
     crowds::{alone, peak_memory_mb},
-    harness::{guardian, with_federation},
+    harness::{PROGRAM, guardian, with_federation},
 };
 
 /// Twice what a guardian's pages may take for calls and for connections.
@@ -37,9 +42,6 @@ fn nor_do_calls_that_leave_their_connections_large_and_heads_that_never_end() {
 #[test]
 fn a_stranger_cannot_fill_a_servers_log() {
     const STRAYS: usize = 1_000;
-    let ping =
-        |flags, payload: &[u8; 8]| [&[0, 0, 8, PING, flags, 0, 0, 0, 0], &payload[..]].concat();
-    let frames = [ping(ACK, b"unasked!").repeat(STRAYS), ping(0, b"all read")].concat();
     with_federation(4, async |local, _| {
         let ports = local.ports();
         for (node, port) in [
@@ -47,15 +49,45 @@ fn a_stranger_cannot_fill_a_servers_log() {
             (Node::Gateway(0), ports.gateway(0)),
             (Node::Reserve, ports.reserve()),
         ] {
-            let (mut stream, mut heard) = (open(port).await, Vec::new());
-            stream.write_all(&frames).await.unwrap();
-            while !heard.ends_with(b"all read") {
-                heard.push(stream.read_u8().await.unwrap());
-            }
+            answer_unsent_pings(port, STRAYS).await;
             let lines = fs::read_to_string(local.layout().log(node)).unwrap().lines().count();
             assert!(lines < STRAYS / 4, "{node} has logged {lines} lines");
         }
     });
+}
+
+#[test]
+fn nor_when_its_operator_asks_for_all_warnings() {
+    const STRAYS: usize = 10_000;
+    with_federation(4, async |local, _| {
+        let log = local.layout().log(Node::Reserve);
+        local.kill(Node::Reserve).unwrap();
+        let mut reserve = Command::new(PROGRAM);
+        reserve.args(local.command_line(Node::Reserve).iter()).arg("--tethered");
+        reserve.env("HARBORMINT_LOG", "info").stderr(File::create(&log).unwrap());
+        let mut reserve = reserve.stdin(Stdio::piped()).spawn().unwrap();
+        while !fs::read_to_string(&log).unwrap().contains("reserve ready") {
+            assert_eq!(reserve.try_wait().unwrap(), None);
+            sleep(Duration::from_millis(20)).await;
+        }
+        answer_unsent_pings(local.ports().reserve(), STRAYS).await;
+        let lines = fs::read_to_string(&log).unwrap().lines().count();
+        reserve.kill().unwrap();
+        reserve.wait().unwrap();
+        assert!((2..STRAYS / 4).contains(&lines), "{lines} lines");
+    });
+}
+
+/// Returns once the server has read them all.
+async fn answer_unsent_pings(port: SocketAddr, count: usize) {
+    let ping =
+        |flags, payload: &[u8; 8]| [&[0, 0, 8, PING, flags, 0, 0, 0, 0], &payload[..]].concat();
+    let frames = [ping(ACK, b"unasked!").repeat(count), ping(0, b"all read")].concat();
+    let (mut stream, mut heard) = (open(port).await, Vec::new());
+    stream.write_all(&frames).await.unwrap();
+    while !heard.ends_with(b"all read") {
+        heard.push(stream.read_u8().await.unwrap());
+    }
 }
 
 const HEADERS: u8 = 1;
