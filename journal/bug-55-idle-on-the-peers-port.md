@@ -12,6 +12,9 @@
 
 A separate review had the gate refuse newcomers when its room is full, as the handshakes once did. The test then failed with "the guardian is kept out".
 
+Another called all seven real peers' ports 1,600 to 3,700 times a second each, from the peers' own address: with silence, half a knock, a forged knock in a peer's name, and a wrong version and a reset.
+Eight rejoins took 0.6 to 0.9 s, and 0.6 s without it.
+
 **What it cost.** The peers' handshake begins with a knock.
 
 **What is left.** More calls than one core can refuse, about 12,000 a second, still delay a peer's.

@@ -18,6 +18,8 @@ An accepted request is merit at a gateway. At the reserve each guardian shows a 
 **A separate review** broke the first merit at the reserve, which went to whoever delivered a payout newer than any acknowledged on that guardian's word. A member took it by handing in the bulletins on his own redemptions,
 and a cheat by signing one paid redemption at ever higher positions. Beside 60 strangers a guardian then waited behind 58 and 59 calls, as if it had none. Nor had it any before its first payout. The pass mends all three, and `crowds_at_the_reserve` kept its rules with it.
 The review found no way to put the toll out of step with the library, and no call that is told it did nothing after it has begun.
+Another review checked all seven real guardians' passes with code written from the documents. Then 1,000 connections from 250 addresses showed a forged pass, and later a cheat's true one.
+All 24 members deposited and redeemed, no slower than before, and the reserve stayed under 70 MB.
 
 **The tests.** Each was seen to fail with its part taken out.
 
