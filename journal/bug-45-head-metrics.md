@@ -15,4 +15,4 @@ The same flood in HTTP/1.1, and the single burst, stopped nothing either. The bu
 **What it cost.** A flood of the pages delays an operator's own calls, unless they come from another address.
 
 **A separate review** flooded three of seven real guardians in four ways, from up to 250 addresses: `HEAD /metrics` in HTTP/2, the same with calls taken back, pipelined with a query, and `HEAD /report`.
-All 200 reissues were served, with a p90 of at most 0.12 s against 0.07 s, and `/ready` answered another address within 0.04 s. It also tried to fill the table of long pages before `/metrics` was in it, and found no long answer to do that with.
+All 200 reissues of a release build were served, with a p90 of at most 0.12 s against 0.07 s, and `/ready` answered another address within 0.04 s. It also tried to fill the table of long pages before `/metrics` was in it, and found no long answer to do that with.

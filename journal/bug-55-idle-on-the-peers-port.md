@@ -12,8 +12,8 @@
 
 A separate review had the gate refuse newcomers when its room is full, as the handshakes once did. The test then failed with "the guardian is kept out".
 
-Another called all seven real peers' ports 1,600 to 3,700 times a second each, from the peers' own address: with silence, half a knock, a forged knock in a peer's name, and a wrong version and a reset.
-Eight rejoins took 0.6 to 0.9 s, and 0.6 s without it.
+Another called all seven real peers' ports 1,500 to 6,000 times a second each, from the peers' own address: with silence, half a knock, a forged knock in a peer's name, and a wrong version and a reset.
+Sixteen rejoins, of a release and a development build, took 0.6 to 1.2 s, and 0.6 s without it.
 
 **What it cost.** The peers' handshake begins with a knock.
 
