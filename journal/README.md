@@ -87,11 +87,11 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [12](bug-12-audit-believes-a-liar.md): one false report hid a theft from the audit.
 - [13](bug-13-false-shortfall.md): a bad link raised `ReserveShort` on a sound mint.
 - [14](bug-14-chosen-key.md): three founders could choose the whole key.
-- [15](bug-15-three-vouchers.md): three vouchers could empty the reserve with one blank request. **Partly mended.**
-- [16](bug-16-rot-in-the-last-write.md): rot in the last write, or in the vote journal, passes unnoticed. **Partly mended.**
+- [15](bug-15-three-vouchers.md): three vouchers could empty the reserve with one blank request.
+- [16](bug-16-rot-in-the-last-write.md): rot in the last write, or in the vote journal, passes unnoticed.
 - [17](bug-17-surviving-bugs.md): four planted bugs passed every test.
 - [18](bug-18-walked-away.md): A payment that the member walked away from is made later.
-- [19](bug-19-failed-but-paid.md): "Failed" is shown for a payout that was made. **Partly mended.**
+- [19](bug-19-failed-but-paid.md): "Failed" is shown for a payout that was made.
 - [20](bug-20-a-token-pays-once.md): One token pays two tills that share words. **Partly mended.**
 - [21](bug-21-counted-twice.md): A restore counts a request in flight twice.
 - [22](bug-22-backup-shares-its-notes.md): A restored backup shares its notes with tokens that are still out.
@@ -135,8 +135,13 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [60](bug-60-sound-chunks.md): nobody donates a segment that has one bad chunk.
 - [61](bug-61-operating-guide.md): steps of the guide failed, and `setup` took addresses that cannot work.
 - [62](bug-62-flattering-claims.md): claims that flattered.
-- [63](bug-63-slow-return.md): the slowest requests double when a returning guardian goes live. **Open.**
-- [64](bug-64-dense-reads.md): a burst of small HTTP/2 calls holds up the reserve for half a minute. **Partly mended.**
+- [63](bug-63-slow-return.md): the slowest requests double when a returning guardian goes live.
+- [64](bug-64-dense-reads.md): a burst of small HTTP/2 calls holds up the reserve for half a minute.
 - [65](bug-65-hindered-repair.md): an author kept honest guardians from fetching its lane. **Partly mended.**
-- [66](bug-66-largest-holder.md): strangers at hundreds of addresses can have a busy HTTP client hung up on. **Partly mended.**
+- [66](bug-66-largest-holder.md): strangers at hundreds of addresses can have a busy HTTP client hung up on.
 - [67](bug-67-copy-of-a-running-guardian.md): the benchmark copied a folder while its guardian still wrote.
+- [68](bug-68-silent-voter.md): a cheat that reported and did not vote cost one honest leader after another its term.
+- [69](bug-69-idle-connections.md): idle connections threw out a gateway's session with a guardian. **Partly mended.**
+- [70](bug-70-a-stranger-fills-the-log.md): a stranger fills a server's log.
+- [71](bug-71-leader-blamed-for-vouchers.md): once a batch took t vouchers, honest leaders lost their terms.
+- [72](bug-72-files-made-in-vain.md): a slow disk made files in vain, and was of no use for 16 s.
