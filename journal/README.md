@@ -140,7 +140,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [65](bug-65-hindered-repair.md): an author kept honest guardians from fetching its lane. **Partly mended.**
 - [66](bug-66-largest-holder.md): strangers at hundreds of addresses can have a busy HTTP client hung up on.
 - [67](bug-67-copy-of-a-running-guardian.md): the benchmark copied a folder while its guardian still wrote.
-- [68](bug-68-silent-voter.md): a cheat that reported and did not vote cost one honest leader after another its term.
+- [68](bug-68-silent-voter.md): a cheat that reported and did not vote cost one honest leader after another its term. **Partly mended.**
 - [69](bug-69-idle-connections.md): idle connections threw out a gateway's session with a guardian. **Partly mended.**
 - [70](bug-70-a-stranger-fills-the-log.md): a stranger fills a server's log.
 - [71](bug-71-leader-blamed-for-vouchers.md): once a batch took t vouchers, honest leaders lost their terms.

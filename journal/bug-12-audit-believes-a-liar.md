@@ -33,7 +33,8 @@ up to their report's position waits, and it has read the journal since. At least
 `a_theft_does_not_pass_for_a_payout_that_is_under_way` fails without that.
 
 A fifth had the thieves take the id of the oldest redemption that waited, for a receipt dated in the future. That redemption then seemed to come after the reports, so nothing in them seemed to wait, and a mint that lacked 512 was "fully backed".
-The date of a receipt beyond the ledger's end now counts for nothing. `a_payout_that_is_dated_in_the_future_does_not_vouch_for_those_behind_it` fails without that. With two of seven guardians killed and six members redeeming, that review got eight verdicts in eight audits, each within 3 s.
+`a_payout_that_is_dated_in_the_future_does_not_vouch_for_those_behind_it` shows it. We first ignored dates beyond the ledger's end. With that, two of seven guardians killed and six members redeeming, the review got eight verdicts in eight audits, each within 3 s.
+A sixth slipped the receipt in while the audit waited, and `nor_does_one_that_is_slipped_in_while_the_audit_waits` failed. So a report now gives the position of its oldest unpaid redemption itself, and no receipt's date ends the wait.
 
 ## The test
 

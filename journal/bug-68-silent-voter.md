@@ -1,6 +1,6 @@
 # Bug 68: a cheat that reported and did not vote cost one honest leader after another its term
 
-**Mended.**
+**Partly mended.**
 
 ## How it showed
 
@@ -42,4 +42,5 @@ We did not measure the peak rate again. No format changed.
 
 A slow guardian that is needed still sets the pace, as in [bug 34](bug-34-slow-engine-backlog.md).
 
-The test's comparison holds for its own seed, and in 14 of 16 cases with [eight seeds](bug-72-files-made-in-vain.md#the-test). So a silent cheat can still cost a little more than a dead one.
+The test's comparison holds for its own seed, and in 14 of 16 cases with [eight seeds](bug-72-files-made-in-vain.md#the-test). In the worst of them the silent cheat cost six terms in 12 s, and the dead one two. No batch took over 3.4 s in any.
+`a_cheat_that_reports_and_does_not_vote_costs_no_more_with_any_seed` is expected to fail. We have not looked for the cause.

@@ -55,10 +55,6 @@ impl Journal {
     pub fn disown_payouts_after(&mut self, ledger_end: Position) {
         let unknown = self.payouts.extract_if(.., |(position, _)| *position > ledger_end);
         self.unordered += unknown.map(|(_, amount)| amount).sum::<u128>();
-        // Nor may their false dates make a redemption pass for one that came after a report.
-        for fact in self.paid.values_mut().filter(|fact| fact.position > ledger_end) {
-            fact.position = Position::default();
-        }
     }
 
     /// The furthest position that has been paid for.
@@ -171,7 +167,7 @@ mod fuzz {
             fees: 0,
             outstanding: 5,
             closed_keysets: 0,
-            oldest_unpaid: payout.map(|payout| (fact.id, payout)),
+            oldest_unpaid: payout.map(|payout| (fact.id, position, payout)),
         };
 
         let audit = |(totals, movements): (Totals, Vec<Movement>)| {

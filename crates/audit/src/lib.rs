@@ -92,7 +92,7 @@ pub async fn audit(
     loop {
         journal.close(federation, reserve).await?;
         let findings = Findings::new(federation, &answers, &journal);
-        let paid_up = answers.iter().filter(|answer| is_paid_up(answer, &later, &journal));
+        let paid_up = answers.iter().filter(|answer| is_paid_up(answer, &later));
         if !findings.is_backed() || paid_up.count() >= federation.t() {
             return Ok(findings);
         }
@@ -106,14 +106,13 @@ pub async fn audit(
 }
 
 /// Whether the guardian has said, in `answer` or `later`, that no redemption in those books waits.
-fn is_paid_up(answer: &Answer, later: &[(GuardianId, Totals)], journal: &Journal) -> bool {
+fn is_paid_up(answer: &Answer, later: &[(GuardianId, Totals)]) -> bool {
     let position = answer.totals.position;
     let own = later.iter().filter(|(guardian, _)| *guardian == answer.guardian).map(|it| &it.1);
     // One that has restarted may report from further back.
-    own.chain([&answer.totals]).filter(|totals| totals.position >= position).any(|totals| {
-        let is_later = |(id, _)| journal.paid.get(&id).is_some_and(|it| it.position > position);
-        totals.oldest_unpaid.is_none_or(is_later)
-    })
+    own.chain([&answer.totals])
+        .filter(|totals| totals.position >= position)
+        .any(|totals| totals.oldest_unpaid.is_none_or(|(_, at, _)| at > position))
 }
 
 impl Findings {

@@ -38,8 +38,8 @@ impl Reckoning {
         // A theft passes for the payouts that wait, since totals do not say which those are. But
         // they are made oldest first, so one that the theft has left unpayable ends up the oldest.
         let paid_on = |id: &_| journal.paid.get(id).and_then(|fact| fact.payout);
-        let waiting = totals.oldest_unpaid.filter(|(id, it)| paid_on(id) != Some(*it));
-        let waiting = waiting.map_or(0, |(_, it)| u128::from(it.amount.0));
+        let waiting = totals.oldest_unpaid.filter(|(id, _, it)| paid_on(id) != Some(*it));
+        let waiting = waiting.map_or(0, |(_, _, it)| u128::from(it.amount.0));
         Self {
             totals,
             uncredited: journal.deposits.saturating_sub(totals.deposited),

@@ -25,7 +25,7 @@ pub struct Totals {
     /// How many keysets an overdraft has closed.
     pub closed_keysets: u64,
     /// The oldest redemption whose payout the reserve has not acknowledged.
-    pub oldest_unpaid: Option<(RequestId, Payout)>,
+    pub oldest_unpaid: Option<(RequestId, Position, Payout)>,
 }
 
 /// One guardian's word on where it stands, after it was given a nonce.
@@ -73,7 +73,10 @@ impl From<&Books> for Totals {
             fees: books.fees(),
             outstanding: sum(books.supply().outstanding().values()),
             closed_keysets: books.supply().closed().len() as u64,
-            oldest_unpaid: books.unpaid().oldest().and_then(|it| Some((it.id, it.payout?))),
+            oldest_unpaid: books
+                .unpaid()
+                .oldest()
+                .and_then(|it| Some((it.id, it.position, it.payout?))),
         }
     }
 }

@@ -73,7 +73,7 @@ pub struct Status {
     /// What they come to.
     pub unpaid_amount: u128,
     /// The oldest of them.
-    pub oldest_unpaid: Option<(RequestId, Payout)>,
+    pub oldest_unpaid: Option<(RequestId, Position, Payout)>,
     /// The guardians that it holds proof against.
     pub convicted: Vec<GuardianId>,
 }

@@ -408,6 +408,31 @@ fn a_payout_that_is_dated_in_the_future_does_not_vouch_for_those_behind_it() {
     });
 }
 
+/// The same, but they wait until the audit has read the journal and has its reports.
+#[test]
+fn nor_does_one_that_is_slipped_in_while_the_audit_waits() {
+    with_federation(4, async |local, member| {
+        let gate = bury_thefts(local).await;
+        let notes = member.deposit(&[0, 9, 10]).await;
+        let closed = gate.write().await;
+        let oldest = member.draft(&[]).paying(payout(1)).spend(&notes[..1]);
+        member.accepted(&oldest).await;
+        redeem(&member, &notes[1..2], 512).await;
+        rob(local, &member, Position(2), 512).await;
+        let payout = Some(Payout { account: member.federation.account(), amount: Amount(1) });
+        let (id, position) = (member.id(&oldest), Position(1 << 40));
+        let invite = invite(local);
+        let forge_and_open_later = async {
+            sleep(Duration::from_secs(1)).await;
+            forge(local, &member, Acceptance { id, position, payout }).await;
+            sleep(Duration::from_secs(2)).await;
+            drop(closed);
+        };
+        // It is 511 or 512, since the 1 that is forged during the audit may show only in the next.
+        tokio::join!(audit(&invite, 1, "it has a shortfall of 51"), forge_and_open_later);
+    });
+}
+
 /// The thief takes the name of the member's redemption, for a payout of 1 to another account.
 #[test]
 fn a_theft_does_not_pass_for_a_payout_whose_name_the_thief_has_taken() {

@@ -81,26 +81,37 @@ fn service_returns_although_a_guardian_has_missed_the_last_finalization() {
     }
 }
 
-/// Guardian 5 is down and 0 has a slow disk. Guardian 6 goes on reporting that it is quick, so that
-/// the leader sees no need to keep the slow one's pace. The control is that it is dead.
 #[test]
 fn a_cheat_that_reports_and_does_not_vote_costs_no_more_than_a_dead_one() {
     for fsync in [20, 30] {
-        let [dead, silent] = [true, false].map(|is_dead| {
-            simulate(0, 7, async |world| {
-                world.warm_up().await;
-                world.nodes[0].disk.slow_down(ms(fsync));
-                world.cut_power(5);
-                world.wait(2000).await;
-                world.history().slowest = ms(0);
-                world.network.links().tamper = Box::new(move |packet| {
-                    packet.from != 6 || !is_dead && ![VOTES, CERTIFICATES].contains(&packet.channel)
-                });
-                world.wait(12_000).await;
-                let terms_lost = world.metric("leader_changes_total").into_iter().max().unwrap();
-                (terms_lost, world.history().slowest)
-            })
-        });
-        assert!(silent.0 <= dead.0 && silent.1 < dead.1 * 3 / 2, "{silent:?}, and dead {dead:?}");
+        silent_against_dead(0, fsync);
     }
+}
+
+#[test]
+fn a_cheat_that_reports_and_does_not_vote_costs_no_more_with_any_seed() {
+    harbormint_known_bug::fails(68, "and dead", || {
+        (1..8).for_each(|it| silent_against_dead(it, 30))
+    });
+}
+
+/// Guardian 5 is down and 0 has a slow disk. Guardian 6 goes on reporting that it is quick, so that
+/// the leader sees no need to keep the slow one's pace. The control is that it is dead.
+fn silent_against_dead(seed: u64, fsync: u64) {
+    let [dead, silent] = [true, false].map(|is_dead| {
+        simulate(seed, 7, async |world| {
+            world.warm_up().await;
+            world.nodes[0].disk.slow_down(ms(fsync));
+            world.cut_power(5);
+            world.wait(2000).await;
+            world.history().slowest = ms(0);
+            world.network.links().tamper = Box::new(move |packet| {
+                packet.from != 6 || !is_dead && ![VOTES, CERTIFICATES].contains(&packet.channel)
+            });
+            world.wait(12_000).await;
+            let terms_lost = world.metric("leader_changes_total").into_iter().max().unwrap();
+            (terms_lost, world.history().slowest)
+        })
+    });
+    assert!(silent.0 <= dead.0 && silent.1 < dead.1 * 3 / 2, "{silent:?}, and dead {dead:?}");
 }
