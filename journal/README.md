@@ -84,7 +84,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [9](bug-09-false-checkpoint.md): a guardian with the true history jumps to a false checkpoint.
 - [10](bug-10-status-says-open.md): `status` said that the mint was open while nothing was ordered.
 - [11](bug-11-audit-of-an-empty-account.md): the audit called an empty account fully backed.
-- [12](bug-12-audit-believes-a-liar.md): one false report hid a theft from the audit.
+- [12](bug-12-audit-believes-a-liar.md): one false report hid a theft from the audit. **Partly mended.**
 - [13](bug-13-false-shortfall.md): a bad link raised `ReserveShort` on a sound mint.
 - [14](bug-14-chosen-key.md): three founders could choose the whole key.
 - [15](bug-15-three-vouchers.md): three vouchers could empty the reserve with one blank request.

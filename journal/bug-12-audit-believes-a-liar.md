@@ -1,6 +1,6 @@
 # Bug 12: one false report hid a theft from the audit
 
-**Mended.**
+**Partly mended.**
 
 ## How it showed
 
@@ -49,4 +49,8 @@ An audit of a busy mint takes a second or more longer. If payouts stay under way
 
 ## What is left
 
-While payouts wait, a shortfall that is shown may be too low. The verdict is right all the same. A theft that is made while the audit runs may show only in the next.
+While payouts wait, a shortfall that is shown may be too low. A theft that is made while the audit runs may show only in the next.
+
+**Thieves with t keys who act during an audit can also hide an earlier theft from it.** They make a waiting payout themselves, under a date after the reports. It then counts as paid for a later
+redemption, and the theft as that payout. We saw "fully backed" with 512 missing: `nor_one_that_makes_a_waiting_payout_under_a_later_date`, which depends on real time and is marked as one that may fail.
+Ignoring dates beyond the ledger's end would not do on a busy mint. Left to try: a report that carries a digest of its redemptions, which the journal's receipts must match.

@@ -25,6 +25,8 @@ ordering: `a_disk_that_is_slow_to_make_files_is_soon_of_use` has a disk that cha
 |---|---:|---:|---:|---:|
 | the next block, after | 17.4 s | 10.7 s | 9.1 s | 6.3 s |
 
+With the fix, on a quieter machine, the scene took 7.6 s with seed 90315, and 6.8 to 8.4 s with the other three.
+
 We first tried mailboxes of 4 and 8, and the test of [bug 68](bug-68-silent-voter.md) failed with both: a silent cheat cost two terms, and a dead one only one. So we ran its scenario with eight seeds and both of its disks.
 Its rule held in 14, 10, 12 and 14 of those 16 cases with mailboxes of 6, 8, 12 and 16, which shows no trend. We took 6, with which that test passes unchanged.
 

@@ -433,6 +433,32 @@ fn nor_does_one_that_is_slipped_in_while_the_audit_waits() {
     });
 }
 
+/// They make the larger payout themselves meanwhile, with a date that has it counted a second time.
+#[test]
+fn nor_one_that_makes_a_waiting_payout_under_a_later_date() {
+    harbormint_known_bug::may_fail(12, || {
+        with_federation(4, async |local, member| {
+            let gate = bury_thefts(local).await;
+            let notes = member.deposit(&[0, 9, 10]).await;
+            let closed = gate.write().await;
+            redeem(&member, &notes[..1], 1).await;
+            let owed = payout(512);
+            let larger = member.draft(&[]).paying(owed).spend(&notes[1..2]);
+            member.accepted(&larger).await;
+            rob(local, &member, Position(2), 512).await;
+            let (id, position, payout) = (member.id(&larger), Position(1 << 40), Some(owed));
+            let invite = invite(local);
+            let forge_and_open_later = async {
+                sleep(Duration::from_secs(1)).await;
+                forge(local, &member, Acceptance { id, position, payout }).await;
+                sleep(Duration::from_secs(2)).await;
+                drop(closed);
+            };
+            tokio::join!(audit(&invite, 1, "NOT backed"), forge_and_open_later);
+        });
+    });
+}
+
 /// The thief takes the name of the member's redemption, for a payout of 1 to another account.
 #[test]
 fn a_theft_does_not_pass_for_a_payout_whose_name_the_thief_has_taken() {
