@@ -244,6 +244,23 @@ test("a gateway that backs a guardian's false position does not keep a payment f
   assert.deepEqual([status, problem?.code], ["failed", 201]);
 });
 
+test("guardians that never catch up with a busy mint do not keep a payment from failing", async (t) => {
+  const world = new Simulation(t);
+  const phone = await overtaken(world);
+  // Each look at the tag is behind the check just before it, so only the lowest position can be reached.
+  let position = 100n;
+  phone.network = async ({ url, deliver }) => {
+    const said = /check|find/.test(url) && decode(Statement, deliver());
+    if (said && said.kind === "checked")
+      return Statement.write({ ...said, value: { ...said.value, position: ++position } });
+    if (said && said.kind === "found")
+      return Statement.write({ ...said, value: { ...said.value, position: position - 1n } });
+    return deliver();
+  };
+  const { status, problem } = await world.run(phone.wallet.redeem(10n));
+  assert.deepEqual([status, problem?.code], ["failed", 201]);
+});
+
 test("copies agree on the first redemption to meet a closed keyset, and the next is made", async (t) => {
   const world = new Simulation(t);
   const [phone, shop] = [await world.member(100n), "77".repeat(32)];

@@ -9,7 +9,7 @@ use crate::{
     Member,
     fake::{
         Call,
-        Conduct::{BacksOverstater, Honest, Lags, Overstates},
+        Conduct::{BacksOverstater, Honest, Lags, Overstates, Trails},
         World,
     },
     fees::{NOTES, holding},
@@ -77,6 +77,16 @@ async fn a_gateway_that_backs_such_a_claim_does_not_keep_a_payment_from_failing(
     let mut alice = Member::funded(&world, 100).await;
     Member::with_seed(&world, alice.seed()).restore(&world.honest(), None).await.unwrap();
     let (network, address) = (world.network(&[BacksOverstater, Honest], Honest), alice.address());
+    assert_eq!(alice.redeem(&network, Amount(30), address).await.unwrap_err().code(), 201);
+}
+
+/// Each look at the tag is behind the check just before it, so only the lowest position can be reached.
+#[tokio::test(start_paused = true)]
+async fn guardians_that_never_catch_up_with_a_busy_mint_do_not_keep_a_payment_from_failing() {
+    let world = World::new(1);
+    let mut alice = Member::funded(&world, 100).await;
+    Member::with_seed(&world, alice.seed()).restore(&world.honest(), None).await.unwrap();
+    let (network, address) = (world.network(&[Trails], Honest), alice.address());
     assert_eq!(alice.redeem(&network, Amount(30), address).await.unwrap_err().code(), 201);
 }
 

@@ -87,6 +87,8 @@ pub enum Conduct {
     Overstates,
     /// Passes that claim on with only one true reading of "spent".
     BacksOverstater,
+    /// Leads to a busy mint, and to guardians that look a tag up one check behind the others.
+    Trails,
 }
 
 #[derive(Clone)]
@@ -259,7 +261,8 @@ impl Mint for Route {
                 | Conduct::Backlogged
                 | Conduct::Lags
                 | Conduct::Overstates
-                | Conduct::BacksOverstater => world.order(request),
+                | Conduct::BacksOverstater
+                | Conduct::Trails => world.order(request),
             }
         };
         Ok(self.call_as(Call::Submit, answer).await?)
@@ -288,6 +291,10 @@ impl Mint for Route {
         }
         if *conduct == Conduct::BacksOverstater {
             return Ok(world.read([(0, at(end, true)), (1, at(now, true)), (2, at(start, false))]));
+        }
+        if *conduct == Conduct::Trails {
+            let busy = Position(now.0 + world.state().asked.len() as u64);
+            return Ok(world.read([0, 1, 2].map(|guardian| (guardian, at(busy, true)))));
         }
         if *conduct == Conduct::Overstates {
             let mut all = world.read([(0, at(end, true)), (1, at(now, true)), (2, at(now, true))]);
@@ -350,7 +357,10 @@ impl Mint for Route {
         }
         let record = |tag| world.state().records.get(&tag).filter(|_| !hides).cloned();
         let items = tags.into_iter().map(|tag| (tag, record(tag))).collect();
-        let reading = Reading { nonce, position: world.position(), items };
+        let mut reading = Reading { nonce, position: world.position(), items };
+        if *conduct == Conduct::Trails {
+            reading.position.0 += world.state().asked.len().saturating_sub(1) as u64;
+        }
         let found = async { Ok(Readings(world.attest(Statement::Found(reading), signers))) };
         self.call_as(Call::Find, found).await
     }

@@ -120,7 +120,7 @@ impl Day {
             (kind, Status::Unknown) => assert_eq!((kind, op.lost), (Kind::Accept, op.amount)),
             (Kind::Accept, status) => assert!(matches!(status, Status::Pending | Status::Done)),
             (Kind::Redeem(to), Status::Done) => assert_eq!(self.paid_to(to), op.amount.0),
-            (Kind::Redeem(to), Status::Spent) => assert_eq!(self.paid_to(to), 0),
+            (Kind::Redeem(to), Status::Spent | Status::Closed(_)) => assert_eq!(self.paid_to(to), 0),
             (Kind::Redeem(to), _) => assert!([0, op.amount.0].contains(&self.paid_to(to))),
             (Kind::Receive | Kind::Restore(_) | Kind::Deposit(_), Status::Done | Status::Spent) => {
                 assert_eq!(handed_in(op), op.amount.0 - op.lost.0);
@@ -203,7 +203,7 @@ fn gain(op: &Operation) -> i64 {
         (Kind::Redeem(_), _) if !op.receipts.is_empty() => -amount,
         _ => 0,
     };
-    moved - (op.lost.0 + op.fee.0) as i64
+    moved - (op.lost.0 + op.fee.0 + op.cashed_out().0) as i64
 }
 
 pub fn worth<'a>(notes: impl IntoIterator<Item = &'a Note>) -> u64 {

@@ -35,10 +35,19 @@ const FUNDS: u64 = 1 << 20;
 
 #[tokio::test(start_paused = true)]
 async fn all_that_the_wallets_show_is_true_at_every_step() {
-    let seeds = env::var("WALLET_SEEDS").unwrap_or("0..7".into());
+    live("0..7", false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn also_behind_gateways_that_lie_at_a_mint_that_closes_its_keyset() {
+    live("0..3", true).await;
+}
+
+async fn live(seeds: &str, is_harsh: bool) {
+    let seeds = env::var("WALLET_SEEDS").unwrap_or(seeds.into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let mut day = Day::new(seed).await;
+        let mut day = Day::new(seed, is_harsh).await;
         for step in 0..STEPS {
             day.step(seed, step).await;
             day.judge().await;
@@ -50,6 +59,8 @@ async fn all_that_the_wallets_show_is_true_at_every_step() {
 struct Day {
     world: Arc<World>,
     rng: ChaCha20Rng,
+    /// Liars come before the honest route, and the keyset may be closed.
+    is_harsh: bool,
     devices: Vec<Device>,
     /// To whom the member locks notes.
     shop: Payee,
@@ -115,7 +126,7 @@ enum Fault {
 }
 
 impl Day {
-    async fn new(seed: u64) -> Self {
+    async fn new(seed: u64, is_harsh: bool) -> Self {
         let world = World::with_fee(1, [0, 1, 3][seed as usize % 3]);
         // The payers' tokens come from nowhere, so another member's deposit backs them.
         let shop = Member::funded(&world, FUNDS).await.payee().unwrap();
@@ -125,6 +136,7 @@ impl Day {
         Self {
             world,
             rng: ChaCha20Rng::seed_from_u64(seed),
+            is_harsh,
             devices: vec![Device::new(member)],
             shop,
             incoming: Vec::new(),
@@ -139,6 +151,9 @@ impl Day {
 
     async fn step(&mut self, seed: u64, step: u8) {
         use Action::*;
+        if self.is_harsh && step > STEPS / 2 && self.rng.random_ratio(1, 30) {
+            self.world.state().closed_with.get_or_insert(Amount(FUNDS));
+        }
         let index = self.rng.random_range(0..self.devices.len());
         // Copies and restores are hardest beside pending work. But only a history without them adds up.
         let is_busy = step > STEPS / 3 && !self.devices[index].member.pending().unwrap().is_empty();
@@ -219,7 +234,8 @@ impl Day {
         }
         let Member { wallet, folder } = &mut device.member;
         // By a second route the command goes on after the call that is held up.
-        let routes = vec![Honest; 1 + usize::from(matches!(fault, Fault::Copied { .. }))];
+        let honest = vec![Honest; 1 + usize::from(matches!(fault, Fault::Copied { .. }))];
+        let routes = [self.liars(), honest].concat();
         let acting = async { said = Some(self.act(wallet, &routes, action, step).await) };
         if let Fault::Copied { moment, .. } = fault {
             let names = device.names.clone();
@@ -262,6 +278,14 @@ impl Day {
             (self.devices[index].may_be_stale, self.devices[index].has_twin) = (true, true);
             self.add(copy);
         }
+    }
+
+    fn liars(&mut self) -> Vec<Conduct> {
+        use Conduct::*;
+        let all = [Stalls, Denies, OrdersAndDenies, ColludesWithF, Alters, Replays];
+        let all = [&all[..], &[Miscollects, Backlogged, Overstates, BacksOverstater]].concat();
+        let count = if self.is_harsh { self.rng.random_range(0..3) } else { 0 };
+        (0..count).map(|_| *all.choose(&mut self.rng).unwrap()).collect()
     }
 
     /// Has a copy, which is then lost, take the tag that `device` will ask for next.
