@@ -121,6 +121,14 @@ export function wordingOf(operation: Operation): Wording {
   return { title, tone: "good", explanation: done, change };
 }
 
+/** Whether it has a line in the history. */
+export function isWorthShowing(operation: Operation): boolean {
+  const { kind, status, fee, lost, sequelOf } = operation;
+  if (kind === "change") return status === "failed" || fee > 0n;
+  if (sequelOf !== undefined) return status !== "done" || fee + lost + cashedOut(operation) > 0n;
+  return kind !== "faucet" || status !== "done";
+}
+
 /** Of a token whose notes were unspent. Of a locked one, the wallet asks about the largest only. */
 export function unspentWording({ kind }: Operation): string {
   return kind === "lock"

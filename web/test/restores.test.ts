@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { wordingOf } from "../app/wording.ts";
+import { isWorthShowing, wordingOf } from "../app/wording.ts";
 import type { Purse } from "../core/index.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Statement } from "../core/protocol/statements.ts";
@@ -290,6 +290,19 @@ test("a deposit that another device has claimed is not called failed", async (t)
   phone.network = SOUND;
   await world.run(phone.wallet.resume());
   assert.equal(wordingOf((await phone.purse()).operations[number]!).badge, "On another device");
+});
+
+test("the history shows all that a restore has had paid to the account", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  phone.network = without(/submit/);
+  await world.run(phone.wallet.redeem(10n));
+  phone.network = SOUND;
+  world.mint.isClosed = true;
+  await world.run(phone.wallet.restore());
+  const shown = (await phone.purse()).operations.filter(isWorthShowing);
+  const sum = shown.reduce((sum, it) => sum + wordingOf(it).change, 0n);
+  assert.deepEqual([sum, await phone.spendable()], [0n, 0n]);
 });
 
 test("a pending payment that a restore has overtaken has failed", async (t) => {

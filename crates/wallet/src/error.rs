@@ -21,6 +21,11 @@ pub enum Error {
     #[error("another device with your 12 words has claimed this deposit")]
     ClaimedElsewhere,
     #[error(
+        "the restore lacks a deposit of {0}, which another device with your 12 words has claimed \
+         meanwhile. Restore again to bring it here"
+    )]
+    DepositMissed(Amount),
+    #[error(
         "{0}. The wallet has kept the notes. From now on, those in its balance can be redeemed in \
          amounts that need no change, for as long as the mint has money left. If this was the first \
          refusal, try to redeem again"
@@ -143,7 +148,9 @@ impl Error {
             Self::Text(error) => error.code(),
             Self::Rejected(rejection) => rejection.code(),
             Self::Reserve(refusal) => harbormint_reserve::Error::from(*refusal).code(),
-            Self::Spent { .. } | Self::ClaimedElsewhere => Conflict::InputSpent.code(),
+            Self::Spent { .. } | Self::ClaimedElsewhere | Self::DepositMissed(_) => {
+                Conflict::InputSpent.code()
+            }
             Self::Closed(why) => why.code(),
             Self::NoWallet(_) => 701,
             Self::OtherWallet(_) => 702,

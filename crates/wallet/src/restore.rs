@@ -13,8 +13,8 @@ use std::{
 
 use harbormint_client::Mint;
 use harbormint_protocol::{
-    Amount, Deposit, Federation, LockedSecret, LockedToken, Output, OutputSecret, OwnedNote, Payee,
-    Receipt, Record, Serial, Summary, Tag, Terms,
+    Amount, Deposit, Digest, Federation, LockedSecret, LockedToken, Output, OutputSecret,
+    OwnedNote, Payee, Receipt, Record, Serial, Summary, Tag, Terms,
 };
 use harbormint_reserve::{Accounts, Reserve, Transfer};
 
@@ -64,7 +64,12 @@ impl Wallet {
         };
         let operation = self.finish(network, operation).await?;
 
-        let Round { mut delays, .. } = self.carry_on(network).await?;
+        let Round { mut delays, ended } = self.carry_on(network).await?;
+        // A deposit that the search has taken up was claimed since, so it has not found those notes.
+        let missed = ended.iter().find(|op| {
+            op.number > operation.number && matches!(op.failure(), Some(Error::ClaimedElsewhere))
+        });
+        let missed = missed.map(|deposit| Error::DepositMissed(deposit.amount));
         let is_part = |op: &Operation| {
             op.is_shared || matches!(op.kind, Kind::Restore(_) | Kind::FindDeposits)
         };
@@ -72,7 +77,7 @@ impl Wallet {
         // A part that had no turn is waiting for what has failed another operation.
         delays.sort_by_key(|delay| parts.iter().any(|op| delay.unfinished() == Some(op.number)));
         let delay = delays.pop().filter(|_| !parts.is_empty());
-        delay.or(operation.failure()).map_or(Ok(operation), Err)
+        delay.or(operation.failure()).or(missed).map_or(Ok(operation), Err)
     }
 
     /// These files may be a backup or a copy. Then their notes may be in tokens that they have forgotten
@@ -164,7 +169,13 @@ impl Wallet {
         operation: &mut Operation,
     ) -> Result<(), Error> {
         let transfers = network.transfers(self.address()).await?;
-        let past = self.look_up(network).await?;
+        let digests: BTreeSet<_> = transfers.iter().map(|it| self.claim_digest(it)).collect();
+        let mut past = self.look_up(network).await?;
+        past.retain(|past| digests.contains(&past.record.inputs_digest));
+        // A claim that came after the search is taken up all the same, so that the member hears of it.
+        let serials = past.iter().flat_map(|past| past.serials.iter().copied()).collect();
+        let missed = unspent(network, &self.unknown(&serials)?).await?;
+        past.retain(|past| !past.serials.iter().any(|serial| missed.contains(serial)));
         self.commit(operation, |operation| {
             operation.status = Status::Done;
             self.add_deposits(transfers, &past)
@@ -201,13 +212,11 @@ impl Wallet {
     /// Takes up the deposits among `transfers` that no request has claimed, and no operation is claiming.
     fn add_deposits(&self, mut transfers: Vec<Transfer>, past: &[Past]) -> Result<(), Error> {
         let claimed: BTreeSet<_> = past.iter().map(|past| past.record.inputs_digest).collect();
-        let (pending, reserve) = (self.pending()?, &self.federation.charter().reserve.identity);
+        let pending = self.pending()?;
         transfers.retain(|&transfer| {
             let claim = self.keys.claim(transfer.nonce).public();
-            let deposit =
-                Deposit { transfer: transfer.id(reserve), amount: transfer.amount, claim };
             (transfer.to, transfer.claim) == (self.federation.account(), Some(claim))
-                && !claimed.contains(&deposit.digest())
+                && !claimed.contains(&self.claim_digest(&transfer))
                 && !pending.iter().any(|op| op.kind == Kind::Deposit(self.sign(transfer)))
         });
         for transfer in transfers {
@@ -217,6 +226,13 @@ impl Wallet {
             self.store.save(&Operation { is_shared: true, ..deposit })?;
         }
         Ok(())
+    }
+
+    /// The inputs digest of a request that claims `transfer` with these words.
+    fn claim_digest(&self, transfer: &Transfer) -> Digest {
+        let id = transfer.id(&self.federation.charter().reserve.identity);
+        let claim = self.keys.claim(transfer.nonce).public();
+        Deposit { transfer: id, amount: transfer.amount, claim }.digest()
     }
 
     fn unknown(&self, serials: &BTreeSet<Serial>) -> Result<BTreeSet<Serial>, Error> {

@@ -3,7 +3,7 @@ import { Code, Problem, type Operation } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useIsOnline, useTask } from "../hooks.ts";
 import { Icon, Offline } from "../parts/layout.tsx";
-import { figure, signed, when, wordingOf } from "../wording.ts";
+import { figure, isWorthShowing, signed, when, wordingOf } from "../wording.ts";
 
 const PAGE_ROWS = 30;
 const ACTIONS = { send: "Send", receive: "Receive", deposit: "Deposit", redeem: "Redeem" } as const;
@@ -129,10 +129,4 @@ function Row({ operation }: { operation: Operation }) {
       </a>
     </li>
   );
-}
-
-function isWorthShowing({ kind, status, fee, lost, sequelOf }: Operation): boolean {
-  if (kind === "change") return status === "failed" || fee > 0n;
-  if (sequelOf !== undefined) return status !== "done" || fee + lost > 0n;
-  return kind !== "faucet" || status !== "done";
 }

@@ -48,6 +48,7 @@ fn doubt(operation: &Operation) -> Option<&'static str> {
         (Kind::Receive | Kind::Accept, Status::Spent) => Some(
             "If this wallet is a backup or has a copy, that may have received this very token.",
         ),
+        (Kind::Deposit(_), Status::Spent) => Some("If that device is lost, restore this one."),
         _ => None,
     }
 }

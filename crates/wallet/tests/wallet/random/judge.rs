@@ -120,7 +120,9 @@ impl Day {
             (kind, Status::Unknown) => assert_eq!((kind, op.lost), (Kind::Accept, op.amount)),
             (Kind::Accept, status) => assert!(matches!(status, Status::Pending | Status::Done)),
             (Kind::Redeem(to), Status::Done) => assert_eq!(self.paid_to(to), op.amount.0),
-            (Kind::Redeem(to), Status::Spent | Status::Closed(_)) => assert_eq!(self.paid_to(to), 0),
+            (Kind::Redeem(to), Status::Spent | Status::Closed(_)) => {
+                assert_eq!(self.paid_to(to), 0)
+            }
             (Kind::Redeem(to), _) => assert!([0, op.amount.0].contains(&self.paid_to(to))),
             (Kind::Receive | Kind::Restore(_) | Kind::Deposit(_), Status::Done | Status::Spent) => {
                 assert_eq!(handed_in(op), op.amount.0 - op.lost.0);

@@ -1,0 +1,75 @@
+//! A lost device's claim of a deposit may be ordered during a restore, which then must not keep silent.
+
+use std::{pin::pin, sync::Arc};
+
+use harbormint_protocol::{Amount, Request};
+use harbormint_wallet::{Error, Kind};
+
+use crate::{
+    Member,
+    fake::{
+        Call,
+        Conduct::{Honest, Stalls},
+        World,
+    },
+    restores::dies,
+    spendable,
+};
+
+/// A phone is lost while a gateway holds its claim of a deposit of 100. Returns that, and the heir.
+async fn lost_amid_a_deposit(world: &Arc<World>) -> (Arc<Request>, Member) {
+    let mut phone = Member::new(world);
+    phone.faucet(&world.honest(), Amount(100)).await.unwrap();
+    world.state().stuck.push(Call::Submit);
+    phone.deposit(&world.honest(), Amount(100)).await.unwrap_err();
+    world.state().stuck.clear();
+    let claim = world.state().seen.last().unwrap().clone();
+    (claim, Member::with_seed(world, phone.seed()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_does_not_succeed_without_a_deposit_that_a_lost_device_claims_meanwhile() {
+    let world = World::new(1);
+    for moment in 0.. {
+        let (claim, mut heir) = lost_amid_a_deposit(&world).await;
+        // By the second route the restore goes on after the call that is held up.
+        let network = world.network(&[Honest, Honest], Honest);
+        let said = {
+            let mut restoring = pin!(heir.restore(&network, None));
+            if !dies(&world, moment, &mut restoring).await {
+                break;
+            }
+            world.order(claim).unwrap();
+            restoring.await
+        };
+        if said.is_err() {
+            heir.restore(&network, None).await.unwrap();
+        }
+        assert_eq!(heir.holds(), spendable(100), "at moment {moment}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposit_that_a_lost_device_claims_while_the_reserve_is_silent_is_not_passed_over() {
+    let world = World::new(1);
+    let (claim, mut heir) = lost_amid_a_deposit(&world).await;
+    heir.restore(&world.network(&[Honest], Stalls), None).await.unwrap_err();
+    world.order(claim).unwrap();
+    let ended = heir.resume(&world.honest()).await.unwrap();
+    let is_told = ended.iter().any(|op| matches!(op.failure(), Some(Error::ClaimedElsewhere)));
+    assert!(is_told, "the restore has ended without a word of the deposit");
+    heir.restore(&world.honest(), None).await.unwrap();
+    heir.prove(&world, 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposit_that_the_search_has_found_claimed_is_not_taken_up_once_the_reserve_answers() {
+    let world = World::new(1);
+    let mut phone = Member::funded(&world, 100).await;
+    let (_, paid) = phone.send(Amount(30)).unwrap();
+    Member::new(&world).receive(&world.honest(), &paid).await.unwrap();
+    let mut heir = Member::with_seed(&world, phone.seed());
+    heir.restore(&world.network(&[Honest], Stalls), None).await.unwrap_err();
+    let ended = heir.resume(&world.honest()).await.unwrap();
+    assert_eq!(ended.iter().map(|op| op.kind).collect::<Vec<_>>(), [Kind::FindDeposits]);
+}

@@ -1,0 +1,37 @@
+// A lost device's claim of a deposit may be ordered during a restore, which then must not keep silent.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { wordingOf } from "../app/wording.ts";
+import { SILENCE, Simulation, SOUND, without, type Call } from "./simulation.ts";
+
+test("a deposit that a lost device claims during a restore is not passed over", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member();
+  await world.run(phone.wallet.faucet(100n));
+  let claim!: Call;
+  phone.network = (call) =>
+    call.url.endsWith("/submit") ? ((claim = call), SILENCE) : SOUND(call);
+  await world.run(phone.wallet.deposit(100n));
+  const heir = await world.device(await phone.wallet.words());
+  // The gateway has kept the claim until the search is over.
+  heir.network = (call) => (call.url.startsWith("reserve") && claim.deliver(), SOUND(call));
+  await world.run(heir.wallet.resume());
+  const badges = (await heir.purse()).operations.map((it) => wordingOf(it).badge);
+  assert.deepEqual(badges, ["No notes found", "On another device"]);
+  await world.run(heir.wallet.restore());
+  assert.equal(await heir.spendable(), 100n);
+});
+
+test("a deposit that the search has found claimed is not taken up after a reload", async (t) => {
+  const world = new Simulation(t);
+  const [phone, bo] = [await world.member(100n), await world.member()];
+  await world.run(bo.wallet.receive((await world.run(phone.wallet.send(30n))).token!));
+  const heir = await world.device(await phone.wallet.words());
+  heir.network = without(/^reserve/);
+  await world.run(heir.wallet.resume()).catch(() => {});
+  heir.network = SOUND;
+  await world.run((await heir.start()).wallet.resume());
+  const { operations, isSeekingDeposits } = await heir.purse();
+  assert(!isSeekingDeposits && operations.every(({ kind }) => kind !== "deposit"));
+});
