@@ -72,6 +72,7 @@ It also saw both tests of the claimed deposit fail with their fix taken out.
 
 Another review found that comparing positions had caused a bug. A gateway could pass on one cheat's far too high position among only f+1 readings of "spent". The wallet kept that, no honest
 route could reach it, and the refused payment stayed pending. Now one route answers both reads, so its miss brings in the next. `a gateway that backs…` failed first in both wallets.
+A later review found no way past that. The rule that the lowest position counts had no test: `guardians that never catch up…` now fails in each wallet if it is taken out.
 
 **It costs** two more reads after a payment is refused for spent notes. If a copy has been in use, the refusal takes four round trips for each request that the copy has made since, and
 shows the gateway that those tags and the payment are one member's. The wallet would have come to each of these tags with its next request. Error 726 and the status `elsewhere` are new.

@@ -118,9 +118,14 @@ impl Wallet {
     ) -> Result<(), Error> {
         // Before the records, so that a deposit which is claimed meanwhile is seen to be.
         let transfers = network.transfers(self.address()).await.ok();
-        let past = self.look_up(network).await?;
-
-        let unspent = unspent(network, past.iter().flat_map(|past| &past.serials)).await?;
+        let (mut past, mut unspent) = (Vec::new(), BTreeSet::new());
+        // A lost device's request may be ordered between the two reads. Its inputs then show as spent,
+        // and only a second look finds its record.
+        for _ in 0..2 {
+            let more = self.look_up(network, &past).await?;
+            unspent.extend(unspent_of(network, more.iter().flat_map(|past| &past.serials)).await?);
+            past.extend(more);
+        }
         let unknown = self.unknown(&unspent)?;
         // An operation of this wallet will collect these by itself.
         let pending = self.pending()?;
@@ -170,11 +175,11 @@ impl Wallet {
     ) -> Result<(), Error> {
         let transfers = network.transfers(self.address()).await?;
         let digests: BTreeSet<_> = transfers.iter().map(|it| self.claim_digest(it)).collect();
-        let mut past = self.look_up(network).await?;
+        let mut past = self.look_up(network, &[]).await?;
         past.retain(|past| digests.contains(&past.record.inputs_digest));
         // A claim that came after the search is taken up all the same, so that the member hears of it.
         let serials = past.iter().flat_map(|past| past.serials.iter().copied()).collect();
-        let missed = unspent(network, &self.unknown(&serials)?).await?;
+        let missed = unspent_of(network, &self.unknown(&serials)?).await?;
         past.retain(|past| !past.serials.iter().any(|serial| missed.contains(serial)));
         self.commit(operation, |operation| {
             operation.status = Status::Done;
@@ -182,17 +187,23 @@ impl Wallet {
         })
     }
 
-    /// Every request that the ledger has accepted from these words.
+    /// Every request that the ledger has accepted from these words, but for those that are `known`.
     async fn look_up(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
+        known: &[Past],
     ) -> Result<Vec<Past>, Error> {
         // No tag is shown before it must be: the guardians will know it when it is used.
         let others = (1..SERIES_COUNT).map(first_of).map(|first| first..first + 1);
         let mut ranges: Vec<_> = iter::once(0..ABSENT_TAGS_MIN).chain(others).collect();
+        let known: BTreeSet<_> = known.iter().map(|past| past.counter).collect();
+        for &counter in &known {
+            ranges[series_of(counter) as usize].end = counter + 1 + ABSENT_TAGS_MIN;
+        }
         let mut past = Vec::new();
         while !ranges.is_empty() {
-            let counters: Vec<_> = ranges.iter().cloned().flatten().collect();
+            let mut counters: Vec<_> = ranges.iter().cloned().flatten().collect();
+            counters.retain(|counter| !known.contains(counter));
             let tags: Vec<_> = counters.iter().map(|c| Tag::of(&self.keys.tag(*c))).collect();
             let (records, mut ends) = (network.find(&tags).await?, BTreeMap::new());
             for ((counter, tag), record) in counters.into_iter().zip(tags).zip(records) {
@@ -326,7 +337,7 @@ impl Collecting<'_> {
             return Ok(Found::Nothing);
         };
         let serials: Vec<_> = secrets.iter().map(LockedSecret::serial).collect();
-        if unspent(network, &serials).await?.is_empty() {
+        if unspent_of(network, &serials).await?.is_empty() {
             return Ok(Found::Nothing);
         }
         let issued = network.collect(&summary).await?;
@@ -344,7 +355,7 @@ impl Collecting<'_> {
     }
 }
 
-async fn unspent(
+async fn unspent_of(
     network: &Network<impl Mint, impl Accounts + Reserve>,
     serials: impl IntoIterator<Item = &Serial>,
 ) -> Result<BTreeSet<Serial>, Error> {

@@ -187,7 +187,7 @@ impl Day {
         };
         let fault = match self.rng.random_range(0..14) {
             0..2 => Fault::LostCalls,
-            2..4 if action == Restore => Fault::Killed { moment: self.rng.random_range(0..30) },
+            2..4 if action == Restore => Fault::Killed { moment: self.rng.random_range(0..44) },
             2..4 => Fault::Killed { moment: self.rng.random_range(0..6) },
             4..6 => {
                 let most = 2 << self.rng.random_range(0..7);

@@ -1,4 +1,4 @@
-//! A lost device's claim of a deposit may be ordered during a restore, which then must not keep silent.
+//! A lost device's last request may be ordered during a restore, which must find its notes or say so.
 
 use std::{pin::pin, sync::Arc};
 
@@ -27,23 +27,53 @@ async fn lost_amid_a_deposit(world: &Arc<World>) -> (Arc<Request>, Member) {
     (claim, Member::with_seed(world, phone.seed()))
 }
 
+/// Restores while `request` is ordered at this moment, if there are so many, and again if that fails.
+async fn restore_around(
+    world: &Arc<World>,
+    heir: &mut Member,
+    request: Arc<Request>,
+    moment: usize,
+) -> bool {
+    // By the second route the restore goes on after the call that is held up.
+    let network = world.network(&[Honest, Honest], Honest);
+    let said = {
+        let mut restoring = pin!(heir.restore(&network, None));
+        if !dies(world, moment, &mut restoring).await {
+            return false;
+        }
+        world.order(request).unwrap();
+        restoring.await
+    };
+    if said.is_err() {
+        heir.restore(&network, None).await.unwrap();
+    }
+    true
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_does_not_succeed_without_the_change_of_a_request_that_is_ordered_meanwhile() {
+    let world = World::new(1);
+    for moment in 0.. {
+        let mut phone = Member::funded(&world, 20).await;
+        let (address, mut heir) = (phone.address(), Member::with_seed(&world, phone.seed()));
+        assert!(dies(&world, 0, phone.redeem(&world.honest(), Amount(3), address)).await);
+        let request = world.state().seen.last().unwrap().clone();
+        if !restore_around(&world, &mut heir, request, moment).await {
+            break;
+        }
+        world.pay_out().await;
+        let paid = heir.at_reserve(&world).await;
+        assert_eq!(heir.holds(), spendable(20 - paid), "at moment {moment}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restore_does_not_succeed_without_a_deposit_that_a_lost_device_claims_meanwhile() {
     let world = World::new(1);
     for moment in 0.. {
         let (claim, mut heir) = lost_amid_a_deposit(&world).await;
-        // By the second route the restore goes on after the call that is held up.
-        let network = world.network(&[Honest, Honest], Honest);
-        let said = {
-            let mut restoring = pin!(heir.restore(&network, None));
-            if !dies(&world, moment, &mut restoring).await {
-                break;
-            }
-            world.order(claim).unwrap();
-            restoring.await
-        };
-        if said.is_err() {
-            heir.restore(&network, None).await.unwrap();
+        if !restore_around(&world, &mut heir, claim, moment).await {
+            break;
         }
         assert_eq!(heir.holds(), spendable(100), "at moment {moment}");
     }

@@ -1,9 +1,22 @@
-// A lost device's claim of a deposit may be ordered during a restore, which then must not keep silent.
+// A lost device's last request may be ordered during a restore, which must find its notes or say so.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { wordingOf } from "../app/wording.ts";
 import { SILENCE, Simulation, SOUND, without, type Call } from "./simulation.ts";
+
+test("a restore finds the change of a request that is ordered between its two reads", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  let request!: Call;
+  phone.network = (call) =>
+    call.url.endsWith("/submit") ? ((request = call), SILENCE) : SOUND(call);
+  await world.run(phone.wallet.redeem(10n));
+  const heir = await world.device(await phone.wallet.words());
+  heir.network = (call) => (call.url.endsWith("/check") && request.deliver(), SOUND(call));
+  await world.run(heir.wallet.resume());
+  assert.equal(await heir.spendable(), 90n);
+});
 
 test("a deposit that a lost device claims during a restore is not passed over", async (t) => {
   const world = new Simulation(t);

@@ -1,0 +1,37 @@
+# Bug 75: A restore succeeds without the notes of a request that is ordered meanwhile
+
+**Mended.**
+
+## How it showed
+
+A separate review found it by reading, in both wallets. A phone is lost with a request in flight, and a gateway keeps that request until the member restores.
+
+- It lets a redemption through after the search for records, and before the check of their notes. The restore succeeded without the change: 84 where 90 was due, in the web wallet.
+- It lets the claim of a deposit through after the search. The restore succeeded with 0 of 100. The command line left a line in the history, unless the reserve had been silent, and the web wallet none.
+
+A second restore found the money, but nothing told the member to make one.
+
+## The cause
+
+A restore reads twice, and took both reads for one moment: the request's inputs were spent, and its record was not there. The late look for deposits took any claim for one
+whose notes the search had found. And `restore` did not look at how the deposits ended that it had taken up.
+
+## The fix
+
+- After the check, the search asks once more for the tags that had no record, and checks the notes of those that have one now. A third look is not needed: only a device that is still in use can spend
+  those, and an older note that is spent later makes the reissue report error 201.
+- The late look for deposits takes one up if its claim has an unspent note that the wallet does not know. It then ends as claimed by another device, and says to restore if that is lost.
+- On the command line, a restore whose deposit ends so reports error 201, with the amount.
+
+## The tests
+
+[`late.rs`](../crates/wallet/tests/wallet/late.rs) has each request ordered at every moment of a restore, and a claim while the reserve is silent. `web/test/late.test.ts` has the two cases above. All five failed before the fix.
+One more in each holds that a deposit whose notes the search has found is not taken up again.
+
+## Cost, and what is left
+
+One more round of five or more reads in each restore, of tags that it has shown already. After a silent reserve, one more check. That shows the guardians the notes of a deposit which another device has made since, as a restore would.
+An error of the web wallet and a warning of the command line have a sentence more. No format changes.
+
+A lost device's request for a *token* that is ordered after the restore cannot be known to it, and takes another, as [the guide](../docs/wallet.md#restoring) says. So may a request that f+1 guardians have executed
+at the check, while t have not at the second look. It has no receipt then, so the restore is still no older than any receipt that existed when it began.
