@@ -30,6 +30,9 @@ mint, kills and a disk that fills at any write. After each step, every status an
 We also took out seven parts of these fixes, one at a time. Each failed a test of its own, and five failed the random test too, in one of its two forms.
 Six of its seeds missed the sentinel's order, and the deposit that [counted twice](bug-19-failed-but-paid.md).
 
+A separate review added days with lying gateways ahead of the honest route, at a mint that may close its keyset. CI runs three, and 67 more passed. So did 72 with requests cut down to 14 notes, which brings merges, waves and
+redemptions in parts, and a judge that allows for parts. No day overdraws the closed keyset. It found bug [75](bug-75-late-request-in-a-restore.md) by reading: these days order a late request only between two commands.
+
 ## Cost, and what is left
 
 One more request, and its fees, for each shared operation and each deposit that a restore finds. The wallet's file is now of version 3, and older ones are upgraded.
