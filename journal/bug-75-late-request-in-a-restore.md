@@ -1,6 +1,6 @@
 # Bug 75: A restore succeeds without the notes of a request that is ordered meanwhile
 
-**Mended.**
+**Partly mended.** What is left takes a cheating guardian, and honest ones that stay behind for a whole round of reads.
 
 ## How it showed
 
@@ -33,5 +33,8 @@ One more in each holds that a deposit whose notes the search has found is not ta
 One more round of five or more reads in each restore, of tags that it has shown already. After a silent reserve, one more check. That shows the guardians the notes of a deposit which another device has made since, as a restore would.
 An error of the web wallet and a warning of the command line have a sentence more. No format changes.
 
-A lost device's request for a *token* that is ordered after the restore cannot be known to it, and takes another, as [the guide](../docs/wallet.md#restoring) says. So may a request that f+1 guardians have executed
-at the check, while t have not at the second look. It has no receipt then, so the restore is still no older than any receipt that existed when it began.
+A lost device's request for a *token* that is ordered after the restore cannot be known to it, and takes another, as [the guide](../docs/wallet.md#restoring) says.
+
+"Spent" takes f+1 guardians, and "no record" t. So with a cheat among both, the check can show a request's inputs spent while the second look still lacks its record. The request has no receipt
+until then, and a later restore finds its notes. `guardians_that_are_behind_do_not_make_a_restore_succeed…`, in [`open.rs`](../crates/wallet/tests/wallet/open.rs), is expected to fail. The web wallet reads in the same way.
+We have not tried the fix, which is to hold the second look to the check's position, as [a failed payment](bug-19-failed-but-paid.md#copies) does. There it twice needed mending, and a mistake here would stall every restore.
