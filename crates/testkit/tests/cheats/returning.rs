@@ -13,7 +13,7 @@ use harbormint_protocol::{
 use harbormint_reserve::{Accounts, Transfer};
 use rand::RngExt;
 
-use crate::world::{World, simulate_one_epoch};
+use crate::world::{World, simulate, simulate_one_epoch};
 
 /// A fiftieth of the peak rate, and of the free time of a guardian with eight cores.
 const RATE: u32 = 300;
@@ -50,6 +50,41 @@ fn a_guardian_that_goes_live_slows_no_request() {
         let slowest: Vec<_> = slowest.collect();
         assert!(slowest.iter().all(|it| *it <= slowest[0] * 6 / 5), "{slowest:?}");
         assert!(world.requests_at(away, "admitted") > u64::from(RATE) / 4, "it was passed over");
+    });
+}
+
+/// Of all pairs, the leader and its successor cost most.
+#[test]
+fn a_guardian_that_came_back_by_a_checkpoint_is_of_use_at_once_when_two_others_die() {
+    simulate(7, async |world| {
+        world.machines.iter().for_each(|it| it.disk.set_sync_time(Duration::from_millis(2)));
+        world.stop(6);
+        deposit(world).await;
+        while world.status(0).certified_epoch < 6 {
+            world.pay(1).await;
+        }
+        world.start(6);
+        world.wait_until_live().await;
+        world.sleep(Duration::from_secs(4)).await;
+
+        let requests: Vec<_> = (0..300).map(|_| reissue(world)).collect();
+        let (clock, client) = (world.runtime.child("members"), world.client.clone());
+        let pay = async |(number, request)| {
+            clock.sleep(Duration::from_millis(10) * number).await;
+            let since = clock.current();
+            assert!(matches!(client.submit_via(request, Route::Any).await, Ok(Answer::Issued(_))));
+            clock.current().duration_since(since).unwrap()
+        };
+        let die = async {
+            world.sleep(Duration::from_secs(1)).await;
+            let leader = world.leader();
+            assert!(leader < 5);
+            world.stop(leader);
+            world.stop(leader + 1);
+        };
+        let (waits, ()) = join(join_all((0..).zip(requests).map(pay)), die).await;
+        let slowest = waits.into_iter().max().unwrap();
+        assert!(slowest < Duration::from_secs(1), "a member waited {slowest:?}");
     });
 }
 
