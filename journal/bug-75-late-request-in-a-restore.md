@@ -1,6 +1,6 @@
 # Bug 75: A restore succeeds without the notes of a request that is ordered meanwhile
 
-**Partly mended.** What is left takes a cheating guardian, and honest ones that stay behind for a whole round of reads.
+**Mended.**
 
 ## How it showed
 
@@ -35,6 +35,15 @@ An error of the web wallet and a warning of the command line have a sentence mor
 
 A lost device's request for a *token* that is ordered after the restore cannot be known to it, and takes another, as [the guide](../docs/wallet.md#restoring) says.
 
-"Spent" takes f+1 guardians, and "no record" t. So with a cheat among both, the check can show a request's inputs spent while the second look still lacks its record. The request has no receipt
-until then, and a later restore finds its notes. `guardians_that_are_behind_do_not_make_a_restore_succeed…`, in [`open.rs`](../crates/wallet/tests/wallet/open.rs), is expected to fail. The web wallet reads in the same way.
-We have not tried the fix, which is to hold the second look to the check's position, as [a failed payment](bug-19-failed-but-paid.md#copies) does. There it twice needed mending, and a mistake here would stall every restore.
+## Guardians that are behind
+
+"Spent" takes f+1 guardians, and "no record" t. So with a cheat among both, the check could show a request's inputs spent while the second look still lacked its record.
+The restore then succeeded with 16 of 17 on the command line, and 84 of 90 in the browser.
+
+The second look is now held to a position by which all the spent notes were spent, with the reads that [a failed payment](bug-19-failed-but-paid.md#copies) uses. A position counts only once the route
+that gave it has shown f+1 guardians there, so an honest one has reached it and the others will. Of several tries the lowest counts.
+
+`guardians that are behind do not make a restore succeed…` failed first in each wallet. The earlier test for this had three guardians show a note spent and its record missing at one position, which takes more than f cheats.
+Now two lag by one request and one cheats. `neither_a_false_position_nor_a_busy_mint_stalls_a_restore` and `a gateway that backs a guardian's false position does not stall a restore` hold the other side.
+
+**It costs** two more reads for each 255 spent notes, which the check has shown already, and a retry if guardians are behind. While more than f of those that answer are behind or cheat, a restore waits.

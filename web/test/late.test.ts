@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { wordingOf } from "../app/wording.ts";
+import { decode } from "../core/protocol/borsh.ts";
+import { Statement } from "../core/protocol/statements.ts";
 import { SILENCE, Simulation, SOUND, without, type Call } from "./simulation.ts";
 
 test("a restore finds the change of a request that is ordered between its two reads", async (t) => {
@@ -14,6 +16,37 @@ test("a restore finds the change of a request that is ordered between its two re
   await world.run(phone.wallet.redeem(10n));
   const heir = await world.device(await phone.wallet.words());
   heir.network = (call) => (call.url.endsWith("/check") && request.deliver(), SOUND(call));
+  await world.run(heir.wallet.resume());
+  assert.equal(await heir.spendable(), 90n);
+});
+
+test("guardians that are behind do not make a restore succeed without a request's change", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  const stale = new Map(world.mint.records);
+  await world.run(phone.wallet.redeem(10n));
+  const heir = await world.device(await phone.wallet.words());
+  heir.network = async ({ url, deliver }) => {
+    const said = url === "first/find" && decode(Statement, deliver());
+    if (!said || said.kind !== "found") return deliver();
+    const items = said.value.items.map(({ key }) => ({ key, answer: stale.get(key) ?? null }));
+    const value = { ...said.value, position: BigInt(stale.size), items };
+    return Statement.write({ kind: "found", value });
+  };
+  await world.run(heir.wallet.resume());
+  assert.equal(await heir.spendable(), 90n);
+});
+
+test("a gateway that backs a guardian's false position does not stall a restore", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  await world.run(phone.wallet.redeem(10n));
+  const heir = await world.device(await phone.wallet.words());
+  heir.network = async ({ url, deliver }) => {
+    const said = url === "first/check" && decode(Statement, deliver());
+    if (!said || said.kind !== "checked") return deliver();
+    return Statement.write({ kind: "checked", value: { ...said.value, position: 2n ** 64n - 1n } });
+  };
   await world.run(heir.wallet.resume());
   assert.equal(await heir.spendable(), 90n);
 });

@@ -190,7 +190,8 @@ const HASTY_JOBS: typeof JOBS = {
   readCheck: (_mint, _question, bytes) => answersIn(bytes),
   readFind: (_mint, _question, bytes) => answersIn(bytes),
   readSpentBy: (_mint, _question, bytes) => positionIn(bytes),
-  readFreeAt: (_mint, _question, bytes) => (answersIn(bytes)[0] ? null : positionIn(bytes)),
+  readFreeAt: (_mint, _question, bytes) =>
+    answersIn(bytes).every(Boolean) ? null : positionIn(bytes),
   verifyReceipt: () => {},
 };
 

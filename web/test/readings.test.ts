@@ -44,6 +44,29 @@ test("one guardian cannot move the position by which a note is spent, or at whic
   assert.equal(readFreeAt(mint, question, bytes(...free)), 3n);
 });
 
+test("a position holds for every note that is spent, and for every tag that is free", () => {
+  const both = { ...question, keys: [repeated("bb"), repeated("cc")] };
+  const reading = <T>(position: bigint, ...answers: T[]) => {
+    const items = both.keys.map((key, i) => ({ key, answer: answers[i]! }));
+    return { nonce: both.nonce, position, items };
+  };
+  const checks = [reading(0n, true, true), reading(3n, true, false), reading(9n, true, true)];
+  const checked = checks.map((value, guardian) => signed(guardian, { kind: "checked", value }));
+  assert.equal(readSpentBy(mint, both, list(Attested).write(checked), 2), 9n);
+
+  // The one guardian that is up to date has a record under the second tag.
+  const acceptance = { id: repeated("01"), position: 9n, payout: null };
+  const record = {
+    acceptance,
+    inputsDigest: repeated("02"),
+    keyset: mint.keyset,
+    denominations: [],
+  };
+  const finds = [reading(9n, null, record), ...[99n, 3n, 2n].map((at) => reading(at, null, null))];
+  const found = finds.map((value, guardian) => signed(guardian, { kind: "found", value }));
+  assert.equal(readFreeAt(mint, both, list(Attested).write(found)), 3n);
+});
+
 function says(
   guardian: number,
   answer: boolean,

@@ -35,10 +35,11 @@ impl Readings {
         self.are_signed(federation).then_some(records)
     }
 
-    /// A position by which an honest guardian had the note spent, if these are genuine and show one.
-    pub fn spent_by(&self, federation: &Federation, serial: Serial) -> Option<Position> {
+    /// A position by which an honest guardian had all the notes spent, if these are genuine and show one.
+    pub fn spent_by(&self, federation: &Federation, serials: &[Serial]) -> Option<Position> {
+        let are_spent = |items: &[_]| serials.iter().all(|&serial| items.contains(&(serial, true)));
         let positions = self.statements().filter_map(|statement| match statement {
-            Statement::Checked(it) if it.items.contains(&(serial, true)) => Some(it.position),
+            Statement::Checked(it) if are_spent(&it.items) => Some(it.position),
             _ => None,
         });
         let mut positions: Vec<_> = positions.collect();
@@ -46,13 +47,16 @@ impl Readings {
         positions.get(federation.f()).copied().filter(|_| self.are_signed(federation))
     }
 
-    /// Whether these are genuine, and an honest guardian had no record under the tag at `position` or later.
-    pub fn show_free(&self, federation: &Federation, tag: Tag, position: Position) -> bool {
-        let free = self.statements().filter(|statement| {
-            matches!(statement, Statement::Found(it)
-                if it.position >= position && it.items.contains(&(tag, None)))
-        });
-        free.count() > federation.f() && self.are_signed(federation)
+    /// Whether these are genuine, and an honest guardian had no record under each tag at `position` or later.
+    pub fn show_free(&self, federation: &Federation, tags: &[Tag], position: Position) -> bool {
+        let is_free = |&tag| {
+            let free = self.statements().filter(|statement| {
+                matches!(statement, Statement::Found(it)
+                    if it.position >= position && it.items.contains(&(tag, None)))
+            });
+            free.count() > federation.f()
+        };
+        tags.iter().all(is_free) && self.are_signed(federation)
     }
 
     fn statements(&self) -> impl Iterator<Item = &Statement> {

@@ -121,10 +121,14 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         issued.await
     }
 
-    /// The record under each tag.
-    pub(crate) async fn find(&self, tags: &[Tag]) -> Result<Vec<Option<Record>>, Error> {
+    /// The record under each tag. One that has none had none at the position `since`, if that is given.
+    pub(crate) async fn find(
+        &self,
+        tags: &[Tag],
+        since: Option<Position>,
+    ) -> Result<Vec<Option<Record>>, Error> {
         let parts: Vec<_> = (tags.chunks(READ_ITEMS_MAX))
-            .map(|part| self.mint.ask(self.timeout, move |mint| self.look_up(mint, part)))
+            .map(|part| self.mint.ask(self.timeout, move |mint| self.look_up(mint, part, since)))
             .collect();
         Ok(at_once(parts).await?.concat())
     }
@@ -160,30 +164,50 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     ///
     /// "Spent" takes only f+1 guardians, so the t that then show no record may all be behind them, or cheat.
     pub(crate) async fn is_free_after(&self, spent: Serial, tag: Tag) -> Result<bool, Error> {
+        Ok(self.free_after(&[spent], tag).await?.is_some())
+    }
+
+    /// A position by which all these notes were spent, unless there are none.
+    ///
+    /// An honest guardian has reached it, so no cheat can have the wallet wait for it in vain.
+    pub(crate) async fn spent_by(&self, spent: &[Serial]) -> Result<Option<Position>, Error> {
+        let parts: Vec<_> = (spent.chunks(READ_ITEMS_MAX - 1))
+            .map(|part| self.free_after(part, Tag(rand::random())))
+            .collect();
+        Ok(at_once(parts).await?.into_iter().flatten().max())
+    }
+
+    /// A position at which an honest guardian had these notes spent and `tag` free, unless that has a record.
+    async fn free_after(&self, spent: &[Serial], tag: Tag) -> Result<Option<Position>, Error> {
         // The lowest position counts, so that a slow guardian need not catch up with a busy mint.
         let lowest = &AtomicU64::new(u64::MAX);
         // One route answers both, so a position that is too high is a miss of the one that gave it.
-        let is_free = self.mint.ask(self.timeout, |mint| async move {
-            // The second takes t answers to settle, so a cheat's false position is not one of only f+1.
-            let serials = vec![spent, Serial(rand::random())];
+        let free_at = self.mint.ask(self.timeout, |mint| async move {
+            // The last takes t answers to settle, so a cheat's false position is not one of only f+1.
+            let serials = [spent, &[Serial(rand::random())]].concat();
             let readings = mint.check(Nonce(rand::random()), serials).await?;
             let Position(by) = readings.spent_by(&self.federation, spent).ok_or_else(behind)?;
             let position = Position(lowest.fetch_min(by, Relaxed).min(by));
 
-            let nonce = Nonce(rand::random());
-            let readings = mint.find(nonce, vec![tag]).await?;
-            if readings.records(&self.federation, nonce, &[tag]).ok_or_else(forged)? != [None] {
-                return Ok(false);
-            }
-            readings.show_free(&self.federation, tag, position).then_some(true).ok_or_else(behind)
+            let records = self.look_up(mint, &[tag], Some(position)).await?;
+            Ok((records == [None]).then_some(position))
         });
-        is_free.await
+        free_at.await
     }
 
-    async fn look_up(&self, mint: &M, tags: &[Tag]) -> Result<Vec<Option<Record>>, Miss> {
+    async fn look_up(
+        &self,
+        mint: &M,
+        tags: &[Tag],
+        since: Option<Position>,
+    ) -> Result<Vec<Option<Record>>, Miss> {
         let nonce = Nonce(rand::random());
         let readings = mint.find(nonce, tags.to_vec()).await?;
-        readings.records(&self.federation, nonce, tags).ok_or_else(forged)
+        let records = readings.records(&self.federation, nonce, tags).ok_or_else(forged)?;
+        let free = tags.iter().zip(&records).filter(|(_, record)| record.is_none());
+        let free: Vec<_> = free.map(|(tag, _)| *tag).collect();
+        let is_current = since.is_none_or(|at| readings.show_free(&self.federation, &free, at));
+        is_current.then_some(records).ok_or_else(behind)
     }
 
     async fn read(&self, mint: &M, serials: &[Serial]) -> Result<Vec<bool>, Miss> {

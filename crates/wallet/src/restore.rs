@@ -14,7 +14,7 @@ use std::{
 use harbormint_client::Mint;
 use harbormint_protocol::{
     Amount, Deposit, Digest, Federation, LockedSecret, LockedToken, Output, OutputSecret,
-    OwnedNote, Payee, Receipt, Record, Serial, Summary, Tag, Terms,
+    OwnedNote, Payee, Position, Receipt, Record, Serial, Summary, Tag, Terms,
 };
 use harbormint_reserve::{Accounts, Reserve, Transfer};
 
@@ -118,14 +118,15 @@ impl Wallet {
     ) -> Result<(), Error> {
         // Before the records, so that a deposit which is claimed meanwhile is seen to be.
         let transfers = network.transfers(self.address()).await.ok();
-        let (mut past, mut unspent) = (Vec::new(), BTreeSet::new());
+        let mut past = self.look_up(network, &[], None).await?;
+        let serials: BTreeSet<_> = past.iter().flat_map(|past| past.serials.clone()).collect();
+        let mut unspent = unspent_of(network, &serials).await?;
         // A lost device's request may be ordered between the two reads. Its inputs then show as spent,
-        // and only a second look finds its record.
-        for _ in 0..2 {
-            let more = self.look_up(network, &past).await?;
-            unspent.extend(unspent_of(network, more.iter().flat_map(|past| &past.serials)).await?);
-            past.extend(more);
-        }
+        // and only a second look finds its record, by guardians that have come as far.
+        let spent: Vec<_> = serials.difference(&unspent).copied().collect();
+        let more = self.look_up(network, &past, network.spent_by(&spent).await?).await?;
+        unspent.extend(unspent_of(network, more.iter().flat_map(|past| &past.serials)).await?);
+        past.extend(more);
         let unknown = self.unknown(&unspent)?;
         // An operation of this wallet will collect these by itself.
         let pending = self.pending()?;
@@ -175,7 +176,7 @@ impl Wallet {
     ) -> Result<(), Error> {
         let transfers = network.transfers(self.address()).await?;
         let digests: BTreeSet<_> = transfers.iter().map(|it| self.claim_digest(it)).collect();
-        let mut past = self.look_up(network, &[]).await?;
+        let mut past = self.look_up(network, &[], None).await?;
         past.retain(|past| digests.contains(&past.record.inputs_digest));
         // A claim that came after the search is taken up all the same, so that the member hears of it.
         let serials = past.iter().flat_map(|past| past.serials.iter().copied()).collect();
@@ -192,6 +193,7 @@ impl Wallet {
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         known: &[Past],
+        since: Option<Position>,
     ) -> Result<Vec<Past>, Error> {
         // No tag is shown before it must be: the guardians will know it when it is used.
         let others = (1..SERIES_COUNT).map(first_of).map(|first| first..first + 1);
@@ -205,7 +207,7 @@ impl Wallet {
             let mut counters: Vec<_> = ranges.iter().cloned().flatten().collect();
             counters.retain(|counter| !known.contains(counter));
             let tags: Vec<_> = counters.iter().map(|c| Tag::of(&self.keys.tag(*c))).collect();
-            let (records, mut ends) = (network.find(&tags).await?, BTreeMap::new());
+            let (records, mut ends) = (network.find(&tags, since).await?, BTreeMap::new());
             for ((counter, tag), record) in counters.into_iter().zip(tags).zip(records) {
                 let Some(record) = record else { continue };
                 let denominations = record.denominations.iter().copied();

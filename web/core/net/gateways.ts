@@ -92,10 +92,14 @@ export class Gateways {
     return new Set(sorted.filter((_, i) => answers[i]));
   }
 
-  records(tags: Hex[]): Promise<(Record | null)[]> {
-    return this.#read("/find", tags, (question, bytes) =>
-      this.crew.run("readFind", this.mint.roster, question, bytes),
-    );
+  /** A tag that has no record had none at the position `since`. */
+  records(tags: Hex[], since = 0n): Promise<(Record | null)[]> {
+    const { crew, mint } = this;
+    return this.#read("/find", tags, async (question, bytes) => {
+      const freeAt = since > 0n ? await crew.run("readFreeAt", mint.roster, question, bytes) : null;
+      believe(freeAt === null || freeAt >= since, "some guardians are behind");
+      return crew.run("readFind", mint.roster, question, bytes);
+    });
   }
 
   /**
@@ -103,23 +107,40 @@ export class Gateways {
    * only f+1 guardians, so the t that then show no record may all be behind them, or cheat.
    */
   async isFreeAfter(spent: Hex, tag: Hex): Promise<boolean> {
+    return (await this.#freeAfter([spent], tag)) !== null;
+  }
+
+  /**
+   * A position by which all these notes were spent. An honest guardian has reached it, so no cheat can
+   * have the wallet wait for it in vain.
+   */
+  async spentBy(spent: Set<Hex>): Promise<bigint> {
+    const pages = pagesOf([...spent].sort(), READ_ITEMS_MAX - 1);
+    const positions = await atOnce(READS_AT_ONCE_MAX, pages, (page) =>
+      this.#freeAfter(page, random32()),
+    );
+    return positions.reduce<bigint>((last, it) => (it !== null && it > last ? it : last), 0n);
+  }
+
+  /** A position at which an honest guardian had these notes spent and the tag free, unless that has a record. */
+  #freeAfter(spent: Hex[], tag: Hex): Promise<bigint | null> {
     const { crew, mint } = this;
-    // The second takes t answers to settle, so a cheat's false position is not one of only f+1.
-    const note = { nonce: random32(), keys: [spent, random32()] };
+    // The last takes t answers to settle, so a cheat's false position is not one of only f+1.
+    const notes = { nonce: random32(), keys: [...spent, random32()] };
     const question = { nonce: random32(), keys: [tag] };
     let spentBy: bigint | undefined;
     // One gateway answers both, so a position that is too high is a miss of the one that gave it.
     return ask(this.connection, this.urls, {
-      before: { path: "/check", body: Read.write(note) },
+      before: { path: "/check", body: Read.write(notes) },
       path: "/find",
       body: Read.write(question),
       async verify(found, checked) {
-        const position = await crew.run("readSpentBy", mint.roster, note, checked!);
+        const position = await crew.run("readSpentBy", mint.roster, notes, checked!, spent.length);
         // The lowest counts, so that a slow guardian need not catch up with a busy mint.
         if (spentBy === undefined || position < spentBy) spentBy = position;
         const freeAt = await crew.run("readFreeAt", mint.roster, question, found);
         believe(freeAt === null || freeAt >= spentBy, "some guardians are behind");
-        return freeAt !== null;
+        return freeAt === null ? null : spentBy;
       },
     });
   }
@@ -140,13 +161,7 @@ export class Gateways {
     keys: Hex[],
     settle: (question: Question, bytes: Uint8Array) => Promise<T[]>,
   ) {
-    const questions = Array.from(
-      { length: Math.ceil(keys.length / READ_ITEMS_MAX) },
-      (_, page) => ({
-        nonce: random32(),
-        keys: keys.slice(page * READ_ITEMS_MAX, (page + 1) * READ_ITEMS_MAX),
-      }),
-    );
+    const questions = pagesOf(keys, READ_ITEMS_MAX).map((keys) => ({ nonce: random32(), keys }));
     const pages = await atOnce(READS_AT_ONCE_MAX, questions, (question) =>
       this.#post(path, Read.write(question), (bytes) => settle(question, bytes)),
     );
@@ -168,6 +183,11 @@ export class Gateways {
   ): Promise<T> {
     return ask(this.connection, this.urls, { path, body, verify });
   }
+}
+
+function pagesOf(keys: Hex[], size: number): Hex[][] {
+  const length = Math.ceil(keys.length / size);
+  return Array.from({ length }, (_, page) => keys.slice(page * size, (page + 1) * size));
 }
 
 const Read = struct({ nonce: bytes32, keys: list(bytes32) });

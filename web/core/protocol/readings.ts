@@ -32,21 +32,31 @@ export function readFind(mint: Roster, question: Question, bytes: Uint8Array) {
   return settleFind(mint, question, decode(list(Attested), bytes));
 }
 
-/** A position by which an honest guardian had the first serial spent. Throws if the answers show none. */
-export function readSpentBy(mint: Roster, question: Question, bytes: Uint8Array): bigint {
+/** A position by which an honest guardian had the first `count` serials spent. Throws if the answers show none. */
+export function readSpentBy(
+  mint: Roster,
+  question: Question,
+  bytes: Uint8Array,
+  count = 1,
+): bigint {
   const positions = readingsIn(mint, question, decode(list(Attested), bytes), checked)
-    .filter(({ items }) => items[0]!.answer)
+    .filter(({ items }) => items.slice(0, count).every(({ answer }) => answer))
     .map(({ position }) => position);
   believe(positions.length > mint.f, "too few guardians show it spent");
   return positions.sort((a, b) => Number(a - b))[mint.f]!;
 }
 
-/** A position at which an honest guardian had no record under the only tag, or null if it has one. */
+/** A position at which an honest guardian had no record under each tag that has none, or null if all have one. */
 export function readFreeAt(mint: Roster, question: Question, bytes: Uint8Array): bigint | null {
   const readings = readingsIn(mint, question, decode(list(Attested), bytes), found);
-  if (settle(mint, readings, question, option(Record))[0]) return null;
-  const positions = readings.filter(({ items }) => !items[0]!.answer).map((it) => it.position);
-  return positions.sort((a, b) => Number(b - a))[mint.f]!;
+  const freeAt = settle(mint, readings, question, option(Record)).flatMap((record, index) => {
+    if (record) return [];
+    const positions = readings
+      .filter(({ items }) => !items[index]!.answer)
+      .map((it) => it.position);
+    return positions.sort((a, b) => Number(b - a))[mint.f]!;
+  });
+  return freeAt.sort((a, b) => Number(a - b))[0] ?? null;
 }
 
 interface Reading<Answer> {

@@ -34,6 +34,8 @@ pub struct World {
 pub struct State {
     pub spent: BTreeSet<LedgerKey>,
     pub records: BTreeMap<Tag, Record>,
+    /// The `spent` and `records` of the guardians that lag. At first they have executed nothing.
+    pub stale: (BTreeSet<LedgerKey>, BTreeMap<Tag, Record>),
     /// What is left to pay out, once the keyset is closed.
     pub closed_with: Option<Amount>,
     /// Every request that any route has been shown.
@@ -81,7 +83,7 @@ pub enum Conduct {
     Races,
     /// Has no room for payouts.
     Backlogged,
-    /// Shows reads by a guardian that is up to date, a cheat, and two that have executed nothing yet.
+    /// Shows reads by a guardian that is up to date, a cheat, and two whose ledger is [`State::stale`].
     Lags,
     /// Is honest, but the quickest guardian to check a note claims the last position that there is.
     Overstates,
@@ -283,11 +285,11 @@ impl Mint for Route {
         };
         let (now, start, end) = (world.position(), Position(0), Position(u64::MAX));
         if *conduct == Conduct::Lags {
-            return Ok(world.read([
-                (0, at(now, true)),
-                (1, at(start, true)),
-                (2, at(start, false)),
-            ]));
+            let (spent, records) = world.state().stale.clone();
+            let items = serials.iter().map(|&s| (s, spent.contains(&s.ledger_key()))).collect();
+            let position = Position(records.len() as u64);
+            let stale = Statement::Checked(Reading { nonce, position, items });
+            return Ok(world.read([(0, at(now, true)), (1, at(start, true)), (2, stale)]));
         }
         if *conduct == Conduct::BacksOverstater {
             return Ok(world.read([(0, at(end, true)), (1, at(now, true)), (2, at(start, false))]));
@@ -348,12 +350,13 @@ impl Mint for Route {
             _ => (nonce, 3, false),
         };
         if *conduct == Conduct::Lags {
+            let (_, records) = world.state().stale.clone();
             let at = |position| {
-                let items = tags.iter().map(|&tag| (tag, None)).collect();
+                let items = tags.iter().map(|&tag| (tag, records.get(&tag).cloned())).collect();
                 Statement::Found(Reading { nonce, position, items })
             };
-            let (now, start) = (world.position(), Position(0));
-            return Ok(world.read([(1, at(now)), (2, at(start)), (3, at(start))]));
+            let (now, then) = (world.position(), Position(records.len() as u64));
+            return Ok(world.read([(1, at(now)), (2, at(then)), (3, at(then))]));
         }
         let record = |tag| world.state().records.get(&tag).filter(|_| !hides).cloned();
         let items = tags.into_iter().map(|tag| (tag, record(tag))).collect();

@@ -9,7 +9,7 @@ use crate::{
     Member,
     fake::{
         Call,
-        Conduct::{Honest, Stalls},
+        Conduct::{BacksOverstater, Honest, Lags, Overstates, Stalls, Trails},
         World,
     },
     restores::dies,
@@ -64,6 +64,36 @@ async fn a_restore_does_not_succeed_without_the_change_of_a_request_that_is_orde
         world.pay_out().await;
         let paid = heir.at_reserve(&world).await;
         assert_eq!(heir.holds(), spendable(20 - paid), "at moment {moment}");
+    }
+}
+
+/// "Spent" takes f+1 guardians and "no record" t, so with one cheat both can be said of one request.
+#[tokio::test(start_paused = true)]
+async fn guardians_that_are_behind_do_not_make_a_restore_succeed_without_a_requests_change() {
+    let world = World::new(1);
+    let (network, mut phone) = (world.honest(), Member::funded(&world, 20).await);
+    let (address, mut heir) = (phone.address(), Member::with_seed(&world, phone.seed()));
+    assert!(dies(&world, 0, phone.redeem(&network, Amount(3), address)).await);
+    let request = world.state().seen.last().unwrap().clone();
+    let spent = world.state().spent.clone();
+    let records = world.state().records.clone();
+    world.state().stale = (spent, records);
+    world.order(request).unwrap();
+
+    let said = heir.restore(&world.network(&[Lags, Honest], Honest), None).await;
+    assert_eq!(said.unwrap().amount, Amount(17));
+    heir.prove(&world, 17).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_false_position_nor_a_busy_mint_stalls_a_restore() {
+    for routes in [&[Overstates][..], &[BacksOverstater, Honest], &[Trails]] {
+        let world = World::new(1);
+        let mut phone = Member::funded(&world, 20).await;
+        let (address, mut heir) = (phone.address(), Member::with_seed(&world, phone.seed()));
+        phone.redeem(&world.honest(), Amount(20), address).await.unwrap();
+        let said = heir.restore(&world.network(routes, Honest), None).await;
+        assert!(said.is_ok(), "{routes:?}: {said:?}");
     }
 }
 
