@@ -51,6 +51,7 @@ export class Auditor {
       if (status === "unclaimed") serials.forEach((it) => this.#handedOver.add(it));
     for (const { serial, denomination } of notes) {
       assert.equal(this.mint.issued.get(serial)?.denomination, denomination);
+      if (this.#isOverdrawn) continue;
       assert((this.#owners.get(serial) ?? device) === device, "two balances have held one note");
       this.#owners.set(serial, device);
       assert(!this.#handedOver.has(serial), "a token holds a note of the balance");
@@ -81,10 +82,16 @@ export class Auditor {
     const { spendable, ...others } = balanceOf(purse);
     assert.deepEqual(others, { pending: 0n, locked: 0n, unconfirmed: 0n });
     assert(!purse.operations.some(({ status }) => status === "pending"), "something is stuck");
-    assert(!purse.notes.some(({ serial }) => this.mint.spent.has(serial)), "a note is spent");
+    const isSpent = purse.notes.some(({ serial }) => this.mint.spent.has(serial));
+    assert(!isSpent || this.#isOverdrawn, "a note is spent");
     const lines = purse.operations.map((it) => wordingOf(it).change - it.fee);
     const sum = lines.reduce((sum, change) => sum + change, 0n);
     assert.equal(sum, spendable, "the history does not add up to the balance");
+  }
+
+  /** Notes that the mint can neither reissue nor pay then join a balance, though others know them. */
+  get #isOverdrawn(): boolean {
+    return this.mint.left !== undefined;
   }
 
   #auditOperation(operation: Operation, name: string): void {
@@ -132,7 +139,8 @@ export class Auditor {
       isTrue((operation.seenSpent ?? 0n) <= ours + others && lost <= others);
       if (status === "takenBack") isTrue(ours === amount - lost);
     } else if (kind !== "overtaken" && status !== "pending" && this.#inputs.get(name)!.length > 0) {
-      isTrue(status === "done" ? ours === amount - lost : ours === 0n && lost > 0n);
+      const isRefused = this.mint.isClosed && [203, 204].includes(operation.problem?.code ?? 0);
+      isTrue(status === "done" ? ours === amount - lost : ours === 0n && (lost > 0n || isRefused));
       isTrue(lost <= others);
     }
   }

@@ -22,6 +22,10 @@ const FULL = new Error("the disk is full");
 for (let seed = FIRST!; seed <= LAST!; seed++)
   test(`every status and balance is true in history ${seed}`, (t) => new History(t, seed).live());
 
+for (let seed = FIRST!; seed <= (FIRST! + LAST!) / 2; seed++)
+  test(`also at a mint that closes its keyset, in history ${seed}`, (t) =>
+    new History(t, seed).live(seed % 4 < 2 ? "closes" : "overdrawn"));
+
 class History {
   readonly #world: Simulation;
   readonly #auditor: Auditor;
@@ -42,7 +46,7 @@ class History {
     this.#auditor = new Auditor(this.#world.mint);
   }
 
-  async live(): Promise<void> {
+  async live(fate?: "closes" | "overdrawn"): Promise<void> {
     const world = this.#world;
     const stranger = (this.#stranger = await world.member());
     stranger.network = (call) => {
@@ -58,6 +62,10 @@ class History {
     this.#secrets = new Secrets(words, world.mint.federation.id);
     await this.#adopt(first);
     for (let step = 0; step < STEPS; step++) {
+      if (fate && step === STEPS / 2) {
+        world.mint.isClosed = true;
+        if (fate === "overdrawn") world.mint.left = BigInt(world.below(60));
+      }
       await this.#step(this.#pick(this.#devices)!);
       await world.pass([0, 100, 100, 500, 3000, 35_000][world.below(6)]!);
       for (const device of this.#devices) this.#auditor.audit(device, await device.purse());
@@ -96,7 +104,11 @@ class History {
       async () => {
         const price = BigInt(2 + world.below(20));
         const paying = world.below(3) ? stranger.send(price) : stranger.lock(price, address);
-        const { token } = await world.run(paying);
+        const { token } = await world.run(paying).catch((error) => {
+          assert(world.mint.isClosed, error);
+          return { token: undefined };
+        });
+        if (world.mint.isClosed && !token) return;
         this.#incoming.push(token!);
         begin(world.below(3) ? wallet.receive(token!) : wallet.accept(token!));
         if (world.below(3) === 0) begin(this.#pick(this.#devices)!.wallet.receive(token!));

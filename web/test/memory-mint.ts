@@ -32,6 +32,8 @@ export class MemoryMint {
   readonly transfers = new Map<Hex, Transfer>();
   /** Whether it issues no more notes. */
   isClosed = false;
+  /** What is left to pay out once it is closed, if that may be too little. */
+  left: bigint | undefined;
   readonly #refusedTransfers = new Set<Hex>();
   readonly #balances = new Map<Hex, bigint>();
   #movements = 0n;
@@ -86,12 +88,15 @@ export class MemoryMint {
 
     if (this.records.get(tag)?.acceptance.id !== id) {
       const isSpent = handedIn.some((it) => this.spent.has(it));
-      if (isSpent || this.records.has(tag) || (this.isClosed && outputs.length > 0)) {
-        const otherwise = this.records.has(tag) ? Code.tagUsed : Code.keysetClosed;
+      const isBarred = this.isClosed && outputs.length > 0;
+      if (isSpent || this.records.has(tag) || isBarred || worth(notes) > (this.left ?? total)) {
+        const closed = isBarred ? Code.keysetClosed : 204;
+        const otherwise = this.records.has(tag) ? Code.tagUsed : closed;
         const fact = { id, conflict: isSpent ? Code.spent : otherwise };
         const attestations = this.#sign({ kind: "refused", value: fact });
         return { kind: "refused", value: { fact, attestations } };
       }
+      if (this.left !== undefined) this.left -= worth(notes);
       const acceptance = { id, position: BigInt(this.records.size + 1), payout };
       const denominations = outputs.map(({ denomination }) => denomination);
       this.records.set(tag, { ...summary, acceptance, keyset, denominations });
