@@ -1,6 +1,7 @@
 """Two guardians that cheat for long enough to reach a limit."""
 
 import asyncio
+import shutil
 from asyncio import sleep
 
 from scenes import checkpoints_agree, quantile, told, two_cheat
@@ -148,3 +149,27 @@ async def pruning_past_cheats(s):
     s.rig.kill(*s.two)
     pruned(await four_epochs("the cheats are gone"), "the cheats are gone")
     await s.ledger_is_whole(36, "pruning past cheats", honest)
+
+
+@scene(epochs=TINY, before=two_cheat)
+async def pause_and_return(s):
+    """Two cheats sign no true checkpoint and a third guardian is down, until the mint pauses. The
+    others restart, and the third returns with an empty disk."""
+    (away,) = s.some(1, but=s.two)
+    rest = [g for g in EVERYONE if g != away]
+    await s.until_epoch(2)
+    s.order(bad_checkpoints=1.0)
+    s.rig.kill(away)
+
+    async def paused():
+        return quantile(await s.traffic(1, 30, within=5), 0) == NEVER
+
+    if not s.ok(36, "with no checkpoint, the mint pauses", await s.until(paused, 120)):
+        return
+    s.rig.kill(*rest)
+    s.rig.start(*rest)
+    await s.denies_nothing(30, what := "a pause for want of checkpoints", 8)
+    shutil.rmtree(s.rig.data(away))
+    s.rig.start(away)
+    if await s.serves(32, "service returns once five sign checkpoints", what):
+        await s.ledger_is_whole(32, what, [g for g in EVERYONE if g not in s.two])

@@ -11,7 +11,7 @@ from asyncio import sleep
 from signal import SIGCONT, SIGSTOP
 
 from rig import GATEWAYS, RESERVE, local, wire_port
-from stage import EVERYONE, scene
+from stage import EVERYONE, TINY, scene
 from wire import ACCEPTED, H, N, T, get_json, http, opt, root, u8, u32, u64, unhex, vec
 
 
@@ -159,6 +159,49 @@ async def audit_of_a_theft(s):
     await s.serve(s.ports[s.bad] + 2, lie)
     await audit_fails(s, "a theft, and one false report", 1, 3)
     assert lies, "the liar was not asked"
+
+
+@scene(epochs=TINY)
+async def audits_amid_kills(s):
+    """A sound and busy mint is audited again and again, while anything is killed and two guardians
+    lose their disks. With no fee, nothing covers a mistake in the sums."""
+    codes, everything, two = [], list(s.rig.running), s.some(2)
+
+    async def member():
+        while True:
+            notes = await s.fund([10] * 4)
+            await asyncio.gather(*(s.swap([note], 60, payout=1024) for note in notes))
+
+    async def auditor():
+        while True:
+            code, said = await s.run_command("audit", "--timeout", 8, s.rig.invite)
+            codes.append(code)
+            s.ok(50, "money on its way never shows as a shortfall", code in (0, 3), said[-1500:])
+            await sleep(0.2)
+
+    async def watcher():
+        while True:
+            for g in EVERYONE:
+                m = await s.metrics(s.ports[g] + 2)
+                alarms = [it for it in ("health_shortfall", "halted") if m.get(f"harbormint_{it}")]
+                s.ok(42, "a sound mint is not called short or halted", not alarms, g, alarms)
+            await sleep(0.5)
+
+    tasks = [s.background(work()) for work in [member] * 4 + [auditor] * 2 + [watcher]]
+    s.stop_and_copy(two)
+    s.rig.start(*two)
+    for _ in range(25):
+        s.rig.kill(*(victims := s.random.sample(everything, s.random.choice((1, 2, 4, 11)))))
+        for g in set(victims) & set(two):
+            s.put_back([g]) if s.random.random() < 0.5 else shutil.rmtree(s.rig.data(g), True)
+        await sleep(s.random.uniform(0, 1.5))
+        s.rig.start(*victims)
+        await sleep(s.random.uniform(0.5, 4))
+    for task in tasks:
+        if task.done():
+            task.result()
+    s.note(f"{codes.count(0)} of {len(codes)} audits had a verdict")
+    assert codes.count(0) >= 5, "too few audits had a verdict"
 
 
 # ---- cheating leaders
