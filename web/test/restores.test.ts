@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { wordingOf } from "../app/wording.ts";
+import { isWorthShowing, wordingOf } from "../app/wording.ts";
 import type { Purse } from "../core/index.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Statement } from "../core/protocol/statements.ts";
@@ -244,6 +244,23 @@ test("a gateway that backs a guardian's false position does not keep a payment f
   assert.deepEqual([status, problem?.code], ["failed", 201]);
 });
 
+test("guardians that never catch up with a busy mint do not keep a payment from failing", async (t) => {
+  const world = new Simulation(t);
+  const phone = await overtaken(world);
+  // Each look at the tag is behind the check just before it, so only the lowest position can be reached.
+  let position = 100n;
+  phone.network = async ({ url, deliver }) => {
+    const said = /check|find/.test(url) && decode(Statement, deliver());
+    if (said && said.kind === "checked")
+      return Statement.write({ ...said, value: { ...said.value, position: ++position } });
+    if (said && said.kind === "found")
+      return Statement.write({ ...said, value: { ...said.value, position: position - 1n } });
+    return deliver();
+  };
+  const { status, problem } = await world.run(phone.wallet.redeem(10n));
+  assert.deepEqual([status, problem?.code], ["failed", 201]);
+});
+
 test("copies agree on the first redemption to meet a closed keyset, and the next is made", async (t) => {
   const world = new Simulation(t);
   const [phone, shop] = [await world.member(100n), "77".repeat(32)];
@@ -273,6 +290,19 @@ test("a deposit that another device has claimed is not called failed", async (t)
   phone.network = SOUND;
   await world.run(phone.wallet.resume());
   assert.equal(wordingOf((await phone.purse()).operations[number]!).badge, "On another device");
+});
+
+test("the history shows all that a restore has had paid to the account", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  phone.network = without(/submit/);
+  await world.run(phone.wallet.redeem(10n));
+  phone.network = SOUND;
+  world.mint.isClosed = true;
+  await world.run(phone.wallet.restore());
+  const shown = (await phone.purse()).operations.filter(isWorthShowing);
+  const sum = shown.reduce((sum, it) => sum + wordingOf(it).change, 0n);
+  assert.deepEqual([sum, await phone.spendable()], [0n, 0n]);
 });
 
 test("a pending payment that a restore has overtaken has failed", async (t) => {
