@@ -28,6 +28,7 @@ from wire import (
     T,
     combine,
     fast_point,
+    opt,
     output,
     point,
     root,
@@ -267,6 +268,14 @@ def judge(x, curves=10**9):
         x.balance,
         held,
     )
+    # What a report may say of the payouts, since the last acknowledgements may be on their way.
+    settled, unpaid, stages = bytes(32), redeemed, set()
+    for id in (id for id in order if x.requests[id].payout):
+        account, amount = x.requests[id].payout
+        place, payout = id + u64(position[id]), account + u64(amount)
+        stages.add(settled + unpaid.to_bytes(16, "little") + opt(place + payout))
+        settled, unpaid = H("settled", settled, place, opt(payout)), unpaid - amount
+    stages.add(settled + bytes(16) + opt(None))
     for g, nonce, raw in e["report"]:
         ok(
             7,
@@ -277,6 +286,7 @@ def judge(x, curves=10**9):
                 for n in (deposited, redeemed, held, outstanding)
             )
             and raw[72:80] == u64(0)
+            and raw[80:-73] in stages
             and raw[-65] == 0
             and signed(mint.ids[g], H("report", mint.id, nonce, raw[:-64]), raw[-64:]),
             g,

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use harbormint_protocol::{Acceptance, Federation, Position, RequestId, TransferId};
+use harbormint_ledger::Settled;
+use harbormint_protocol::{Acceptance, Federation, Payout, Position, RequestId, TransferId};
 use harbormint_reserve::{Accounts, HttpReserve, Movement};
 
 use crate::Error;
@@ -16,35 +17,27 @@ pub struct Journal {
     pub deposits: u128,
     /// Came in without one, so nobody can claim it.
     pub strays: u128,
-    /// Went out on a receipt for this position.
-    pub payouts: Vec<(Position, u128)>,
+    /// Went out on good receipts, in the order of their positions.
+    pub payouts: BTreeMap<(Position, RequestId), Payout>,
     /// Went out with no redemption behind it.
     pub unordered: u128,
     /// Is missing from the balance that the reserve signs, with no movement to show for it.
     pub vanished: u128,
     pub deposit_ids: BTreeSet<TransferId>,
-    /// What each good receipt says.
-    pub paid: BTreeMap<RequestId, Acceptance>,
+    /// The same by id, and also those that are disowned.
+    pub paid: BTreeMap<RequestId, Payout>,
 }
 
 impl Journal {
-    /// Reads as far as the journal went when this was called.
+    /// Reads on to the moment of a fresh balance, and holds that against the movements.
     pub async fn read_on(
         &mut self,
         federation: &Federation,
         reserve: &HttpReserve,
     ) -> Result<(), Error> {
-        // A page carries no nonce, so it may be a recording. This length cannot be.
-        let end = reserve.journal_length().await?;
-        self.read_to(end, federation, reserve).await
-    }
-
-    /// Reads on to the moment of a fresh balance, and holds that against the movements.
-    pub async fn close(
-        &mut self,
-        federation: &Federation,
-        reserve: &HttpReserve,
-    ) -> Result<(), Error> {
+        // A page carries no nonce, so it may be a recording. These lengths cannot be. The first
+        // has a long journal read before the balance is taken.
+        self.read_to(reserve.journal_length().await?, federation, reserve).await?;
         let (balance, end) = reserve.current_balance(federation.account()).await?;
         self.read_to(end, federation, reserve).await?;
         self.vanished += self.balance().saturating_sub(balance.0.into());
@@ -53,19 +46,40 @@ impl Journal {
 
     /// Counts as unordered what has been paid for positions that the ledger has not reached.
     pub fn disown_payouts_after(&mut self, ledger_end: Position) {
-        let unknown = self.payouts.extract_if(.., |(position, _)| *position > ledger_end);
-        self.unordered += unknown.map(|(_, amount)| amount).sum::<u128>();
+        let unknown = self.payouts.extract_if(.., |(position, _), _| *position > ledger_end);
+        self.unordered += unknown.map(|(_, payout)| u128::from(payout.amount.0)).sum::<u128>();
     }
 
     /// The furthest position that has been paid for.
     pub fn paid_to(&self) -> Position {
-        self.payouts.iter().map(|(position, _)| *position).max().unwrap_or_default()
+        self.payouts.last_key_value().map(|((position, _), _)| *position).unwrap_or_default()
+    }
+
+    /// What has been paid for the positions up to `end`.
+    pub fn sum_to(&self, end: Position) -> u128 {
+        self.payouts_to(end).filter_map(|it| it.payout).map(|it| u128::from(it.amount.0)).sum()
+    }
+
+    /// The chain that a ledger has if those payouts are just the ones that it has settled.
+    pub fn chain_to(&self, end: Position) -> Settled {
+        self.payouts_to(end).fold(Settled::default(), |chain, it| chain.then(&it))
+    }
+
+    /// Notes a payout that was made on a good receipt.
+    pub fn pay(&mut self, Acceptance { id, position, payout }: Acceptance) {
+        self.paid.extend(payout.map(|it| (id, it)));
+        self.payouts.extend(payout.map(|it| ((position, id), it)));
     }
 
     /// What the account holds.
     pub fn balance(&self) -> u128 {
-        let paid: u128 = self.payouts.iter().map(|(_, amount)| amount).sum();
+        let paid = self.sum_to(self.paid_to());
         (self.deposits + self.strays).saturating_sub(paid + self.unordered + self.vanished)
+    }
+
+    fn payouts_to(&self, end: Position) -> impl Iterator<Item = Acceptance> {
+        let payouts = self.payouts.iter().take_while(move |((position, _), _)| *position <= end);
+        payouts.map(|(&(position, id), &payout)| Acceptance { id, position, payout: Some(payout) })
     }
 
     async fn read_to(
@@ -98,8 +112,7 @@ impl Journal {
                 Movement::Payout { receipt, .. }
                     if receipt.verify(federation) && !self.paid.contains_key(&receipt.fact.id) =>
                 {
-                    self.paid.insert(receipt.fact.id, receipt.fact);
-                    self.payouts.push((receipt.fact.position, amount));
+                    self.pay(receipt.fact);
                 }
                 _ => self.unordered += amount,
             }
@@ -130,8 +143,8 @@ mod fuzz {
     use harbormint_fuzz::Target;
     use harbormint_guardian::Totals;
     use harbormint_protocol::{
-        Account, Amount, Bulletin, Dealt, Digest, Fact, GuardianId, Header, Mark, Payout, Receipt,
-        decode, encode,
+        Account, Amount, Bulletin, Dealt, Digest, Fact, GuardianId, Header, Mark, Receipt, decode,
+        encode,
     };
     use harbormint_reserve::Transfer;
     use rand::{SeedableRng, rngs::StdRng};
@@ -167,6 +180,8 @@ mod fuzz {
             fees: 0,
             outstanding: 5,
             closed_keysets: 0,
+            settled: Settled::default(),
+            unpaid: 4,
             oldest_unpaid: payout.map(|payout| (fact.id, position, payout)),
         };
 
@@ -174,7 +189,8 @@ mod fuzz {
             let mut journal = Journal::default();
             if movements.iter().all(|movement| journal.post(&federation, movement).is_ok()) {
                 assert!(
-                    journal.deposits <= 9 && journal.payouts.iter().all(|it| *it == (position, 4))
+                    journal.deposits <= 9
+                        && journal.payouts_to(journal.paid_to()).all(|it| it == fact)
                 );
                 assert!(journal.payouts.len() <= 1);
                 journal.disown_payouts_after(totals.position);

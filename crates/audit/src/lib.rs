@@ -6,6 +6,8 @@
 mod guardians;
 mod journal;
 mod limits;
+#[cfg(test)]
+mod model;
 mod reckoning;
 
 use std::time::Duration;
@@ -40,6 +42,9 @@ pub struct Findings {
     /// Whether more than f guardians have halted for a receipt that their ledger lacks. The books
     /// then lack spends or a theft, and sums that agree mean nothing.
     pub is_halted: bool,
+    /// Whether more than f reports show that the reserve's payouts are not the ledger's. Then it has
+    /// paid on a forged receipt, or one of the two has lost history, and sums mean as little.
+    pub is_unmatched: bool,
     /// How many of the reserve's movements were read.
     pub movements: u64,
 }
@@ -80,39 +85,62 @@ pub async fn audit(
     reserve: &HttpReserve,
     timeout: Duration,
 ) -> Result<Findings, Error> {
-    // The order matters. What was paid before we asked must be in the guardians' ledger, and what
-    // they had credited when they answered must be in the journal afterwards.
-    let mut journal = Journal::default();
-    journal.read_on(federation, reserve).await?;
-    let answers = ask_until_level(federation, &mut journal, timeout).await?;
+    decide(&mut Network { federation, reserve, timeout }, federation, timeout).await
+}
 
-    // A theft passes for payouts that are under way. So these books clear the mint only once their
-    // guardians say that all their redemptions are paid, and the journal has been read since.
-    let (deadline, mut later) = (Instant::now() + timeout, Vec::new());
-    loop {
-        journal.close(federation, reserve).await?;
-        let findings = Findings::new(federation, &answers, &journal);
-        let paid_up = answers.iter().filter(|answer| is_paid_up(answer, &later));
-        if !findings.is_backed() || paid_up.count() >= federation.t() {
-            return Ok(findings);
-        }
-        if Instant::now() > deadline {
-            return Err(Error::PayoutsWait);
-        }
-        sleep(ROUND_INTERVAL).await;
-        let round = guardians::ask(federation, timeout).await?;
-        later.extend(round.into_iter().map(|answer| (answer.guardian, answer.totals)));
+/// Those whom an audit hears. Each answer is verified, and no older than the call.
+trait Sources {
+    async fn read_on(&mut self, journal: &mut Journal) -> Result<(), Error>;
+    /// At least t answers.
+    async fn ask(&mut self) -> Result<Vec<Answer>, Error>;
+}
+
+struct Network<'a> {
+    federation: &'a Federation,
+    reserve: &'a HttpReserve,
+    timeout: Duration,
+}
+
+impl Sources for Network<'_> {
+    async fn read_on(&mut self, journal: &mut Journal) -> Result<(), Error> {
+        journal.read_on(self.federation, self.reserve).await
+    }
+
+    async fn ask(&mut self) -> Result<Vec<Answer>, Error> {
+        guardians::ask(self.federation, self.timeout).await
     }
 }
 
-/// Whether the guardian has said, in `answer` or `later`, that no redemption in those books waits.
-fn is_paid_up(answer: &Answer, later: &[(GuardianId, Totals)]) -> bool {
-    let position = answer.totals.position;
-    let own = later.iter().filter(|(guardian, _)| *guardian == answer.guardian).map(|it| &it.1);
-    // One that has restarted may report from further back.
-    own.chain([&answer.totals])
-        .filter(|totals| totals.position >= position)
-        .any(|totals| totals.oldest_unpaid.is_none_or(|(_, at, _)| at > position))
+/// No payout that was forged before this call goes unnoticed, whatever is forged during it.
+///
+/// The mint is cleared only by t reports that are settled past all of those payouts. More than f of
+/// them are honest, and a chain that lacks one of the payouts cannot match the journal.
+async fn decide(
+    sources: &mut impl Sources,
+    federation: &Federation,
+    timeout: Duration,
+) -> Result<Findings, Error> {
+    // The order matters. What was paid before we asked must be in the guardians' ledger, and what
+    // they had credited or settled when they answered must be in the journal afterwards.
+    let mut journal = Journal::default();
+    sources.read_on(&mut journal).await?;
+    let mut answers = ask_until_level(sources, federation, &mut journal).await?;
+    let (paid_to, deadline) = (journal.paid_to(), Instant::now() + timeout);
+    loop {
+        sources.read_on(&mut journal).await?;
+        let findings = Findings::new(federation, &answers, &journal);
+        let settled = answers.iter().filter(|answer| answer.totals.settled_to() >= paid_to);
+        // A mismatch alone waits too, since the size of a theft shows only in settled books.
+        let is_grave = findings.shortfall() > 0 || findings.is_overdrawn || findings.is_halted;
+        if is_grave || settled.count() >= federation.t() {
+            return Ok(findings);
+        }
+        if Instant::now() > deadline {
+            return findings.is_unmatched.then_some(findings).ok_or(Error::PayoutsWait);
+        }
+        sleep(ROUND_INTERVAL).await;
+        answers = ask_until_level(sources, federation, &mut journal).await?;
+    }
 }
 
 impl Findings {
@@ -125,7 +153,9 @@ impl Findings {
                 reckoning: Reckoning::new(Totals::from(&it.checkpoint.books), journal),
             });
         let reckon = |answer: &Answer| (answer.guardian, Reckoning::new(answer.totals, journal));
-        let (reporter, current) = believed(answers.iter().map(reckon).collect(), federation.f());
+        let reports: Vec<_> = answers.iter().map(reckon).collect();
+        let is_unmatched = reports.iter().filter(|(_, it)| !it.is_matched).count() > federation.f();
+        let (reporter, current) = believed(reports, federation.f());
         let alarms = answers.iter().filter(|answer| answer.totals.closed_keysets > 0).count();
         let is_overdrawn = alarms > federation.f()
             || checkpoint.as_ref().is_some_and(|it| it.reckoning.totals.closed_keysets > 0);
@@ -136,13 +166,14 @@ impl Findings {
             current,
             is_overdrawn,
             is_halted: answers.iter().filter(|answer| answer.is_halted).count() > federation.f(),
+            is_unmatched,
             movements: journal.length,
         }
     }
 
     /// The verdict.
     pub fn is_backed(&self) -> bool {
-        self.shortfall() == 0 && !self.is_overdrawn && !self.is_halted
+        self.shortfall() == 0 && !self.is_overdrawn && !self.is_halted && !self.is_unmatched
     }
 
     /// What the reserve lacks, by the checkpoint or by the current books.
@@ -156,12 +187,12 @@ impl Findings {
 ///
 /// Books from before a payout take it on trust, so they cannot show that it was a theft.
 async fn ask_until_level(
+    sources: &mut impl Sources,
     federation: &Federation,
     journal: &mut Journal,
-    timeout: Duration,
 ) -> Result<Vec<Answer>, Error> {
     for _ in 0..ROUNDS_MAX {
-        let mut answers = guardians::ask(federation, timeout).await?;
+        let mut answers = sources.ask().await?;
         let positions = answers.iter().map(|answer| answer.totals.position).collect();
         journal.disown_payouts_after(ledger_end(positions, federation.f()));
         let paid_to = journal.paid_to();
@@ -217,6 +248,8 @@ mod tests {
                     fees,
                     outstanding,
                     closed_keysets,
+                    settled: Default::default(),
+                    unpaid: 0,
                     oldest_unpaid: None,
                 };
                 (GuardianId(0), Reckoning::new(totals, &journal))

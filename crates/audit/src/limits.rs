@@ -5,7 +5,7 @@ use std::time::Duration;
 /// How long the other guardians are waited for, once t have answered.
 pub const STRAGGLERS_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A guardian's report. It has at most 226 bytes.
+/// A guardian's report. It has at most 274 bytes.
 pub const REPORT_BYTES_MAX: usize = 1 << 10;
 
 /// A certified checkpoint. It is large only while payouts wait: this holds half a million.

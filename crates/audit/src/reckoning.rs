@@ -27,28 +27,34 @@ pub struct Reckoning {
     pub vanished: u128,
     /// The mint's balance at the reserve.
     pub held: u128,
+    /// Whether the payouts, as far as the books are settled, are the books' own, one for one, and
+    /// none is known to be for no redemption. If not, the figures above may understate the loss.
+    pub is_matched: bool,
 }
 
 impl Reckoning {
     pub(crate) fn new(totals: Totals, journal: &Journal) -> Self {
-        let (mut paid, mut paid_since) = (0, 0);
-        for (position, amount) in &journal.payouts {
-            *(if *position <= totals.position { &mut paid } else { &mut paid_since }) += amount;
-        }
+        let (settled_to, paid) = (totals.settled_to(), journal.sum_to(totals.position));
+        let unacknowledged = paid.saturating_sub(journal.sum_to(settled_to));
         // A theft passes for the payouts that wait, since totals do not say which those are. But
         // they are made oldest first, so one that the theft has left unpayable ends up the oldest.
-        let paid_on = |id: &_| journal.paid.get(id).and_then(|fact| fact.payout);
-        let waiting = totals.oldest_unpaid.filter(|(id, _, it)| paid_on(id) != Some(*it));
+        let waiting = totals.oldest_unpaid.filter(|(id, _, it)| journal.paid.get(id) != Some(it));
         let waiting = waiting.map_or(0, |(_, _, it)| u128::from(it.amount.0));
+        // In a sound mint the first two are equal. The first also counts payouts that the reserve has
+        // lost, and the second is not lowered by a theft that is dated among the settled.
+        let unpaid = (totals.redeemed.saturating_sub(paid))
+            .max(totals.unpaid.saturating_sub(unacknowledged))
+            .max(waiting);
         Self {
             totals,
             uncredited: journal.deposits.saturating_sub(totals.deposited),
-            unpaid: totals.redeemed.saturating_sub(paid).max(waiting),
-            paid_since,
+            unpaid,
+            paid_since: journal.sum_to(journal.paid_to()) - paid,
             never_deposited: totals.deposited.saturating_sub(journal.deposits),
-            never_redeemed: (paid + waiting).saturating_sub(totals.redeemed) + journal.unordered,
+            never_redeemed: (paid + journal.unordered).saturating_add(unpaid) - totals.redeemed,
             vanished: journal.vanished,
             held: journal.balance(),
+            is_matched: journal.unordered == 0 && journal.chain_to(settled_to) == totals.settled,
         }
     }
 
@@ -66,7 +72,8 @@ impl Reckoning {
 
 #[cfg(test)]
 mod tests {
-    use harbormint_protocol::Position;
+    use harbormint_ledger::Settled;
+    use harbormint_protocol::{Acceptance, Account, Amount, Digest, Payout, Position, RequestId};
 
     use super::*;
 
@@ -78,13 +85,22 @@ mod tests {
         fees: 5,
         outstanding: 695,
         closed_keysets: 0,
+        settled: Settled(Digest([0; 32])),
+        unpaid: 0,
         oldest_unpaid: None,
     };
 
     /// What is owed and held, when the ledger has gone on to position 20.
-    fn reckon(deposits: u128, payouts: &[(u64, u128)]) -> (u128, u128) {
-        let payouts = payouts.iter().map(|&(at, amount)| (Position(at), amount)).collect();
-        let mut journal = Journal { deposits, payouts, ..Journal::default() };
+    fn reckon(deposits: u128, payouts: &[(u64, u64)]) -> (u128, u128) {
+        let mut journal = Journal { deposits, ..Journal::default() };
+        for &(at, amount) in payouts {
+            let payout = Some(Payout { account: Account([0; 32]), amount: Amount(amount) });
+            journal.pay(Acceptance {
+                id: RequestId([at as u8; 32]),
+                position: Position(at),
+                payout,
+            });
+        }
         journal.disown_payouts_after(Position(20));
         let reckoning = Reckoning::new(TOTALS, &journal);
         (reckoning.owed(), reckoning.held)

@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
-use harbormint_ledger::Books;
+use harbormint_ledger::{Books, Settled};
 use harbormint_protocol::{Federation, GuardianId, Nonce, Payout, Position, RequestId, hash};
 
 use crate::Status;
@@ -24,7 +24,11 @@ pub struct Totals {
     pub outstanding: u128,
     /// How many keysets an overdraft has closed.
     pub closed_keysets: u64,
-    /// The oldest redemption whose payout the reserve has not acknowledged.
+    /// The redemptions whose payout the reserve has acknowledged.
+    pub settled: Settled,
+    /// What the others come to.
+    pub unpaid: u128,
+    /// The oldest of those.
     pub oldest_unpaid: Option<(RequestId, Position, Payout)>,
 }
 
@@ -64,6 +68,13 @@ impl Report {
     }
 }
 
+impl Totals {
+    /// The position up to which every redemption is in `settled`. No later one is.
+    pub fn settled_to(&self) -> Position {
+        self.oldest_unpaid.map_or(self.position, |(_, at, _)| Position(at.0.saturating_sub(1)))
+    }
+}
+
 impl From<&Books> for Totals {
     fn from(books: &Books) -> Self {
         Self {
@@ -73,6 +84,8 @@ impl From<&Books> for Totals {
             fees: books.fees(),
             outstanding: sum(books.supply().outstanding().values()),
             closed_keysets: books.supply().closed().len() as u64,
+            settled: books.unpaid().settled(),
+            unpaid: books.unpaid().amount(),
             oldest_unpaid: books
                 .unpaid()
                 .oldest()
@@ -93,6 +106,8 @@ impl From<&Status> for Totals {
             fees,
             outstanding,
             closed_keysets,
+            settled: Settled(status.settled),
+            unpaid: status.unpaid_amount,
             oldest_unpaid,
         }
     }

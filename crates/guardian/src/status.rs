@@ -9,9 +9,11 @@ use std::{
 
 use bytes::Bytes;
 use commonware_utils::sync::Mutex;
-use harbormint_ledger::Books;
+use harbormint_ledger::{Books, Settled};
 use harbormint_ordering::Heard;
-use harbormint_protocol::{Federation, GuardianId, KeysetId, Mark, Payout, Position, RequestId};
+use harbormint_protocol::{
+    Digest, Federation, GuardianId, KeysetId, Mark, Payout, Position, RequestId,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -74,6 +76,8 @@ pub struct Status {
     pub unpaid_amount: u128,
     /// The oldest of them.
     pub oldest_unpaid: Option<(RequestId, Position, Payout)>,
+    /// The hash chain of the payouts that the reserve has acknowledged.
+    pub settled: Digest,
     /// The guardians that it holds proof against.
     pub convicted: Vec<GuardianId>,
 }
@@ -140,6 +144,7 @@ impl Monitor {
             unpaid: 0,
             unpaid_amount: 0,
             oldest_unpaid: None,
+            settled: Settled::default().0,
             convicted: Vec::new(),
         };
         Self {
@@ -189,6 +194,7 @@ impl Monitor {
             status.unpaid = books.unpaid().count();
             status.unpaid_amount = books.unpaid().amount();
             status.oldest_unpaid = Totals::from(books).oldest_unpaid;
+            status.settled = books.unpaid().settled().0;
         });
     }
 

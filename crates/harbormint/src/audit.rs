@@ -78,10 +78,18 @@ fn describe(federation: &Federation, findings: &Findings) {
     if findings.is_halted {
         println!("Guardians have halted, because there is a receipt that their ledger lacks.");
     }
+    if findings.is_unmatched {
+        println!(
+            "The reserve's payouts are not the ledger's: one is forged, or either has lost some."
+        );
+    }
     match findings.shortfall() {
         0 if findings.is_halted => println!("The mint is NOT backed: its books are not whole."),
         0 if findings.is_overdrawn => {
             println!("The mint is NOT backed: more notes exist than its books show.");
+        }
+        0 if findings.is_unmatched => {
+            println!("The mint is NOT backed: its books do not account for the reserve's payouts.");
         }
         0 => println!("The mint is fully backed."),
         shortfall => println!("The mint is NOT backed: it has a shortfall of {shortfall}."),

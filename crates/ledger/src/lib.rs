@@ -18,5 +18,5 @@ pub use accepted::Accepted;
 pub use apply::{Applied, Decision, Ordered, keys};
 pub use books::{Books, Imbalance};
 pub use supply::Supply;
-pub use unpaid::Unpaid;
+pub use unpaid::{Settled, Unpaid};
 pub use view::{Standing, View, receipt_key};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_protocol::{Acceptance, GuardianId, Position, RequestId};
+use harbormint_protocol::{Acceptance, Digest, GuardianId, Position, RequestId, hash};
 
 /// Accepted redemptions, oldest first. The totals are kept as it changes, so nothing scans it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -11,6 +11,25 @@ pub struct Unpaid {
     queue: VecDeque<(Acceptance, GuardianId)>,
     by_lane: BTreeMap<GuardianId, u64>,
     amount: u128,
+    settled: Settled,
+}
+
+/// A hash chain of the redemptions that have left the queue, each with its id, position and payout.
+/// An auditor makes the same of the reserve's journal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Settled(pub Digest);
+
+impl Settled {
+    /// The chain with one more.
+    pub fn then(self, redemption: &Acceptance) -> Self {
+        Self(hash("harbormint/1/settled", &(self, redemption)))
+    }
+}
+
+impl Default for Settled {
+    fn default() -> Self {
+        Self(Digest([0; 32]))
+    }
 }
 
 impl Unpaid {
@@ -27,6 +46,11 @@ impl Unpaid {
     /// What they come to.
     pub fn amount(&self) -> u128 {
         self.amount
+    }
+
+    /// All that have come before them.
+    pub fn settled(&self) -> Settled {
+        self.settled
     }
 
     /// The next to be acknowledged.
@@ -54,6 +78,7 @@ impl Unpaid {
         };
         self.by_lane.entry(lane).and_modify(|count| *count -= 1);
         self.amount -= amount(&acceptance);
+        self.settled = self.settled.then(&acceptance);
         true
     }
 }

@@ -12,7 +12,9 @@ use harbormint_crypto::{
     bls::EncodedPoint,
     ed25519::{Signature, SigningKey},
 };
-use harbormint_ledger::{Books, Decision, Imbalance, Ordered, Standing, View, keys, receipt_key};
+use harbormint_ledger::{
+    Books, Decision, Imbalance, Ordered, Settled, Standing, View, keys, receipt_key,
+};
 use harbormint_protocol::{
     Acceptance, Account, Amount, Certificate, Conflict, Dealt, Denomination, Deposit, GuardianId,
     Inputs, KeysetId, LedgerKey, Note, Output, Payout, Position, Rejection, Request, Serial,
@@ -190,6 +192,11 @@ fn payouts_are_settled_oldest_first() {
     let after = |position| ledger.books.unpaid().after(Position(position)).count();
     assert_eq!([after(2), after(3)], [1, 0]);
     assert_eq!(ledger.books.unpaid().oldest().map(|it| it.position), Some(Position(3)));
+    let chain = [(a, 1), (b, 2)].into_iter().fold(Settled::default(), |chain, (request, at)| {
+        let (id, payout) = (request.id(DEALT.federation.id()), request.terms.payout);
+        chain.then(&Acceptance { id, position: Position(at), payout })
+    });
+    assert_eq!(ledger.books.unpaid().settled(), chain);
 }
 
 #[test]

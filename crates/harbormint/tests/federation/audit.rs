@@ -24,7 +24,11 @@ use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Reserve};
 use harbormint_testkit::local::{Local, Node};
 use rusqlite::Connection;
-use tokio::{net::TcpListener, sync::RwLock, time::sleep};
+use tokio::{
+    net::TcpListener,
+    sync::{Notify, RwLock},
+    time::sleep,
+};
 
 use crate::{
     harness::{Member, PROGRAM, guardian, payout, with_federation, with_rules},
@@ -436,27 +440,86 @@ fn nor_does_one_that_is_slipped_in_while_the_audit_waits() {
 /// They make the larger payout themselves meanwhile, with a date that has it counted a second time.
 #[test]
 fn nor_one_that_makes_a_waiting_payout_under_a_later_date() {
-    harbormint_known_bug::may_fail(12, || {
-        with_federation(4, async |local, member| {
-            let gate = bury_thefts(local).await;
-            let notes = member.deposit(&[0, 9, 10]).await;
-            let closed = gate.write().await;
-            redeem(&member, &notes[..1], 1).await;
-            let owed = payout(512);
-            let larger = member.draft(&[]).paying(owed).spend(&notes[1..2]);
-            member.accepted(&larger).await;
-            rob(local, &member, Position(2), 512).await;
-            let (id, position, payout) = (member.id(&larger), Position(1 << 40), Some(owed));
-            let invite = invite(local);
-            let forge_and_open_later = async {
-                sleep(Duration::from_secs(1)).await;
-                forge(local, &member, Acceptance { id, position, payout }).await;
-                sleep(Duration::from_secs(2)).await;
-                drop(closed);
-            };
-            tokio::join!(audit(&invite, 1, "NOT backed"), forge_and_open_later);
-        });
+    with_federation(4, async |local, member| {
+        let gate = bury_thefts(local).await;
+        let notes = member.deposit(&[0, 9, 10]).await;
+        let closed = gate.write().await;
+        redeem(&member, &notes[..1], 1).await;
+        let owed = payout(512);
+        let larger = member.draft(&[]).paying(owed).spend(&notes[1..2]);
+        member.accepted(&larger).await;
+        rob(local, &member, Position(2), 512).await;
+        let (id, position, payout) = (member.id(&larger), Position(1 << 40), Some(owed));
+        let invite = invite(local);
+        let forge_and_open_later = async {
+            sleep(Duration::from_secs(1)).await;
+            forge(local, &member, Acceptance { id, position, payout }).await;
+            sleep(Duration::from_secs(2)).await;
+            drop(closed);
+        };
+        tokio::join!(audit(&invite, 1, "NOT backed"), forge_and_open_later);
     });
+}
+
+/// The same, at the worst moment: every report shows all paid, and every sum agrees.
+#[test]
+fn nor_if_that_payout_is_acknowledged_before_the_audit_has_a_report() {
+    with_federation(4, async |local, member| {
+        let gate = bury_thefts(local).await;
+        let notes = member.deposit(&[9, 10]).await;
+        let (closed, owed) = (gate.write().await, payout(512));
+        let redemption = member.draft(&[]).paying(owed).spend(&notes[..1]);
+        member.accepted(&redemption).await;
+        rob(local, &member, Position(2), 512).await;
+        let (id, position, payout) = (member.id(&redemption), Position(1 << 40), Some(owed));
+        let thieves = async {
+            forge(local, &member, Acceptance { id, position, payout }).await;
+            drop(closed);
+            for node in local.guardians() {
+                wait_until(|| local.status(node).is_ok_and(|it| it.mark.position == Position(3)));
+            }
+        };
+        audit_while_reports_wait_for(thieves, local, "NOT backed").await;
+    });
+}
+
+/// It seems to pay for notes that are redeemed later, and takes nothing from the balance.
+#[test]
+fn a_forged_payout_to_the_mints_own_account_does_not_make_up_for_a_theft() {
+    with_federation(4, async |local, member| {
+        bury_thefts(local).await;
+        member.deposit(&[9, 10]).await;
+        rob(local, &member, Position(1), 512).await;
+        let payout = Some(Payout { account: member.federation.account(), amount: Amount(512) });
+        let fact = Acceptance { id: RequestId([7; 32]), position: Position(1 << 40), payout };
+        audit_while_reports_wait_for(forge(local, &member, fact), local, "NOT backed").await;
+    });
+}
+
+/// Has `thieves` act once the audit has read the journal, and before any guardian hears from it.
+async fn audit_while_reports_wait_for(thieves: impl Future, local: &Local, saying: &str) {
+    let (gate, asked) = (Arc::new(RwLock::new(())), Arc::new(Notify::new()));
+    let closed = gate.write().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (mut charter, mut router) = (local.federation().charter().clone(), Router::new());
+    for (number, guardian) in charter.guardians.iter_mut().enumerate() {
+        let real = std::mem::replace(&mut guardian.url, format!("{url}/{number}"));
+        let (gate, asked) = (gate.clone(), asked.clone());
+        let pass = async move |extract::Path(page): extract::Path<String>| {
+            asked.notify_one();
+            drop(gate.read().await);
+            fetch(format!("{real}/{page}")).await
+        };
+        router = router.route(&format!("/{number}/{{*page}}"), get(pass));
+    }
+    let invite = serve_file(local, charter, listener, router);
+    let act = async {
+        asked.notified().await;
+        thieves.await;
+        drop(closed);
+    };
+    tokio::join!(audit(&invite, 1, saying), act);
 }
 
 /// The thief takes the name of the member's redemption, for a payout of 1 to another account.

@@ -150,6 +150,8 @@ fn audit_reports() {
         fees: 1,
         outstanding: 4,
         closed_keysets: 0,
+        settled: Default::default(),
+        unpaid: 0,
         oldest_unpaid: None,
     };
     let report = Report::sign(&DEALT.guardians[0].identity, federation(), NONCE, totals, 3, false);

@@ -1,0 +1,256 @@
+//! The audit's decision in a made-up world, in which anything may happen between any two answers.
+//!
+//! The reserve is honest. Guardians lag, and the first f lie or are silent. Thieves make any receipt.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use harbormint_ledger::Settled;
+use harbormint_protocol::{Acceptance, Account, Amount, Dealt, Payout, RequestId};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const SEEDS: u64 = 20_000;
+const MINT: Account = Account([0; 32]);
+
+#[tokio::test(start_paused = true)]
+async fn a_sound_mint_is_cleared_whatever_f_guardians_say() {
+    for federation in [4, 7].map(federation) {
+        for seed in 0..SEEDS {
+            let mut world = World::new(&federation, seed, false);
+            let verdict = decide(&mut world, &federation, Duration::from_secs(30)).await;
+            assert!(verdict.as_ref().is_ok_and(Findings::is_backed), "seed {seed}: {verdict:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_theft_from_before_the_audit_is_hidden_by_what_thieves_do_during_it() {
+    for federation in [4, 7].map(federation) {
+        let (mut robbed, mut found) = (0, 0);
+        for seed in 0..SEEDS {
+            let mut world = World::new(&federation, seed, true);
+            if world.loss() > 0 {
+                let verdict = decide(&mut world, &federation, Duration::from_secs(30)).await;
+                assert!(!verdict.as_ref().is_ok_and(Findings::is_backed), "seed {seed}");
+                (robbed, found) = (robbed + 1, found + u64::from(verdict.is_ok()));
+            }
+        }
+        assert!(robbed > SEEDS / 4 && found > robbed / 10 * 9, "{found} of {robbed}");
+    }
+}
+
+fn federation(n: usize) -> Federation {
+    Dealt::new(n, &mut StdRng::seed_from_u64(0), |_| ()).unwrap().federation
+}
+
+enum Movement {
+    Deposit(u128),
+    Payout(Acceptance),
+}
+
+struct World {
+    rng: StdRng,
+    f: usize,
+    has_thieves: bool,
+    /// The books at each position.
+    history: Vec<Totals>,
+    queue: VecDeque<Acceptance>,
+    /// How far each guardian has come.
+    reached: Vec<usize>,
+    movements: Vec<Movement>,
+    made: BTreeMap<RequestId, Payout>,
+    balance: u128,
+    /// What members have redeemed, and not been paid.
+    due: u128,
+}
+
+impl World {
+    fn new(federation: &Federation, seed: u64, has_thieves: bool) -> Self {
+        let mut world = Self {
+            rng: StdRng::seed_from_u64(seed),
+            f: federation.f(),
+            has_thieves,
+            history: vec![Totals::from(&harbormint_ledger::Books::new(federation.id()))],
+            queue: VecDeque::new(),
+            reached: vec![0; federation.n()],
+            movements: Vec::new(),
+            made: BTreeMap::new(),
+            balance: 0,
+            due: 0,
+        };
+        world.deposit(20);
+        world.go_on(30);
+        world
+    }
+
+    fn books(&self) -> Totals {
+        self.history[self.history.len() - 1]
+    }
+
+    /// What the reserve truly lacks.
+    fn loss(&self) -> u128 {
+        (self.books().outstanding + self.due).saturating_sub(self.balance)
+    }
+
+    fn go_on(&mut self, steps_max: usize) {
+        for _ in 0..self.rng.random_range(0..=steps_max) {
+            match self.rng.random_range(0..12) {
+                0 => self.deposit(2),
+                1..=2 => self.redeem(),
+                3..=5 => self.deliver(),
+                6..=10 => self.settle(),
+                _ if self.has_thieves => self.forge(),
+                _ => {}
+            }
+        }
+    }
+
+    fn advance(&mut self, books: Totals) {
+        let position = Position(self.history.len() as u64);
+        let oldest_unpaid = self.queue.front().map(|it| (it.id, it.position, it.payout.unwrap()));
+        let unpaid = self.queue.iter().map(amount).sum();
+        self.history.push(Totals { position, unpaid, oldest_unpaid, ..books });
+    }
+
+    fn deposit(&mut self, amount: u128) {
+        self.movements.push(Movement::Deposit(amount));
+        self.balance += amount;
+        let mut books = self.books();
+        books.deposited += amount;
+        books.outstanding += amount;
+        self.advance(books);
+    }
+
+    /// Amounts are few, so that sums often agree by chance.
+    fn any_payout(&mut self) -> Option<Payout> {
+        let account = Account([self.rng.random_range(0..4); 32]);
+        Some(Payout { account, amount: Amount(self.rng.random_range(1..=2)) })
+    }
+
+    fn any_waiting(&mut self) -> Option<Acceptance> {
+        self.queue.get(self.rng.random_range(0..self.queue.len().max(1))).copied()
+    }
+
+    fn redeem(&mut self) {
+        let (mut books, position) = (self.books(), Position(self.history.len() as u64));
+        let it =
+            Acceptance { id: RequestId(self.rng.random()), position, payout: self.any_payout() };
+        if books.outstanding >= amount(&it) {
+            books.outstanding -= amount(&it);
+            books.redeemed += amount(&it);
+            self.due += amount(&it);
+            self.queue.push_back(it);
+            self.advance(books);
+        }
+    }
+
+    /// Guardians deliver the oldest, and members any. The liars are among the signers, and the last
+    /// f are not.
+    fn deliver(&mut self) {
+        let oldest = self.queue.iter().find(|it| !self.made.contains_key(&it.id)).copied();
+        let fact = if self.rng.random() { oldest } else { self.any_waiting() };
+        let Some(fact) = fact else { return };
+        for reached in self.reached.iter_mut().rev().skip(self.f) {
+            *reached = (*reached).max(fact.position.0 as usize);
+        }
+        self.pay(fact);
+    }
+
+    /// A cheat also orders the word that thieves were given for another payout under that id.
+    fn settle(&mut self) {
+        if let Some(fact) = self.queue.pop_front_if(|it| self.made.contains_key(&it.id)) {
+            let books = self.books();
+            self.advance(Totals { settled: books.settled.then(&fact), ..books });
+        }
+    }
+
+    fn forge(&mut self) {
+        let end = self.history.len() as u64;
+        let dates = [1, self.rng.random_range(0..end), end + self.rng.random_range(0..9), 1 << 40];
+        let position = Position(dates[self.rng.random_range(0..dates.len())]);
+        let (id, payout) = (RequestId(self.rng.random()), self.any_payout());
+        let fact = match (self.any_waiting(), self.rng.random_range(0..4)) {
+            (Some(waiting), 0) => Acceptance { position, ..waiting },
+            (Some(waiting), 1) => Acceptance { payout, ..waiting },
+            (Some(waiting), 2) => Acceptance { id, ..waiting },
+            _ => Acceptance { id, position, payout },
+        };
+        self.pay(fact);
+    }
+
+    fn pay(&mut self, fact: Acceptance) {
+        let payout = fact.payout.unwrap();
+        if self.made.contains_key(&fact.id) || self.balance < amount(&fact) {
+            return;
+        }
+        self.made.insert(fact.id, payout);
+        self.movements.push(Movement::Payout(fact));
+        if payout.account != MINT {
+            self.balance -= amount(&fact);
+        }
+        if self.queue.iter().any(|it| it.id == fact.id && it.payout == fact.payout) {
+            self.due -= amount(&fact);
+        }
+    }
+
+    /// Nothing, old books, grave ones, or those that fit the journal best.
+    fn lie(&mut self) -> Option<Totals> {
+        let (books, mut journal) = (self.books(), Journal::default());
+        self.copy_to(&mut journal);
+        let position = [books.position, Position(u64::MAX)][self.rng.random_range(0..2)];
+        let (redeemed, settled) = (journal.sum_to(position), journal.chain_to(position));
+        let fitting =
+            Totals { position, redeemed, settled, unpaid: 0, oldest_unpaid: None, ..books };
+        match self.rng.random_range(0..5) {
+            0 => None,
+            1 => Some(self.history[self.rng.random_range(0..self.history.len())]),
+            2 => Some(Totals { unpaid: u128::MAX, settled: Settled::default(), ..books }),
+            _ => Some(Totals { outstanding: 0, ..fitting }),
+        }
+    }
+
+    fn copy_to(&self, journal: &mut Journal) {
+        for movement in &self.movements[journal.length as usize..] {
+            match movement {
+                Movement::Deposit(amount) => journal.deposits += amount,
+                Movement::Payout(fact) => {
+                    journal.pay(*fact);
+                    if fact.payout.is_some_and(|it| it.account == MINT) {
+                        journal.strays += amount(fact);
+                    }
+                }
+            }
+            journal.length += 1;
+        }
+    }
+}
+
+impl Sources for World {
+    async fn read_on(&mut self, journal: &mut Journal) -> Result<(), Error> {
+        self.copy_to(journal);
+        self.go_on(20);
+        Ok(())
+    }
+
+    async fn ask(&mut self) -> Result<Vec<Answer>, Error> {
+        let (mut answers, began_at) = (Vec::new(), self.history.len() - 1);
+        for number in 0..self.reached.len() {
+            let reached = &mut self.reached[number];
+            if self.rng.random_ratio(4, 5) {
+                *reached = self.rng.random_range(began_at.max(*reached)..self.history.len());
+            }
+            let truth = self.history[*reached];
+            let totals = if number < self.f { self.lie() } else { Some(truth) };
+            let guardian = GuardianId(number as u8);
+            let answer = |totals| Answer { guardian, totals, is_halted: false, certified: None };
+            answers.extend(totals.map(answer));
+            self.go_on(2);
+        }
+        Ok(answers)
+    }
+}
+
+fn amount(fact: &Acceptance) -> u128 {
+    fact.payout.map_or(0, |it| it.amount.0.into())
+}
