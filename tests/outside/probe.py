@@ -96,9 +96,9 @@ def _watch(part: Part, stop: threading.Event, guardian: int):
                 writer.add(Kind.FETCHED, client.fetched(asked_us, url, None, status, report))
             was_live = is_live
 
-            # A report ends with its certified epoch and its signature.
-            if is_live and report[-72:-64] != epoch and _ask_once(writer, f"{origin}/checkpoint"):
-                epoch = report[-72:-64]
+            # A report ends with its certified epoch, whether it has halted, and its signature.
+            if is_live and report[-73:-65] != epoch and _ask_once(writer, f"{origin}/checkpoint"):
+                epoch = report[-73:-65]
 
 
 def _ask_once(writer: Writer, url: str) -> bool:
