@@ -34,7 +34,8 @@ pub struct Config {
 
     /// Keep the newest receipt in this file, one for each gateway. Shown after a restart, it halts
     /// guardians that have all gone back to backups. It may be lost at any time. The default is
-    /// `gateway-IP-PORT.receipt`, beside the federation file.
+    /// `gateway-IP-PORT.receipt`, beside the federation file. A gateway that may not write there does
+    /// not start, unless this is `none`.
     #[arg(long, env = "HARBORMINT_GATEWAY_RECEIPT_FILE", value_name = "FILE")]
     #[serde(default)]
     pub receipt_file: Option<PathBuf>,
@@ -86,9 +87,10 @@ pub struct GuardianAddress {
 }
 
 impl Config {
-    pub(crate) fn receipt_file(&self) -> PathBuf {
+    pub(crate) fn receipt_file(&self) -> Option<PathBuf> {
         let name = format!("gateway-{}-{}.receipt", self.listen.ip(), self.listen.port());
-        self.receipt_file.clone().unwrap_or_else(|| self.federation.with_file_name(name))
+        let file = self.receipt_file.clone();
+        Some(file.unwrap_or_else(|| self.federation.with_file_name(name))).filter(|it| it != "none")
     }
 
     pub(crate) fn rate(&self) -> Option<RateLimit> {

@@ -2,11 +2,11 @@
 //!
 //! Guardians that have all gone back to backups cannot know it until somebody shows them a later
 //! receipt, and such a restore is likely to restart the gateways too. No call waits for this file,
-//! and a gateway that cannot use it serves all the same.
+//! and a disk that is full or failing stops no gateway. A place that is wrong does, at the start.
 
 use std::{
     fs::{self, File},
-    io::{self, Read, Write},
+    io::{self, ErrorKind, Read, Write},
     path::{Path, PathBuf},
 };
 
@@ -20,13 +20,31 @@ use tracing::warn;
 
 use crate::limits::{RECEIPT_READ_WAIT_MAX, RECEIPT_RETRY_GAP, RECEIPT_SAVE_GAP};
 
+/// Fails if the file could never be kept here, as opposed to not just now.
+pub async fn check(file: &Path) -> io::Result<()> {
+    use ErrorKind::{IsADirectory, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+    let path = file.to_owned();
+    let tried = timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || try_place(&path))).await;
+    let Ok(Ok(Err(error))) = tried else { return Ok(()) };
+    match error.kind() {
+        IsADirectory | NotADirectory | NotFound | PermissionDenied | ReadOnlyFilesystem => {
+            Err(io::Error::other(format!(
+                "cannot keep the newest receipt in {}: {error}. Give --receipt-file a place that \
+                 this gateway may write, or `none` to do without this proof of a lost history",
+                file.display()
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// The receipt that an earlier run saved, if it is a true one of this federation.
 ///
 /// After an error the file must not be written over. It may hold the only proof of a lost history.
 pub async fn read(file: &Path, federation: &Federation) -> io::Result<Option<ShownReceipt>> {
     let path = file.to_owned();
     let bytes = match timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || load(&path))).await?? {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes?,
     };
     let shown = decode::<ShownReceipt>(&bytes).ok().filter(|shown| shown.verify(federation));
@@ -62,11 +80,26 @@ fn load(file: &Path) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
+/// Leaves the file as it is.
+fn try_place(file: &Path) -> io::Result<()> {
+    File::create(draft_of(file))?;
+    _ = fs::remove_file(draft_of(file));
+    match load(file) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => Ok(()),
+    }
+}
+
+fn draft_of(file: &Path) -> PathBuf {
+    let mut draft = file.as_os_str().to_owned();
+    draft.push(".new");
+    draft.into()
+}
+
 /// A power cut leaves the old contents or the new.
 fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
     let file = std::path::absolute(file)?;
-    let mut draft = file.clone().into_os_string();
-    draft.push(".new");
+    let draft = draft_of(&file);
     let mut written = File::create(&draft)?;
     written.write_all(bytes)?;
     written.sync_all()?;

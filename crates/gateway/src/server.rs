@@ -43,7 +43,7 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
         let listener = http::listen(config.listen).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
         })?;
-        run(context, Entrance { listener, tls }, client, rate, Some(receipt_file)).await
+        run(context, Entrance { listener, tls }, client, rate, receipt_file).await
     })?
 }
 
@@ -65,7 +65,10 @@ async fn run(
     mut receipt_file: Option<PathBuf>,
 ) -> io::Result<()> {
     if let Some(file) = &receipt_file {
-        match receipt_file::read(file, &client.federation).await {
+        let (checked, read) =
+            tokio::join!(receipt_file::check(file), receipt_file::read(file, &client.federation));
+        checked?;
+        match read {
             Ok(shown) => client.shown = shown.map(Box::new),
             Err(error) => {
                 let file = file.display();

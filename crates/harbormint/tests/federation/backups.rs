@@ -1,6 +1,12 @@
 //! What no operator should do: all guardians are restored from backups, and forget what they signed.
 
-use std::{fs, path::PathBuf, process::Command, sync::Arc};
+use std::{
+    fs,
+    path::PathBuf,
+    process::{Command, Stdio},
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use harbormint_client::Answer;
 use harbormint_guardian::Phase;
@@ -8,7 +14,7 @@ use harbormint_protocol::*;
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
-    harness::{Member, guardian, payout, with_federation},
+    harness::{Member, PATIENCE, PROGRAM, guardian, payout, with_federation},
     line::Heard,
     shell::{Shell, wait_until},
 };
@@ -185,8 +191,39 @@ fn a_receipt_file_that_cannot_be_read_is_not_written_over() {
         local.start_all().unwrap();
         let notes = member.deposit(&[3]).await;
         redeem(local, &member, &notes).await;
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         assert!(file.is_symlink());
+    });
+}
+
+/// Rights do not bind root, so a folder that is in the way stands for one that may not be written.
+#[test]
+fn a_gateway_does_not_start_without_a_place_for_its_receipt_unless_told_to_keep_none() {
+    with_federation(4, async |local, member| {
+        local.kill(GATEWAY).unwrap();
+        let (root, port) = (local.layout().root().to_owned(), local.ports().gateway(0).port());
+        let default = format!("gateway-127.0.0.1-{port}.receipt");
+        fs::create_dir(root.join(format!("{default}.new"))).unwrap();
+        let missing = root.join("missing/receipt").display().to_string();
+        for (flags, file) in [(&[][..], &default), (&["--receipt-file", &missing], &missing)] {
+            let mut gateway = Command::new(PROGRAM);
+            gateway.args(&*local.command_line(GATEWAY)).args(flags).stderr(Stdio::piped());
+            let (mut gateway, began) = (gateway.spawn().unwrap(), Instant::now());
+            while gateway.try_wait().unwrap().is_none() && began.elapsed() < PATIENCE {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            gateway.kill().unwrap();
+            let output = gateway.wait_with_output().unwrap();
+            let said = String::from_utf8(output.stderr).unwrap();
+            assert!(output.status.code() == Some(1) && said.contains(file), "{said}");
+            assert!(said.contains("--receipt-file"), "{said}");
+        }
+
+        local.command_line(GATEWAY).extend(["--receipt-file".into(), "none".into()]);
+        local.start_all().unwrap();
+        member.deposit(&[3]).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert!(!fs::exists("none").unwrap());
     });
 }
 
@@ -303,7 +340,7 @@ fn true_receipts_and_forged_ones_halt_nobody_who_is_merely_behind() {
         local.pause(guardian(2)).unwrap();
         local.start(guardian(3)).unwrap();
         wait_until(|| local.status(guardian(3)).is_ok());
-        std::thread::sleep(std::time::Duration::from_secs(1));
+        std::thread::sleep(Duration::from_secs(1));
         local.resume(guardian(2)).unwrap();
         local.start_all().unwrap();
         member.deposit(&[1]).await;
