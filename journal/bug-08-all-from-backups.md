@@ -17,9 +17,13 @@ federation: `a_receipt_file_that_hangs_stops_no_gateway` never ends without that
 A file that could not be read is then left alone for that run, since it may be the only proof: `a_receipt_file_that_cannot_be_read_is_not_written_over`.
 
 At first that took `--receipt-file`, which `harbormint dev` and the bench did not give, and which an operator could forget. Now the flag only moves the file from its place beside the federation file.
-federation: `a_gateway_saves_its_receipt_without_being_told_to` fails without that. We did not make a gateway refuse to start if it cannot write there: it must be able to restart at any time, on a full disk too.
-A separate review ran `dev` twice, founded a federation anew beside the old file, and ran gateways in a read-only folder and two on port 0, which share a file. No guardian halted and no gateway stopped.
-Beside a federation file in `/etc` the default will seldom be writable, so there the flag is still needed, as the guide says.
+federation: `a_gateway_saves_its_receipt_without_being_told_to` fails without that.
+A separate review ran `dev` twice, founded a federation anew beside the old file, and ran two gateways on port 0, which share a file. No guardian halted and no gateway stopped.
+
+Beside a federation file in `/etc` the default is seldom writable. Such a gateway served for good with no file, and only warned. Now it tries the place at its start. If the folder is missing or read-only,
+or it may not write there or read the file, it stops with one message that names the file and the flag. `--receipt-file none` does without.
+A disk that is full, failing or hung may pass, and a gateway must be able to restart at any time, so those still stop none.
+federation: `a_gateway_does_not_start_without_a_place_for_its_receipt_unless_told_to_keep_none` fails without that. It costs a gateway whose disk has turned read-only its next start, until its operator moves the file or says `none`.
 
 ## Payouts that were buried
 
@@ -43,7 +47,7 @@ A collect could show its own at no such cost, but it is rare, and the gateway th
 
 ## What is left, and why no fix is possible
 
-The loss goes unnoticed until a witness that was not restored has reached the guardians. There may be none: the gateways may be down, restored too or unable to write their files, or all that is lost may be from their last 100 ms.
+The loss goes unnoticed until a witness that was not restored has reached the guardians. There may be none: the gateways may be down, restored too, without a file or on a full disk, or all that is lost may be from their last 100 ms.
 
 Take two runs. In one, all guardians stop, and start again from those disks. In the other they run on in between, and go back to copies of the same disks. The reserve and the gateways are away in both.
 Each guardian has the same disk and hears the same messages, so it acts alike. In the first run it must serve: service returns unaided after a power cut, and only payouts wait for the reserve. So it serves in the second.
