@@ -61,6 +61,9 @@ federation: `nor_one_that_makes_a_waiting_payout_under_a_later_date`, `nor_if_th
 all got "fully backed" before the chain. The last two hold the reports back while the thieves act, so they depend on no timing. The tests of the earlier fixes pass unchanged, and so does the first case,
 `one_false_report_does_not_hide_a_theft_that_is_dated_in_the_future`. The probe now makes the chain from its own record, and holds every guardian's last report against it.
 
+Its scenes `audits`, `audit_of_a_theft`, `audit_of_an_empty_account` and `false_alarm` kept their promises. So did one run of a sound mint with a fee, in which the reserve and up to all seven guardians were killed, paused or wiped
+during 7,976 payouts. Of 208 audits, 117 said "fully backed", 91 could not reach the reserve or t guardians, and none said "not backed". With two guardians down and members busy, eight of eight said "fully backed" within 6 s, on four shared cores.
+
 ## What it cost
 
 With f guardians silent or lying, and another more than ten seconds behind the last payout, there is no verdict. Nor is there if a payout that was made before the audit stays unacknowledged for its whole `--timeout`.
@@ -72,3 +75,5 @@ Each redemption costs a guardian one more hash.
 ## What is left
 
 The verdict is about the moment at which the audit began: a theft that is made while it runs may show only in the next. While payouts are stuck, or thieves go on forging, the shortfall that is shown may be too low, or missing from a "not backed".
+
+Thieves with t keys can also sign notes, or attest a deposit that was never made. The audit [takes that on trust](../docs/audit.md#what-it-takes-on-trust), and says so each time: nobody can count blind notes, and a false deposit shows only once it exceeds the unclaimed ones.
