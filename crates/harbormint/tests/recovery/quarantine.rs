@@ -66,7 +66,10 @@ fn a_rotten_proof_is_kept() {
     play(4, SHORT_EPOCHS, |stage| {
         stage.kill(&[3]);
         let data = stage.data(3);
-        let mut rotten = fs::read(&folder::files(&data.join("checkpoints"))[0]).unwrap();
+        let first = |kind| fs::read(&folder::files(&data.join(kind))[0]).unwrap();
+        // The owner's file has a header of the same version as a proof's, and nothing else.
+        let mut rotten = first("federation");
+        rotten.extend(&first("checkpoints")[HEADER_BYTES as usize..]);
         *rotten.last_mut().unwrap() ^= 1;
         fs::create_dir_all(data.join("proofs")).unwrap();
         // It is named `3-bad_share`.
