@@ -83,7 +83,7 @@ fn large_books(federation: &Federation) -> Checkpoint {
     let keysets: BTreeMap<_, _> =
         (0..CHECKPOINT_BYTES / 24).map(|id| (id.to_be_bytes(), 0u128)).collect();
     let mark = Books::new(federation.id()).mark();
-    let books = decode(&encode(&(mark, [0u128; 3], keysets, [0u32; 3], 0u128))).unwrap();
+    let books = decode(&encode(&(mark, [0u128; 3], keysets, [0u32; 3], 0u128, [0u8; 32]))).unwrap();
     Checkpoint::opening(federation, 1, books, Manifest::default())
 }
 
