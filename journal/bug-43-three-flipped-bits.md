@@ -32,4 +32,6 @@ A third kind of standing mark. A folder that is both old and rotten in its log i
 
 The sound part of a damaged log is not used. If every copy of a block after the last checkpoint is in such a log, the mint halts, with the logs in the quarantine.
 
+A power cut that tore the new mark still cost the vote: see [bug 73](bug-73-two-marks.md).
+
 A separate review found no way to vote twice or answer early through either fix, by reading. It tried to have an empty guardian advise `first-folder` beside peers that were still loading their ledgers, and it began to fetch instead.

@@ -12,7 +12,7 @@ checkpoint and carried on.
 | ordering log | deleted whole, also for another version | moved aside whole |
 | its torn tail | cut, also when the watermark could not be read | cut only above a legible watermark, or else copied first |
 | watermark | deleted for a bad header; a failed read meant 0 | moved aside; a failed read stops the guardian |
-| standing mark | commonware emptied a bad copy and **used the older one**, which may say "intact" of a disk that the newer took for lost | both are moved aside, and the guardian recovers |
+| standing mark | commonware emptied a bad copy and **used the older one**, which may say "intact" of a disk that the newer took for lost | a bad copy is kept, and the other is used, since [both say "recovering"](bug-73-two-marks.md) of a lost disk |
 | vote journal | deleted for a bad header; commonware cut bad pages in silence | moved aside; copied before a cut, unless the page looks torn |
 | checkpoint | deleted if one read failed, or it did not verify | moved aside if its checksum fails; deleted only if marked unfinished; if it is sound and does not verify, the guardian stops |
 | segment or tail | replaced after one failed read, or for another version | a failed read stops the guardian; a file that was once whole is copied before repair |

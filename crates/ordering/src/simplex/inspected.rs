@@ -1,7 +1,7 @@
 //! The disk as commonware's journal and metadata store see it when they open their files.
 //!
 //! Both stamp no version of ours, and both cut off in silence whatever fails its checksum, taking
-//! it for a torn write. This wrapper stamps the version, and has its say before anything is cut.
+//! it for a torn write. This wrapper stamps the version, and keeps a copy of what may be damaged.
 
 use std::{
     io,
@@ -30,19 +30,10 @@ pub(super) type Inspected<E> = Overlay<E, E, InspectedDisk<E>>;
 
 pub(super) struct InspectedDisk<E>(Arc<Rules<E>>);
 
-/// What becomes of bytes that the library wants to cut off.
-pub(super) enum OnCut {
-    /// For a metadata store, which empties a bad copy and falls back on the older one: opening
-    /// fails as it does for damage.
-    Refuse,
-    /// For a journal: it may cut, but the file is first copied unless it looks torn.
-    KeepCopy(Quarantine),
-}
-
 struct Rules<E> {
     disk: E,
     partition: Partition<'static>,
-    on_cut: OnCut,
+    quarantine: Quarantine,
 }
 
 pub(super) struct InspectedBlob<E: Storage> {
@@ -56,9 +47,9 @@ pub(super) struct InspectedBlob<E: Storage> {
 pub(super) fn inspected<E: Supervisor + Storage>(
     context: E,
     partition: Partition<'static>,
-    on_cut: OnCut,
+    quarantine: Quarantine,
 ) -> Inspected<E> {
-    let rules = Rules { disk: context.child("disk"), partition, on_cut };
+    let rules = Rules { disk: context.child("disk"), partition, quarantine };
     Overlay::new(context).with_disk(InspectedDisk(Arc::new(rules)))
 }
 
@@ -74,15 +65,15 @@ impl<E: Storage> InspectedBlob<E> {
     }
 
     async fn before_cut(&self, old: u64, len: u64) -> Result<(), Error> {
-        let Rules { disk, partition, on_cut } = &*self.rules;
-        let quarantine = match on_cut {
-            OnCut::Refuse if len == 0 => return Err(Error::InvalidChecksum),
-            // A shorter value has been written.
-            OnCut::Refuse => return Ok(()),
-            OnCut::KeepCopy(quarantine) => quarantine,
+        let Rules { disk, partition, quarantine } = &*self.rules;
+        let is_harmless = if *partition == Partition::VOTES {
+            let cut = self.read_at(len, (old - len) as usize, ReadOptions::default());
+            looks_torn(cut.await?.coalesce().as_ref())
+        } else {
+            // A metadata store empties a bad file. It shortens one only for a shorter value.
+            len > 0
         };
-        let cut = self.read_at(len, (old - len) as usize, ReadOptions::default());
-        if looks_torn(cut.await?.coalesce().as_ref()) {
+        if is_harmless {
             return Ok(());
         }
         let copy = quarantine.keep_copy(disk, *partition, &self.name, (&self.inner, old));

@@ -11,7 +11,7 @@ use harbormint_disk::{Partition, Quarantine};
 use harbormint_runtime::Overlay;
 
 use super::{
-    inspected::{OnCut, inspected},
+    inspected::inspected,
     mirror::MirroredDisk,
     spare,
     vote_watermark::{Lengths, VoteWatermark},
@@ -57,7 +57,7 @@ impl Journal {
         }
         watermark.condemn(synced, spare::rotten(&context).await?).await?;
         spare::mend(&context, synced).await?;
-        let disk = inspected(context.child("file"), PARTITION, OnCut::KeepCopy(quarantine.clone()));
+        let disk = inspected(context.child("file"), PARTITION, quarantine.clone());
         let context = Overlay::new(context).with_disk(MirroredDisk(disk));
         let config = journal::Config {
             partition: PARTITION.name.into(),

@@ -35,7 +35,7 @@ use harbormint_disk::{Partition, Quarantine};
 use tracing::{info, warn};
 
 use super::{
-    inspected::{Inspected, OnCut, inspected},
+    inspected::{Inspected, inspected},
     journal::Journal,
     vote_watermark::VoteWatermark,
     votes::{Finalization, Vote, voter},
@@ -54,7 +54,7 @@ pub(super) async fn initialize(
     context: impl Runtime,
     prepare: impl Future<Output = Result<(), Error>>,
 ) -> Result<(), Error> {
-    let store = open_store(context).await?;
+    let store = open_store(context, &Quarantine::default()).await?;
     if store.get(&KEY).is_none() {
         prepare.await?;
         store.put_sync(KEY, encode(&Mark::Intact { floor: None })).await.map_err(Error::disk)?;
@@ -131,16 +131,16 @@ impl<E: Runtime> Standing<E> {
         (scheme, me): (Scheme, u8),
         quarantine: &Quarantine,
     ) -> Result<(Self, Option<Finalization>, VoteWatermark<E::Blob>), Error> {
-        let store =
-            match open_store(context.child("mark")).await.map_err(|it| it.judged(quarantine)) {
-                // A folder without a mark is taken for lost.
-                Err(Error::Damaged(what)) => {
-                    warn!("{what} is damaged");
-                    quarantine.take_all(&context, Partition::STANDING).await?;
-                    open_store(context.child("new_mark")).await?
-                }
-                store => store?,
-            };
+        let store = open_store(context.child("mark"), quarantine).await;
+        let store = match store.map_err(|it| it.judged(quarantine)) {
+            // A folder without a mark is taken for lost.
+            Err(Error::Damaged(what)) => {
+                warn!("{what} is damaged");
+                quarantine.take_all(&context, Partition::STANDING).await?;
+                open_store(context.child("new_mark"), quarantine).await?
+            }
+            store => store?,
+        };
         let mark = store.get(&KEY).and_then(|bytes| borsh::from_slice(bytes).ok());
         let (disk, mark) = (context.child("disk"), mark.unwrap_or(Mark::Recovering));
         let (watermark, mut synced) = VoteWatermark::open(&context, quarantine).await?;
@@ -318,9 +318,12 @@ impl<E: Runtime> Standing<E> {
     }
 
     /// Persisted, because the peer that showed us the loss may be gone at the next boot.
+    ///
+    /// The store has two files, which take turns. Both get it, so either can stand in for the other.
     async fn begin_recovery(&mut self) -> Result<(), Error> {
         warn!("this disk is empty or old: following without voting until it has caught up");
         self.stage = Stage::Recovering(None);
+        self.write(Mark::Recovering).await?;
         self.write(Mark::Recovering).await
     }
 
@@ -337,9 +340,8 @@ impl<E: Runtime> Standing<E> {
     }
 }
 
-async fn open_store<E: Runtime>(context: E) -> Result<Store<E>, Error> {
-    // The older copy may say "intact" of a disk that the newer one took for lost.
-    let context = inspected(context, Partition::STANDING, OnCut::Refuse);
+async fn open_store<E: Runtime>(context: E, quarantine: &Quarantine) -> Result<Store<E>, Error> {
+    let context = inspected(context, Partition::STANDING, quarantine.clone());
     let partition = Partition::STANDING.name.into();
     let config = metadata::Config { partition, codec_config: ((0..=1 << 16).into(), ()) };
     let what = "the record of whether this disk may vote";

@@ -98,6 +98,10 @@ impl Disk {
         synced[offset] ^= 1;
     }
 
+    pub fn delete(&self, partition: &str, name: &[u8]) {
+        self.0.lock().by_name.remove(&(partition.into(), name.into()));
+    }
+
     /// Turns each file of `partition` for which `is_hit` to zeros.
     pub fn blank(&self, partition: &str, is_hit: impl Fn(&[u8]) -> bool) {
         let files = &self.0.lock().by_name;

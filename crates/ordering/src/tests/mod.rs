@@ -11,6 +11,7 @@ mod guardian;
 mod halts;
 mod lures;
 pub(crate) mod machine;
+mod marks;
 mod network;
 mod repairs;
 mod rollbacks;
