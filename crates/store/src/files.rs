@@ -272,6 +272,25 @@ impl<E: Runtime> Files<E> {
         self.offload(|files| async move { files.check(&file, |_| ()).await }).await
     }
 
+    /// The file's chunk hashes, if a copy in the quarantine has them. A repair that was cut short
+    /// may have left them nowhere else.
+    pub(crate) async fn hashes_set_aside(
+        &self,
+        SegmentRef { hash, len, .. }: SegmentRef,
+    ) -> Result<Option<Vec<Hash>>, Error> {
+        let Folder { context, partition, quarantine, .. } = &*self.0;
+        for (copy, end) in quarantine.open_copies(context, *partition, &hash).await? {
+            if end > len
+                && let Ok(hashes) =
+                    segment::read(&copy, len, CHUNK_BYTES, end, ReadOptions::default()).await
+                && segment::file_hash(&hashes) == hash
+            {
+                return Ok(Some(hashes.as_chunks().0.to_vec()));
+            }
+        }
+        Ok(None)
+    }
+
     /// Replaces a partial or damaged file by a new one with only its good chunks. Returns the new
     /// blob and the numbers of the chunks that it lacks, or `None` if the file is sound by now.
     pub(crate) async fn salvage(

@@ -24,6 +24,24 @@ fn a_segment_with_another_bad_chunk_at_each_guardian_is_put_together_at_the_star
     });
 }
 
+/// The power failed at all of them just after they had moved the file aside.
+#[test]
+fn a_segment_that_is_left_only_in_the_quarantines_is_put_together_at_the_start() {
+    play(4, SHORT_EPOCHS, |stage| {
+        stage.members.spend();
+        stage.kill(&stage.everyone());
+        for guardian in stage.everyone() {
+            let file = stage.segment(guardian, stage.past);
+            folder::rot(&file, HEADER_BYTES + u64::from(guardian) * CHUNK_BYTES as u64, 1);
+            let aside = stage.data(guardian).join("damaged-segments");
+            fs::create_dir_all(&aside).unwrap();
+            fs::rename(file, aside.join(hex::encode(stage.past.hash) + &"0".repeat(32))).unwrap();
+        }
+        stage.start(&stage.everyone());
+        stage.members.spend();
+    });
+}
+
 #[test]
 fn a_new_mint_on_empty_folders_waits_and_says_how_to_open_it() {
     play(4, SHORT_EPOCHS, |stage| {

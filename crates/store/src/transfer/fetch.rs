@@ -116,7 +116,11 @@ impl<E: Runtime, S: Sender> Fetcher<E, S> {
     ) -> Result<(), Error> {
         let part = |chunk| Part { file: wanted.hash, chunk };
         let is_right = |bytes: &[u8]| segment::file_hash(bytes) == wanted.hash;
-        let hashes = &match file.chunk_hashes() {
+        let known = match file.chunk_hashes() {
+            None => self.files.hashes_set_aside(wanted).await?,
+            known => known,
+        };
+        let hashes = &match known {
             Some(hashes) => hashes,
             None => self.donors.get(part(None), is_right).await.as_chunks().0.to_vec(),
         };
