@@ -27,6 +27,6 @@ A guardian that returns replays its own log before it fetches. A jump reads one 
 
 ## What is left
 
-A guardian whose own checkpoint or tail is damaged as well has nothing to compare, and takes the others' word. Its damaged files are in the quarantine, but its log is pruned.
+A separate review found that one flipped bit in any segment got round the comparison. That is [bug 74](bug-74-rot-at-the-last-true-guardian.md).
 
 A separate review looked for a way to stop a sound guardian with this, by reading, and found none: it takes a later checkpoint with t signatures, and a file that fails its hash counts as damaged, not as different.

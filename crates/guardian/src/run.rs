@@ -169,6 +169,7 @@ pub async fn run_on<E: Runtime>(
         signer: keys::signer(&guardian.keys.identity),
         roster: roster.clone(),
         anchor: newest.unwrap_or_else(|| Checkpoint::genesis(&federation).anchor),
+        replay_from: shelf::fallback(&kept, &files).await?,
         timing: setup.timing,
         window: checkpoint::window(federation.charter().epochs),
         quarantine: quarantine.clone(),

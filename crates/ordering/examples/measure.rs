@@ -114,6 +114,7 @@ fn spawn_guardian(me: usize, folder: &Path) -> Handle<Option<Instant>> {
         signer: signers[me].clone(),
         roster: signers.iter().map(PrivateKey::public_key).collect(),
         anchor: Anchor::origin([0; 32], 0, GUARDIANS),
+        replay_from: None,
         timing: Timing::default(),
         window: harbormint_ordering::Window::ENDLESS,
     };

@@ -14,6 +14,7 @@ pub struct Handle<C> {
     pub(crate) wishes: watch::Sender<Wishes>,
     pub(crate) status: watch::Receiver<Status>,
     pub(crate) heard: watch::Receiver<Vec<Option<Heard>>>,
+    pub(crate) first_height: u64,
     pub(crate) recalled_height: u64,
 }
 
@@ -54,6 +55,11 @@ impl<C> Handle<C> {
     /// Sets what peers see as this guardian's [`Heard::ready`].
     pub fn set_ready(&self, ready: bool) {
         self.wishes.send_if_modified(|wishes| std::mem::replace(&mut wishes.ready, ready) != ready);
+    }
+
+    /// The height after which [`Events`] begins.
+    pub fn first_height(&self) -> u64 {
+        self.first_height
     }
 
     /// The height up to which [`Events`] replays this guardian's own log, with no peer's help.

@@ -163,6 +163,12 @@ impl<E: Runtime> Files<E> {
         file.is_some_and(|file| self.is_sound(&file))
     }
 
+    /// Reads the manifest's tail, and tells whether it is sound. So is none at all.
+    pub async fn has_tail(&self, manifest: &Manifest) -> Result<bool, Error> {
+        let Some(tail) = manifest.tail else { return Ok(true) };
+        self.recheck(&self.file(tail.hash)).await
+    }
+
     /// Removes the files that none of `manifests` names.
     ///
     /// It spares an open store's segments, the files of a running fetch, and whatever snapshots

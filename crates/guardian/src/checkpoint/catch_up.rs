@@ -32,16 +32,23 @@ pub(crate) struct CatchUp<E: Runtime, S: Sender> {
 impl<E: Runtime, S: Sender> CatchUp<E, S> {
     /// Loads the state on our own disk, with the peers' help if it is damaged.
     pub async fn restore(&self) -> Result<Checkpoint, Error> {
-        let newest = {
+        let own = {
             let shelf = self.shelf.lock().await;
             shelf.show(&self.guardian);
-            shelf.kept.back().cloned()
+            let height = shelf.ordering.first_height();
+            shelf.kept.iter().rfind(|kept| kept.checkpoint.anchor.height() == height).cloned()
         };
-        let Some(own) = newest else { return Ok(Checkpoint::genesis(&self.guardian.federation)) };
+        let Some(own) = own else { return Ok(Checkpoint::genesis(&self.guardian.federation)) };
         if self.install(&own.checkpoint).await? {
             return Ok(own.checkpoint);
         }
         let mut offer_patience = OFFER_PATIENCE;
+        // Every later checkpoint needs these too, so none is a reason to give up our own for them.
+        let mut sealed = own.checkpoint.clone();
+        sealed.manifest.tail = None;
+        while !self.fetch(&sealed, offer_patience).await? {
+            offer_patience *= 2;
+        }
         loop {
             match self.run(Some(own.clone()), offer_patience).await? {
                 Some(checkpoint) => return Ok(checkpoint),
@@ -76,6 +83,10 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
                         () = self.guardian.context.sleep(offer_patience) => return Ok(None),
                     },
                 };
+                // The store checks this too, but only against a state that it could load.
+                if !shelf.leads_to(&certified.checkpoint) {
+                    return Err(Error::LostByOthers(epoch));
+                }
                 let is_here = self.fetch(&certified.checkpoint, offer_patience).await?;
                 Ok::<_, Error>(is_here.then_some(certified))
             };

@@ -9,7 +9,7 @@ use harbormint_ordering::Handle;
 use harbormint_protocol::{Federation, decode, encode};
 use harbormint_store::{Files, Manifest};
 
-use super::{Certified, offers::Offers};
+use super::{Certified, Checkpoint, offers::Offers};
 use crate::{
     Error, Runtime, checked::Checked, guardian::Guardian, limits::CHECKPOINTS_KEPT, metrics::show,
 };
@@ -41,6 +41,23 @@ pub(crate) async fn load(
     Ok(kept)
 }
 
+/// The height of the checkpoint before the newest, if that is the better one to start from.
+///
+/// Peers soon drop a tail. If ours is damaged, the blocks since the checkpoint before make it again.
+/// To take a later checkpoint instead would leave nothing to compare that with.
+pub(crate) async fn fallback<E: Runtime>(
+    kept: &VecDeque<Certified>,
+    files: &Files<E>,
+) -> Result<Option<u64>, Error> {
+    let mut newest_first = kept.iter().rev().map(|kept| &kept.checkpoint);
+    let Some((newest, before)) = newest_first.next().zip(newest_first.next()) else {
+        return Ok(None);
+    };
+    let is_better =
+        !files.has_tail(&newest.manifest).await? && files.has_tail(&before.manifest).await?;
+    Ok(is_better.then_some(before.anchor.height()))
+}
+
 pub(crate) async fn write(disk: &impl Storage, certified: &Certified) -> Result<(), Error> {
     Ok(whole::write(disk, PARTITION, &name(certified), &encode(certified)).await?)
 }
@@ -49,6 +66,13 @@ impl<E: Runtime> Shelf<E> {
     /// The epoch of the newest checkpoint.
     pub fn epoch(&self) -> u64 {
         self.kept.back().map_or(0, |certified| certified.checkpoint.epoch)
+    }
+
+    /// Whether `later` has the segments of each checkpoint here that is not after it.
+    pub fn leads_to(&self, later: &Checkpoint) -> bool {
+        let kept = self.kept.iter().map(|kept| &kept.checkpoint);
+        kept.filter(|own| own.epoch <= later.epoch)
+            .all(|own| later.manifest.segments.starts_with(&own.manifest.segments))
     }
 
     /// Adds a checkpoint *whose files are on disk*, and drops what is no longer needed.

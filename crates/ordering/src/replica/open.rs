@@ -60,8 +60,10 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         let guardians = federation.size();
         let head = found.head(&config.anchor, reader.start())?;
 
+        let first = config.replay_from.filter(|height| found.archive.pruned_height() <= *height);
+        let first = first.unwrap_or(config.anchor.height);
         let (delivery, deliver) =
-            Delivery::new(config.anchor.height, found.greatest_height, reader.clone(), events);
+            Delivery::new(first, found.greatest_height, reader.clone(), events);
         let mut tasks = vec![task, context.child("deliver").spawn(|_| deliver)];
         let mut servers = Vec::new();
         for peer in federation.guardians() {

@@ -107,6 +107,7 @@ impl World {
             signer,
             roster,
             anchor,
+            replay_from: None,
             timing: *timing,
             window: *window,
             quarantine: Default::default(),

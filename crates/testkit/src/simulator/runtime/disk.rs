@@ -275,6 +275,13 @@ impl Image {
         self
     }
 
+    /// The same, but with a bit flipped at `offset` in one of its files.
+    pub fn with_rot(mut self, partition: &str, name: &[u8], offset: usize) -> Self {
+        let file = self.0.get_mut(partition).and_then(|files| files.get_mut(name));
+        file.expect("the file exists").1[offset] ^= 1;
+        self
+    }
+
     /// Every file's partition, name and bytes.
     pub fn files(&self) -> BTreeMap<(&str, &[u8]), &[u8]> {
         let files = self.0.iter().flat_map(|(partition, files)| {

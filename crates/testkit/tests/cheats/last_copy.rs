@@ -1,0 +1,152 @@
+//! The one guardian that has the true history returns to a false one, and has rot as well.
+
+use std::time::Duration;
+
+use harbormint_guardian::Certified;
+use harbormint_protocol::decode;
+use harbormint_store::{Manifest, SegmentRef};
+use harbormint_testkit::simulator::runtime::Image;
+
+use crate::world::{World, simulate, simulate_sealing_at, simulate_unsealed};
+
+#[test]
+fn rot_in_a_segment_that_the_others_have_does_not_cost_the_true_history() {
+    simulate(4, async |world| {
+        return_with_rot(world, |[_, newest]| Some(vec![*newest.segments.first()?])).await;
+        assert_has_stopped(world);
+    });
+}
+
+#[test]
+fn rot_in_a_segment_that_no_other_has_does_not_cost_the_true_history() {
+    simulate(4, async |world| {
+        return_with_rot(world, |[_, newest]| Some(vec![*newest.segments.last()?])).await;
+    });
+}
+
+#[test]
+fn rot_in_the_newest_tail_does_not_cost_the_true_history() {
+    simulate_unsealed(4, async |world| {
+        return_with_rot(world, newest_tail).await;
+        assert_has_stopped(world);
+    });
+}
+
+#[test]
+fn rot_in_both_tails_does_not_cost_a_segment_of_the_true_history() {
+    simulate_sealing_at(4, 200, async |world| {
+        return_with_rot(world, |both| both[0].segments.first().and(both_tails(both))).await;
+        assert_has_stopped(world);
+    });
+}
+
+#[test]
+fn rot_in_both_tails_does_not_cost_the_true_history() {
+    harbormint_known_bug::fails(74, "is gone", || {
+        simulate_unsealed(4, async |world| {
+            return_with_rot(world, both_tails).await;
+        });
+    });
+}
+
+#[test]
+fn the_same_rot_in_every_newest_tail_is_mended_from_the_blocks() {
+    simulate_unsealed(4, async |world| {
+        pass_epochs(world, 3).await;
+        world.sleep(Duration::from_secs(1)).await;
+        (0..4).for_each(|guardian| world.stop(guardian));
+        for guardian in 0..4 {
+            rot(world, guardian, newest_tail);
+            world.start(guardian);
+        }
+        world.wait_until_live().await;
+        world.pay(1).await;
+        world.wipe(3).await;
+    });
+}
+
+/// Chooses among the files of a guardian's two checkpoints, if they are fit for the test.
+type Pick = fn(&[Manifest; 2]) -> Option<Vec<SegmentRef>>;
+
+fn newest_tail([_, newest]: &[Manifest; 2]) -> Option<Vec<SegmentRef>> {
+    Some(vec![newest.tail?])
+}
+
+fn both_tails(both: &[Manifest; 2]) -> Option<Vec<SegmentRef>> {
+    both.iter().map(|manifest| manifest.tail).collect()
+}
+
+/// Three of four go back to copies, and make another history. The fourth returns with rot. Whatever
+/// it then does, it must keep its ledger.
+async fn return_with_rot(world: &mut World, pick: Pick) {
+    pass_epochs(world, 2).await;
+    (0..4).for_each(|guardian| world.stop(guardian));
+    let copies = [0, 1, 2].map(|guardian| world.machines[guardian].disk.image());
+    (0..4).for_each(|guardian| world.start(guardian));
+    world.wait_until_live().await;
+    pass_epochs(world, 1).await;
+    loop {
+        pass_epochs(world, 1).await;
+        world.deposit(3).await;
+        world.sleep(Duration::from_secs(1)).await;
+        if pick(&manifests(&world.machines[3].disk.image())).is_some() {
+            break;
+        }
+    }
+    (0..4).for_each(|guardian| world.stop(guardian));
+
+    let before = rot(world, 3, pick);
+
+    // A client that had seen the lost receipts would halt them.
+    world.replace_client().await;
+    for (guardian, copy) in (0..).zip(&copies) {
+        world.machines[usize::from(guardian)].disk.restore(copy);
+        world.start(guardian);
+    }
+    world.wait_until_live().await;
+    pass_epochs(world, world.status(3).epoch - world.status(0).epoch + 4).await;
+
+    // So a repair takes it more than a second.
+    world.delay(3, Duration::from_millis(500));
+    world.start(3);
+    world.sleep(Duration::from_secs(20)).await;
+    pass_epochs(world, 4).await;
+    let after = world.machines[3].disk.image();
+    let after = after.files();
+    for ((partition, name), bytes) in before.files() {
+        let is_copy = |(folder, copy): &(&str, &[u8])| {
+            folder.trim_start_matches("damaged-") == partition && copy.starts_with(name)
+        };
+        let is_kept = after.iter().any(|(file, now)| is_copy(file) && now.starts_with(bytes));
+        let is_ledger = ["checkpoints", "segments", "ordering-log"].contains(&partition);
+        assert!(is_kept || !is_ledger, "a file of {partition} is gone");
+    }
+}
+
+fn assert_has_stopped(world: &World) {
+    let exit = world.machines[3].exit();
+    assert!(exit.as_ref().is_some_and(|why| why.contains("last copy")), "{exit:?}");
+}
+
+async fn pass_epochs(world: &World, epochs: u64) {
+    let goal = world.status(0).epoch + epochs;
+    while world.status(0).certified_epoch < goal {
+        world.deposit(10).await;
+    }
+}
+
+/// Flips a bit in each of the files, and returns the disk as it then is.
+fn rot(world: &World, guardian: u8, pick: Pick) -> Image {
+    let disk = &world.machines[usize::from(guardian)].disk;
+    let files = pick(&manifests(&disk.image())).unwrap();
+    let image = files.iter().fold(disk.image(), |all, it| all.with_rot("segments", &it.hash, 9));
+    disk.restore(&image);
+    image
+}
+
+fn manifests(image: &Image) -> [Manifest; 2] {
+    let checkpoints = image.files().into_iter().filter(|(file, _)| file.0 == "checkpoints");
+    // A byte of state and a hash come first.
+    let checkpoints = checkpoints.map(|(_, file)| decode::<Certified>(&file[33..]).unwrap());
+    Vec::from_iter(checkpoints.map(|it| it.checkpoint.manifest)).try_into().unwrap()
+}
