@@ -19,3 +19,9 @@ The probe's `passing_read_error` and `other_format` pass.
 ## What it cost
 
 A listing of `damaged-segments/` for each file that is fetched.
+
+## Faults together
+
+A separate review ran 4,500 simulated rounds with four guardians under load. In most, up to three files or folders of one guardian were old, missing, cut short, zeroed or rotten. In the rest, logs and segments rotted at two.
+Up to four starts in a row then met a kill, a power cut, a full disk or a failed write or fsync, at a randomly chosen disk operation, alone or with all the others stopped too.
+Every guardian came back, none was convicted, none took a sound disk for lost, and no spent note was read as unspent. That ran with the fix of [bug 73](bug-73-two-marks.md), and is not kept as a test.

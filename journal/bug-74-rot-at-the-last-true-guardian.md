@@ -20,8 +20,9 @@ A later checkpoint is compared with the state that the store has loaded. A damag
 
 ## The tests
 
-They are in `cheats/last_copy.rs`. `rot_in_a_segment_that_the_others_have_…` and `rot_in_a_segment_that_no_other_has_…` failed before the fix. `rot_in_the_newest_tail_…` failed until its second part.
-`rot_in_both_tails_does_not_cost_a_segment_of_the_true_history` is for the third part, and `the_same_rot_in_every_newest_tail_is_mended_from_the_blocks` for the second.
+They are in `cheats/last_copy.rs`. `rot_in_a_segment_that_the_others_have_…` and `rot_in_a_segment_that_no_other_has_…` failed before the fix. `rot_in_the_newest_tail_…` and
+`the_same_rot_in_every_newest_tail_…` fail without its second part, and `rot_in_both_tails_does_not_cost_a_segment_of_the_true_history` without its third.
+With seed 27001 on a debug build, the probe's `damage`, `state_lost_everywhere`, `passing_read_error`, `bad_sector`, `three_flipped_bits` and `power_cut_catching_up` pass.
 
 ## What it cost
 
