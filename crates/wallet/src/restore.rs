@@ -13,8 +13,8 @@ use std::{
 
 use harbormint_client::Mint;
 use harbormint_protocol::{
-    Amount, Deposit, Federation, LockedSecret, LockedToken, Output, OutputSecret, OwnedNote, Payee,
-    Receipt, Record, Serial, Summary, Tag, Terms,
+    Amount, Deposit, Digest, Federation, LockedSecret, LockedToken, Output, OutputSecret,
+    OwnedNote, Payee, Receipt, Record, Serial, Summary, Tag, Terms,
 };
 use harbormint_reserve::{Accounts, Reserve, Transfer};
 
@@ -64,7 +64,12 @@ impl Wallet {
         };
         let operation = self.finish(network, operation).await?;
 
-        let Round { mut delays, .. } = self.carry_on(network).await?;
+        let Round { mut delays, ended } = self.carry_on(network).await?;
+        // A deposit that the search has taken up was claimed since, so it has not found those notes.
+        let missed = ended.iter().find(|op| {
+            op.number > operation.number && matches!(op.failure(), Some(Error::ClaimedElsewhere))
+        });
+        let missed = missed.map(|deposit| Error::DepositMissed(deposit.amount));
         let is_part = |op: &Operation| {
             op.is_shared || matches!(op.kind, Kind::Restore(_) | Kind::FindDeposits)
         };
@@ -72,7 +77,7 @@ impl Wallet {
         // A part that had no turn is waiting for what has failed another operation.
         delays.sort_by_key(|delay| parts.iter().any(|op| delay.unfinished() == Some(op.number)));
         let delay = delays.pop().filter(|_| !parts.is_empty());
-        delay.or(operation.failure()).map_or(Ok(operation), Err)
+        delay.or(operation.failure()).or(missed).map_or(Ok(operation), Err)
     }
 
     /// These files may be a backup or a copy. Then their notes may be in tokens that they have forgotten
@@ -113,9 +118,14 @@ impl Wallet {
     ) -> Result<(), Error> {
         // Before the records, so that a deposit which is claimed meanwhile is seen to be.
         let transfers = network.transfers(self.address()).await.ok();
-        let past = self.look_up(network).await?;
-
-        let unspent = unspent(network, past.iter().flat_map(|past| &past.serials)).await?;
+        let (mut past, mut unspent) = (Vec::new(), BTreeSet::new());
+        // A lost device's request may be ordered between the two reads. Its inputs then show as spent,
+        // and only a second look finds its record.
+        for _ in 0..2 {
+            let more = self.look_up(network, &past).await?;
+            unspent.extend(unspent_of(network, more.iter().flat_map(|past| &past.serials)).await?);
+            past.extend(more);
+        }
         let unknown = self.unknown(&unspent)?;
         // An operation of this wallet will collect these by itself.
         let pending = self.pending()?;
@@ -164,24 +174,36 @@ impl Wallet {
         operation: &mut Operation,
     ) -> Result<(), Error> {
         let transfers = network.transfers(self.address()).await?;
-        let past = self.look_up(network).await?;
+        let digests: BTreeSet<_> = transfers.iter().map(|it| self.claim_digest(it)).collect();
+        let mut past = self.look_up(network, &[]).await?;
+        past.retain(|past| digests.contains(&past.record.inputs_digest));
+        // A claim that came after the search is taken up all the same, so that the member hears of it.
+        let serials = past.iter().flat_map(|past| past.serials.iter().copied()).collect();
+        let missed = unspent_of(network, &self.unknown(&serials)?).await?;
+        past.retain(|past| !past.serials.iter().any(|serial| missed.contains(serial)));
         self.commit(operation, |operation| {
             operation.status = Status::Done;
             self.add_deposits(transfers, &past)
         })
     }
 
-    /// Every request that the ledger has accepted from these words.
+    /// Every request that the ledger has accepted from these words, but for those that are `known`.
     async fn look_up(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
+        known: &[Past],
     ) -> Result<Vec<Past>, Error> {
         // No tag is shown before it must be: the guardians will know it when it is used.
         let others = (1..SERIES_COUNT).map(first_of).map(|first| first..first + 1);
         let mut ranges: Vec<_> = iter::once(0..ABSENT_TAGS_MIN).chain(others).collect();
+        let known: BTreeSet<_> = known.iter().map(|past| past.counter).collect();
+        for &counter in &known {
+            ranges[series_of(counter) as usize].end = counter + 1 + ABSENT_TAGS_MIN;
+        }
         let mut past = Vec::new();
         while !ranges.is_empty() {
-            let counters: Vec<_> = ranges.iter().cloned().flatten().collect();
+            let mut counters: Vec<_> = ranges.iter().cloned().flatten().collect();
+            counters.retain(|counter| !known.contains(counter));
             let tags: Vec<_> = counters.iter().map(|c| Tag::of(&self.keys.tag(*c))).collect();
             let (records, mut ends) = (network.find(&tags).await?, BTreeMap::new());
             for ((counter, tag), record) in counters.into_iter().zip(tags).zip(records) {
@@ -201,13 +223,11 @@ impl Wallet {
     /// Takes up the deposits among `transfers` that no request has claimed, and no operation is claiming.
     fn add_deposits(&self, mut transfers: Vec<Transfer>, past: &[Past]) -> Result<(), Error> {
         let claimed: BTreeSet<_> = past.iter().map(|past| past.record.inputs_digest).collect();
-        let (pending, reserve) = (self.pending()?, &self.federation.charter().reserve.identity);
+        let pending = self.pending()?;
         transfers.retain(|&transfer| {
             let claim = self.keys.claim(transfer.nonce).public();
-            let deposit =
-                Deposit { transfer: transfer.id(reserve), amount: transfer.amount, claim };
             (transfer.to, transfer.claim) == (self.federation.account(), Some(claim))
-                && !claimed.contains(&deposit.digest())
+                && !claimed.contains(&self.claim_digest(&transfer))
                 && !pending.iter().any(|op| op.kind == Kind::Deposit(self.sign(transfer)))
         });
         for transfer in transfers {
@@ -217,6 +237,13 @@ impl Wallet {
             self.store.save(&Operation { is_shared: true, ..deposit })?;
         }
         Ok(())
+    }
+
+    /// The inputs digest of a request that claims `transfer` with these words.
+    fn claim_digest(&self, transfer: &Transfer) -> Digest {
+        let id = transfer.id(&self.federation.charter().reserve.identity);
+        let claim = self.keys.claim(transfer.nonce).public();
+        Deposit { transfer: id, amount: transfer.amount, claim }.digest()
     }
 
     fn unknown(&self, serials: &BTreeSet<Serial>) -> Result<BTreeSet<Serial>, Error> {
@@ -310,7 +337,7 @@ impl Collecting<'_> {
             return Ok(Found::Nothing);
         };
         let serials: Vec<_> = secrets.iter().map(LockedSecret::serial).collect();
-        if unspent(network, &serials).await?.is_empty() {
+        if unspent_of(network, &serials).await?.is_empty() {
             return Ok(Found::Nothing);
         }
         let issued = network.collect(&summary).await?;
@@ -328,7 +355,7 @@ impl Collecting<'_> {
     }
 }
 
-async fn unspent(
+async fn unspent_of(
     network: &Network<impl Mint, impl Accounts + Reserve>,
     serials: impl IntoIterator<Item = &Serial>,
 ) -> Result<BTreeSet<Serial>, Error> {
