@@ -1,6 +1,6 @@
 # Bug 69: idle connections threw out a gateway's session with a guardian
 
-**Partly mended.** A crowd at a gateway's own address can still throw it out, if it opens real sessions.
+**Mended.**
 
 ## How it showed
 
@@ -22,22 +22,29 @@ Getting back in was as hard. Each silent connection paid for a handshake from th
 - While too many connections are closing, newcomers wait to be accepted.
 - A session keeps its seat until it has ended. A separate review found that one whose client had hung up gave its seat back, and went on to work off its questions at the pace of the free time.
   Nothing could throw it out, so 64 of those and a silent crowd kept the guardian from accepting anybody, from any address.
+- A crowd of real sessions that spoke more often than an idle gateway still threw it out. So a quarter of the seats are now *kept*: they go to the first sessions that speak, and are never taken away.
+  The rest are contested as before, so a crowd that came first keeps nobody out. There, a session that has brought an accepted request is counted apart from those that have not.
+  Having the newest make way instead would have handed every seat to whoever came first and kept talking.
 
 ## The tests
 
 `cheats/seats.rs` has them, in simulated time. Without the fix, `connections_that_finish_no_handshake_throw_out_no_session` loses the session, and
-`silent_connections_neither_throw_out_a_handshake_nor_hold_it_up` gets "too few guardians can be reached". The third part of the fix has no test of its own.
-Without the fourth, `strangers_who_ask_and_hang_up_do_not_keep_the_guardian_from_accepting` fails.
+`silent_connections_neither_throw_out_a_handshake_nor_hold_it_up` gets "too few guardians can be reached". Without the third part, `a_newcomer_in_a_burst_waits_and_is_not_hung_up_on` is hung up on.
+Without the fourth, `strangers_who_ask_and_hang_up_do_not_keep_the_guardian_from_accepting` fails. Without the fifth, the gateway loses its session in
+`a_crowd_of_sessions_that_talk_throws_out_no_gateway` and `a_gateway_that_comes_after_such_a_crowd_is_served_and_stays_once_it_has_brought_a_request`.
 The test that first showed the bug is unchanged. It failed 3 runs of 7 before, and then passed 21 of 21 on a loaded machine, five of them on two cores.
 
 ## What it cost
 
 A connection may take 20 s to greet and 20 s more for the handshake, where it had 20 s for both. The guardian's own greeting, 8 bytes, is sent unpaid.
+Connections that have sent no frame have three quarters of the seats.
 
 ## What is left
 
-A crowd that greets and then stalls leaves sessions in place, but still competes with new handshakes from its own address, and for that address's free time.
-An address can hold a seat in each of the three stages. So a crowd with a third as many addresses as there are seats throws out whoever has been silent longest.
+These are limits of the design, since sessions are anonymous.
 
-Sessions from one address are still one group. A crowd that fills the seats with sessions, and speaks on each more often than an idle gateway does, throws that gateway out.
-`a_crowd_of_sessions_that_talk_throws_out_no_gateway` shows it, and is expected to fail. No fix has been tried: sessions are anonymous, and an idle gateway has earned nothing by which to tell it apart.
+A crowd that greets and then stalls leaves sessions in place, but still competes with new handshakes from its own address, and for that address's free time.
+An address can hold a contested seat in each of the four stages. So a crowd with a quarter as many addresses as there are such seats throws out whoever has been silent longest.
+
+A gateway that comes when all kept seats are taken, and has brought no request, has done nothing that the crowd has not. It can be thrown out like one of them. So can one that has, if each of the crowd brings a request too.
+It then dials again, and its calls wait for that.

@@ -12,6 +12,8 @@ use harbormint_store::limits::FILE_BYTES_MAX;
 
 /// Clients connected at once, if the system allows as many. The longest silent makes way.
 pub const SESSIONS_MAX: usize = 16_384;
+/// One part in this many of those seats is never taken from the sessions that spoke first.
+pub const SEATS_KEPT_PARTS: usize = 4;
 /// Descriptors that no client gets: those of the segments, the journals and the peers.
 pub const OWN_DESCRIPTORS: usize = 384;
 /// Sessions that have been thrown out and are not yet closed.

@@ -16,7 +16,7 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::Reserve;
 use harbormint_transport::{
-    Place, Room, price as wire,
+    Place, price as wire,
     session::{Call, Receiver},
 };
 use tokio::sync::{mpsc, watch};
@@ -34,7 +34,7 @@ use crate::{
     read::{self, Read},
     reply::{self, Outbox},
     resources::{Commons, Metered, Resources},
-    seat::{Seat, Stage},
+    seat::{Seat, Seats, Stage},
 };
 
 /// Where one client's work goes.
@@ -68,7 +68,7 @@ pub(crate) async fn listen<E: Runtime>(
     sessions_max: usize,
     mut live: watch::Receiver<bool>,
 ) -> Result<Infallible, Error> {
-    let (mut sessions, seats) = (FuturesUnordered::new(), Room::new(sessions_max));
+    let (mut sessions, seats) = (FuturesUnordered::new(), Seats::new(sessions_max));
     let sockets_max = sessions_max + SESSIONS_CLOSING_MAX;
     loop {
         // Callers wait while too many are closing. To hang up would hit whoever came next.
@@ -88,7 +88,7 @@ pub(crate) async fn listen<E: Runtime>(
             accepted = accept => match accepted {
                 Ok((address, sink, stream)) if *live.borrow() => {
                     let resources = commons.enter(address.ip());
-                    let seat = Seat::take(seats.clone(), resources.guest.clone(), Stage::Silent);
+                    let seat = seats.take(resources.guest.clone());
                     let work = serve(
                         context.child("handshake"),
                         guardian.clone(),
@@ -148,17 +148,17 @@ async fn serve<E: Runtime>(
     guardian: Arc<Guardian<E>>,
     reserve: impl Reserve,
     resources: Arc<Resources>,
-    seat: Seat,
+    mut seat: Seat,
     (sink, stream): (SinkOf<E>, StreamOf<E>),
 ) {
     let Ok(call) = Call::hear(&context, sink, resources.meter(stream)).await else { return };
-    let seat = seat.advance(Stage::Handshake);
+    seat.advance(Stage::Handshake);
     drop(resources.frames.pay(wire::HANDSHAKE).await);
     let (namespace, identity) = (guardian.federation.id().0, &guardian.keys.identity);
     let handshake = call.accept(context, &namespace, identity, FRAME_BYTES_MAX as u32);
     let Ok((sender, receiver)) = handshake.await else { return };
     // It is kept after the client has hung up, or what that has asked could not be thrown out.
-    let mut seat = seat.advance(Stage::Session);
+    seat.advance(Stage::Session);
 
     let (outbox, replies) = Outbox::new(resources.clone());
     let (admit, candidates) = admit::Queue::new(outbox.clone());
@@ -189,7 +189,7 @@ async fn read_frames<E: Runtime>(
             Ok(frame) => frame,
             Err(error) => break error,
         };
-        seat.renew();
+        seat.renew(!resources.frames.balance().is_zero());
         let count = count_queries(&frame);
         drop(resources.frames.pay(wire::MESSAGE + price::QUERY * count.unwrap_or(0)).await);
         match count.and_then(|_| decode::<Vec<Query>>(&frame)) {

@@ -15,12 +15,18 @@ use harbormint_transport::{
     version::VERSION,
 };
 
-use crate::world::{World, behind_proxy, simulate};
+use crate::{
+    member::Member,
+    world::{WAIT_MAX, World, behind_proxy, simulate},
+};
 
 const SEATS: u32 = 1_024;
 /// Five times the guardian's seats, and more than all of them between two of a gateway's frames.
 const CROWD: u32 = 5_000;
 const GAP: Duration = Duration::from_micros(100);
+/// More than may be closing, and fewer than may wait to be accepted.
+const BURST: u32 = 120;
+const TALKER_GAP: Duration = Duration::from_millis(3);
 
 #[test]
 fn connections_that_finish_no_handshake_throw_out_no_session() {
@@ -83,32 +89,71 @@ fn strangers_who_ask_and_hang_up_do_not_keep_the_guardian_from_accepting() {
     });
 }
 
+/// A burst is accepted faster than those whom it throws out can close.
+#[test]
+fn a_newcomer_in_a_burst_waits_and_is_not_hung_up_on() {
+    simulate(4, async |world| {
+        let (home, den) = (world.stranger().await, world.stranger().await);
+        let mut seated = Vec::new();
+        for _ in 0..SEATS {
+            let (mut sender, receiver) = dial(world, &den).await;
+            sender.send(encode(&Vec::<Query>::new())).await.unwrap();
+            seated.push((sender, receiver));
+        }
+        join_all((0..BURST).map(|_| dial(world, &home))).await;
+    });
+}
+
 /// A gateway that is idle has been silent for longer than a crowd that talks.
 #[test]
 fn a_crowd_of_sessions_that_talk_throws_out_no_gateway() {
-    harbormint_known_bug::fails(69, "the gateway has lost its session", || {
-        simulate(4, async |world| {
-            let home = world.stranger().await;
-            world.stop(3);
-            let gateway = start_gateway(world, &home);
-            gateway.wait_connected(3).await.unwrap();
-            let talk = async |number| {
-                world.sleep(Duration::from_millis(3) * number).await;
-                let (mut sender, _receiver) = dial(world, &home).await;
-                for _ in 0..15 {
-                    let _ = sender.send(encode(&Vec::<Query>::new())).await;
-                    world.sleep(Duration::from_millis(400)).await;
-                }
-            };
-            join(join_all((0..SEATS * 3 / 2).map(talk)), async {
-                for _ in 0..7_000 {
-                    world.sleep(Duration::from_millis(1)).await;
-                    assert_eq!(gateway.connected(), 3, "the gateway has lost its session");
-                }
-            })
-            .await;
-        });
+    simulate(4, async |world| {
+        let home = world.stranger().await;
+        world.stop(3);
+        let gateway = start_gateway(world, &home);
+        gateway.wait_connected(3).await.unwrap();
+        join(talkers(world, &home, SEATS * 3 / 2), stays_connected(world, &gateway, 7_000)).await;
     });
+}
+
+#[test]
+fn a_gateway_that_comes_after_such_a_crowd_is_served_and_stays_once_it_has_brought_a_request() {
+    simulate(4, async |world| {
+        let home = world.stranger().await;
+        world.stop(3);
+        join(talkers(world, &home, SEATS * 4), async {
+            world.sleep(TALKER_GAP * SEATS * 5 / 4).await;
+            let (gateway, began) = (start_gateway(world, &home), home.current());
+            read(&gateway).await;
+            let reserve = world.reserve().clone();
+            Member::new(home.child("member"), gateway.clone(), reserve, 0).deposit().await;
+            let took = home.current().duration_since(began).unwrap();
+            assert!(took < WAIT_MAX, "{took:?}");
+            world.sleep(Duration::from_secs(1)).await;
+            stays_connected(world, &gateway, 5_000).await;
+        })
+        .await;
+    });
+}
+
+/// Sessions with guardian 0 that come one after another, and speak more often than an idle gateway.
+async fn talkers(world: &World, home: &Context, count: u32) {
+    let talk = async |number| {
+        world.sleep(TALKER_GAP * number).await;
+        let (mut sender, _receiver) = dial(world, home).await;
+        for _ in 0..15 {
+            let _ = sender.send(encode(&Vec::<Query>::new())).await;
+            world.sleep(Duration::from_millis(400)).await;
+        }
+    };
+    join_all((0..count).map(talk)).await;
+}
+
+async fn stays_connected(world: &World, gateway: &Quorum, milliseconds: u32) {
+    for _ in 0..milliseconds {
+        world.sleep(Duration::from_millis(1)).await;
+        assert_eq!(gateway.connected(), 3, "the gateway has lost its session");
+    }
 }
 
 /// A proof that does not hold. It has no answer.
