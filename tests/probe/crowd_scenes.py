@@ -2,13 +2,14 @@
 
 import asyncio
 import collections
+import socket
 from asyncio import sleep
 
 from flood_scenes import OPENING, frame
 from rig import GATEWAYS, RESERVE
 from scenes import quantile, told
 from stage import NEVER, scene
-from wire import BROKEN, now
+from wire import BROKEN, Key, Session, now, vec
 
 ADDRESSES = 250
 DATA, HEADERS, RESET, SETTINGS, PING, WINDOW = 0, 1, 3, 4, 6, 8
@@ -170,3 +171,54 @@ async def crowds_at_the_reserve(s):
 async def crowds_at_the_gateways(s):
     """The same at both gateways."""
     await crowds_at(s, ["gateway0", "gateway1"], GATEWAYS, "/submit")
+
+
+async def many_threads(s):
+    """Its free time then does in seconds what would take minutes."""
+    s.rig.flags[0] = {"--threads": "64"}
+
+
+async def sessions(s, count, frames):
+    """Each sends its frames to guardian 0, and reads nothing."""
+
+    async def stranger(number):
+        await sleep(number / 2000)
+        plug = socket.socket()
+        plug.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        plug.setblocking(False)
+        plug.bind((f"127.0.1.{1 + number % ADDRESSES}", 0))
+        await asyncio.get_running_loop().sock_connect(plug, ("127.0.0.1", s.rig.ports[0] + 1))
+        reader, writer = await asyncio.open_connection(sock=plug)
+        session = await Session.open(reader, writer, s.mint, Key(), s.mint.ids[0])
+        writer.transport.pause_reading()
+        for sent in frames:
+            session.send(sent)
+            await writer.drain()
+        await sleep(3600)
+
+    await asyncio.gather(*map(stranger, range(count)), return_exceptions=True)
+
+
+@scene(before=many_threads, flood=True)
+async def small_queries(s):
+    """Strangers send a guardian queries that take more memory than bytes, or whose answers do."""
+    ready, find = b"\x08", b"\5" + bytes(32) + vec([bytes(32)] * 256)
+    accusation = b"\7\3\1" + bytes(32) + b"\xc9" + bytes(41 + 4 + 64 + 4)
+    deposit = b"\6" + bytes(32)
+    for what, count, frames in (
+        ("one byte", 8000, [vec([accusation] * 40 + [ready] * 984)] + [vec([ready] * 1024)] * 2),
+        ("deposits", 8000, [vec([deposit] * 1024)] * 2),
+        ("full buffers", 14000, [vec([bytes(66_000)]), vec([ready] * 1024), vec([deposit] * 16)]),
+        ("unknown tags", 700, [vec([find] * 8)] * 64),
+    ):
+        s.rig.kill(0)
+        s.rig.start(0)
+        assert not await s.rig.unready()
+        before, stranger = s.usage(0)[0], s.apart(sessions, s, count, frames)
+        await sleep(30)
+        await s.serves(38, "members are served beside a crowd of sessions", what)
+        stranger.kill()
+        grown = s.usage(0)[0] - before
+        s.note(f"{what}: {grown} MB")
+        s.ok(39, "a guardian grows by less than twice its budget", grown < 4 * 512, what, grown)
+    s.nothing_exited(39, "a crowd of sessions")

@@ -83,7 +83,8 @@ impl Queue<Asked> {
 
 impl<T> Queued<T> {
     async fn for_each<F: Future<Output = ()>>(mut self, outbox: &Outbox, work: impl Fn(T) -> F) {
-        let each = async |(item, _place)| {
+        let each = async |(item, place): (T, Place)| {
+            place.grow(size_of::<F>());
             outbox.room().await;
             work(item).await;
         };
@@ -151,4 +152,39 @@ pub(crate) async fn attest_deposits<E: Runtime>(
         }
     };
     transfers.for_each(outbox, each).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{future::pending, hint::black_box};
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    const ASKED: Asked = (TransferId([0; 32]), SystemTime::UNIX_EPOCH);
+
+    #[test]
+    fn small_questions_that_wait_count_for_their_places_too() {
+        let resources = Resources::with_memory(CHORES_QUEUED_MAX * size_of::<(Asked, Place)>());
+        let (queue, _queued) = Queue::<Asked>::new(resources.clone());
+        while queue.offer(ASKED) {}
+        assert!(resources.guest.evicted().now_or_never().is_some());
+    }
+
+    #[test]
+    fn work_that_has_begun_counts_for_its_own_size() {
+        const BYTES: usize = 4 << 10;
+        let resources = Resources::with_memory(BYTES);
+        let (queue, queued) = Queue::<Asked>::new(resources.clone());
+        let (outbox, _replies) = Outbox::new(resources.clone());
+        assert!(queue.offer(ASKED) && resources.guest.evicted().now_or_never().is_none());
+        let work = async |_| {
+            let state = [0_u8; BYTES];
+            pending::<()>().await;
+            black_box(state);
+        };
+        queued.for_each(&outbox, work).now_or_never();
+        assert!(resources.guest.evicted().now_or_never().is_some());
+    }
 }

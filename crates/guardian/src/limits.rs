@@ -11,7 +11,8 @@ use harbormint_store::limits::FILE_BYTES_MAX;
 // Sessions.
 
 /// Clients connected at once, if the system allows as many. The longest silent makes way.
-pub const SESSIONS_MAX: usize = 16_384;
+/// Each takes up to 128 KiB that is not counted, half of it in a buffer that the runtime fixes.
+pub const SESSIONS_MAX: usize = 8_192;
 /// One part in this many of those seats is never taken from the sessions that spoke first.
 pub const SEATS_KEPT_PARTS: usize = 4;
 /// Descriptors that no client gets: those of the segments, the journals and the peers.
@@ -32,6 +33,8 @@ pub const LAPSED_BALANCE_MAX: Duration = Duration::from_millis(10);
 pub const SESSION_BYTES_MAX: usize = 512 << 20;
 /// A frame that is arriving, and then its queries, are counted as this many times its length.
 pub const FRAME_WEIGHT: usize = 8;
+/// What it takes to count a thing: its place, and the room's entry for that.
+pub const PLACE_BYTES: usize = 192;
 /// A read this short is a frame's header, for which an idle session waits. It is not counted.
 pub const FRAME_HEADER_BYTES_MAX: usize = 64;
 /// A session is not read while more replies than this wait for it.

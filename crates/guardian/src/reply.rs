@@ -42,7 +42,9 @@ struct Queue {
     statements: VecDeque<(Vec<Statement>, usize)>,
     notices: VecDeque<Notice>,
     bytes: usize,
-    /// Counts these bytes until they are written.
+    /// What the statements take in memory besides.
+    overhead: usize,
+    /// Counts both until they are written.
     place: Option<Place>,
 }
 
@@ -64,11 +66,12 @@ impl Outbox {
     /// Queues a few statements, to be signed together.
     pub fn state(&self, statements: Vec<Statement>) {
         let bytes = borsh::object_length(&statements).expect("statements encode");
-        self.push(bytes, |queue| queue.statements.push_back((statements, bytes)));
+        let overhead = overhead(&statements);
+        self.push(bytes, overhead, |queue| queue.statements.push_back((statements, bytes)));
     }
 
     pub fn notify(&self, notice: Notice) {
-        self.push(NOTICE_BYTES, |queue| queue.notices.push_back(notice));
+        self.push(NOTICE_BYTES, 0, |queue| queue.notices.push_back(notice));
     }
 
     pub fn busy(&self, id: RequestId) {
@@ -94,12 +97,13 @@ impl Outbox {
         }
     }
 
-    fn push(&self, bytes: usize, add: impl FnOnce(&mut Queue)) {
+    fn push(&self, bytes: usize, overhead: usize, add: impl FnOnce(&mut Queue)) {
         let mut slot = self.0.queue.lock();
         match slot.as_mut() {
             Some(queue) if queue.bytes + bytes <= OUTBOX_BYTES_MAX => {
                 queue.bytes += bytes;
-                queue.place.get_or_insert_with(|| self.0.resources.hold(0)).grow(bytes);
+                queue.overhead += overhead;
+                queue.place.get_or_insert_with(|| self.0.resources.hold(0)).grow(bytes + overhead);
                 add(queue);
             }
             _ => *slot = None,
@@ -123,7 +127,7 @@ pub(crate) async fn write<E: Runtime>(
             replies.0.filled.notified().await;
             continue;
         }
-        let place = replies.0.resources.hold(bytes);
+        let place = replies.0.resources.hold(bytes + overhead(&statements));
         replies.0.drained.notify_waiters();
         // Beforehand: a reply can be many times its question, and an overdraft would hold up others.
         drop(replies.0.resources.frames.pay(price::MESSAGE + price::bytes(bytes)).await);
@@ -164,11 +168,26 @@ impl Queue {
             self.notices.drain(..self.notices.len().min(FRAME_NOTICES_MAX)).collect();
         let taken = bytes + notices.len() * NOTICE_BYTES;
         self.bytes -= taken;
+        self.overhead -= overhead(&statements);
+        // Or an idle session would keep, uncounted, the room that its longest backlog took.
+        if self.bytes == 0 {
+            *self = Self::default();
+        }
         // What is left gets a new place, so a client that keeps reading is never the oldest.
         self.place = None;
-        self.place = (self.bytes > 0).then(|| resources.hold(self.bytes));
+        self.place = (self.bytes > 0).then(|| resources.hold(self.bytes + self.overhead));
         (statements, notices, taken)
     }
+}
+
+/// What statements take in memory beyond their length. A record that is absent is one byte long,
+/// but takes as much as any other.
+fn overhead(statements: &[Statement]) -> usize {
+    let records = |statement: &Statement| match statement {
+        Statement::Found(reading) => size_of_val(&reading.items[..]),
+        _ => 0,
+    };
+    size_of_val(statements) + statements.iter().map(records).sum::<usize>()
 }
 
 impl PartialEq for Outbox {
@@ -196,8 +215,8 @@ mod tests {
     use futures::FutureExt;
     use harbormint_crypto::bls::EncodedPoint;
     use harbormint_protocol::{
-        Shares,
-        limits::{FRAME_BYTES_MAX, OUTPUTS_MAX},
+        Nonce, Position, Reading, Shares, Tag,
+        limits::{FRAME_BYTES_MAX, OUTPUTS_MAX, READ_ITEMS_MAX},
     };
 
     use super::*;
@@ -216,6 +235,26 @@ mod tests {
         assert!(outbox.room().now_or_never().is_none() && outbox.is_open());
         outbox.state(largest_shares());
         assert!(!outbox.is_open());
+    }
+
+    #[test]
+    fn an_unread_reply_counts_for_the_memory_that_it_takes() {
+        let items = vec![(Tag([0; 32]), None); READ_ITEMS_MAX];
+        let resources = Resources::with_memory(size_of_val(&items[..]));
+        let (outbox, _replies) = Outbox::new(resources.clone());
+        let reading = Reading { nonce: Nonce([0; 32]), position: Position(0), items };
+        outbox.state(vec![Statement::Found(reading)]);
+        assert!(resources.guest.evicted().now_or_never().is_some());
+    }
+
+    #[test]
+    fn a_backlog_that_has_gone_leaves_no_memory_behind() {
+        let (outbox, replies) = Outbox::new(Resources::plenty());
+        (0..FRAME_NOTICES_MAX).for_each(|_| outbox.notify(Notice::Ready(true)));
+        outbox.state(largest_shares());
+        let mut queue = replies.0.queue.lock().take().unwrap();
+        queue.take(&Resources::plenty());
+        assert_eq!((queue.notices.capacity(), queue.statements.capacity()), (0, 0));
     }
 
     #[test]

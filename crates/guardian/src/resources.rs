@@ -16,8 +16,8 @@ use harbormint_transport::{
 use crate::{
     Runtime,
     limits::{
-        ESTABLISHED_BALANCE_MIN, FRAME_HEADER_BYTES_MAX, FRAME_WEIGHT, RESERVE_TIME_PER_SECOND,
-        SESSION_BYTES_MAX,
+        ESTABLISHED_BALANCE_MIN, FRAME_HEADER_BYTES_MAX, FRAME_WEIGHT, PLACE_BYTES,
+        RESERVE_TIME_PER_SECOND, SESSION_BYTES_MAX,
     },
 };
 
@@ -95,7 +95,7 @@ impl Resources {
     /// Counts memory. Strangers who fill theirs throw out no session that is established.
     pub fn hold(&self, bytes: usize) -> Place {
         let is_established = self.frames.balance() >= ESTABLISHED_BALANCE_MIN;
-        self.memory[usize::from(is_established)].take(&self.guest, bytes)
+        self.memory[usize::from(is_established)].take(&self.guest, PLACE_BYTES + bytes)
     }
 
     pub fn meter<I>(self: &Arc<Self>, stream: I) -> Metered<I> {
@@ -104,8 +104,13 @@ impl Resources {
 
     #[cfg(test)]
     pub fn plenty() -> Arc<Self> {
+        Self::with_memory(usize::MAX)
+    }
+
+    #[cfg(test)]
+    pub fn with_memory(bytes: usize) -> Arc<Self> {
         let size = Size { per_second: Duration::from_secs(1), burst: Duration::from_secs(1) };
-        let (budget, memory) = (Budget::new(size, || Duration::ZERO), Room::new(usize::MAX));
+        let (budget, memory) = (Budget::new(size, || Duration::ZERO), Room::new(bytes));
         let memory = [memory.clone(), memory];
         Commons { time: budget.clone(), reserve: budget, memory }.enter([10, 0, 0, 1].into())
     }

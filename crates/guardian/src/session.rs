@@ -204,7 +204,7 @@ async fn read_frames<E: Runtime>(
                         return;
                     }
                 }
-                let place = Arc::new(resources.hold(frame.len() * FRAME_WEIGHT));
+                let place = Arc::new(resources.hold(weigh(&frame, &queries)));
                 let Ok(slots) = received.reserve_many(queries.len()).await else { return };
                 slots.zip(queries).for_each(|(slot, query)| slot.send((query, place.clone())));
             }
@@ -248,6 +248,11 @@ fn count_queries(frame: &[u8]) -> Result<u32, Rejection> {
     }
 }
 
+/// What a frame takes in memory once it is decoded.
+fn weigh(frame: &[u8], queries: &[Query]) -> usize {
+    frame.len() * FRAME_WEIGHT + queries.len() * size_of::<Received>()
+}
+
 async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, queries: Vec<Query>) {
     let mut questions = Vec::new();
     for query in queries {
@@ -281,5 +286,18 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
     }
     if !questions.is_empty() {
         intake::answer(guardian, session, questions).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_protocol::encode;
+
+    use super::*;
+
+    #[test]
+    fn queries_of_one_byte_count_for_the_memory_that_they_take() {
+        let queries = vec![Query::Ready; FRAME_QUERIES_MAX];
+        assert!(weigh(&encode(&queries), &queries) >= size_of_val(&queries[..]));
     }
 }
