@@ -1,12 +1,13 @@
 //! What floods get, and what is left for others, in simulated time.
 
-use std::sync::atomic::AtomicUsize;
+use std::{cell::Cell, sync::atomic::AtomicUsize};
 
 use commonware_runtime::{Runner, Supervisor, deterministic};
-use futures::FutureExt;
+use futures::{FutureExt, future::join};
 use rand_core::Rng;
 
 use super::*;
+use crate::limits::MERITS_MAX;
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -97,6 +98,30 @@ fn a_source_that_has_brought_all_useful_work_gets_half_however_large_the_crowd()
             assert!((1_900..2_700).contains(&paid), "{paid} ms against {crowd}");
         });
     }
+}
+
+/// The new gateway needs a tenth of the budget, and all that it pays for is useful work.
+#[test]
+fn a_new_gateway_at_a_busy_mint_keeps_a_quarter_of_its_rate_in_a_crowd() {
+    let served_beside = |crowd: u8| {
+        let served = Cell::new(0);
+        with_server(async |server| {
+            let (old, new) = (server.connect("10.0.1.1"), server.connect("10.0.1.2"));
+            (0..MERITS_MAX / 2).for_each(|_| old.add_merit());
+            (1..=crowd).for_each(|host| _ = server.flood(&format!("10.0.0.{host}"), 2, 5));
+            let end = server.context.current() + ms(5_000);
+            while server.context.current() < end {
+                join(new.pay(ms(1)).map(drop), server.context.sleep(ms(10))).await;
+                new.add_merit();
+                served.set(served.get() + 1);
+            }
+        });
+        served.get()
+    };
+    let (alone, crowded) = (served_beside(0), served_beside(250));
+    harbormint_known_bug::fails(78, "it is starved", || {
+        assert!(4 * crowded >= alone, "it is starved: {crowded} of {alone}");
+    });
 }
 
 #[test]

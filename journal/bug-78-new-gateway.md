@@ -1,0 +1,27 @@
+# Bug 78: in a flood from hundreds of addresses, a new gateway at a busy mint is slow
+
+**Open.** Its members are served, but at far under a quarter of their rate. No answer is wrong.
+
+## How it showed
+
+In the simulator, 240 addresses flooded all four guardians with collects, and then a gateway came from a new address. Its eight members made about 85 payments in each 5 s without the flood.
+With it they made 72 to 86 at a mint that had accepted 300 requests. Where merit was made to stand as after 131,072 requests, they made 4 to 10, and that did not rise in 30 s.
+
+A new proxy at a real gateway fared better. That gateway had served 3,200 requests. Under small calls from 250 addresses the proxy got over a third of its rate in the first 2 s, and then about 70%.
+
+## The cause
+
+Half of the free time goes by address, and half by merit, which is an address's part of the latest 131,072 or more accepted requests. A new address has one part in about 500, and needs hundreds of requests to double it.
+Its earnings do not help while its batches are small, since a batch costs more than a few requests earn.
+
+## The test
+
+transport: `a_new_gateway_at_a_busy_mint_keeps_a_quarter_of_its_rate_in_a_crowd` is expected to fail. It is served 25 times, and 500 without the crowd.
+
+## Why it is open
+
+No fix has been tried in code. Sessions are anonymous, so until its first request is accepted nothing tells the gateway from one of the flood, and no rule can give it more than each of them.
+After that it could be given more, but so would each of the flood's addresses that brought one reissue, at the cost of the gateways that carry the mint.
+A real fix needs a pass for gateways, such as guardians [show at the reserve](bug-64-dense-reads.md).
+
+Gateways that were there before keep their merit, also over their own restart, and a wallet asks the next gateway after 2 s.
