@@ -26,7 +26,16 @@ The first three now count what they take, and an empty queue gives its room back
 In guardian, each failed with its part taken out: `queries_of_one_byte_count_for_the_memory_that_they_take`, `small_questions_that_wait_count_for_their_places_too`,
 `work_that_has_begun_counts_for_its_own_size`, `an_unread_reply_counts_for_the_memory_that_it_takes` and `a_backlog_that_has_gone_leaves_no_memory_behind`.
 
-The probe's `small_queries` has the first case and three others, and is the only test of the number of seats.
+The probe's `small_queries` has the first case and three others, and is the only test of the number of seats. These are single runs, of a release before and a development build after:
+
+| the guardian grew by | before | after |
+|---|--:|--:|
+| 8,000 sessions with queries of one byte | 2,781 MB | 1,140 MB |
+| 8,000 that ask about deposits | 1,619 MB | 1,040 MB |
+| 14,000 that fill their buffers | 2,937 MB | 1,430 MB |
+| 700 that ask for unknown tags and do not read | 374 MB | 466 MB |
+
+So only its own test shows the fault in counting unread answers.
 
 ## What it cost
 

@@ -1,13 +1,15 @@
 # Bug 78: in a flood from hundreds of addresses, a new gateway at a busy mint is slow
 
-**Open.** Its members are served, but at far under a quarter of their rate. No answer is wrong.
+**Open.** So is a new proxy at a gateway. Their members get far under a quarter of their rate. No answer is wrong.
 
 ## How it showed
 
 In the simulator, 240 addresses flooded all four guardians with collects, and then a gateway came from a new address. Its eight members made about 85 payments in each 5 s without the flood.
 With it they made 72 to 86 at a mint that had accepted 300 requests. Where merit was made to stand as after 131,072 requests, they made 4 to 10, and that did not rise in 30 s.
 
-A new proxy at a real gateway fared better. That gateway had served 3,200 requests. Under small calls from 250 addresses the proxy got over a third of its rate in the first 2 s, and then about 70%.
+A new proxy at a real gateway does well once one of its requests is accepted. With 16 connections, under small calls from 250 addresses, it got over a third of its rate in the first 2 s, and then about 70%.
+Under unfinished bodies from 250 addresses, 100 members behind it made 2,171 reissues in 20 s. But 450, who each gave up after 10 s and called again, made none: they share one address's part, so all are slow together.
+Half of their calls got error 302, and the rest were given up. No test shows that case.
 
 ## The cause
 
