@@ -193,7 +193,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     fn follow(&mut self, progress: Progress, now: SystemTime) {
-        self.questions.lag.recorded(progress.certified_view.max(progress.finalized_view()), now);
+        self.questions.follow(&progress, now);
         let before = std::mem::replace(&mut self.progress, progress);
         if let Some(finalization) = &self.progress.finalization
             && finalization.view().get() > before.finalized_view()
@@ -208,6 +208,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             self.replica.finalize(newest.proposal.payload.0);
         }
         if self.progress.term > before.term {
+            self.timeouts.end_term(before.term, now);
             self.begin_term();
         }
     }
@@ -218,7 +219,6 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.metrics.leader_changes.inc();
         self.complaints = Complaints::new(self.federation.size());
         self.backlog.begin_term();
-        self.timeouts.begin_term();
         self.replica.sweep();
     }
 

@@ -11,12 +11,13 @@ use commonware_p2p::Sender;
 
 use super::{
     GENESIS,
-    bridge::{Certify, Propose, Question, Verify},
+    bridge::{Certify, Progress, Propose, Question, Verify},
     lag::Lag,
     votes::{leader_of, term_of},
 };
 use crate::{
     Digest, Timing, Validator, elapsed,
+    limits::VIEWS_UNDER_WAY,
     replica::{Awaited, Replica},
 };
 
@@ -33,6 +34,9 @@ pub(super) struct Questions {
     last_block: SystemTime,
     /// The least time between our proposals.
     gap: Duration,
+    /// The last view that the engine has finalized, and the last that it has certified.
+    finalized_view: u64,
+    certified_view: u64,
     pub lag: Lag,
 }
 
@@ -49,6 +53,8 @@ impl Questions {
             last_proposal: never,
             last_block: never,
             gap: timing.block_gap,
+            finalized_view: 0,
+            certified_view: 0,
             lag: Lag::default(),
         }
     }
@@ -71,6 +77,13 @@ impl Questions {
     pub fn set_pace(&mut self, view_cost: Duration, timeout: Duration) {
         let cost = self.lag.usual_view().max(view_cost);
         self.gap = cost.min(timeout / 2).max(self.timing.block_gap);
+    }
+
+    /// Notes how far the engine has come.
+    pub fn follow(&mut self, progress: &Progress, now: SystemTime) {
+        self.finalized_view = progress.finalized_view();
+        self.certified_view = progress.certified_view;
+        self.lag.recorded(self.certified_view.max(self.finalized_view), now);
     }
 
     /// Declines to propose or vote in `term`, upon which the engine votes to end it.
@@ -103,7 +116,7 @@ impl Questions {
         // A leader that is far behind hands over at once.
         let wanted = |propose: &Propose| !propose.reply.is_closed() && replica.is_caught_up();
         let propose = self.propose.take().filter(wanted)?;
-        let Some(digest) = self.next_proposal(propose.parent, replica, now) else {
+        let Some(digest) = self.next_proposal(&propose, replica, now) else {
             self.propose = Some(propose);
             return None;
         };
@@ -114,7 +127,7 @@ impl Questions {
 
     /// When a proposal may fall due without any other event.
     pub fn deadline(&self, now: SystemTime) -> Option<SystemTime> {
-        self.propose.as_ref()?;
+        self.propose.as_ref().filter(|it| !self.is_too_far_ahead(it.view))?;
         let block = self.last_block + self.gap;
         Some(if block > now {
             block
@@ -163,13 +176,24 @@ impl Questions {
         Some(is_valid)
     }
 
+    /// Whether so many of our proposals are open that one for `view` would only lengthen a queue.
+    ///
+    /// A slow voter works through them in turn, and the term is lost if that takes too long. But
+    /// once the view before is certified, the leader timeout runs, and we must not wait.
+    fn is_too_far_ahead(&self, view: u64) -> bool {
+        let oldest = view.saturating_sub(VIEWS_UNDER_WAY.into());
+        oldest > self.finalized_view
+            && term_of(oldest) == term_of(view)
+            && view > self.certified_view + 1
+    }
+
     fn next_proposal<V: Validator, S: Sender<PublicKey = PublicKey>>(
         &mut self,
-        parent: Digest,
+        &Propose { view, parent, .. }: &Propose,
         replica: &mut Replica<V, S>,
         now: SystemTime,
     ) -> Option<Digest> {
-        if elapsed(self.last_block, now) < self.gap {
+        if elapsed(self.last_block, now) < self.gap || self.is_too_far_ahead(view) {
             return None;
         }
         if let Some(block) = replica.propose(&block_of(parent, replica), now) {

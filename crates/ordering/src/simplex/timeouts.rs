@@ -11,7 +11,7 @@ use std::{
 use super::votes::term_of;
 use crate::{
     elapsed,
-    limits::{MAILBOX_MESSAGES_MAX, TIMEOUT_DOUBLINGS_MAX},
+    limits::{MAILBOX_MESSAGES_MAX, TIMEOUT_DOUBLINGS_MAX, VIEW_TIMEOUTS},
 };
 
 /// Timeouts double after this many have passed with no finalization: enough for two dead leaders.
@@ -19,13 +19,13 @@ const STALL_TIMEOUTS: u32 = 4;
 /// Timeouts halve after this many finalizations in a row that would have met the shorter ones.
 const CALM_FINALIZATIONS: u32 = 8;
 
-/// How far our own slowness alone may raise the timeouts.
+/// How far slow disks alone may raise the timeouts.
 const LAG_DOUBLINGS_MAX: u32 = 2;
 
 pub(super) struct Timeouts {
     base: Duration,
     doublings: u32,
-    /// Those of them that are not due to our own disk.
+    /// Those of them that are not due to a slow disk.
     stall_doublings: u32,
     stalled: Duration,
     /// The part of that which earlier terms have left.
@@ -113,8 +113,15 @@ impl Timeouts {
         oldest.map_or(Duration::ZERO, |(_, since)| elapsed(*since, now))
     }
 
-    pub fn begin_term(&mut self) {
+    /// A term that ends with a proposal long under way was lost to a slow voter, and the next would be.
+    pub fn end_term(&mut self, term: u64, now: SystemTime) {
         self.inherited = self.stalled;
+        if self.longest_under_way(term, now) > self.leader() * VIEW_TIMEOUTS
+            && self.doublings < LAG_DOUBLINGS_MAX
+        {
+            self.doublings += 1;
+            self.calm = 0;
+        }
     }
 
     /// Notes a finalization, which `is_idle` if batches of earlier terms are still waiting.

@@ -2,6 +2,8 @@
 //!
 //! Guardian 1 leads first.
 
+use std::time::Duration;
+
 use super::{
     network::{BULK, CERTIFICATES, CONTROL, Packet, RESOLVER, VOTES},
     world::{ms, simulate},
@@ -90,28 +92,40 @@ fn a_cheat_that_reports_and_does_not_vote_costs_no_more_than_a_dead_one() {
 
 #[test]
 fn a_cheat_that_reports_and_does_not_vote_costs_no_more_with_any_seed() {
-    harbormint_known_bug::fails(68, "and dead", || {
-        (1..8).for_each(|it| silent_against_dead(it, 30))
-    });
+    (1..8).for_each(|it| silent_against_dead(it, 30));
 }
 
-/// Guardian 5 is down and 0 has a slow disk. Guardian 6 goes on reporting that it is quick, so that
-/// the leader sees no need to keep the slow one's pace. The control is that it is dead.
+/// Such a disk is too slow for the shortest timeouts, and too quick to stall the mint for long.
+#[test]
+fn a_slow_disk_that_is_needed_does_not_cost_one_term_after_another() {
+    for is_dead in [true, false] {
+        let (terms_lost, _) = with_a_slow_disk_needed(0, 38, is_dead);
+        assert!(terms_lost <= 1, "{terms_lost} terms");
+    }
+}
+
+/// The control is that the cheat is dead.
 fn silent_against_dead(seed: u64, fsync: u64) {
-    let [dead, silent] = [true, false].map(|is_dead| {
-        simulate(seed, 7, async |world| {
-            world.warm_up().await;
-            world.nodes[0].disk.slow_down(ms(fsync));
-            world.cut_power(5);
-            world.wait(2000).await;
-            world.history().slowest = ms(0);
-            world.network.links().tamper = Box::new(move |packet| {
-                packet.from != 6 || !is_dead && ![VOTES, CERTIFICATES].contains(&packet.channel)
-            });
-            world.wait(12_000).await;
-            let terms_lost = world.metric("leader_changes_total").into_iter().max().unwrap();
-            (terms_lost, world.history().slowest)
-        })
-    });
+    let [dead, silent] = [true, false].map(|is_dead| with_a_slow_disk_needed(seed, fsync, is_dead));
     assert!(silent.0 <= dead.0 && silent.1 < dead.1 * 3 / 2, "{silent:?}, and dead {dead:?}");
+}
+
+/// Guardian 5 is down and 0 has a slow disk. Unless guardian 6 `is_dead`, it goes on reporting that
+/// it is quick, so that the leader sees no need to keep the slow one's pace.
+///
+/// Returns the terms that were lost, and the longest that a batch took.
+fn with_a_slow_disk_needed(seed: u64, fsync: u64, is_dead: bool) -> (u64, Duration) {
+    simulate(seed, 7, async |world| {
+        world.warm_up().await;
+        world.nodes[0].disk.slow_down(ms(fsync));
+        world.cut_power(5);
+        world.wait(2000).await;
+        world.history().slowest = ms(0);
+        world.network.links().tamper = Box::new(move |packet| {
+            packet.from != 6 || !is_dead && ![VOTES, CERTIFICATES].contains(&packet.channel)
+        });
+        world.wait(12_000).await;
+        let terms_lost = world.metric("leader_changes_total").into_iter().max().unwrap();
+        (terms_lost, world.history().slowest)
+    })
 }
