@@ -47,6 +47,8 @@ These are the worst of some 70 patterns of delay, and `ordering/src/tests/delays
 
 By reading, it found no way to make the wait endless. Open proposals excuse a quarter of a timeout at most, and a cheat cannot have an honest lane's batch dropped and held anew.
 
+A third review read this fix with those for bugs 15, 16, 65 and 72, and found no halt and no way to starve a lane. It found [bug 80](bug-80-quitter-and-lost-packet.md), which is older.
+
 Every test of censors and dawdlers passes with its limits unchanged. No format changed.
 
 ## What is left

@@ -147,5 +147,5 @@ was that old. Both were too late, since a late vote makes the leader's next prop
 
 - A leader that is silent towards all for about 190 ms now loses its term, where it had about 260.
 - A dawdling leader with an accomplice gains up to those 62 ms.
-- While f cheats vote to end a term, 150 ms of silence from any one honest guardian may end it.
+- While f cheats vote to end a term, 150 ms of silence from any one honest guardian towards most others may end it. One link is [no longer enough](bug-80-quitter-and-lost-packet.md).
 - A leader that keeps reporting but stops proposing still costs a whole timeout.

@@ -15,7 +15,7 @@ use super::{
     votes::{leader_of, term_of},
 };
 use crate::{
-    limits::{faults, quorum},
+    limits::{VIEW_TIMEOUTS, faults, quorum},
     network::Federation,
     replica::Peers,
 };
@@ -60,9 +60,12 @@ impl Vigil {
         // The first leader is given time to boot.
         let is_new = term > 1 && term_of(left) < term;
         let cannot_begin = is_new && !is_up(leader) && peers.quorum_is_up(timeout, now);
-        let is_out = |it: &u8| {
-            has_quit(it, finalized) || peers.is_missing(*it) || !is_up(*it) || is_muted(*it)
+        // Cheats may have quit, so a short silence that only we hear must not complete the count.
+        let is_gone = |it: u8| {
+            peers.is_missed_by_quorum(it)
+                || it != federation.me && !peers.is_up(it, timeout * VIEW_TIMEOUTS, now)
         };
+        let is_out = |it: &u8| has_quit(it, finalized) || is_gone(*it) || is_muted(*it);
         let cannot_finalize =
             quitters > 0 && federation.guardians().filter(is_out).count() > faults(size);
 

@@ -14,6 +14,7 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{Signer as _, blake3::Digest, ed25519::PrivateKey};
 use commonware_p2p::{Recipients, Sender as _};
+use commonware_runtime::Clock as _;
 use commonware_utils::ordered::Set;
 
 use super::{
@@ -22,7 +23,7 @@ use super::{
     world::{NAMESPACE, World, ms, signers, simulate},
 };
 use crate::{
-    Evidence, Header, LaneName, SignedBatch, Timing, Verdict, Vote, vote_domain,
+    Evidence, Header, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Timing, Verdict, Vote, vote_domain,
     wire::{Bulk, Control, encode},
 };
 
@@ -66,6 +67,28 @@ fn a_leader_that_censors_a_lane_loses_its_term() {
     });
 }
 
+/// A lane that came in a burst is given time to travel, but no more than a full window takes.
+#[test]
+fn a_leader_that_censors_a_heavy_lane_loses_its_term() {
+    for (bytes, gap, limit) in [(20_000, 5, 1600), (PAYLOAD_BYTES_MAX, 40, 3000)] {
+        simulate(0, 4, async |world| {
+            world.warm_up().await;
+            world.network.links().tamper = Box::new(|packet| {
+                let is_fetched = !Bulk::is_push(&packet.bytes);
+                (packet.to, packet.channel) != (1, BULK) || packet.from != 3 && !is_fetched
+            });
+            world.history().payload_bytes = bytes;
+            world.history().load = Some(ms(gap));
+            world.wait(400).await;
+            if bytes == PAYLOAD_BYTES_MAX {
+                world.history().load = None;
+            }
+            world.wait(limit - 400).await;
+            assert_eq!(world.leader(0), 2, "with batches of {bytes} bytes");
+        });
+    }
+}
+
 #[test]
 fn a_leader_that_paces_just_under_the_timeout_loses_its_term() {
     simulate(0, 7, async |world| {
@@ -102,26 +125,53 @@ fn authors_that_withhold_batches_cannot_unseat_an_honest_leader() {
     });
 }
 
+/// Each vote of guardians 5 and 6 becomes one to end its view.
+fn vote_to_end_every_view(world: &World) {
+    let (roster, signers) = (Set::from_iter_dedup(world.roster.clone()), world.signers.clone());
+    let scheme = |signer| Scheme::signer(&vote_domain(&NAMESPACE), roster.clone(), signer);
+    let schemes: Vec<_> = signers.into_iter().map(|it| scheme(it).unwrap()).collect();
+    world.network.links().tamper = Box::new(move |packet| {
+        if packet.from >= 5 && packet.channel == VOTES {
+            let view = Vote::decode(packet.bytes.clone()).unwrap().view();
+            let scheme = &schemes[packet.from];
+            let vote = Nullify::sign::<Digest>(scheme, Round::new(Epoch::zero(), view));
+            packet.bytes = Vote::Nullify(vote.unwrap()).encode();
+        }
+        true
+    });
+}
+
 #[test]
 fn cheats_that_vote_to_end_every_view_cannot_unseat_an_honest_leader() {
     simulate(0, 7, async |world| {
         world.warm_up().await;
-        let (roster, signers) = (Set::from_iter_dedup(world.roster.clone()), world.signers.clone());
-        let scheme = |signer| Scheme::signer(&vote_domain(&NAMESPACE), roster.clone(), signer);
-        let schemes: Vec<_> = signers.into_iter().map(|it| scheme(it).unwrap()).collect();
-        world.network.links().tamper = Box::new(move |packet| {
-            if packet.from >= 5 && packet.channel == VOTES {
-                let view = Vote::decode(packet.bytes.clone()).unwrap().view();
-                let scheme = &schemes[packet.from];
-                let vote = Nullify::sign::<Digest>(scheme, Round::new(Epoch::zero(), view));
-                packet.bytes = Vote::Nullify(vote.unwrap()).encode();
-            }
-            true
-        });
+        vote_to_end_every_view(world);
         world.wait(3000).await;
         assert_eq!(world.leader(0), 1);
         world.settle(2, &[5, 6]).await;
     });
+}
+
+/// One link after another holds its packets for as long as TCP does after a loss.
+#[test]
+fn a_cheat_that_votes_to_end_every_view_does_not_make_a_lost_packet_cost_a_term() {
+    for is_one_dead in [true, false] {
+        simulate(0, 7, async |world| {
+            world.warm_up().await;
+            if is_one_dead {
+                world.cut_power(5);
+            }
+            vote_to_end_every_view(world);
+            let links = (0..5).flat_map(|from| (0..5).map(move |to| (from, to)));
+            for link in links.filter(|(from, to)| from != to) {
+                world.wait(400).await;
+                let until = world.context.current() + ms(200);
+                world.network.links().held.insert(link, until);
+            }
+            assert_eq!(world.metric("leader_changes_total").into_iter().max(), Some(0));
+            world.settle(2, &[5, 6]).await;
+        });
+    }
 }
 
 #[test]
