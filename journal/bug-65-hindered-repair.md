@@ -1,6 +1,6 @@
 # Bug 65: an author kept honest guardians from fetching its lane
 
-**Partly mended.** A cheat can still cost an honest leader its term, if that is too slow to fetch or to check 8 MiB. Service goes on.
+**Partly mended.** A cheat can still cost an honest leader its term, by filling a slow link with its lane. Service goes on.
 
 ## How it showed
 
@@ -30,8 +30,7 @@ The first fix closed four, and left the fifth. A second review found the last th
 - One request, `GetStretch`, brings all that is missing of a lane's stretch, in up to 16 answers. Final blocks are fetched as before.
 - Reports are applied again to batches that came after them.
 - A leader answers for a lane only as far as we hold it ourselves, and not at all for one in which we have seen a fork.
-
-We did not give heavy lanes more patience, since a real censor could then hold them back for longer. No allowance has changed.
+- A lane that came in a burst counts against the leader only once a link of 50 Mbit/s could have brought it, which is 1.3 s later at most. This came last, and is [told below](#more-time-for-a-burst).
 
 ## The tests
 
@@ -50,15 +49,37 @@ Each report walks the lanes' unordered batches once more, and every 25 ms a guar
 An author that restarts twice with a full window, while nothing is ordered, may have its new batches fetched where they were pushed.
 A leader may leave out a forked lane for ever. Its author is convicted, and has a new lane at its next start.
 
+## More time for a burst
+
+A separate review found that the seventh way was open again to two cheats, since [a batch takes t vouchers](bug-15-three-vouchers.md). They complete a quorum of reports, and tell the leader nothing.
+It had to check 8 MiB itself, in less than a second. To propose on the word of fewer would bring bug 15 back.
+
+Nobody can tell such a leader from a censor that pretends to be busy. But only its author can send a lane in a burst, so the extra time is for bursts, and not for all that has piled up.
+`a_leader_has_time_to_check_a_heavy_lane_that_fewer_than_t_have_vouched_for_to_it` and `a_leader_has_time_to_check_a_heavy_lane_whose_start_came_last` fail without it. In both, the 8 MiB take a second to check.
+
+The cost is that a real censor of a very fast lane keeps its term for longer. `a_leader_that_censors_a_heavy_lane_loses_its_term` bounds that. At peak a lane carries about 4 MB a second.
+
+| the censored lane | its censor is replaced after | now |
+|---|---|---|
+| light, or 4 MB a second | 1.47 s | 1.47 s |
+| 6.4 MB a second | 1.52 s | 1.52 s |
+| 12.8 MB a second | 1.52 s | 2.18 s |
+| 1 MiB every 400 ms | 1.88 s | 2.03 s |
+
 ## What is left
 
-The bytes must still travel. By arithmetic, a leader needs a link that brings 8 MiB in a quarter of a second: 270 Mbit/s, or a little more than the peak rate takes. The fix for [bug 71](bug-71-leader-blamed-for-vouchers.md)
-adds up to 250 ms to that. On a slower link an author can still cost it its term. Nobody can tell such a leader from a censor that pretends to fetch, so more time for the one is more time for the other.
+The bytes must still travel, and on a slow link the honest lanes wait behind them. At 50 Mbit/s that is 1.4 s, and the leader loses its term for keeping *those* waiting.
+`a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane_while_the_others_are_busy` is expected to fail. In `service_goes_on_while_an_author_keeps_heavy_lanes_from_leaders_on_slow_links` no honest batch may take 2 s.
 
-A separate review found that the seventh way is open again to two cheats, since [a batch takes t vouchers](bug-15-three-vouchers.md). They complete a quorum of reports, and tell the leader nothing.
-It must then check the lane itself, in less than a second. To propose on the word of fewer would bring bug 15 back.
+| tried, with eight seeds | terms kept in an idle mint | in a busy one |
+|---|---|---|
+| More time for a burst | 5 | 0 |
+| That, and a repair asks for one answer at a time, so that other lanes pass in between | 0 | 0 |
 
-Each has a test that is expected to fail: `a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane`, at 50 Mbit/s, and `a_leader_has_time_to_check_a_heavy_lane_that_fewer_than_t_have_vouched_for_to_it`.
-In `service_goes_on_while_an_author_keeps_heavy_lanes_from_leaders_on_slow_links` six terms were lost in about 10 s, and no honest batch took over 1.2 s.
+The second also cost the term on a quick link with round trips of 150 ms, so we dropped it. `a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane` now passes, but its seed is one of the five:
+even an idle mint sends canaries, which wait like any batch. To excuse all lanes while one is heavy would let a leader and one accomplice delay everybody.
+And a cheat can [fill such a link](../docs/security.md) with junk that no other guardian sees.
 
-By reading, that review found no way to have an honest lane taken for forked, to count a guardian's word twice, or to get more bytes a second out of a peer by `GetStretch`.
+By arithmetic, the time for a burst is also too little for a leader that needs a second to check a single batch.
+
+By reading, a separate review found no way to have an honest lane taken for forked, to count a guardian's word twice, or to get more bytes a second out of a peer by `GetStretch`.

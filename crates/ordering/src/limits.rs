@@ -32,6 +32,8 @@ pub const LANE_CROWDED_BYTES: usize = LANE_WINDOW_BYTES / 2;
 pub(crate) const LANE_PUSHED_BYTES_MAX: usize = 2 * LANE_WINDOW_BYTES;
 /// What is held of a lane before we fetch only what we cannot do without.
 pub(crate) const LANE_HELD_BYTES_MAX: usize = 4 * LANE_WINDOW_BYTES;
+/// A leader is not blamed if it fetches and checks a lane only this fast: 50 Mbit/s.
+pub(crate) const LANE_SLOW_BYTES_PER_S: usize = 6 << 20;
 /// Blocks kept from each peer that no certificate vouches for yet.
 pub(crate) const LOOSE_BLOCKS_MAX: usize = 64;
 /// Final blocks remembered while their batches are still missing.
@@ -41,8 +43,8 @@ pub(crate) const FINAL_DIGESTS_MAX: usize = 64;
 /// How far above its last committed block a guardian proposes. It votes twice as far.
 pub(crate) const LEAD_BLOCKS_MAX: u64 = 32;
 
-/// A leader slows down so that about so many of its proposals are not yet final. At 80 ms round
-/// trips, four or five are.
+/// A leader slows down so that about so many of its proposals are not yet final, and opens no more
+/// while any is not certified. At 80 ms round trips, four or five are open.
 pub(crate) const VIEWS_UNDER_WAY: u32 = 6;
 /// How far our engine may trail a finalization before blocks stop waiting for it.
 pub(crate) const ENGINE_LAG_VIEWS_MAX: u64 = 4;

@@ -2,6 +2,8 @@
 //!
 //! If that is the leader, guardian 1, the others would take it for a censor.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use commonware_p2p::{Recipients, Sender as _};
 
@@ -186,15 +188,22 @@ fn a_final_block_is_fetched_although_an_author_keeps_crowding_it_out() {
     });
 }
 
-/// Pushes a new lane of batches of `bytes` each to the `holders`, as much as one block can order.
+/// A new lane of batches of `bytes` each, as much as one block can order.
+fn heavy_lane(world: &World, round: u64, bytes: usize) -> Vec<SignedBatch> {
+    let (junk, mut parent) = (Bytes::from(vec![1; bytes]), [0; 32]);
+    let next = |sequence| {
+        let batch = batch(world, HIDDEN_LANE + round, sequence, parent, junk.clone());
+        parent = batch.signed.header.tip().digest;
+        batch
+    };
+    (1..=(LANE_WINDOW_BYTES / bytes) as u64).map(next).collect()
+}
+
+/// Pushes such a lane to the `holders`.
 fn hide_heavy(world: &World, holders: &[usize], round: u64, bytes: usize) -> Tip {
-    let (junk, mut tip) = (Bytes::from(vec![1; bytes]), Tip::default());
-    for sequence in 1..=(LANE_WINDOW_BYTES / bytes) as u64 {
-        let batch = batch(world, HIDDEN_LANE + round, sequence, tip.digest, junk.clone());
-        tip = batch.signed.header.tip();
-        push(world, holders, &batch);
-    }
-    tip
+    let lane = heavy_lane(world, round, bytes);
+    lane.iter().for_each(|batch| push(world, holders, batch));
+    lane.last().unwrap().signed.header.tip()
 }
 
 /// An answer holds only one such batch, and there is no time for a round trip for each.
@@ -231,38 +240,67 @@ fn a_leader_need_not_check_a_heavy_lane_that_it_has_fetched_late() {
 /// The leader's link brings 50 Mbit/s, a fifth of what the peak rate takes.
 #[test]
 fn a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane() {
+    repair_on_a_slow_link(None);
+}
+
+/// The honest lanes come over the same link, and wait behind the heavy one.
+#[test]
+fn a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane_while_the_others_are_busy() {
     harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
-        simulate(0, 7, async |world| {
-            world.come_to_rest().await;
-            world.cut_power(AUTHOR);
-            world.network.links().narrow.insert(LEADER, ms(170));
-            let height = world.height();
-            hide_heavy(world, &HOLDERS, 0, PAYLOAD_BYTES_MAX);
-            world.wait(4000).await;
-            assert_repaired(world, height);
-        });
+        repair_on_a_slow_link(Some(ms(40)));
+    });
+}
+
+fn repair_on_a_slow_link(load: Option<Duration>) {
+    simulate(0, 7, async |world| {
+        world.come_to_rest().await;
+        world.cut_power(AUTHOR);
+        world.history().load = load;
+        world.network.links().narrow.insert(LEADER, ms(170));
+        let height = world.height();
+        hide_heavy(world, &HOLDERS, 0, PAYLOAD_BYTES_MAX);
+        world.wait(4000).await;
+        assert_repaired(world, height);
+    });
+}
+
+#[test]
+fn a_leader_has_time_to_check_a_heavy_lane_that_fewer_than_t_have_vouched_for_to_it() {
+    for load in [None, Some(ms(40))] {
+        check_unaided(load, async |world| hide_heavy(world, &[2, 3, 4], 0, PAYLOAD_BYTES_MAX));
+    }
+}
+
+/// The holders get it at leisure, but can report none of it until its first batch comes.
+#[test]
+fn a_leader_has_time_to_check_a_heavy_lane_whose_start_came_last() {
+    check_unaided(None, async |world| {
+        let lane = heavy_lane(world, 0, PAYLOAD_BYTES_MAX);
+        for batch in lane[1..].iter().chain(&lane[..1]) {
+            world.wait(200).await;
+            push(world, &[2, 3, 4], batch);
+        }
+        lane.last().unwrap().signed.header.tip()
     });
 }
 
 /// The author and an accomplice make up the quorum of reports, and tell only those who hold the
 /// lane. So the leader has the word of four, and must check it all itself.
-#[test]
-fn a_leader_has_time_to_check_a_heavy_lane_that_fewer_than_t_have_vouched_for_to_it() {
-    harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
-        simulate(0, 7, async |world| {
-            world.history().check_time_per_mib = ms(1000);
-            world.come_to_rest().await;
-            world.cut_power(AUTHOR);
-            world.cut_power(0);
-            world.network.links().cut.extend([(0, LEADER), (AUTHOR, LEADER), (0, 5), (AUTHOR, 5)]);
-            let height = world.height();
-            let tip = hide_heavy(world, &[2, 3, 4], 0, PAYLOAD_BYTES_MAX);
-            for _ in 0..80 {
-                [0, AUTHOR].into_iter().for_each(|cheat| report(world, cheat, tip));
-                world.wait(50).await;
-            }
-            assert_repaired(world, height);
-        });
+fn check_unaided(load: Option<Duration>, hide: impl AsyncFnOnce(&World) -> Tip) {
+    simulate(0, 7, async |world| {
+        world.history().check_time_per_mib = ms(1000);
+        world.come_to_rest().await;
+        world.cut_power(AUTHOR);
+        world.cut_power(0);
+        world.history().load = load;
+        world.network.links().cut.extend([(0, LEADER), (AUTHOR, LEADER), (0, 5), (AUTHOR, 5)]);
+        let (height, tip) = (world.height(), hide(world).await);
+        for _ in 0..80 {
+            [0, AUTHOR].into_iter().for_each(|cheat| report(world, cheat, tip));
+            world.wait(50).await;
+        }
+        assert_repaired(world, height);
+        assert_eq!(world.history().blocks.values().next_back().unwrap().0.tips[AUTHOR], tip);
     });
 }
 
