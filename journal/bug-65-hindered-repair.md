@@ -1,6 +1,6 @@
 # Bug 65: an author kept honest guardians from fetching its lane
 
-**Partly mended.** A cheat can still cost an honest leader its term, by filling a slow link with its lane. Service goes on.
+**Partly mended.** A cheat can still cost an honest leader its term, by filling a slow link with its lane, or with a batch that takes voters a second to check. Service goes on.
 
 ## How it showed
 
@@ -80,6 +80,8 @@ The second also cost the term on a quick link with round trips of 150 ms, so we 
 even an idle mint sends canaries, which wait like any batch. To excuse all lanes while one is heavy would let a leader and one accomplice delay everybody.
 And a cheat can [fill such a link](../docs/security.md) with junk that no other guardian sees.
 
-By arithmetic, the time for a burst is also too little for a leader that needs a second to check a single batch.
+Voters that need a second to check one batch cost a term too, if its author sends it to the leader alone. The view runs out, and no complaint is involved.
+`voters_have_time_to_check_a_batch_that_the_leader_alone_was_sent` is expected to fail. With such a batch for each guardian in turn, one term was lost in 15 s, and no honest batch took over 0.9 s.
+We did not try having the leader wait for a quorum's reports, since the author could send it to four and vouch for it itself.
 
 By reading, a separate review found no way to have an honest lane taken for forked, to count a guardian's word twice, or to get more bytes a second out of a peer by `GetStretch`.

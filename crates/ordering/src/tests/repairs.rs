@@ -304,7 +304,51 @@ fn check_unaided(load: Option<Duration>, hide: impl AsyncFnOnce(&World) -> Tip) 
     });
 }
 
-/// Whoever leads is on such a link, and the author goes on. That may cost terms, but not service.
+/// The lane of an author that is missed would be proposed only as far as a quorum holds it.
+async fn keep_reporting(world: &World, milliseconds: u64) {
+    for _ in 0..milliseconds / 50 {
+        report(world, AUTHOR, Tip::default());
+        world.wait(50).await;
+    }
+}
+
+/// The leader has checked it at leisure. The voters begin when they hear of it, and need a second.
+#[test]
+fn voters_have_time_to_check_a_batch_that_the_leader_alone_was_sent() {
+    harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
+        simulate(0, 7, async |world| {
+            world.history().check_time_per_mib = ms(1000);
+            world.come_to_rest().await;
+            world.cut_power(AUTHOR);
+            let height = world.height();
+            push(world, &[LEADER], &heavy_lane(world, 0, PAYLOAD_BYTES_MAX)[0]);
+            keep_reporting(world, 4000).await;
+            assert_repaired(world, height);
+        });
+    });
+}
+
+/// The author sends each guardian a batch of its own, again and again, so every leader has one.
+#[test]
+fn service_goes_on_while_an_author_sends_each_leader_a_batch_that_is_slow_to_check() {
+    simulate(0, 7, async |world| {
+        world.history().check_time_per_mib = ms(1000);
+        world.warm_up().await;
+        world.cut_power(AUTHOR);
+        world.history().load = Some(ms(200));
+        let junk = Bytes::from(vec![1; PAYLOAD_BYTES_MAX]);
+        for round in 0..60 {
+            let batch = batch(world, HIDDEN_LANE + round, 1, [0; 32], junk.clone());
+            push(world, &[round as usize % AUTHOR], &batch);
+            keep_reporting(world, 250).await;
+        }
+        world.settle(10, &[AUTHOR]).await;
+        let slowest = world.history().slowest;
+        assert!(slowest < ms(2000), "{slowest:?}");
+    });
+}
+
+/// Whoever leads is on a slow link, and the author goes on. That may cost terms, but not service.
 #[test]
 fn service_goes_on_while_an_author_keeps_heavy_lanes_from_leaders_on_slow_links() {
     simulate(0, 7, async |world| {
