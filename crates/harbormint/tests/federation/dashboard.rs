@@ -72,6 +72,27 @@ fn no_verdict_outlives_its_balance_or_overlooks_a_payout_that_cannot_be_made() {
 }
 
 #[test]
+fn steady_payouts_do_not_make_a_robbed_mint_fully_backed() {
+    with_federation(4, async |local, member| {
+        bury_thefts(local).await;
+        let notes = member.deposit(&[1; 32]).await;
+        until_shown(local, &[], "holds 64: fully backed");
+        for (number, note) in notes.chunks(1).enumerate() {
+            member.accepted(&member.draft(&[]).paying(payout(2)).spend(note)).await;
+            if number == 0 {
+                rob(local, &member, Position(1), 1).await;
+            }
+            // Only a balance from after the theft is odd.
+            let (_, shown) = status(local, &[]);
+            let is_cleared = |odd| shown.contains(&format!("holds {odd}: fully backed"));
+            assert!(!(1..64).step_by(2).any(is_cleared), "{shown}");
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        until_shown(local, &[], "may not cover the payouts");
+    });
+}
+
+#[test]
 fn a_reserve_that_hangs_is_not_taken_at_its_last_word() {
     with_federation(4, async |local, _| {
         until_shown(local, &[], "fully backed");

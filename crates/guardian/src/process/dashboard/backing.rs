@@ -2,7 +2,8 @@
 //!
 //! Money moves while we look. A deposit reaches the reserve before the books, and a payout leaves
 //! it after them. So a balance must cover the deposits from before it was read, less the
-//! redemptions and fees from well after.
+//! redemptions and fees from well after, or it is too low. It is known to be enough only if it
+//! covers the deposits from well after, less the payouts and fees from before.
 
 use serde::{Deserialize, Serialize};
 
@@ -25,12 +26,29 @@ pub struct Backing {
 pub enum Verdict {
     /// Only current books can tell.
     Unknown,
-    /// It covered all that the mint owed, which was this much.
+    /// It covered all that the mint owed, which was at most this much.
     Backed(u128),
+    /// It lacked at most this much. Money that moved meanwhile explains that, or hides a loss.
+    Within(u128),
     /// It covered the notes, but not also the payouts that wait. Some of those may have been made.
     Doubtful,
     /// It was this much less than the notes were worth.
     Short(u128),
+}
+
+/// The books from before a balance was read.
+#[derive(Clone, Copy)]
+pub(super) struct Earlier {
+    deposited: u128,
+    /// Fees, and payouts that are known to be made.
+    discharged: u128,
+}
+
+impl From<&Status> for Earlier {
+    fn from(status: &Status) -> Self {
+        let discharged = (status.fees + status.redeemed).saturating_sub(status.unpaid_amount);
+        Self { deposited: status.deposited, discharged }
+    }
 }
 
 impl Verdict {
@@ -39,22 +57,25 @@ impl Verdict {
         match (self, confirmed) {
             (Self::Short(seems), Self::Short(was)) => Self::Short(seems.min(was)),
             (_, Self::Short(_) | Self::Doubtful) => Self::Doubtful,
-            (_, Self::Backed(_) | Self::Unknown) => Self::Unknown,
+            (_, Self::Backed(_) | Self::Within(_) | Self::Unknown) => Self::Unknown,
         }
     }
 
-    /// `deposited` is from before `balance` was read, and `later` from well after.
-    pub(super) fn new(deposited: u128, balance: u64, later: &Status) -> Self {
+    /// `later` is from well after `balance` was read.
+    pub(super) fn new(earlier: Earlier, balance: u64, later: &Status) -> Self {
         let balance = u128::from(balance);
-        let kept = deposited.saturating_sub(later.fees);
+        let kept = earlier.deposited.saturating_sub(later.fees);
         let notes = kept.saturating_sub(later.redeemed);
-        let owed = (kept + later.unpaid_amount).saturating_sub(later.redeemed);
+        let owed_min = (kept + later.unpaid_amount).saturating_sub(later.redeemed);
+        let owed_max = later.deposited.saturating_sub(earlier.discharged);
         if balance < notes {
             Self::Short(notes - balance)
-        } else if balance < owed {
+        } else if balance < owed_min {
             Self::Doubtful
+        } else if balance < owed_max {
+            Self::Within(owed_max - balance)
         } else {
-            Self::Backed(owed)
+            Self::Backed(owed_max)
         }
     }
 }

@@ -15,6 +15,7 @@ use rand_core::Rng;
 
 use super::{
     Backing, Headroom, Verdict,
+    backing::Earlier,
     overview::{Charge, Overview, Peer, PeerState, Sample, judge},
 };
 use crate::{
@@ -41,19 +42,18 @@ pub(super) struct Recorder {
 #[derive(Clone, Copy)]
 struct Reading {
     asked_at: SystemTime,
-    /// All that the books had credited by then.
-    deposited: u128,
+    earlier: Earlier,
     balance: u64,
     verdict: Verdict,
 }
 
 impl Reading {
     fn judged_by(self, later: &Status) -> Self {
-        Self { verdict: Verdict::new(self.deposited, self.balance, later), ..self }
+        Self { verdict: Verdict::new(self.earlier, self.balance, later), ..self }
     }
 
-    fn covers(self, later: &Status) -> bool {
-        matches!(self.judged_by(later).verdict, Verdict::Backed(_))
+    fn may_cover(self, later: &Status) -> bool {
+        matches!(self.judged_by(later).verdict, Verdict::Backed(_) | Verdict::Within(_))
     }
 }
 
@@ -177,15 +177,16 @@ impl Recorder {
         // The verdict on the last of those.
         let mut confirmed = Verdict::Unknown;
         loop {
-            let (asked_at, deposited) = (self.context.current(), self.monitor.status().deposited);
+            let (asked_at, earlier) =
+                (self.context.current(), Earlier::from(&self.monitor.status()));
             let balance = reserve.current_balance(self.federation.account()).await.ok();
             show(&self.gauges.reserve_up, u8::from(balance.is_some()));
             let verdict = Verdict::Unknown;
             let unjudged =
-                balance.map(|(it, _)| Reading { asked_at, deposited, balance: it.0, verdict });
+                balance.map(|(it, _)| Reading { asked_at, earlier, balance: it.0, verdict });
             if unjudged.is_none() || self.backing().is_none() {
                 let now = self.monitor.status();
-                let first_look = |it: Reading| match it.covers(&now) {
+                let first_look = |it: Reading| match it.may_cover(&now) {
                     true => it,
                     false => Reading {
                         verdict: it.judged_by(&now).verdict.no_graver_than(confirmed),
@@ -194,7 +195,8 @@ impl Recorder {
                 };
                 *self.reading.lock() = unjudged.map(first_look);
             }
-            if suspect.is_none() && unjudged.is_some_and(|it| !it.covers(&self.monitor.status())) {
+            if suspect.is_none() && unjudged.is_some_and(|it| !it.may_cover(&self.monitor.status()))
+            {
                 let mut nonce = Nonce([0; 32]);
                 rng.fill_bytes(&mut nonce.0);
                 *self.monitor.roll_call.lock() = Some(RollCall::new(nonce));
@@ -205,7 +207,7 @@ impl Recorder {
             let Some(newest) = unjudged else { continue };
             let later = self.monitor.status();
             let mut newest = newest.judged_by(&later);
-            if newest.covers(&later) {
+            if newest.may_cover(&later) {
                 (suspect, confirmed) = (None, Verdict::Unknown);
                 if !self.is_current(&later) {
                     newest.verdict = Verdict::Unknown;
@@ -227,7 +229,7 @@ impl Recorder {
         match reading.verdict {
             Verdict::Backed(_) => show(&self.gauges.shortfall, 0),
             Verdict::Short(by) => show(&self.gauges.shortfall, by.min(i64::MAX as u128)),
-            Verdict::Doubtful | Verdict::Unknown => {}
+            Verdict::Within(_) | Verdict::Doubtful | Verdict::Unknown => {}
         }
         show(&self.gauges.doubtful, u8::from(reading.verdict == Verdict::Doubtful));
         *self.reading.lock() = Some(reading);

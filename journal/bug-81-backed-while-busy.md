@@ -1,0 +1,31 @@
+# Bug 81: the dashboard called a robbed mint "fully backed" for as long as it was busy
+
+**Mended.**
+
+## How it showed
+
+Thieves took 1 from a mint whose members redeemed 2 four times a second, and the guardians did not see their receipt. `harbormint status` said "holds 49: fully backed, with 36 owed",
+and the like at each reading until the redemptions ended. A separate review looked for this because [dashboard.md](dashboard.md) admits that a small shortfall can hide.
+
+## The cause
+
+A balance is held against the least that the mint can have owed, so that money on its way raises no false alarm. A balance that passed was called enough, though it was only not known to be too low.
+
+## The fix
+
+"Fully backed" now takes a balance that covers the most that the books can have owed: the deposits from 2 s after it was read, less the fees and acknowledged payouts from before.
+Between the two bounds the verdict is "backed to within" the difference. That leaves the gauge behind `ReserveShort` as it is, so traffic no longer ends an alarm.
+
+## The test
+
+federation: `steady_payouts_do_not_make_a_robbed_mint_fully_backed`. Before the fix its condition was broken at 18 of 32 looks, which were all that showed a balance from after the theft.
+
+## What it cost
+
+A sound mint that is busy shows "backed to within", unless its fees cover what is on its way. An alarm for a shortfall that has been made good lasts until a reading says "fully backed".
+The overview's `verdict` has the new form `{"within": N}`.
+
+## What is left
+
+A guardian still raises no alarm for a loss that is smaller than 2 s of traffic, until the mint is quiet for a moment. To tell, it would have to read the reserve's journal, as `harbormint audit` does.
+Nor does it know of deposits that are not claimed yet, so "fully backed" speaks of notes and payouts alone.
