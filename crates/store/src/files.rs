@@ -163,6 +163,12 @@ impl<E: Runtime> Files<E> {
         file.is_some_and(|file| self.is_sound(&file))
     }
 
+    /// Reads the manifest's tail, and tells whether it is sound. So is none at all.
+    pub async fn has_tail(&self, manifest: &Manifest) -> Result<bool, Error> {
+        let Some(tail) = manifest.tail else { return Ok(true) };
+        self.recheck(&self.file(tail.hash)).await
+    }
+
     /// Removes the files that none of `manifests` names.
     ///
     /// It spares an open store's segments, the files of a running fetch, and whatever snapshots
@@ -270,6 +276,25 @@ impl<E: Runtime> Files<E> {
     pub(crate) async fn recheck(&self, file: &Arc<File<E>>) -> Result<bool, Error> {
         let file = file.clone();
         self.offload(|files| async move { files.check(&file, |_| ()).await }).await
+    }
+
+    /// The file's chunk hashes, if a copy in the quarantine has them. A repair that was cut short
+    /// may have left them nowhere else.
+    pub(crate) async fn hashes_set_aside(
+        &self,
+        SegmentRef { hash, len, .. }: SegmentRef,
+    ) -> Result<Option<Vec<Hash>>, Error> {
+        let Folder { context, partition, quarantine, .. } = &*self.0;
+        for (copy, end) in quarantine.open_copies(context, *partition, &hash).await? {
+            if end > len
+                && let Ok(hashes) =
+                    segment::read(&copy, len, CHUNK_BYTES, end, ReadOptions::default()).await
+                && segment::file_hash(&hashes) == hash
+            {
+                return Ok(Some(hashes.as_chunks().0.to_vec()));
+            }
+        }
+        Ok(None)
     }
 
     /// Replaces a partial or damaged file by a new one with only its good chunks. Returns the new
