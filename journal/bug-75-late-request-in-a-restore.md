@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A separate review found it by reading, in both wallets. A phone is lost with a request in flight, and a gateway keeps that request until the member restores.
+A separate review of the wallets found it by reading, in both. A phone is lost with a request in flight, and a gateway keeps that request until the member restores.
 
 - It lets a redemption through after the search for records, and before the check of their notes. The restore succeeded without the change: 84 where 90 was due, in the web wallet.
 - It lets the claim of a deposit through after the search. The restore succeeded with 0 of 100. The command line left a line in the history, unless the reserve had been silent, and the web wallet none.
@@ -37,6 +37,7 @@ A lost device's request for a *token* that is ordered after the restore cannot b
 
 ## Guardians that are behind
 
+The same review left this part open, with a test that was expected to fail.
 "Spent" takes f+1 guardians, and "no record" t. So with a cheat among both, the check could show a request's inputs spent while the second look still lacked its record.
 The restore then succeeded with 16 of 17 on the command line, and 84 of 90 in the browser.
 
@@ -47,3 +48,15 @@ that gave it has shown f+1 guardians there, so an honest one has reached it and 
 Now two lag by one request and one cheats. `neither_a_false_position_nor_a_busy_mint_stalls_a_restore` and `a gateway that backs a guardian's false position does not stall a restore` hold the other side.
 
 **It costs** two more reads for each 255 spent notes, which the check has shown already, and a retry if guardians are behind. While more than f of those that answer are behind or cheat, a restore waits.
+
+## A second restore
+
+A separate review of the fix found this by reading. A restore that ended unfinished leaves its deposit, or its reissue, pending. The next one finishes that after its own search,
+but looked only at how its own operations ended. If the lost device's request was ordered in between, it succeeded with 0 of 100, or with 16 of 17.
+
+A restore now reports error 201 if *any* operation that it waits for ends so after the search. The search itself ends a pending deposit whose claim it has found, so that this is not said to be missed.
+`nor_does_a_second_restore…` and `a_second_restore_does_not_succeed…` order the request at every moment, and both failed first.
+
+The web wallet gives each operation its own line. But of a reissue that was overtaken it said only "You got the rest", with 84 of 90. It now says to restore again, and `a restore that is overtaken after its search…` failed first.
+
+**It costs** a needless error 201, and one more restore, if such an operation was overtaken before the search but hears so only after it.

@@ -47,6 +47,10 @@ export function wordingOf(operation: Operation): Wording {
   const { kind, status, amount, lost, known = 0n, seenSpent, problem } = operation;
   const { title, sign, pending, done } = KINDS[kind];
   const change = sign * (kind === "send" ? amount : amount - known - lost);
+  const again =
+    kind === "restore" && lost > 0n
+      ? "If a lost device spent these notes, restore again to find its change."
+      : undefined;
   if (problem && mayBeDoneElsewhere(operation)) {
     const explanation = problem.message;
     return { title, badge: "Not known", tone: "wait", explanation, change: leftBy(operation) };
@@ -67,7 +71,7 @@ export function wordingOf(operation: Operation): Wording {
     const warning =
       kind === "receive" && lost > 0n
         ? "If this browser's data was copied while the token waited here, the other copy may have received it."
-        : undefined;
+        : again;
     return { title: title === "Received" ? "Not received" : title, warning, ...failed };
   }
   const out = cashedOut(operation);
@@ -116,7 +120,7 @@ export function wordingOf(operation: Operation): Wording {
   }
   if (lost > 0n) {
     const explanation = `Of ${figure(amount)}, ${figure(lost)} was already spent. You got the rest.`;
-    return { title, badge: "Partly spent", tone: "bad", explanation, change };
+    return { title, badge: "Partly spent", tone: "bad", explanation, warning: again, change };
   }
   return { title, tone: "good", explanation: done, change };
 }

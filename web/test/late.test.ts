@@ -20,6 +20,22 @@ test("a restore finds the change of a request that is ordered between its two re
   assert.equal(await heir.spendable(), 90n);
 });
 
+test("a restore that is overtaken after its search says to restore again", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  let request!: Call;
+  phone.network = (call) =>
+    call.url.endsWith("/submit") ? ((request = call), SILENCE) : SOUND(call);
+  await world.run(phone.wallet.redeem(10n));
+  const heir = await world.device(await phone.wallet.words());
+  heir.network = (call) => (call.url.endsWith("/submit") && request.deliver(), SOUND(call));
+  await world.run(heir.wallet.resume());
+  assert.equal(await heir.spendable(), 84n);
+  assert.match(wordingOf((await heir.purse()).operations[0]!).warning ?? "", /restore again/);
+  await world.run(heir.wallet.restore());
+  assert.equal(await heir.spendable(), 90n);
+});
+
 test("guardians that are behind do not make a restore succeed without a request's change", async (t) => {
   const world = new Simulation(t);
   const phone = await world.member(100n);

@@ -65,14 +65,15 @@ impl Wallet {
         let operation = self.finish(network, operation).await?;
 
         let Round { mut delays, ended } = self.carry_on(network).await?;
-        // A deposit that the search has taken up was claimed since, so it has not found those notes.
-        let missed = ended.iter().find(|op| {
-            op.number > operation.number && matches!(op.failure(), Some(Error::ClaimedElsewhere))
-        });
-        let missed = missed.map(|deposit| Error::DepositMissed(deposit.amount));
         let is_part = |op: &Operation| {
             op.is_shared || matches!(op.kind, Kind::Restore(_) | Kind::FindDeposits)
         };
+        // Another request may have taken a part's inputs after the search, which then lacks its notes.
+        let missed = ended.iter().find(|op| is_part(op) && op.status == Status::Spent);
+        let missed = missed.and_then(|op| match op.kind {
+            Kind::Deposit(_) => Some(Error::DepositMissed(op.amount)),
+            _ => op.failure(),
+        });
         let parts: Vec<_> = self.pending()?.into_iter().filter(is_part).collect();
         // A part that had no turn is waiting for what has failed another operation.
         delays.sort_by_key(|delay| parts.iter().any(|op| delay.unfinished() == Some(op.number)));
@@ -154,6 +155,8 @@ impl Wallet {
             gone.extend(self.store.notes(State::Held)?);
             gone.retain(|note| asked.contains(&note.serial) && !unspent.contains(&note.serial));
             self.write_off(&gone)?;
+            let others = past.iter().filter(|it| !in_flight.contains(&it.record.acceptance.id));
+            self.end_deposits(&others.map(|it| it.record.inputs_digest).collect())?;
             match transfers {
                 Some(transfers) => self.add_deposits(transfers, &past)?,
                 None if self.pending()?.iter().any(|op| op.kind == Kind::FindDeposits) => {}
@@ -237,6 +240,21 @@ impl Wallet {
             let deposit = self.store.add_operation(kind, transfer.amount)?;
             // A claim has no salt, so another device may make the very same one.
             self.store.save(&Operation { is_shared: true, ..deposit })?;
+        }
+        Ok(())
+    }
+
+    /// Ends the pending deposits that another device has `claimed`, so that none is said to be missed.
+    fn end_deposits(&self, claimed: &BTreeSet<Digest>) -> Result<(), Error> {
+        for mut operation in self.pending()? {
+            if let Kind::Deposit(signed) = operation.kind
+                && operation.receipts.is_empty()
+                && claimed.contains(&self.claim_digest(&signed.transfer))
+            {
+                operation.in_flight.clear();
+                operation.lost = operation.amount;
+                self.end(&mut operation, Status::Spent)?;
+            }
         }
         Ok(())
     }

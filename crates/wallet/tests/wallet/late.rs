@@ -42,6 +42,7 @@ async fn restore_around(
             return false;
         }
         world.order(request).unwrap();
+        world.state().stuck.clear();
         restoring.await
     };
     if said.is_err() {
@@ -107,6 +108,51 @@ async fn a_restore_does_not_succeed_without_a_deposit_that_a_lost_device_claims_
         }
         assert_eq!(heir.holds(), spendable(100), "at moment {moment}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_second_restore_that_finishes_the_deposit_of_the_first() {
+    let world = World::new(1);
+    for moment in 0.. {
+        let (claim, mut heir) = lost_amid_a_deposit(&world).await;
+        world.state().stuck.push(Call::Attest);
+        heir.restore(&world.honest(), None).await.unwrap_err();
+        world.state().stuck.clear();
+        if !restore_around(&world, &mut heir, claim, moment).await {
+            break;
+        }
+        assert_eq!(heir.holds(), spendable(100), "at moment {moment}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_does_not_succeed_without_the_change_of_a_request_that_overtakes_the_first()
+ {
+    for moment in 0.. {
+        let world = World::new(1);
+        let mut phone = Member::funded(&world, 20).await;
+        let (address, mut heir) = (phone.address(), Member::with_seed(&world, phone.seed()));
+        assert!(dies(&world, 0, phone.redeem(&world.honest(), Amount(3), address)).await);
+        let request = world.state().seen.last().unwrap().clone();
+        world.state().stuck.push(Call::Submit);
+        heir.restore(&world.honest(), None).await.unwrap_err();
+        if !restore_around(&world, &mut heir, request, moment).await {
+            break;
+        }
+        assert_eq!(heir.holds(), spendable(17), "at moment {moment}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_that_finds_the_notes_of_a_pending_deposit_does_not_say_it_lacks_them() {
+    let world = World::new(1);
+    let (claim, mut heir) = lost_amid_a_deposit(&world).await;
+    world.state().stuck.push(Call::Attest);
+    heir.restore(&world.honest(), None).await.unwrap_err();
+    world.state().stuck.clear();
+    world.order(claim).unwrap();
+    heir.restore(&world.honest(), None).await.unwrap();
+    heir.prove(&world, 100).await;
 }
 
 #[tokio::test(start_paused = true)]
