@@ -31,7 +31,10 @@ We also took out seven parts of these fixes, one at a time. Each failed a test o
 Six of its seeds missed the sentinel's order, and the deposit that [counted twice](bug-19-failed-but-paid.md).
 
 A separate review added days with lying gateways ahead of the honest route, at a mint that may close its keyset. CI runs three, and 67 more passed. So did 72 with requests cut down to 14 notes, which brings merges, waves and
-redemptions in parts, and a judge that allows for parts. No day overdraws the closed keyset. It found bug [75](bug-75-late-request-in-a-restore.md) by reading: these days order a late request only between two commands.
+redemptions in parts, and a judge that allows for parts. It found bug [75](bug-75-late-request-in-a-restore.md) by reading: these days order a late request only between two commands.
+
+Three more days, and two histories of the web wallet, are at a closed mint that has too little left (error 204). Notes that it could neither reissue nor pay out [join a balance](../docs/wallet.md)
+though others know them. The judge excuses just the notes of such refusals, and does not count a payer's note that is passed on against the words. It found no money lost.
 
 ## Cost, and what is left
 

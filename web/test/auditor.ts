@@ -1,7 +1,7 @@
 // Holds what the devices of one member show against the ledger of a `MemoryMint`.
 
 import assert from "node:assert/strict";
-import { wordingOf } from "../app/wording.ts";
+import { isWorthShowing, wordingOf } from "../app/wording.ts";
 import { paidOut, worth, type Operation, type Purse } from "../core/index.ts";
 import type { Hex } from "../core/protocol/borsh.ts";
 import { balanceOf, isPayment } from "../core/wallet/purse.ts";
@@ -51,7 +51,8 @@ export class Auditor {
       if (status === "unclaimed") serials.forEach((it) => this.#handedOver.add(it));
     for (const { serial, denomination } of notes) {
       assert.equal(this.mint.issued.get(serial)?.denomination, denomination);
-      if (this.#isOverdrawn) continue;
+      // What the mint can neither reissue nor pay joins a balance, though others know it.
+      if (this.mint.unpaid.has(serial)) continue;
       assert((this.#owners.get(serial) ?? device) === device, "two balances have held one note");
       this.#owners.set(serial, device);
       assert(!this.#handedOver.has(serial), "a token holds a note of the balance");
@@ -82,16 +83,13 @@ export class Auditor {
     const { spendable, ...others } = balanceOf(purse);
     assert.deepEqual(others, { pending: 0n, locked: 0n, unconfirmed: 0n });
     assert(!purse.operations.some(({ status }) => status === "pending"), "something is stuck");
-    const isSpent = purse.notes.some(({ serial }) => this.mint.spent.has(serial));
-    assert(!isSpent || this.#isOverdrawn, "a note is spent");
-    const lines = purse.operations.map((it) => wordingOf(it).change - it.fee);
+    const { spent, unpaid } = this.mint;
+    const own = purse.notes.filter(({ serial }) => !unpaid.has(serial));
+    assert(!own.some(({ serial }) => spent.has(serial)), "a note is spent");
+    const shown = purse.operations.filter(isWorthShowing);
+    const lines = shown.map((it) => wordingOf(it).change - it.fee);
     const sum = lines.reduce((sum, change) => sum + change, 0n);
     assert.equal(sum, spendable, "the history does not add up to the balance");
-  }
-
-  /** Notes that the mint can neither reissue nor pay then join a balance, though others know them. */
-  get #isOverdrawn(): boolean {
-    return this.mint.left !== undefined;
   }
 
   #auditOperation(operation: Operation, name: string): void {

@@ -34,6 +34,8 @@ export class MemoryMint {
   isClosed = false;
   /** What is left to pay out once it is closed, if that may be too little. */
   left: bigint | undefined;
+  /** The notes of the requests that it has refused for that reason. */
+  readonly unpaid = new Set<Hex>();
   readonly #refusedTransfers = new Set<Hex>();
   readonly #balances = new Map<Hex, bigint>();
   #movements = 0n;
@@ -90,9 +92,10 @@ export class MemoryMint {
       const isSpent = handedIn.some((it) => this.spent.has(it));
       const isBarred = this.isClosed && outputs.length > 0;
       if (isSpent || this.records.has(tag) || isBarred || worth(notes) > (this.left ?? total)) {
-        const closed = isBarred ? Code.keysetClosed : 204;
+        const closed = isBarred ? Code.keysetClosed : Code.overdraft;
         const otherwise = this.records.has(tag) ? Code.tagUsed : closed;
         const fact = { id, conflict: isSpent ? Code.spent : otherwise };
+        if (fact.conflict === Code.overdraft) handedIn.forEach((it) => this.unpaid.add(it));
         const attestations = this.#sign({ kind: "refused", value: fact });
         return { kind: "refused", value: { fact, attestations } };
       }

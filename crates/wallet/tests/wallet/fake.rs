@@ -38,6 +38,8 @@ pub struct State {
     pub stale: (BTreeSet<LedgerKey>, BTreeMap<Tag, Record>),
     /// What is left to pay out, once the keyset is closed.
     pub closed_with: Option<Amount>,
+    /// The requests that were refused because that was too little.
+    pub overdrafts: Vec<Arc<Request>>,
     /// Every request that any route has been shown.
     pub seen: Vec<Arc<Request>>,
     /// The serials of every check.
@@ -123,7 +125,8 @@ impl World {
     }
 
     pub fn order(&self, request: Arc<Request>) -> Result<Answer, Rejection> {
-        let verified = verify_all(&self.dealt.federation, [request], &mut rand::rng()).remove(0)?;
+        let verified =
+            verify_all(&self.dealt.federation, [request.clone()], &mut rand::rng()).remove(0)?;
         let (id, terms, mut state) = (verified.id(), &verified.request().terms, self.state());
         let refuse = |conflict| Ok(Answer::Refused(self.certify(Refusal { id, conflict }, 2)));
         match state.records.get(&terms.tag) {
@@ -139,7 +142,10 @@ impl World {
             match left.try_sub(Amount(notes.map(|note| note.denomination.amount().0).sum())) {
                 _ if !terms.outputs.is_empty() => return refuse(Conflict::KeysetClosed),
                 Ok(rest) => *left = rest,
-                Err(_) => return refuse(Conflict::Overdraft),
+                Err(_) => {
+                    state.overdrafts.push(request);
+                    return refuse(Conflict::Overdraft);
+                }
             }
         }
         let position = Position(state.records.len() as u64 + 1);

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use harbormint_protocol::{Account, Amount, Note, Request, RequestId, decode};
+use harbormint_protocol::{Account, Amount, Conflict, Note, Request, RequestId, decode};
 use harbormint_reserve::Accounts;
 use harbormint_wallet::{Balance, Error, Kind, Operation, Status};
 
 use super::{Day, Device, FUNDS};
-use crate::restores::restored;
+use crate::Member;
 
 /// The member's requests that the mint has accepted.
 type Accepted = BTreeMap<RequestId, Arc<Request>>;
@@ -27,6 +27,17 @@ pub fn what_was_said(
             assert_eq!((Some(number), status), (error.unfinished(), Status::Pending));
         }
         Err(Error::TakenElsewhere { .. }) => assert_eq!(own.unwrap().status, Status::Unknown),
+        // The notes of a token have joined the balance, or wait as locked ones.
+        Err(Error::Closed(Conflict::Overdraft))
+            if matches!(own.unwrap().kind, Kind::Receive | Kind::Accept) =>
+        {
+            assert_eq!(own.unwrap().status, OVERDRAWN)
+        }
+        // A token was partly spent, and the rest has gone to the member's account.
+        Err(Error::PartlyPaid { paid, .. }) if own.unwrap().kind == Kind::Receive => {
+            let own = own.unwrap();
+            assert_eq!((own.status, paid.0), (Status::Spent, own.amount.0 - own.lost.0));
+        }
         Err(error) => {
             assert!(own.is_none_or(|own| own.failure().is_some()), "{error}");
             // Otherwise notes were spent elsewhere, or change was made that the next try will use.
@@ -78,7 +89,7 @@ impl Day {
     /// After a check that was answered, nothing is pending, and the wallet knows all that is spent.
     pub(super) fn judge_check(&self, device: &Device) {
         assert!(device.member.pending().unwrap().is_empty());
-        assert!(device.has_twin || self.spent(&device.notes(SPENDABLE)) == 0);
+        assert!(device.has_twin || self.spent(&self.own_notes(device)) == 0);
         for payment in device.member.history(u32::MAX).unwrap() {
             if (payment.kind, payment.status) == (Kind::Send, Status::Unclaimed) {
                 let notes = self.outgoing[&device.names[&payment.number]].plain_notes();
@@ -91,11 +102,12 @@ impl Day {
     pub async fn lose_every_device(self) {
         let seen = self.world.state().seen.clone();
         seen.into_iter().for_each(|request| _ = self.world.order(request).unwrap());
-        let heir = restored(&self.world, self.devices[0].member.seed(), Some(self.shop)).await;
+        let mut heir = Member::with_seed(&self.world, self.devices[0].member.seed());
+        if let Err(error) = heir.restore(&self.world.honest(), Some(self.shop)).await {
+            assert!(error.code() == 204 && !self.unpaid().is_empty(), "{error}");
+        }
 
-        let open = self.incoming.iter().flat_map(|token| token.plain_notes());
-        let locked = self.incoming_locked.iter().flat_map(|token| token.plain_notes());
-        let from_payers: Vec<_> = open.chain(locked).collect();
+        let from_payers = self.notes_from_payers();
         let mut left = (FUNDS - heir.at_reserve(&self.world).await) as i64 - self.claimed as i64;
         for request in self.accepted().values() {
             let came = worth(request.inputs.notes().iter().filter(|it| from_payers.contains(it)));
@@ -103,6 +115,32 @@ impl Day {
             left += came as i64 - (paid_out + request.fee().unwrap().0) as i64;
         }
         assert_eq!((heir.holds().spendable.0 + heir.holds().unclaimed.0) as i64, left);
+    }
+
+    pub(super) fn notes_from_payers(&self) -> Vec<Note> {
+        let open = self.incoming.iter().flat_map(|token| token.plain_notes());
+        open.chain(self.incoming_locked.iter().flat_map(|token| token.plain_notes())).collect()
+    }
+
+    /// The notes that the mint could neither reissue nor pay to the member's account.
+    ///
+    /// They join a balance, though others know them.
+    pub(super) fn unpaid(&self) -> Vec<Note> {
+        let state = self.world.state();
+        let is_cash_out =
+            |it: &&Arc<Request>| it.terms.payout.is_some_and(|to| to.account == self.account);
+        state
+            .overdrafts
+            .iter()
+            .filter(is_cash_out)
+            .flat_map(|it| it.inputs.notes().to_vec())
+            .collect()
+    }
+
+    /// A device's balance, but for the notes that are [`Self::unpaid`].
+    fn own_notes(&self, device: &Device) -> Vec<Note> {
+        let unpaid = self.unpaid();
+        device.notes(SPENDABLE).into_iter().filter(|note| !unpaid.contains(note)).collect()
     }
 
     fn judge_status(
@@ -118,6 +156,7 @@ impl Day {
         };
         match (op.kind, op.status) {
             (kind, Status::Unknown) => assert_eq!((kind, op.lost), (Kind::Accept, op.amount)),
+            (Kind::Accept, OVERDRAWN) => assert!(op.receipts.is_empty()),
             (Kind::Accept, status) => assert!(matches!(status, Status::Pending | Status::Done)),
             (Kind::Redeem(to), Status::Done) => assert_eq!(self.paid_to(to), op.amount.0),
             (Kind::Redeem(to), Status::Spent | Status::Closed(_)) => {
@@ -140,6 +179,12 @@ impl Day {
                     Status::Returning(number) => {
                         assert_eq!(numbered(number).status, Status::Pending)
                     }
+                    Status::Returned(number) if numbered(number).status == OVERDRAWN => {
+                        let mut notes = self.outgoing[&name].plain_notes();
+                        let unpaid = self.unpaid();
+                        notes.retain(|note| !unpaid.contains(note));
+                        assert!(worth(&notes) <= op.lost.0 && op.lost < op.amount);
+                    }
                     Status::Returned(number) => {
                         assert_eq!(handed_in(numbered(number)), op.amount.0 - op.lost.0);
                         assert!(op.lost < op.amount);
@@ -153,8 +198,9 @@ impl Day {
 
     /// The balance is money that only this wallet can spend.
     fn judge_balance(&self, index: usize) {
-        let held = self.devices[index].notes(SPENDABLE);
-        assert_eq!(worth(&held), self.devices[index].member.holds().spendable.0);
+        let device = &self.devices[index];
+        assert_eq!(worth(&device.notes(SPENDABLE)), device.member.holds().spendable.0);
+        let held = self.own_notes(device);
         assert_eq!(self.spent(&held), 0, "device {index} shows spent notes");
         let others = self.devices.iter().enumerate().filter(|(other, _)| *other != index);
         let elsewhere = others.flat_map(|(_, other)| other.notes("true"));
@@ -184,6 +230,7 @@ impl Day {
 }
 
 const SPENDABLE: &str = "state = 0";
+const OVERDRAWN: Status = Status::Closed(Conflict::Overdraft);
 
 impl Device {
     fn notes(&self, condition: &str) -> Vec<Note> {

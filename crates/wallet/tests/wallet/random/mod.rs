@@ -35,19 +35,24 @@ const FUNDS: u64 = 1 << 20;
 
 #[tokio::test(start_paused = true)]
 async fn all_that_the_wallets_show_is_true_at_every_step() {
-    live("0..7", false).await;
+    live("0..7", None).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn also_behind_gateways_that_lie_at_a_mint_that_closes_its_keyset() {
-    live("0..3", true).await;
+    live("0..3", Some(|_| Amount(FUNDS))).await;
 }
 
-async fn live(seeds: &str, is_harsh: bool) {
+#[tokio::test(start_paused = true)]
+async fn also_at_a_mint_that_has_too_little_left() {
+    live("0..3", Some(|seed| Amount(seed % 60))).await;
+}
+
+async fn live(seeds: &str, closes_with: Option<fn(u64) -> Amount>) {
     let seeds = env::var("WALLET_SEEDS").unwrap_or(seeds.into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let mut day = Day::new(seed, is_harsh).await;
+        let mut day = Day::new(seed, closes_with.map(|left| left(seed))).await;
         for step in 0..STEPS {
             day.step(seed, step).await;
             day.judge().await;
@@ -59,9 +64,11 @@ async fn live(seeds: &str, is_harsh: bool) {
 struct Day {
     world: Arc<World>,
     rng: ChaCha20Rng,
-    /// Liars come before the honest route, and the keyset may be closed.
-    is_harsh: bool,
+    /// If given, liars come before the honest route, and the keyset may be closed with so much left.
+    closes_with: Option<Amount>,
     devices: Vec<Device>,
+    /// The member's own, at the reserve.
+    account: Account,
     /// To whom the member locks notes.
     shop: Payee,
     /// The tokens that payers have made for the member, and may show again.
@@ -126,7 +133,7 @@ enum Fault {
 }
 
 impl Day {
-    async fn new(seed: u64, is_harsh: bool) -> Self {
+    async fn new(seed: u64, closes_with: Option<Amount>) -> Self {
         let world = World::with_fee(1, [0, 1, 3][seed as usize % 3]);
         // The payers' tokens come from nowhere, so another member's deposit backs them.
         let shop = Member::funded(&world, FUNDS).await.payee().unwrap();
@@ -136,7 +143,8 @@ impl Day {
         Self {
             world,
             rng: ChaCha20Rng::seed_from_u64(seed),
-            is_harsh,
+            closes_with,
+            account: member.address().0,
             devices: vec![Device::new(member)],
             shop,
             incoming: Vec::new(),
@@ -151,8 +159,11 @@ impl Day {
 
     async fn step(&mut self, seed: u64, step: u8) {
         use Action::*;
-        if self.is_harsh && step > STEPS / 2 && self.rng.random_ratio(1, 30) {
-            self.world.state().closed_with.get_or_insert(Amount(FUNDS));
+        if let Some(left) = self.closes_with
+            && step > STEPS / 2
+            && self.rng.random_ratio(1, 30)
+        {
+            self.world.state().closed_with.get_or_insert(left);
         }
         let index = self.rng.random_range(0..self.devices.len());
         // Copies and restores are hardest beside pending work. But only a history without them adds up.
@@ -284,7 +295,7 @@ impl Day {
         use Conduct::*;
         let all = [Stalls, Denies, OrdersAndDenies, ColludesWithF, Alters, Replays];
         let all = [&all[..], &[Miscollects, Backlogged, Overstates, BacksOverstater]].concat();
-        let count = if self.is_harsh { self.rng.random_range(0..3) } else { 0 };
+        let count = if self.closes_with.is_some() { self.rng.random_range(0..3) } else { 0 };
         (0..count).map(|_| *all.choose(&mut self.rng).unwrap()).collect()
     }
 
@@ -292,7 +303,9 @@ impl Day {
     async fn take_next_tag(&mut self, device: &Device) {
         self.incoming.push(token(&self.world, &[4]));
         let paid = self.incoming.last().unwrap();
-        device.member.copy().receive(&self.world.honest(), paid).await.unwrap();
+        if let Err(error) = device.member.copy().receive(&self.world.honest(), paid).await {
+            assert!(error.code() == 204 && self.unpaid().contains(&paid.plain_notes()[0]));
+        }
     }
 
     async fn act(
@@ -371,7 +384,12 @@ impl Day {
         let tokens: Vec<_> = self.outgoing.values().rev().take(4).collect();
         if let Some(notes) = tokens.choose(&mut self.rng).map(|token| token.plain_notes()) {
             let count = self.rng.random_range(1..=2 * notes.len()).min(notes.len());
-            self.claimed += self.spend(&notes[..count]);
+            // A payer's note that is passed on as it came has never been the words' to bring back.
+            let from_payers = self.notes_from_payers();
+            let (passed_on, own): (Vec<_>, Vec<_>) =
+                notes[..count].iter().partition(|note| from_payers.contains(note));
+            self.spend(&passed_on);
+            self.claimed += self.spend(&own);
         }
         if let Some(token) = self.incoming.last().filter(|_| self.rng.random()) {
             self.spend(&token.plain_notes()[..1]);
