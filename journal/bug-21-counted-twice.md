@@ -34,7 +34,7 @@ A separate review added days with lying gateways ahead of the honest route, at a
 redemptions in parts, and a judge that allows for parts. It found bug [75](bug-75-late-request-in-a-restore.md) by reading: these days order a late request only between two commands.
 
 Three more days, and two histories of the web wallet, are at a closed mint that has too little left (error 204). Notes that it could neither reissue nor pay out [join a balance](../docs/wallet.md)
-though others know them. The judge excuses just the notes of such refusals, and does not count a payer's note that is passed on against the words. It found no money lost.
+though others know them. The judge excuses just the notes of such refusals, and does not count a payer's note that is passed on against the words. It found no money lost, and bug [86](bug-86-refused-take-back.md).
 
 ## Cost, and what is left
 

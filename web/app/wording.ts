@@ -60,6 +60,11 @@ export function wordingOf(operation: Operation): Wording {
     const explanation = problem.message;
     return { title, badge: "On another device", tone: "plain", explanation, change: 0n };
   }
+  // The token still pays, and a member who read "Failed" would pay again.
+  if (kind === "send" && problem) {
+    const explanation = `${problem.message} Whoever has the token can still spend them.`;
+    return { title, badge: "Not taken back", tone: "bad", explanation, change: leftBy(operation) };
+  }
   if (problem) {
     const failed = {
       badge: "Failed",

@@ -305,6 +305,15 @@ test("the history shows all that a restore has had paid to the account", async (
   assert.deepEqual([sum, await phone.spendable()], [0n, 0n]);
 });
 
+test("a payment that an overdrawn mint does not let be taken back is not called failed", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  const payment = await world.run(phone.wallet.send(30n));
+  Object.assign(world.mint, { isClosed: true, left: 0n });
+  const ended = await world.run(phone.wallet.takeBack(payment));
+  assert.deepEqual([ended.problem?.code, wordingOf(ended).badge], [204, "Not taken back"]);
+});
+
 test("a pending payment that a restore has overtaken has failed", async (t) => {
   const world = new Simulation(t);
   const phone = await world.member(100n);

@@ -10,6 +10,10 @@ impl Wallet {
         for note in spent {
             if let Some(mut payment) = self.store.payment(note.serial)? {
                 payment.lost = payment.lost.try_add(note.denomination.amount())?;
+                // An overdrawn mint leaves the notes of a returned token as they were.
+                if matches!(payment.status, Status::Returned(_)) && payment.lost == payment.amount {
+                    payment.status = Status::Done;
+                }
                 self.store.save(&payment)?;
                 self.store.set_payment(note.serial, None)?;
             }

@@ -1,6 +1,7 @@
 //! A mint that has closed its keyset.
 
 use harbormint_protocol::Amount;
+use harbormint_wallet::Status;
 
 use crate::{Member, fake::World, spendable, token};
 
@@ -89,4 +90,19 @@ async fn a_redemption_that_is_the_first_to_meet_it_fails_and_the_next_has_the_ex
     assert_eq!((alice.holds(), alice.at_reserve(&world).await), (spendable(100), 0));
     alice.redeem(&network, Amount(7), address).await.unwrap();
     assert_eq!((alice.holds(), alice.at_reserve(&world).await), (spendable(93), 7));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_that_its_payee_spends_after_a_refused_take_back_is_not_called_returned() {
+    let world = World::new(1);
+    let (mut alice, network) = (Member::funded(&world, 100).await, world.honest());
+    let (address, (payment, paid)) = (alice.address(), alice.send(Amount(30)).unwrap());
+    world.state().closed_with = Some(Amount(0));
+    assert_eq!(alice.take_back(&network, payment.number).await.unwrap_err().code(), 204);
+
+    world.state().spent.extend(paid.plain_notes().iter().map(|note| note.serial.ledger_key()));
+    assert_eq!(alice.redeem(&network, Amount(100), address).await.unwrap_err().code(), 201);
+    let history = alice.history(u32::MAX).unwrap();
+    let payment = history.iter().find(|op| op.number == payment.number).unwrap();
+    assert_eq!((payment.status, alice.holds()), (Status::Done, spendable(70)));
 }

@@ -1,0 +1,20 @@
+# Bug 86: The history is wrong about a token that an overdrawn mint did not let be taken back
+
+**Mended.** It takes a mint with too little left, and so a leaked key or more than f cheats. No money was lost by it.
+
+## How it showed
+
+A separate review of the wallets found it, with one of 200 [random days](bug-21-counted-twice.md) at such a mint. A take-back got error 204, and the payee then spent all 304 of the token.
+The wallet learned that and dropped the notes, but its history went on saying "returned". Reading the web wallet for the same showed that it called such a payment "Failed", so that a member might pay again.
+
+## The cause and the fix
+
+After error 204 a token's notes join the balance as they are, and whoever has the token can still spend them. Both histories took the end of a take-back for the end of the token.
+On the command line a returned payment is now spent once all of its notes prove to be. The web wallet says "Not taken back", and that the token can still be spent.
+
+Until the command line learns of a spend, its line still says "returned", and points to the take-back that failed.
+
+## The tests
+
+`a_token_that_its_payee_spends_after_a_refused_take_back…` in [`closed.rs`](../crates/wallet/tests/wallet/closed.rs), and `a payment that an overdrawn mint does not let be taken back…` in `web/test/restores.test.ts`,
+failed before the fix. The day that showed it, with seed 156, passes. It costs nothing.
