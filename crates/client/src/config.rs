@@ -20,8 +20,14 @@ pub struct Config {
     /// How long a request waits for busy guardians, before its caller is told to try later.
     pub hold: Duration,
     /// Whether to keep asking the guardians if they are ready, for [`Quorum::ready`](crate::Quorum::ready).
+    // Gain: a gateway's `/ready` fell 2.9 to 3.0 s after three guardians froze, whose sessions last
+    // 20 s. Off, since a wallet has no use for the steady questions. Turn it on to report the
+    // mint's health, as a gateway does. See journal/readiness.md.
     pub asks_ready: bool,
     /// Sees all traffic.
+    // Gain: a checker sees what each guardian signed, and not only the quorum's answer. Neither
+    // that nor its cost was measured. Off, since it runs for every frame. Turn it on in tests that
+    // record a history. See journal/history-checker.md.
     pub tap: Option<Tap>,
     /// What to show each guardian when a session starts, until the client has a receipt of its own.
     pub shown: Option<Box<ShownReceipt>>,

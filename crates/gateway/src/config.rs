@@ -56,6 +56,10 @@ pub struct Config {
     pub rate_burst: NonZeroU32,
 
     /// Serve HTTPS only, with this certificate chain in PEM. It is read once, at the start.
+    // Gain: the network cannot read members' calls, and a web wallet served over HTTPS can call at
+    // all. That gain has no figure. Off, since it needs a certificate, and a connection takes more
+    // memory: a gateway holds about 3,000 in HTTP/2 over TLS, and 16,384 in plain HTTP/1.1. Turn it
+    // on for any public gateway that has no proxy with TLS. See journal/bug-46-http2-burst.md.
     #[arg(
         long,
         env = "HARBORMINT_GATEWAY_TLS_CERTIFICATE",

@@ -33,6 +33,8 @@ pub struct Command {
     seed: Option<u64>,
 
     /// Search for the highest rate that meets the file's expectations, and report that run.
+    // Gain: the highest rate, with no search by hand (not measured). Off, since it takes many runs.
+    // Turn it on to size a machine. See journal/measuring.md.
     #[arg(long, conflicts_with_all = ["record", "parts"])]
     find_max: bool,
 
@@ -40,10 +42,15 @@ pub struct Command {
     reporting: Reporting,
 
     /// Keep all that clients sent and got back, for `verify-history`.
+    // Gain: the run can be judged afterwards, against every promise. That gain has no figure. Off
+    // for its size: a made-up record of 5,000,000 requests took 17.8 GB. Turn it on for runs with
+    // faults or cheats. See journal/history-checker.md.
     #[arg(long, value_name = "FOLDER")]
     record: Option<PathBuf>,
 
     /// When the run is over, print `held` and keep the servers up until standard input ends.
+    // Gain: another program can question the same servers (not measured). Off, since the run then
+    // never ends by itself. Turn it on for the outside checker. See journal/outside-checker.md.
     #[arg(long, conflicts_with_all = ["find_max", "parts"])]
     hold: bool,
 
@@ -85,6 +92,9 @@ struct Reporting {
     html: Option<PathBuf>,
 
     /// Do not fail because requests were sent late. For runs that show behaviour and not speed.
+    // Gain: a busy machine fails no test of behaviour. Off, since a generator that lags flatters
+    // the latencies. Turn it on in tests, and never for a figure. The gain was not measured by
+    // itself. See journal/bug-03-chance-in-ci.md.
     #[arg(long)]
     excuse_lag: bool,
 }
@@ -122,10 +132,16 @@ struct Machines {
     results: Option<PathBuf>,
 
     /// Do not add the workload's delay between guardians, because the network has its own.
+    // Gain: the delay is not paid twice (not measured). Off, since machines in one room have too
+    // little of their own. Turn it on if the guardians are really far apart. It has no journal
+    // entry, but docs/benchmarks.md has its use.
     #[arg(long, requires = "parts")]
     real_network: bool,
 
     /// Count a silent guardian as away, because faults are also caused from outside.
+    // Gain: a run in which machines really lose power is not failed for that (not measured). Off,
+    // since it would excuse an overloaded guardian too. Turn it on only for such runs, as for
+    // `power_cut.toml` in journal/earlier-runs.md.
     #[arg(long, requires = "parts")]
     outside_faults: bool,
 }

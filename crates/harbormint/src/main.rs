@@ -34,6 +34,9 @@ struct Options {
     command: Command,
 
     /// Exit when standard input closes, as it does when the parent process dies.
+    // Gain: no server outlives a parent that was killed (not measured). Off, since a service's
+    // standard input is closed from the start. The programs that start a local federation turn it
+    // on. It has no journal entry.
     #[arg(long, global = true, hide = true)]
     tethered: bool,
 }

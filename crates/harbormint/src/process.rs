@@ -16,6 +16,10 @@ use crate::{log::Log, repeats::Repeats};
 ///
 /// The consensus engine warns of each bad message, with which a peer could fill the disk. So could any
 /// stranger, with the HTTP/2 library's warnings.
+// Turning those warnings on gains the reason for each bad message, which has no figure. Off they
+// save much: a stranger made h2 log 186,000 lines in 5 s, and the engine warned 600 times in one
+// run. Turn them on while you look into one peer or client. See
+// journal/bug-70-a-stranger-fills-the-log.md and journal/cheats.md.
 const LOG_DEFAULT: &str =
     "warn,harbormint=info,commonware_consensus=error,commonware_resolver=error,h2=error";
 

@@ -24,6 +24,8 @@ pub struct Command {
     mints: Vec<PathBuf>,
 
     /// Only print its public key, which `harbormint setup run` needs.
+    // Gain: the key can be had before there is a mint to serve (not measured). Off, since the
+    // reserve then serves nothing. Use it once, before the ceremony. It has no journal entry.
     #[arg(long)]
     print_identity: bool,
 }

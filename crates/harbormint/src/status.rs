@@ -27,10 +27,14 @@ pub struct Command {
     url: String,
 
     /// A file with the dashboard's password, if it has one.
+    // Off, like the guardian's `--dashboard-password-file`, which says what it gains. Give it if
+    // the guardian has one. See journal/dashboard.md.
     #[arg(long, env = "HARBORMINT_DASHBOARD_PASSWORD_FILE", value_name = "FILE")]
     password_file: Option<PathBuf>,
 
     /// Print JSON.
+    // Gain: output that a program can read (not measured). Off, since people read text. Turn it on
+    // in scripts. It has no journal entry.
     #[arg(long)]
     json: bool,
 }

@@ -17,6 +17,9 @@ pub struct Command {
     sample: u64,
 
     /// Verify those of every request, at a few milliseconds of one core for each.
+    // Gain: it finds a bad note, witness or share outside the sample. How many more it finds was
+    // not measured. Off, since each request then takes milliseconds. Turn it on for a small record,
+    // or after a change to the cryptography. See journal/history-checker.md.
     #[arg(long)]
     full: bool,
 }

@@ -46,6 +46,10 @@ pub fn uses_ifma() -> bool {
 impl Backend {
     /// The faster one for a batch of this size.
     pub fn for_items(items: usize) -> Self {
+        // `HARBORMINT_CURVE=blst` gains a back end that others have reviewed, which has no figure,
+        // and shows how a processor without IFMA fares. It is off for its cost: 84 µs to sign where
+        // IFMA took 10.1. Turn it on if the spot check stops a guardian, or to compare the two. See
+        // journal/ifma.md.
         static IFMA: LazyLock<Option<Ifma>> = LazyLock::new(|| {
             Ifma::detect()
                 .filter(|_| env::var_os("HARBORMINT_CURVE").is_none_or(|name| name != "blst"))

@@ -40,6 +40,8 @@ pub struct Config {
     pub keys: PathBuf,
 
     /// A file with the key file's passphrase, if it has one. `/dev/stdin` will do.
+    // Off, like the option of `harbormint setup`, which says what it gains. Give it if the key file
+    // was made with one. See journal/ceremony.md.
     #[arg(long, env = "HARBORMINT_PASSPHRASE_FILE", value_name = "FILE")]
     pub passphrase_file: Option<PathBuf>,
 
@@ -60,6 +62,9 @@ pub struct Config {
     pub listen_http: Option<SocketAddr>,
 
     /// A file with the dashboard's password [default: none, and only this machine may look].
+    // Gain: the dashboard can be seen from other machines. There is nothing to measure. Off, since
+    // the port is public and plain HTTP. Turn it on behind a proxy with TLS. See
+    // journal/dashboard.md.
     #[arg(long, env = "HARBORMINT_DASHBOARD_PASSWORD_FILE", value_name = "FILE")]
     pub dashboard_password_file: Option<PathBuf>,
 

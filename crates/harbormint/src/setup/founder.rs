@@ -34,10 +34,17 @@ pub struct Founder {
     reserve: Option<ReserveInfo>,
 
     /// What a member pays for each new note. All must give the same, and it can never change.
+    // Gain: filling the guardians' disks by reissuing costs money, and nothing else stops that.
+    // This gain was not measured. Off, since members pay it for ever, nobody can be paid from it,
+    // and it leaves less for padding: at a fee of 10, amounts gave away 61 payers in 100. Turn it
+    // on if strangers can hold notes. See journal/fees-and-audit.md and journal/bug-30-linking.md.
     #[arg(long, value_name = "AMOUNT", default_value_t = 0, requires = "codes")]
     note_fee: u64,
 
     /// The others have finished with this fingerprint: keep the keys that were saved for it.
+    // Gain: a founder that was cut short at the last step keeps its keys, and the others need not
+    // start over (not measured). Off, since it cannot know by itself whether they finished. Give it
+    // when they have, with the fingerprint that they read out. See journal/ceremony.md.
     #[arg(long, value_name = "FINGERPRINT")]
     finished: Option<Digest>,
 

@@ -46,6 +46,9 @@ pub enum Command {
     /// If the first data folders were lost before the mint ever opened: make this guardian's again.
     FirstFolder {
         /// Confirms that no member has ever deposited. Otherwise this would begin a second ledger.
+        // Gain: a mint that lost its first folders can open with the keys that it has (not
+        // measured). It is never assumed, since seven lost disks would then begin a second ledger.
+        // Give it only if nobody has ever deposited. See journal/bug-43-three-flipped-bits.md.
         #[arg(long, required = true)]
         never_opened: bool,
 
@@ -78,6 +81,9 @@ pub struct Identity {
     path: PathBuf,
 
     /// A file with a passphrase to keep the secrets under. `/dev/stdin` will do.
+    // Gain: a stolen key file or backup is of no use alone. Neither that nor its cost was measured.
+    // Off, since every start then needs the passphrase, and losing it loses the keys. Turn it on if
+    // others can read the disk or the backup. See "The key file" in journal/ceremony.md.
     #[arg(long, env = "HARBORMINT_PASSPHRASE_FILE", value_name = "FILE")]
     passphrase_file: Option<PathBuf>,
 }

@@ -27,10 +27,16 @@ pub struct Command {
     folder: Option<PathBuf>,
 
     /// Print one JSON object, also for an error.
+    // Gain: output that a program can read (not measured). Off, since people read text. Turn it on
+    // in scripts. It has no journal entry.
     #[arg(long, global = true)]
     json: bool,
 
     /// Talk to the guardians, not to a gateway.
+    // Gain: no wait of 2 s for each silent gateway. The gain was not measured otherwise. Off, since
+    // the guardians then see the member's network address, and in a crowd of k addresses such a
+    // wallet is sure of only 1/(2k+2) of the time that strangers get. Turn it on when all gateways
+    // are down. See journal/bug-48-read-floods.md.
     #[arg(long, global = true, conflicts_with = "gateway")]
     direct: bool,
 
@@ -61,6 +67,9 @@ enum Action {
     /// Show what the wallet holds.
     Balance {
         /// Do not first ask the mint, or try to finish what is pending.
+        // Gain: no wait, and no question by which a gateway knows the wallet again (not measured).
+        // Off, since the wallet then misses a restore elsewhere. Turn it on where there is no
+        // network. See journal/what-wallets-know.md.
         #[arg(long)]
         offline: bool,
     },
@@ -72,6 +81,10 @@ enum Action {
     Send {
         amount: u64,
         /// Ask the mint nothing, and fail if that leaves the wallet without change.
+        // Gain: no wait, and no question that may give the payer away, as one does in about 10
+        // payments of 300. Off, since after a restore elsewhere the token would be worthless. Turn
+        // it on where there is no network. See journal/what-wallets-know.md and
+        // journal/bug-30-linking.md.
         #[arg(long)]
         offline: bool,
     },
@@ -89,6 +102,9 @@ enum Action {
         /// The token, or - to read it from standard input, where other users cannot see it.
         token: String,
         /// Only verify it for now. Unless it is locked, the payer can still spend it.
+        // Gain: a payment with no network (not measured). Off, since only the mint can make a plain
+        // token final. Turn it on where there is no network, for a locked token or a payer whom you
+        // trust. See journal/locked-notes.md.
         #[arg(long)]
         offline: bool,
     },
@@ -119,6 +135,9 @@ enum Action {
         token: Option<String>,
         /// Ask about the wallet's own notes too, as after using a copy of it. This lets the
         /// guardians link your next payments to each other.
+        // Gain: it finds each note that a copy has spent (not measured). Off, since it links every
+        // later payment to every other. Turn it on after a copy was used. See
+        // journal/what-wallets-know.md.
         #[arg(long, conflicts_with = "token")]
         all: bool,
     },
@@ -128,6 +147,8 @@ enum Action {
         #[arg(long, default_value_t = 20)]
         last: u32,
         /// Do not first try to finish what is pending.
+        // Gain: no wait for the mint (not measured). Off, since what is shown may be out of date.
+        // Turn it on where there is no network. It has no journal entry.
         #[arg(long)]
         offline: bool,
     },
@@ -136,6 +157,8 @@ enum Action {
         /// Its number in the history.
         number: u64,
         /// Do not first try to finish what is pending.
+        // Gain: no wait for the mint (not measured). Off, since what is shown may be out of date.
+        // Turn it on where there is no network. It has no journal entry.
         #[arg(long)]
         offline: bool,
     },

@@ -58,6 +58,9 @@ pub struct Phase {
     pub end_rate: Option<f64>,
     #[serde(default = "default_measured")]
     pub measured: bool,
+    // Gain: the report has figures for this phase apart, and for the recovery from it. It makes
+    // nothing faster. Off, since most phases are meant to be served whole. Turn it on for a phase
+    // above the limit. See journal/overload.md.
     #[serde(default)]
     pub burst: bool,
 }
