@@ -4,7 +4,7 @@
 
 ## How it showed
 
-The mark that says whether a disk may vote is in two files, which take turns. A separate review had a guardian notice its rollback, and then deleted the newer file.
+The mark that says whether a disk may vote is in two files, which take turns. A tester found this in a separate review of the disk fixes. The review had a guardian notice its rollback, and then deleted the newer file.
 The next start found "intact" in the older one. So did a start after rot in the newer one, if a kill came between moving the one aside and the other.
 Such a guardian votes, unless a peer shows it its loss once more.
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Every guardian has another bad chunk in one segment, as in [bug 60](bug-60-sound-chunks.md), and the power fails just after each has moved the file aside. A separate review made that state by hand. None came back.
+Every guardian has another bad chunk in one segment, as in [bug 60](bug-60-sound-chunks.md), and the power fails just after each has moved the file aside. A tester found this in a separate review of the disk fixes, and made that state by hand. None came back.
 
 ## The cause
 

@@ -144,6 +144,23 @@ impl Quarantine {
         copy_open(disk, partition, name, blob, len).await
     }
 
+    /// Keeps a copy of a sound file, unless the quarantine would then be over half full. The other
+    /// half is for damaged files, which stop the guardian if they find no room.
+    pub async fn keep_copy_if_room(
+        &self,
+        disk: &impl Storage,
+        partition: Partition<'_>,
+        name: &[u8],
+        (blob, len): (&impl Blob, u64),
+    ) -> Result<(), Error> {
+        let Size { files, bytes } = Size::of(&self.entries(disk).await?);
+        if self.is_over_half(Size { files: files + 1, bytes: bytes.saturating_add(len) }) {
+            tracing::warn!(file = %partition.path(name), "no room to keep a copy of a file");
+            return Ok(());
+        }
+        copy_open(disk, partition, name, blob, len).await
+    }
+
     /// All that it holds. Operators work in its folders, and what they leave there is passed over.
     pub async fn entries(&self, disk: &impl Storage) -> Result<Vec<Entry>, Error> {
         let mut entries = Vec::new();
@@ -186,7 +203,7 @@ impl Quarantine {
     ) -> Result<(), Error> {
         let mut held = Size::of(&self.entries(disk).await?);
         replaced.sort_by_key(Entry::bytes);
-        while (held.files > self.bound.files / 2 || held.bytes > self.bound.bytes / 2)
+        while self.is_over_half(held)
             && let Some(entry) = replaced.pop()
         {
             let copies = Partition { name: &aside(entry.partition), ..entry.partition };
@@ -197,6 +214,10 @@ impl Quarantine {
             held.bytes = held.bytes.saturating_sub(entry.bytes());
         }
         Ok(())
+    }
+
+    fn is_over_half(&self, held: Size) -> bool {
+        held.files > self.bound.files / 2 || held.bytes > self.bound.bytes / 2
     }
 
     async fn check_room(&self, disk: &impl Storage, file: String) -> Result<(), Error> {

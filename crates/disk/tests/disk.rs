@@ -139,6 +139,21 @@ fn a_full_quarantine_takes_nothing_and_gives_up_only_what_is_replaced() {
     }
 }
 
+#[test]
+fn copies_of_sound_files_leave_half_of_the_quarantine_to_damaged_ones() {
+    for bound in [Size { files: 4, bytes: 1 << 20 }, Size { files: 100, bytes: 50 }] {
+        Runner::default().start(async |disk| {
+            let quarantine = Quarantine::default().with_bound(bound);
+            for name in (0..9).map(|number| [number; 8]) {
+                put(&disk, &name, &[0; 10]).await;
+                let (blob, len) = LOG.open(&disk, &name).await.unwrap();
+                quarantine.keep_copy_if_room(&disk, LOG, &name, (&blob, len)).await.unwrap();
+            }
+            assert_eq!(contents(&disk, COPIES).await, [[0; 10]; 2]);
+        });
+    }
+}
+
 /// Every bit of the runtime's header and of ours, and one of the padding and of the contents.
 #[test]
 fn no_flipped_bit_passes_for_another_version_or_for_an_unfinished_write() {

@@ -188,7 +188,13 @@ pub async fn run_on<E: Runtime>(
     let fetcher =
         transfer::start(context.child("transfer"), files.clone(), config, channels.transfer);
     let offers = Arc::new(Mutex::new(Offers::new(federation.n(), &kept)));
-    let shelf = Shelf { kept, files: files.clone(), ordering: ordering.clone(), offers };
+    let shelf = Shelf {
+        kept,
+        files: files.clone(),
+        ordering: ordering.clone(),
+        offers,
+        quarantine: quarantine.clone(),
+    };
     let shelf = Arc::new(AsyncMutex::new(shelf));
     guardian.resume_halt(&quarantine).await?;
     let rng = context.child("nonces");

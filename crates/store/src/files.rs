@@ -157,6 +157,20 @@ impl<E: Runtime> Files<E> {
         .await
     }
 
+    /// Moves aside a file that no store is using, if it has been complete on this disk.
+    pub async fn give_up(&self, hash: Hash) -> Result<(), Error> {
+        self.offload(|files| async move {
+            let file = files.file(hash);
+            let mut disk = file.disk.lock().await;
+            if file.was_whole.load(Ordering::Relaxed) {
+                *file.segment.lock() = None;
+                files.set_aside(&file, &mut disk).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// Whether the file of this name has matched its hash, and no damage was found since.
     pub fn holds(&self, hash: &Hash) -> bool {
         let file = self.0.files.lock().get(hash).cloned();

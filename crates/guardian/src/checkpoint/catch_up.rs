@@ -57,7 +57,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
         }
     }
 
-    /// Moves to `target`, or else to the newest certified checkpoint.
+    /// Moves to `target`, which is our own and not loaded, or else to the newest certified checkpoint.
     ///
     /// Returns `None`, with the state as it was, if no peer sends that within `offer_patience`. A
     /// cheat can keep an endorsement back until they have dropped its checkpoint, and no later one
@@ -69,6 +69,7 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
     ) -> Result<Option<Checkpoint>, Error> {
         let mut shelf = self.shelf.lock().await;
         let mut patience = SUPERSEDED_PATIENCE;
+        let unloaded_epoch = target.as_ref().map(|own| own.checkpoint.epoch);
         let certified = loop {
             let endorsement = match &target {
                 Some(target) => target.endorsement.clone(),
@@ -107,6 +108,9 @@ impl<E: Runtime, S: Sender> CatchUp<E, S> {
             }
         };
         let checkpoint = certified.checkpoint.clone();
+        if unloaded_epoch.is_some_and(|epoch| epoch < checkpoint.epoch) {
+            shelf.set_aside(&self.guardian.context, &checkpoint).await?;
+        }
         // The shelf first: once ordering has jumped, no restart may begin from an older anchor.
         shelf.keep(&self.guardian, certified).await?;
         shelf.ordering.jump(checkpoint.anchor.clone());

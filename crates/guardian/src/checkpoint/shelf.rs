@@ -23,6 +23,7 @@ pub(crate) struct Shelf<E: Runtime> {
     pub files: Files<E>,
     pub ordering: Handle<Checked>,
     pub offers: Arc<Mutex<Offers>>,
+    pub quarantine: Quarantine,
 }
 
 /// Reads the checkpoints that are sound, oldest first.
@@ -41,21 +42,20 @@ pub(crate) async fn load(
     Ok(kept)
 }
 
-/// The height of the checkpoint before the newest, if that is the better one to start from.
+/// The height to start from, if the newest checkpoint's tail is damaged: that of the one before, or 0.
 ///
-/// Peers soon drop a tail. If ours is damaged, the blocks since the checkpoint before make it again.
+/// Peers soon drop a tail. If ours is damaged, the blocks since an earlier state make it again.
 /// To take a later checkpoint instead would leave nothing to compare that with.
 pub(crate) async fn fallback<E: Runtime>(
     kept: &VecDeque<Certified>,
     files: &Files<E>,
 ) -> Result<Option<u64>, Error> {
-    let mut newest_first = kept.iter().rev().map(|kept| &kept.checkpoint);
-    let Some((newest, before)) = newest_first.next().zip(newest_first.next()) else {
-        return Ok(None);
-    };
-    let is_better =
-        !files.has_tail(&newest.manifest).await? && files.has_tail(&before.manifest).await?;
-    Ok(is_better.then_some(before.anchor.height()))
+    for (age, Certified { checkpoint, .. }) in kept.iter().rev().enumerate() {
+        if files.has_tail(&checkpoint.manifest).await? {
+            return Ok((age > 0).then_some(checkpoint.anchor.height()));
+        }
+    }
+    Ok((!kept.is_empty()).then_some(0))
 }
 
 pub(crate) async fn write(disk: &impl Storage, certified: &Certified) -> Result<(), Error> {
@@ -73,6 +73,21 @@ impl<E: Runtime> Shelf<E> {
         let kept = self.kept.iter().map(|kept| &kept.checkpoint);
         kept.filter(|own| own.epoch <= later.epoch)
             .all(|own| later.manifest.segments.starts_with(&own.manifest.segments))
+    }
+
+    /// Keeps the checkpoints here and their tails in the quarantine, since `later` could not be
+    /// compared with them. Their segments are in `later`, and ordering has seen to the log.
+    pub async fn set_aside(&self, disk: &impl Storage, later: &Checkpoint) -> Result<(), Error> {
+        let in_use = later.manifest.files();
+        for kept in &self.kept {
+            let name = name(kept);
+            let (blob, len) = PARTITION.open(disk, &name).await?;
+            self.quarantine.keep_copy(disk, PARTITION, &name, (&blob, len)).await?;
+            if let Some(tail) = kept.checkpoint.manifest.tail.filter(|it| !in_use.contains(it)) {
+                self.files.give_up(tail.hash).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Adds a checkpoint *whose files are on disk*, and drops what is no longer needed.

@@ -61,6 +61,12 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         let head = found.head(&config.anchor, reader.start())?;
 
         let first = config.replay_from.filter(|height| found.archive.pruned_height() <= *height);
+        let may_lack_state = first != config.replay_from;
+        let is_cut_off = found.greatest_height > head.height;
+        // Blocks that are not replayed are compared with nothing, and will be pruned in time.
+        if may_lack_state || is_cut_off {
+            reader.keep_copy(&*context, &config.quarantine, log.end()).await?;
+        }
         let first = first.unwrap_or(config.anchor.height);
         let (delivery, deliver) =
             Delivery::new(first, found.greatest_height, reader.clone(), events);

@@ -1,11 +1,11 @@
 //! The one guardian that has the true history returns to a false one, and has rot as well.
 
-use std::time::Duration;
+use std::{convert::identity, time::Duration};
 
 use harbormint_guardian::Certified;
 use harbormint_protocol::decode;
 use harbormint_store::{Manifest, SegmentRef};
-use harbormint_testkit::simulator::runtime::Image;
+use harbormint_testkit::simulator::runtime::{Image, Stop};
 
 use crate::world::{World, simulate, simulate_sealing_at, simulate_unsealed};
 
@@ -42,10 +42,75 @@ fn rot_in_both_tails_does_not_cost_a_segment_of_the_true_history() {
 
 #[test]
 fn rot_in_both_tails_does_not_cost_the_true_history() {
-    harbormint_known_bug::fails(74, "is gone", || {
-        simulate_unsealed(4, async |world| {
-            return_with_rot(world, both_tails).await;
-        });
+    simulate_unsealed(4, async |world| return_with_rot(world, both_tails).await);
+}
+
+#[test]
+fn rot_in_both_checkpoints_does_not_cost_the_true_history() {
+    simulate_unsealed(4, async |world| return_with(world, no_files, rot_in_checkpoints).await);
+}
+
+#[test]
+fn rot_in_the_newest_tail_and_the_log_does_not_cost_the_true_history() {
+    simulate_unsealed(4, async |world| return_with(world, newest_tail, rot_in_the_log).await);
+}
+
+#[test]
+fn rot_in_both_tails_and_a_half_full_quarantine_do_not_cost_the_true_history() {
+    harbormint_known_bug::fails(74, "a file of ordering-log is gone", || {
+        simulate_unsealed(4, async |world| return_with(world, both_tails, half_full).await);
+    });
+}
+
+/// It also loses power again and again on its way back.
+#[test]
+fn a_guardian_that_can_load_no_checkpoint_comes_back_to_a_sound_mint() {
+    simulate_unsealed(4, async |world| {
+        let cases: [(Pick, Harm); 4] = [
+            (both_tails, identity),
+            (no_files, rot_in_checkpoints),
+            (newest_tail, rot_in_the_log),
+            (both_tails, half_full),
+        ];
+        for (pick, harm) in cases {
+            pass_epochs(world, 3).await;
+            world.sleep(Duration::from_secs(1)).await;
+            world.stop(3);
+            rot(world, 3, pick);
+            damage(world, 3, harm);
+            // By then the others have dropped its tails.
+            pass_epochs(world, 4).await;
+            world.sleep(Duration::from_secs(60)).await;
+            pass_epochs(world, 2).await;
+            for doublings in 0..12 {
+                world.start(3);
+                world.sleep(Duration::from_millis(1 << doublings)).await;
+                assert_eq!(world.machines[3].exit(), None);
+                world.machines[3].stop(Stop::PowerCut);
+            }
+            world.start(3);
+            world.wait_until_live().await;
+            world.stop(0);
+            world.pay(1).await;
+            world.start(0);
+            world.wait_until_live().await;
+        }
+    });
+}
+
+#[test]
+fn the_same_rot_in_every_first_tail_is_mended_from_the_blocks() {
+    simulate_unsealed(4, async |world| {
+        pass_epochs(world, 1).await;
+        world.sleep(Duration::from_secs(1)).await;
+        (0..4).for_each(|guardian| world.stop(guardian));
+        for guardian in 0..4 {
+            damage(world, guardian, |disk| rot_in_all(disk, "segments"));
+            world.start(guardian);
+        }
+        world.wait_until_live().await;
+        world.pay(1).await;
+        world.wipe(3).await;
     });
 }
 
@@ -68,6 +133,13 @@ fn the_same_rot_in_every_newest_tail_is_mended_from_the_blocks() {
 /// Chooses among the files of a guardian's two checkpoints, if they are fit for the test.
 type Pick = fn(&[Manifest; 2]) -> Option<Vec<SegmentRef>>;
 
+/// What else happens to its disk.
+type Harm = fn(Image) -> Image;
+
+fn no_files(_: &[Manifest; 2]) -> Option<Vec<SegmentRef>> {
+    Some(Vec::new())
+}
+
 fn newest_tail([_, newest]: &[Manifest; 2]) -> Option<Vec<SegmentRef>> {
     Some(vec![newest.tail?])
 }
@@ -76,9 +148,32 @@ fn both_tails(both: &[Manifest; 2]) -> Option<Vec<SegmentRef>> {
     both.iter().map(|manifest| manifest.tail).collect()
 }
 
+fn rot_in_checkpoints(disk: Image) -> Image {
+    rot_in_all(disk, "checkpoints")
+}
+
+fn rot_in_the_log(disk: Image) -> Image {
+    rot_in_all(disk, "ordering-log")
+}
+
+fn rot_in_all(disk: Image, partition: &str) -> Image {
+    let files = disk.files().into_keys().filter(|file| file.0 == partition);
+    files.fold(disk.clone(), |all, (_, name)| all.with_rot(partition, name, 9))
+}
+
+/// The quarantine goes by the length in a copy's name.
+fn half_full(disk: Image) -> Image {
+    let name = [&[0; 32][..], &(2_u64 << 30).to_be_bytes(), &[0; 8]].concat();
+    disk.with_file("damaged-segments", &name)
+}
+
+async fn return_with_rot(world: &mut World, pick: Pick) {
+    return_with(world, pick, identity).await;
+}
+
 /// Three of four go back to copies, and make another history. The fourth returns with rot. Whatever
 /// it then does, it must keep its ledger.
-async fn return_with_rot(world: &mut World, pick: Pick) {
+async fn return_with(world: &mut World, pick: Pick, harm: Harm) {
     pass_epochs(world, 2).await;
     (0..4).for_each(|guardian| world.stop(guardian));
     let copies = [0, 1, 2].map(|guardian| world.machines[guardian].disk.image());
@@ -95,7 +190,9 @@ async fn return_with_rot(world: &mut World, pick: Pick) {
     }
     (0..4).for_each(|guardian| world.stop(guardian));
 
-    let before = rot(world, 3, pick);
+    rot(world, 3, pick);
+    damage(world, 3, harm);
+    let before = world.machines[3].disk.image();
 
     // A client that had seen the lost receipts would halt them.
     world.replace_client().await;
@@ -135,13 +232,17 @@ async fn pass_epochs(world: &World, epochs: u64) {
     }
 }
 
-/// Flips a bit in each of the files, and returns the disk as it then is.
-fn rot(world: &World, guardian: u8, pick: Pick) -> Image {
+/// Flips a bit in each of the files.
+fn rot(world: &World, guardian: u8, pick: Pick) {
     let disk = &world.machines[usize::from(guardian)].disk;
     let files = pick(&manifests(&disk.image())).unwrap();
     let image = files.iter().fold(disk.image(), |all, it| all.with_rot("segments", &it.hash, 9));
     disk.restore(&image);
-    image
+}
+
+fn damage(world: &World, guardian: u8, harm: Harm) {
+    let disk = &world.machines[usize::from(guardian)].disk;
+    disk.restore(&harm(disk.image()));
 }
 
 fn manifests(image: &Image) -> [Manifest; 2] {

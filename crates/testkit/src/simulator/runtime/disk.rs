@@ -282,6 +282,13 @@ impl Image {
         self
     }
 
+    /// The same, but with an empty file more.
+    pub fn with_file(mut self, partition: &str, name: &[u8]) -> Self {
+        let file = (BlobVersion::new(0), Vec::new());
+        self.0.entry(partition.into()).or_default().insert(name.into(), file);
+        self
+    }
+
     /// Every file's partition, name and bytes.
     pub fn files(&self) -> BTreeMap<(&str, &[u8]), &[u8]> {
         let files = self.0.iter().flat_map(|(partition, files)| {
