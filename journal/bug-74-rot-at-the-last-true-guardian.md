@@ -30,6 +30,9 @@ They are in `cheats/last_copy.rs`. `rot_in_a_segment_that_the_others_have_…` a
 `a_guardian_that_can_load_no_checkpoint_comes_back_to_a_sound_mint` and the disk crate's `copies_of_sound_files_leave_half_…` guard against the fix doing harm.
 With seed 27001 on a debug build, the probe's `damage`, `state_lost_everywhere`, `passing_read_error`, `bad_sector`, `three_flipped_bits` and `power_cut_catching_up` pass.
 
+A separate review of the first three parts, and of the fixes for bugs [73](bug-73-two-marks.md) and [79](bug-79-hashes-in-the-quarantine.md), broke none of them. With all five parts, the simulator's seeds 9600000 to 9600299 pass.
+So do the probe's power cuts, halts, `damage`, `state_lost_everywhere`, `bad_sector` and `three_flipped_bits`, with seed 9600002 on a debug build.
+
 ## What it cost
 
 Every start reads the newest tail once more. With a damaged one, it replays from one checkpoint earlier. One that can load no checkpoint copies up to 2 GiB of its log at each start, until it has caught up,
