@@ -13,7 +13,7 @@ use crate::{
     Movement, Page, Refusal, Rejection, SignedTransfer, Transfer,
     endorsements::{Delivery, Endorsements},
     limits::{FAUCET_AMOUNT_MAX, SUPPLY_MAX},
-    tables::{self, MovementId, Tables},
+    tables::{MovementId, Tables},
     wire::{Balance, Transfers, Verdict},
 };
 
@@ -39,13 +39,6 @@ struct Mint {
 
 impl Book {
     pub fn open(connection: Connection, identity: SigningKey) -> io::Result<Self> {
-        if let Some(found) = tables::foreign_version(&connection).map_err(io::Error::other)? {
-            return Err(io::Error::other(format!(
-                "the reserve's database is of version {found}, and this program knows only \
-                 version {}: run the program that wrote it",
-                tables::VERSION
-            )));
-        }
         let tables = Tables::new(connection, &identity.public()).map_err(io::Error::other)?;
         if tables.identity().map_err(io::Error::other)? != identity.public() {
             return Err(io::Error::other("the reserve's database was made with another key"));
@@ -57,10 +50,15 @@ impl Book {
 
     /// Runs `calls` as one transaction. What they answer must not be told before this returns.
     pub fn transact<T>(&mut self, calls: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.tables.begin()?;
+        let begun = self.tables.begin()?;
         let answers = calls(self)?;
-        self.tables.commit()?;
+        self.tables.commit(begun)?;
         Ok(answers)
+    }
+
+    /// How many transactions have changed anything.
+    pub fn commits(&self) -> Result<u64> {
+        self.tables.commits()
     }
 
     /// Opens a mint's account, for good. Only the operator may: each mint takes memory.

@@ -1,4 +1,4 @@
-//! The server's files: its key, its database, and a lock against a second server.
+//! The server's files: its key, its database, its watermark, and a lock against a second server.
 
 use std::{
     fs::{self, File},
@@ -7,10 +7,10 @@ use std::{
 };
 
 use harbormint_crypto::ed25519::SigningKey;
-use rusqlite::Connection;
+use rusqlite::{Connection, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE};
 use zeroize::Zeroizing;
 
-use crate::book::Book;
+use crate::{book::Book, tables, watermark::Watermark};
 
 /// The key of the reserve in `folder`, which is made if there is none yet.
 pub fn identity(folder: &Path) -> io::Result<SigningKey> {
@@ -31,14 +31,42 @@ pub fn save_identity(folder: &Path, key: &SigningKey) -> io::Result<()> {
 }
 
 /// Opens the book. The folder stays locked until the file that comes with it is dropped.
-pub(crate) fn open(folder: &Path, identity: SigningKey) -> io::Result<(Book, File)> {
+pub(crate) fn open(folder: &Path, identity: SigningKey) -> io::Result<(Book, Watermark, File)> {
     let lock = File::create(folder.join("lock"))?;
     let in_use = |_| io::Error::other(format!("another reserve is using {}", folder.display()));
     lock.try_lock().map_err(in_use)?;
-    let connection = Connection::open(folder.join("reserve.sqlite")).map_err(io::Error::other)?;
-    let book = Book::open(connection, identity)?;
+    let database = folder.join("reserve.sqlite");
+    let (commits, watermark) = (commits_in(&database)?, Watermark::open(folder)?);
+    if commits < watermark.commits() {
+        return Err(io::Error::other(format!(
+            "{} and its log hold {commits} of the {} commits that have been answered from. One of \
+             them is damaged, old or missing: see \"Its folder\" in docs/reserve.md",
+            database.display(),
+            watermark.commits()
+        )));
+    }
+    let book = Book::open(Connection::open(database).map_err(io::Error::other)?, identity)?;
     sync_names(folder)?;
-    Ok((book, lock))
+    Ok((book, watermark, lock))
+}
+
+/// Changes nothing. Left to itself, SQLite would delete the log of an empty database, and the rest of a damaged log.
+fn commits_in(database: &Path) -> io::Result<u64> {
+    if !fs::exists(database)? || fs::metadata(database)?.len() == 0 {
+        return Ok(0);
+    }
+    let unreadable =
+        |error| io::Error::other(format!("cannot read {}: {error}", database.display()));
+    let connection = Connection::open(database).map_err(unreadable)?;
+    connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(unreadable)?;
+    if let Some(found) = tables::foreign_version(&connection).map_err(unreadable)? {
+        return Err(io::Error::other(format!(
+            "the reserve's database is of version {found}, and this program knows only version {}: \
+             run the program that wrote it",
+            tables::VERSION
+        )));
+    }
+    tables::commits(&connection).map_err(unreadable)
 }
 
 const KEY_FILE: &str = "identity.key";
@@ -52,14 +80,19 @@ fn read_key(folder: &Path) -> io::Result<SigningKey> {
     seed.map(SigningKey::from_seed).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, why))
 }
 
-/// The file appears whole or not at all, with owner-only rights. The first writer wins.
+/// The watermark comes first, so that a key without one is never taken for a new reserve's.
 fn write_key(folder: &Path, key: &SigningKey) -> io::Result<()> {
     fs::create_dir_all(folder)?;
+    create(folder, Watermark::NAME, &[Watermark::text(0).as_bytes()])?;
+    create(folder, KEY_FILE, &[KEY_LINE, key.seed()])
+}
+
+/// The file appears whole or not at all, with owner-only rights. The first writer wins.
+fn create(folder: &Path, name: &str, parts: &[&[u8]]) -> io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(KEY_LINE)?;
-    file.write_all(key.seed())?;
+    parts.iter().try_for_each(|part| file.write_all(part))?;
     file.as_file().sync_all()?;
-    match file.persist_noclobber(folder.join(KEY_FILE)) {
+    match file.persist_noclobber(folder.join(name)) {
         Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => Err(failed.error),
         _ => sync_names(folder),
     }
@@ -93,6 +126,7 @@ mod tests {
         });
         let _running = open(killed, key.clone()).unwrap();
         connect(killed).execute("UPDATE reserve SET supply = 7", ()).unwrap();
+        copy(killed, restarted, Watermark::NAME);
         copy(killed, restarted, "reserve.sqlite");
         copy(killed, restarted, "reserve.sqlite-wal");
 
@@ -108,7 +142,7 @@ mod tests {
         let (folder, path) = (folder.path(), folder.path().join("reserve.sqlite"));
         let reopen = || open(folder, identity(folder).unwrap()).map(drop);
         reopen().and_then(|()| reopen()).unwrap();
-        for version in [0, 1, 2, 4] {
+        for version in [0, 1, 2, 3, 5] {
             Connection::open(&path).unwrap().pragma_update(None, "user_version", version).unwrap();
             let before = fs::read(&path).unwrap();
             assert!(reopen().unwrap_err().to_string().contains(&format!("of version {version},")));

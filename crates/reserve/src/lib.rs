@@ -20,6 +20,7 @@ mod price;
 mod server;
 mod tables;
 mod transfer;
+mod watermark;
 mod wire;
 
 use harbormint_protocol::{Account, Amount, Bulletin, Deposit, Paid, Receipt, TransferId};

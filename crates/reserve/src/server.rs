@@ -42,6 +42,7 @@ use crate::{
     },
     merit::{Known, Pass},
     price,
+    watermark::Watermark,
     wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
 };
 
@@ -72,7 +73,7 @@ pub async fn serve_on(
     mints: Vec<Federation>,
 ) -> io::Result<()> {
     let identity = folder::identity(&folder)?;
-    let (mut book, lock) = folder::open(&folder, identity.clone())?;
+    let (mut book, watermark, lock) = folder::open(&folder, identity.clone())?;
     mints.into_iter().try_for_each(|mint| book.register(mint))?;
     tracing::info!(address = %listener.local_addr()?, identity = %identity.public(), "reserve ready");
 
@@ -80,7 +81,7 @@ pub async fn serve_on(
     let (calls, waiting) = mpsc::channel(CALLS_WAITING_MAX);
     let keeper = tokio::task::spawn_blocking(move || {
         let _lock = lock;
-        keep(book, waiting)
+        keep(book, watermark, waiting)
     });
     let desk = Arc::new(Desk { identity, mints, calls, known: Known::default() });
     let router = Router::new()
@@ -113,7 +114,7 @@ pub async fn serve_on(
     tokio::select! {
         never = http::serve(listener, Site { router, turned_out }, capacity, greet) => match never {},
         never = budget.run(sleep) => match never {},
-        kept = keeper => kept?.map_err(io::Error::other),
+        kept = keeper => kept?,
     }
 }
 
@@ -140,11 +141,16 @@ type Tell = Box<dyn FnOnce()>;
 
 type Reply<T> = Result<Json<T>, Error>;
 
-fn keep(mut book: Book, mut waiting: mpsc::Receiver<Call>) -> rusqlite::Result<()> {
+fn keep(
+    mut book: Book,
+    mut watermark: Watermark,
+    mut waiting: mpsc::Receiver<Call>,
+) -> io::Result<()> {
     let mut calls = Vec::new();
     while waiting.blocking_recv_many(&mut calls, CALLS_PER_COMMIT_MAX) > 0 {
-        let tells: Vec<_> =
-            book.transact(|book| calls.drain(..).map(|call| call(book)).collect())?;
+        let tells = book.transact(|book| calls.drain(..).map(|call| call(book)).collect());
+        let tells: Vec<_> = tells.map_err(io::Error::other)?;
+        watermark.raise(book.commits().map_err(io::Error::other)?)?;
         tells.into_iter().for_each(|tell| tell());
     }
     Ok(())

@@ -18,11 +18,14 @@ use crate::{
 /// The database.
 pub(crate) struct Tables(Connection);
 
+/// An open transaction, with the number of rows that had been changed before it.
+pub(crate) struct Begun(u64);
+
 /// Names a movement, so that it is made once: a transfer's id, or a hash of mint and request id.
 pub(crate) type MovementId = [u8; 32];
 
 /// The version of [`SCHEMA`], and of the encodings in it. SQLite keeps it as `user_version`.
-pub(crate) const VERSION: u32 = 3;
+pub(crate) const VERSION: u32 = 4;
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
 /// 128 MiB each, so that no page is written twice for one commit.
@@ -35,7 +38,8 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS reserve (
         one INTEGER PRIMARY KEY CHECK (one = 1),
         identity BLOB NOT NULL,
-        supply INTEGER NOT NULL
+        supply INTEGER NOT NULL,
+        commits INTEGER NOT NULL
     ) STRICT;
     CREATE TABLE IF NOT EXISTS mints (file TEXT NOT NULL) STRICT;
     CREATE TABLE IF NOT EXISTS balances (
@@ -85,13 +89,22 @@ pub(crate) fn foreign_version(connection: &Connection) -> Result<Option<u32>> {
     Ok((version != VERSION && !is_new).then_some(version))
 }
 
+/// How many transactions have changed anything. A first start may have died before it made the tables.
+pub(crate) fn commits(connection: &Connection) -> Result<u64> {
+    if !connection.table_exists(None, "reserve")? {
+        return Ok(0);
+    }
+    let mut query = connection.prepare_cached("SELECT commits FROM reserve")?;
+    Ok(query.query_row((), |row| row.get(0)).optional()?.unwrap_or_default())
+}
+
 impl Tables {
     /// Makes the tables if they are new.
     pub fn new(connection: Connection, identity: &PublicKey) -> Result<Self> {
         // First, so that a crash leaves no tables without a version.
         connection.pragma_update(None, "user_version", VERSION)?;
         connection.execute_batch(SCHEMA)?;
-        connection.execute("INSERT OR IGNORE INTO reserve VALUES (1, ?, 0)", [identity.0])?;
+        connection.execute("INSERT OR IGNORE INTO reserve VALUES (1, ?, 0, 0)", [identity.0])?;
         let tables = Self(connection);
         tables.sync()?;
         Ok(tables)
@@ -106,12 +119,19 @@ impl Tables {
         if is_busy { Err(busy()) } else { Ok(()) }
     }
 
-    pub fn begin(&self) -> Result<()> {
-        self.write("BEGIN IMMEDIATE", ())
+    pub fn begin(&self) -> Result<Begun> {
+        self.write("BEGIN IMMEDIATE", ()).map(|()| Begun(self.0.total_changes()))
     }
 
-    pub fn commit(&self) -> Result<()> {
+    pub fn commit(&self, Begun(changes): Begun) -> Result<()> {
+        if self.0.total_changes() > changes {
+            self.write("UPDATE reserve SET commits = commits + 1", ())?;
+        }
         self.write("COMMIT", ())
+    }
+
+    pub fn commits(&self) -> Result<u64> {
+        commits(&self.0)
     }
 
     /// The key that these tables were made for.

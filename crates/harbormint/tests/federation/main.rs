@@ -25,6 +25,7 @@ mod races;
 mod rates;
 mod readiness;
 mod relay;
+mod reserve_files;
 mod setup;
 mod shell;
 mod shortfall;
