@@ -25,6 +25,9 @@ or it may not write there or read the file, it stops with one message that names
 A disk that is full, failing or hung may pass, and a gateway must be able to restart at any time, so those still stop none.
 federation: `a_gateway_does_not_start_without_a_place_for_its_receipt_unless_told_to_keep_none` fails without that. It costs a gateway whose disk has turned read-only its next start, until its operator moves the file or says `none`.
 
+A tester, in a separate review of that fix, found places where it still started and could never save: a name that is too long, a loop of links, and a sticky folder with the file of another user. And a draft that another user had left stopped it for no reason.
+It now writes the file again with its own contents, removes an old draft first, and lets only a full or failing disk pass. The test has the first two places, and failed before. The others need a second user, and were tried by hand.
+
 ## Payouts that were buried
 
 Guardians saw only the reserve's latest 32 payouts. Members bring receipts to the reserve themselves, so 32 of them could bury a lost payout before the guardians had looked. And a lost receipt

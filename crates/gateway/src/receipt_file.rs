@@ -20,22 +20,25 @@ use tracing::warn;
 
 use crate::limits::{RECEIPT_READ_WAIT_MAX, RECEIPT_RETRY_GAP, RECEIPT_SAVE_GAP};
 
+const EIO: i32 = 5;
+
 /// Fails if the file could never be kept here, as opposed to not just now.
 pub async fn check(file: &Path) -> io::Result<()> {
-    use ErrorKind::{IsADirectory, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+    use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     let path = file.to_owned();
     let tried = timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || try_place(&path))).await;
     let Ok(Ok(Err(error))) = tried else { return Ok(()) };
-    match error.kind() {
-        IsADirectory | NotADirectory | NotFound | PermissionDenied | ReadOnlyFilesystem => {
-            Err(io::Error::other(format!(
-                "cannot keep the newest receipt in {}: {error}. Give --receipt-file a place that \
-                 this gateway may write, or `none` to do without this proof of a lost history",
-                file.display()
-            )))
-        }
-        _ => Ok(()),
+    // A disk that is full or failing may get better. The last kind of error has no name.
+    if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+        || error.raw_os_error() == Some(EIO)
+    {
+        return Ok(());
     }
+    Err(io::Error::other(format!(
+        "cannot keep the newest receipt in {}: {error}. Give --receipt-file a place that this \
+         gateway may write, or `none` to do without this proof of a lost history",
+        file.display()
+    )))
 }
 
 /// The receipt that an earlier run saved, if it is a true one of this federation.
@@ -80,14 +83,22 @@ fn load(file: &Path) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// Leaves the file as it is.
+/// Leaves the file's contents as they are. Only replacing it shows that it can be replaced.
 fn try_place(file: &Path) -> io::Result<()> {
-    File::create(draft_of(file))?;
+    use ErrorKind::{IsADirectory, PermissionDenied};
+    create_draft(file)?;
     _ = fs::remove_file(draft_of(file));
     match load(file) {
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-        _ => Ok(()),
+        Ok(bytes) => replace(file, &bytes),
+        Err(error) if matches!(error.kind(), IsADirectory | PermissionDenied) => Err(error),
+        Err(_) => Ok(()),
     }
+}
+
+/// An old draft may be another user's.
+fn create_draft(file: &Path) -> io::Result<File> {
+    _ = fs::remove_file(draft_of(file));
+    File::create(draft_of(file))
 }
 
 fn draft_of(file: &Path) -> PathBuf {
@@ -99,10 +110,9 @@ fn draft_of(file: &Path) -> PathBuf {
 /// A power cut leaves the old contents or the new.
 fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
     let file = std::path::absolute(file)?;
-    let draft = draft_of(&file);
-    let mut written = File::create(&draft)?;
+    let mut written = create_draft(&file)?;
     written.write_all(bytes)?;
     written.sync_all()?;
-    fs::rename(draft, &file)?;
+    fs::rename(draft_of(&file), &file)?;
     file.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use harbormint_client::{Config, Mint, Quorum};
 use harbormint_guardian::{Phase, Status};
-use harbormint_protocol::{Federation, Nonce, Receipt, Serial, decode};
+use harbormint_protocol::{Federation, Nonce, Receipt, Serial, Statement, decode};
 use harbormint_runtime as runtime;
 use tokio::time::{sleep, timeout};
 
@@ -13,9 +13,10 @@ use crate::pages;
 
 /// For the guardians to be reached and to ask each other. They send no verdict, and only halt.
 const PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_GAP: Duration = Duration::from_millis(200);
 const VERDICT_DELAY: Duration = Duration::from_secs(1);
 
-/// Fails unless t guardians serve from ledgers that reach the receipt's position.
+/// Fails unless t guardians have been shown the receipt, and serve from ledgers that reach its position.
 pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
     let receipt = hex::decode(hex.trim_ascii()).ok().and_then(|bytes| decode(&bytes).ok());
     let receipt: Receipt = receipt.context("the file holds no receipt in hex")?;
@@ -24,12 +25,24 @@ pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
 
     let config =
         Config { shown: Some(Box::new(receipt.into())), ..Config::new(federation.clone()) };
-    runtime::without_disk(1, async |context| {
+    let was_shown = runtime::without_disk(1, async |context| {
         let quorum = Quorum::start(context, config);
         // A guardian answers a session's read only after it has looked at that session's receipt.
-        let read = quorum.check(Nonce(rand::random()), vec![Serial(rand::random())]);
-        let _ = timeout(PATIENCE, read).await;
+        let read = async || {
+            let readings = quorum.check(Nonce(rand::random()), vec![Serial(rand::random())]).await;
+            let past = readings.into_iter().flat_map(|readings| readings.0).filter(|it| {
+                matches!(&it.statement, Statement::Checked(it) if it.position >= fact.position)
+            });
+            past.count()
+        };
+        let shown = async {
+            while read().await < federation.t() {
+                sleep(RETRY_GAP).await;
+            }
+        };
+        let was_shown = timeout(PATIENCE, shown).await.is_ok();
         sleep(VERDICT_DELAY).await;
+        was_shown
     })?;
 
     let mut past = 0;
@@ -44,6 +57,10 @@ pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
         println!("Guardian {id} ({}): {state}", guardian.name.escape_debug());
     }
     ensure!(past >= federation.t(), "no quorum serves at position {} or later", fact.position);
+    ensure!(
+        was_shown,
+        "no quorum has been shown the receipt: check their client ports, and try again"
+    );
     match fact.payout {
         Some(_) => println!("A quorum has seen the receipt, and serves."),
         None => println!(

@@ -205,7 +205,15 @@ fn a_gateway_does_not_start_without_a_place_for_its_receipt_unless_told_to_keep_
         let default = format!("gateway-127.0.0.1-{port}.receipt");
         fs::create_dir(root.join(format!("{default}.new"))).unwrap();
         let missing = root.join("missing/receipt").display().to_string();
-        for (flags, file) in [(&[][..], &default), (&["--receipt-file", &missing], &missing)] {
+        std::os::unix::fs::symlink("loop", root.join("loop")).unwrap();
+        let [looped, long] = ["loop/receipt".into(), "x".repeat(300)]
+            .map(|name: String| root.join(name).display().to_string());
+        for (flags, file) in [
+            (&[][..], &default),
+            (&["--receipt-file", &missing], &missing),
+            (&["--receipt-file", &looped], &looped),
+            (&["--receipt-file", &long], &long),
+        ] {
             let mut gateway = Command::new(PROGRAM);
             gateway.args(&*local.command_line(GATEWAY)).args(flags).stderr(Stdio::piped());
             let (mut gateway, began) = (gateway.spawn().unwrap(), Instant::now());
@@ -245,6 +253,23 @@ fn an_operator_shows_a_members_receipt() {
         local.start_all().unwrap();
         shell.refuse(&show);
         wait_until_halted(local, 2);
+    });
+}
+
+#[test]
+fn a_receipt_that_reached_no_guardian_gets_no_all_clear() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3]).await;
+        let receipt = redeem(local, &member, &notes).await;
+        let shell = Shell::new();
+        fs::write(shell.path("receipt"), hex::encode(encode(&receipt))).unwrap();
+        let mut file = fs::read_to_string(local.layout().federation()).unwrap();
+        for guardian in &local.federation().charter().guardians {
+            file = file.replace(&format!("\"{}\"", guardian.client_address), "\"127.0.0.1:1\"");
+        }
+        fs::write(shell.path("cut-off.json"), file).unwrap();
+        let said = shell.fail("proof show receipt --federation cut-off.json");
+        assert!(said.contains("no quorum"), "{said}");
     });
 }
 
