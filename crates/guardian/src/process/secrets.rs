@@ -12,7 +12,7 @@ use std::{
 use argon2::{Algorithm, Argon2, Params, Version};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Federation, GuardianKeys, decode, encode};
+use harbormint_protocol::{Federation, GuardianKeys, decode, encode, hash};
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
@@ -21,16 +21,18 @@ use crate::{Error, limits::PASSPHRASE_CHARS_MIN};
 /// What a secret file is sealed with.
 pub struct Passphrase(Zeroizing<Vec<u8>>);
 
-const KEYS: &[u8] = b"harbormint keys 1\n";
+const KEYS: &[u8] = b"harbormint keys 2\n";
 const IDENTITY: &[u8] = b"harbormint identity 1\n";
 const SEALED: &[u8] = b"harbormint sealed 1\n";
 const SALT_BYTES: usize = 16;
 
 /// The contents of a key file. It holds the federation file too, so a guardian needs nothing else.
+///
+/// It ends with a hash, since a flipped bit could make that the file of another federation.
 pub fn key_file(federation: &Federation, keys: &GuardianKeys) -> Zeroizing<Vec<u8>> {
     let public = serde_json::to_vec(federation).expect("the file is JSON");
     let body = Zeroizing::new(encode(&(public, keys.to_bytes().as_slice())));
-    Zeroizing::new([KEYS, &body].concat())
+    Zeroizing::new([KEYS, &body, &checksum(&body)].concat())
 }
 
 /// Reads a [`key_file`], and checks every share in it.
@@ -39,7 +41,9 @@ pub fn read_keys(
     passphrase: Option<&Passphrase>,
 ) -> Result<(Federation, GuardianKeys), Error> {
     let parse = |bytes: &[u8]| {
-        let (public, keys) = split(bytes)?;
+        let (bytes, sum) = bytes.split_last_chunk()?;
+        let is_whole = checksum(bytes.strip_prefix(KEYS)?) == *sum;
+        let (public, keys) = split(bytes).filter(|_| is_whole)?;
         let federation = serde_json::from_slice(&public).ok()?;
         keys.owner(&federation).map(|_| (federation, keys))
     };
@@ -81,7 +85,7 @@ fn read(path: &Path, passphrase: Option<&Passphrase>) -> Result<Zeroizing<Vec<u8
 /// Refuses a file whose first line is one of ours but for its number.
 fn check_version(path: &Path, file: &[u8]) -> Result<(), Error> {
     let differs = |line: &[u8]| {
-        let words = line.strip_suffix(b"1\n").expect("each line ends with its version");
+        let words = &line[..line.len() - "1\n".len()];
         file.starts_with(words) && !file.starts_with(line)
     };
     if [KEYS, IDENTITY, SEALED].into_iter().any(differs) {
@@ -125,7 +129,11 @@ impl Passphrase {
     }
 }
 
-/// The federation file that a key file holds, and the keys.
+fn checksum(body: &[u8]) -> [u8; 32] {
+    hash("harbormint/1/key-file", body).0
+}
+
+/// The federation file and the keys, from a key file without its hash.
 fn split(key_file: &[u8]) -> Option<(Vec<u8>, GuardianKeys)> {
     let (public, secret): (Vec<u8>, Vec<u8>) = decode(key_file.strip_prefix(KEYS)?).ok()?;
     Some((public, GuardianKeys::from_bytes(&Zeroizing::new(secret))?))
@@ -163,7 +171,6 @@ mod tests {
 #[cfg(test)]
 mod fuzz {
     use harbormint_fuzz::Target;
-    use harbormint_protocol::hash;
 
     use super::*;
 

@@ -3,7 +3,7 @@
 use std::{
     fs, io,
     net::{SocketAddr, TcpListener},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -75,12 +75,26 @@ impl Founder {
     /// The key file gets its name last. Until then no guardian can have voted with these keys, so
     /// it is safe to make a first data folder. After that it never is, and this refuses to.
     pub fn run(self) -> Result<()> {
+        let passphrase = self.identity.passphrase()?;
+        let saved_in = |path: &Path| {
+            let (federation, _) = secrets::read_keys(path, passphrase.as_ref()).ok()?;
+            Some(federation.fingerprint())
+        };
         if self.keys.exists() {
             files::sync_name(&self.keys)?;
-            bail!("{} exists: its ceremony is over", self.keys.display());
+            // The run that finished may have died before it could tell the others.
+            let told = saved_in(&self.keys).map(|it| format!(", with the fingerprint {it}"));
+            bail!(
+                "{} exists: its ceremony is over{}",
+                self.keys.display(),
+                told.unwrap_or_default()
+            );
         }
-        let passphrase = self.identity.passphrase()?;
-        if self.finished.is_none() {
+        // The federation file is written only once all have signed.
+        let written = files::read_json::<Federation>(&self.file.federation).ok();
+        let is_signed =
+            written.is_some_and(|it| saved_in(&self.unfinished()) == Some(it.fingerprint()));
+        if self.finished.is_none() && !is_signed {
             self.hold(passphrase.as_ref())?;
         }
 

@@ -39,6 +39,7 @@ fn a_federation_is_founded_run_rebuilt_and_moved_by_hand() {
     // As if guardian 1 had crashed just after signing. It finishes without the others.
     fs::rename(shell.path("1/keys"), shell.path("1/keys.unfinished")).unwrap();
     fs::remove_dir_all(shell.path("1/data")).unwrap();
+    fs::remove_file(shell.path("1/federation.json")).unwrap();
     let finish = |fingerprint: &str| format!("{} --finished {fingerprint}", founders.run(1));
     assert!(shell.fail(&finish(&"0".repeat(64))).contains("not for that fingerprint"));
     shell.succeed(&finish(&fingerprint));
@@ -126,6 +127,26 @@ fn a_federation_is_founded_run_rebuilt_and_moved_by_hand() {
     for command in [&format!("join {old_invite}"), "faucet 3", "deposit 3"] {
         shell.wallet("eve", command).unwrap();
     }
+}
+
+#[test]
+fn a_founder_that_died_after_all_had_signed_finishes_alone_and_tells_the_fingerprint() {
+    let founders = Founders::new();
+    let shell = &founders.shell;
+    let found = |n: u8| shell.start(&format!("{} {}", founders.run(n), founders.terms("A")), &[]);
+    [0, 1, 2, 3].map(found).into_iter().for_each(|founder| _ = output(founder));
+    let fingerprint = founders.federation().fingerprint().to_string();
+
+    fs::rename(shell.path("1/keys"), shell.path("1/keys.unfinished")).unwrap();
+    assert!(shell.succeed(&founders.run(1)).contains(&fingerprint));
+    assert!(shell.fail(&founders.run(1)).contains(&fingerprint));
+
+    // A flipped bit in the mint's name would make it the key file of another federation.
+    let mut keys = fs::read(shell.path("1/keys")).unwrap();
+    let name = keys.windows(3).position(|it| it == b"\"A\"").unwrap();
+    keys[name + 1] ^= 2;
+    fs::write(shell.path("1/keys"), keys).unwrap();
+    assert!(shell.fail("guardian --keys 1/keys --data 1/data").contains("it is damaged"));
 }
 
 #[test]
