@@ -384,7 +384,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.last_beat = now;
         self.report(now);
         // While we probe, a new milestone would be shown back to us as one that we have forgotten.
-        if self.standing.role() != Role::Probing {
+        // One from a recovery would condemn the true folder, if this is an empty one by mistake.
+        if self.standing.role() == Role::Voting {
             let milestone = self.replica.milestone();
             self.replica.send(None, &Control::Milestone(milestone));
         }

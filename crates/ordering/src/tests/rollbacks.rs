@@ -49,6 +49,28 @@ fn a_guardian_whose_votes_reach_nobody_notices_by_its_milestone() {
 }
 
 #[test]
+fn a_start_on_an_empty_folder_that_never_voted_does_not_spoil_the_true_folder() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.cut_power(0);
+        let (true_folder, height) = (world.backup(0), world.height());
+        world.wait(1000).await;
+        world.cut_power(1);
+        world.wipe(0);
+        world.start(0);
+        world.wait(5000).await;
+        assert_eq!(world.role(0), Some(Role::Recovering));
+        assert!(world.memory(0).seen_height > height, "it has followed the others");
+
+        world.cut_power(0);
+        world.restore(0, true_folder);
+        world.start(0);
+        assert_eq!(role_after_probe(world, 0).await, Role::Voting);
+        assert!(world.orders_within(10, |node| node != 1).await);
+    });
+}
+
+#[test]
 fn any_one_folder_that_is_old_or_missing_at_all_guardians_is_noticed() {
     let log = ["ordering-log", "ordering-synced"];
     for (folders, is_old) in
