@@ -43,8 +43,8 @@ pub(crate) const FINAL_DIGESTS_MAX: usize = 64;
 /// How far above its last committed block a guardian proposes. It votes twice as far.
 pub(crate) const LEAD_BLOCKS_MAX: u64 = 32;
 
-/// A leader slows down so that about so many of its proposals are not yet final, and opens no more
-/// while any is not certified. At 80 ms round trips, four or five are open.
+/// A leader slows down so that about so many of its proposals are not yet final, and opens more
+/// only to keep the voters from timing out. At 80 ms round trips, four or five are open.
 pub(crate) const VIEWS_UNDER_WAY: u32 = 6;
 /// How far our engine may trail a finalization before blocks stop waiting for it.
 pub(crate) const ENGINE_LAG_VIEWS_MAX: u64 = 4;

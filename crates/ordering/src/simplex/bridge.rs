@@ -69,6 +69,12 @@ impl Progress {
     pub fn finalized_view(&self) -> u64 {
         self.finalization.as_ref().map_or(0, |finalization| finalization.view().get())
     }
+
+    /// Whether `guardian` has voted to end this term, in a view beyond `above`.
+    pub fn has_quit(&self, guardian: u8, above: u64) -> bool {
+        let view = self.nullified_views[usize::from(guardian)];
+        view > above && term_of(view) == self.term
+    }
 }
 
 #[derive(Clone)]

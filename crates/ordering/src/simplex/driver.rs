@@ -193,7 +193,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     fn follow(&mut self, progress: Progress, now: SystemTime) {
-        self.questions.follow(&progress, now);
+        self.questions.follow(&progress, self.federation.me, now);
         let before = std::mem::replace(&mut self.progress, progress);
         if let Some(finalization) = &self.progress.finalization
             && finalization.view().get() > before.finalized_view()

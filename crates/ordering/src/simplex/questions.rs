@@ -34,9 +34,13 @@ pub(super) struct Questions {
     last_block: SystemTime,
     /// The least time between our proposals.
     gap: Duration,
+    /// The same while too many of them are open.
+    long_gap: Duration,
     /// The last view that the engine has finalized, and the last that it has certified.
     finalized_view: u64,
     certified_view: u64,
+    /// Whether we have voted to end this term, and no finalization has overtaken that vote.
+    has_quit: bool,
     pub lag: Lag,
 }
 
@@ -53,8 +57,10 @@ impl Questions {
             last_proposal: never,
             last_block: never,
             gap: timing.block_gap,
+            long_gap: timing.block_gap,
             finalized_view: 0,
             certified_view: 0,
+            has_quit: false,
             lag: Lag::default(),
         }
     }
@@ -77,12 +83,14 @@ impl Questions {
     pub fn set_pace(&mut self, view_cost: Duration, timeout: Duration) {
         let cost = self.lag.usual_view().max(view_cost);
         self.gap = cost.min(timeout / 2).max(self.timing.block_gap);
+        self.long_gap = self.gap.max(timeout * 3 / 4);
     }
 
     /// Notes how far the engine has come.
-    pub fn follow(&mut self, progress: &Progress, now: SystemTime) {
+    pub fn follow(&mut self, progress: &Progress, me: u8, now: SystemTime) {
         self.finalized_view = progress.finalized_view();
         self.certified_view = progress.certified_view;
+        self.has_quit = progress.has_quit(me, self.finalized_view);
         self.lag.recorded(self.certified_view.max(self.finalized_view), now);
     }
 
@@ -127,8 +135,7 @@ impl Questions {
 
     /// When a proposal may fall due without any other event.
     pub fn deadline(&self, now: SystemTime) -> Option<SystemTime> {
-        self.propose.as_ref().filter(|it| !self.is_too_far_ahead(it.view))?;
-        let block = self.last_block + self.gap;
+        let block = self.earliest(self.propose.as_ref()?.view)?;
         Some(if block > now {
             block
         } else {
@@ -176,7 +183,19 @@ impl Questions {
         Some(is_valid)
     }
 
-    /// Whether so many of our proposals are open that one for `view` would only lengthen a queue.
+    /// When we may propose for `view`, unless the engine has to come further first.
+    ///
+    /// Proposals may be open only because votes are slow to reach us. If we stopped, the voters would
+    /// run out of views and time out. So we go on, as slowly as they allow, until we give up the term.
+    fn earliest(&self, view: u64) -> Option<SystemTime> {
+        if self.is_too_far_ahead(view) {
+            (!self.has_quit).then(|| self.last_proposal + self.long_gap)
+        } else {
+            Some(self.last_block + self.gap)
+        }
+    }
+
+    /// Whether so many of our proposals are open that one for `view` may only lengthen a queue.
     ///
     /// A slow voter works through them in turn, and the term is lost if that takes too long. But
     /// once the view before is certified, the leader timeout runs, and we must not wait.
@@ -193,7 +212,7 @@ impl Questions {
         replica: &mut Replica<V, S>,
         now: SystemTime,
     ) -> Option<Digest> {
-        if elapsed(self.last_block, now) < self.gap || self.is_too_far_ahead(view) {
+        if now < self.earliest(view)? {
             return None;
         }
         if let Some(block) = replica.propose(&block_of(parent, replica), now) {

@@ -41,10 +41,7 @@ impl Vigil {
     ) -> bool {
         let (term, finalized, size) = (progress.term, progress.finalized_view(), federation.size());
         let left = finalized.max(progress.certified_view);
-        let has_quit = |guardian: &u8, above: u64| {
-            let view = progress.nullified_views[usize::from(*guardian)];
-            view > above && term_of(view) == term
-        };
+        let has_quit = |guardian: &u8, above: u64| progress.has_quit(*guardian, above);
         let quitters = federation.guardians().filter(|it| has_quit(it, finalized)).count();
         // With a quorum of quitters, the engine may be in the next term by now, and must keep that.
         if self.given_up == (term, left)

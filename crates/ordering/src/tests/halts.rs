@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use commonware_runtime::Clock as _;
+
 use super::{
     network::{BULK, CERTIFICATES, CONTROL, Packet, RESOLVER, VOTES},
     world::{ms, simulate},
@@ -128,4 +130,47 @@ fn with_a_slow_disk_needed(seed: u64, fsync: u64, is_dead: bool) -> (u64, Durati
         let terms_lost = world.metric("leader_changes_total").into_iter().max().unwrap();
         (terms_lost, world.history().slowest)
     })
+}
+
+/// Guardian 0 is far away, and needed in every other second, in which the cheats cast no vote.
+#[test]
+fn cheats_that_vote_by_fits_beside_a_distant_guardian_cannot_unseat_the_leader() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        world.network.links().far.insert(0, ms(350));
+        for second in 0..8 {
+            world.network.links().tamper = Box::new(move |packet| {
+                second % 2 == 0
+                    || packet.from < 5
+                    || ![VOTES, CERTIFICATES].contains(&packet.channel)
+            });
+            world.wait(1000).await;
+        }
+        assert_eq!(world.metric("leader_changes_total"), [0; 7]);
+        world.settle(3, &[5, 6]).await;
+    });
+}
+
+/// The others go on voting meanwhile, and wait for its next proposal.
+#[test]
+fn a_leader_that_hears_nothing_for_half_a_second_keeps_its_term() {
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        for _ in 0..4 {
+            let until = world.context.current() + ms(450);
+            world.network.links().held.extend((0..7).map(|from| ((from, 1), until)));
+            world.wait(1500).await;
+        }
+        assert_eq!(world.metric("leader_changes_total"), [0; 7]);
+        world.settle(2, &[]).await;
+    });
+}
+
+/// The term ends only once the slow guardian has come to the view that the others want to end.
+#[test]
+fn a_leader_that_has_voted_to_end_its_term_adds_nothing_to_a_slow_voters_queue() {
+    for is_dead in [true, false] {
+        let (terms_lost, slowest) = with_a_slow_disk_needed(0, 42, is_dead);
+        assert!(terms_lost <= 1 && slowest < ms(2200), "{terms_lost} terms, {slowest:?}");
+    }
 }
