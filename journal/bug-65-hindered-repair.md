@@ -1,6 +1,7 @@
 # Bug 65: an author kept honest guardians from fetching its lane
 
 **Partly mended.** A cheat can still cost an honest leader its term, by filling a slow link with its lane, or with a batch that takes voters a second to check. Service goes on.
+A separate review of the fix for [bug 32](bug-32-crowded-out-block.md) found it, and later reviews found more ways.
 
 ## How it showed
 
@@ -65,6 +66,8 @@ The cost is that a real censor of a very fast lane keeps its term for longer. `a
 | 6.4 MB a second | 1.52 s | 1.52 s |
 | 12.8 MB a second | 1.52 s | 2.18 s |
 | 1 MiB every 400 ms | 1.88 s | 2.03 s |
+
+A separate review of this found that a pause on the author's links makes a burst too. After one of 0.6 s, the censor of a lane of 4 MB a second was replaced in 1.8 s, and after one of 1.5 s in 2.4 s. Before, both took 1.44 s.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # Bug 68: a cheat that reported and did not vote cost one honest leader after another its term
 
-**Mended,** at the second attempt.
+**Mended,** at the second attempt. We found it ourselves, in simulation. That the first fix was not enough showed in our work on [bug 72](bug-72-files-made-in-vain.md#the-test).
 
 ## How it showed
 
@@ -42,7 +42,7 @@ We traced that run. A view costs the slow guardian four fsyncs, which is 124 ms.
 
 ## The second fix
 
-- A leader opens no seventh proposal, unless all before it are certified. Only then does its own timeout run.
+- A leader opens no seventh proposal, unless all before it are certified. Only then does its own timeout run. That caused [bug 85](bug-85-leader-that-waited.md), so it now goes on slowly.
 - A term that ends with a proposal more than two timeouts old doubles the timeouts, twice at most. They halve again as they always did.
 
 | also tried | outcome |

@@ -1,6 +1,6 @@
 # Bug 80: while a cheat voted to quit, each lost packet cost a term
 
-**Mended.**
+**Mended.** A separate review of the fix for [bug 71](bug-71-leader-blamed-for-vouchers.md) found it.
 
 ## How it showed
 

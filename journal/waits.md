@@ -24,6 +24,7 @@ We assume t honest guardians that reach each other. A *timeout* is the leader ti
 | | a muted peer's votes | 5 s. Only a faulty peer is muted. | the policer |
 | a leader | something to order | It proposes a heartbeat after 100 ms. | `questions.rs` |
 | | vouchers, or a quorum's reports of a scarce lane | Its own verdict after 100 ms. Reports come 20 times a second, and after 250 ms those of guardians that lag count too. | `blocks.rs` |
+| | one of six open proposals, to be final | It proposes anyway after three quarters of a timeout, unless it has voted to end its term. | `questions.rs` |
 | | its head, to come within 32 of the final height | It hands over at once. | `questions.rs` |
 | any guardian | a push that was lost | Any peer's report shows the hole. The peers that report it are asked in turn, each for the whole stretch, and keep what they have reported. A full lane first drops what was fetched in vain. | `needs.rs` |
 | | a final block or its batches | The most promising peer is asked, then all in turn. What has come is pinned. Once f+1 have pruned it, the guardian [jumps](catching-up.md). | `fetch.rs` |
