@@ -50,4 +50,5 @@ In 24 such runs, at 34 to 60 ms, 24 terms were lost where it had been 23. No for
 
 ## What is left
 
-If round trips leap from 80 to 500 ms or more, up to four terms are lost before the timeouts fit them. Before the second fix for bug 68 it was up to three.
+If round trips leap from 80 to between 500 and 800 ms, one to four terms are lost in the next 18 s, while the timeouts grow. This fix spreads them out, and saves none.
+Before the second fix for bug 68 it was none to three.
