@@ -6,15 +6,18 @@
 
 **How it showed.** With one bit flipped in `reserve.sqlite-wal`, the reserve started and signed a shorter journal. A member's payout of 300 was gone and never made again, or a credited deposit was back in the
 depositor's account. A stopped reserve that was moved without that file had forgotten everything, and without `reserve.sqlite` it began a new ledger under the old key and deleted the log.
+A flipped bit in a balance was signed as true, and became notes.
 
 **The cause.** Up to 128 MiB of commits are only in SQLite's log, which takes a bad frame for a torn write and drops all that follows. Nothing outside the database said how far it had come.
 
 **The fix.** The database counts the commits that change anything. That number is synced to the file `commits` after the commit and before its answers (`watermark.rs`). The file is made before the key, so a key without it is no new reserve.
 At the start, a connection that leaves the log alone reads the count. If that is lower, the reserve names the database and exits. [Its page](../docs/reserve.md#its-folder) says what to do.
+The same connection has SQLite check its pages, and holds each id, refusal and balance against the journal or a checksum (`rot.rs`).
 
 **The test.** federation: `a_reserve_that_has_lost_an_answer_does_not_start_and_deletes_nothing` does six kinds of harm. Before the fix the reserve started after the first.
+reserve: `a_database_with_a_rotten_row_is_refused` failed too.
 
-**What it cost.** A second sync for each commit that changes anything, and version 4 of the database.
+**What it cost.** A second sync for each commit that changes anything, version 4 of the database, and a start that reads all of it. The time of neither was measured.
 
-**What is left.** A whole folder from a backup cannot know that it is old. Nor is rot in the database's own pages noticed. No promise covers either, and the reserve is a simulation.
-Checksums there would also refuse the edited databases with which [bug 11](bug-11-audit-of-an-empty-account.md) is tested.
+**What is left.** A whole folder from a backup cannot know that it is old. Rot while it runs is noticed only at the next start, and rot in a signature only by an audit.
+No promise covers these, and the reserve is a simulation.

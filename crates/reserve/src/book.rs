@@ -251,6 +251,6 @@ impl Mint {
     }
 }
 
-fn payout_id(mint: FederationId, request: RequestId) -> MovementId {
+pub(crate) fn payout_id(mint: FederationId, request: RequestId) -> MovementId {
     hash("harbormint/1/reserve/payout", &(mint, request)).0
 }

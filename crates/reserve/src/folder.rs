@@ -10,7 +10,7 @@ use harbormint_crypto::ed25519::SigningKey;
 use rusqlite::{Connection, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE};
 use zeroize::Zeroizing;
 
-use crate::{book::Book, tables, watermark::Watermark};
+use crate::{book::Book, rot, tables, watermark::Watermark};
 
 /// The key of the reserve in `folder`, which is made if there is none yet.
 pub fn identity(folder: &Path) -> io::Result<SigningKey> {
@@ -50,7 +50,9 @@ pub(crate) fn open(folder: &Path, identity: SigningKey) -> io::Result<(Book, Wat
     Ok((book, watermark, lock))
 }
 
-/// Changes nothing. Left to itself, SQLite would delete the log of an empty database, and the rest of a damaged log.
+/// How many commits a sound database holds.
+///
+/// It changes nothing. Left to itself, SQLite would delete the log of an empty database, and the rest of a damaged log.
 fn commits_in(database: &Path) -> io::Result<u64> {
     if !fs::exists(database)? || fs::metadata(database)?.len() == 0 {
         return Ok(0);
@@ -66,7 +68,13 @@ fn commits_in(database: &Path) -> io::Result<u64> {
             tables::VERSION
         )));
     }
-    tables::commits(&connection).map_err(unreadable)
+    let commits = tables::commits(&connection).map_err(unreadable)?;
+    if commits > 0
+        && let Some(rot) = rot::find(&connection).map_err(unreadable)?
+    {
+        return Err(io::Error::other(format!("{} is damaged: {rot}", database.display())));
+    }
+    Ok(commits)
 }
 
 const KEY_FILE: &str = "identity.key";
@@ -110,9 +118,10 @@ fn sync_names(folder: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use harbormint_protocol::Amount;
+    use harbormint_protocol::{Account, Amount, Nonce};
 
     use super::*;
+    use crate::Transfer;
 
     /// SQLite syncs the database itself whenever it writes there. Its log is what a kill can leave
     /// unsynced, so here the power cut takes the log.
@@ -134,6 +143,42 @@ mod tests {
         copy(restarted, cut, "reserve.sqlite");
         let tables = crate::tables::Tables::new(connect(cut), &key.public()).unwrap();
         assert_eq!(tables.supply().unwrap(), Amount(7));
+    }
+
+    /// SQLite has no checksums, and its own check sees only a table that differs from its index.
+    #[test]
+    fn a_database_with_a_rotten_row_is_refused() {
+        let (member, stranger) = (SigningKey::from_seed([1; 32]), SigningKey::from_seed([2; 32]));
+        for rot in [
+            "UPDATE reserve SET supply = supply",
+            "UPDATE reserve SET supply = supply + 1",
+            "UPDATE balances SET amount = amount + 1",
+            "UPDATE balances SET amount = amount - 1",
+            "UPDATE balances SET account = zeroblob(32)",
+            "UPDATE journal SET id = zeroblob(32)",
+            "UPDATE refusals SET id = zeroblob(32)",
+        ] {
+            let folder = tempfile::tempdir().unwrap();
+            let (folder, key) = (folder.path(), identity(folder.path()).unwrap());
+            let (mut book, ..) = open(folder, key.clone()).unwrap();
+            let to = Account(member.public().0);
+            let given =
+                Transfer { from: None, to, amount: Amount(5), claim: None, nonce: Nonce([0; 32]) };
+            let refused = Transfer { from: Some(Account(stranger.public().0)), ..given };
+            for signed in
+                [given.sign(&key.public(), &member), refused.sign(&key.public(), &stranger)]
+            {
+                book.transact(|book| book.transfer(signed)).unwrap().unwrap();
+            }
+            drop(book);
+            Connection::open(folder.join("reserve.sqlite")).unwrap().execute(rot, ()).unwrap();
+            let said = open(folder, key).err().map(|error| error.to_string());
+            assert_eq!(
+                said.is_some_and(|it| it.contains("is damaged")),
+                !rot.ends_with("= supply"),
+                "{rot}"
+            );
+        }
     }
 
     #[test]

@@ -17,6 +17,7 @@ pub mod limits;
 mod local;
 mod merit;
 mod price;
+mod rot;
 mod server;
 mod tables;
 mod transfer;

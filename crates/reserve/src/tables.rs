@@ -3,7 +3,7 @@
 use borsh::BorshDeserialize;
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{
-    Account, Amount, Federation, FederationId, Position, Receipt, decode, encode,
+    Account, Amount, Federation, FederationId, Position, Receipt, decode, encode, hash,
 };
 use rusqlite::{
     Connection, Error::SqliteFailure, OptionalExtension, Params, Result, Row, ffi,
@@ -71,7 +71,8 @@ const SCHEMA: &str = "
     ) STRICT, WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS refusals (
         id BLOB PRIMARY KEY,
-        refusal BLOB NOT NULL
+        refusal BLOB NOT NULL,
+        checksum INTEGER NOT NULL
     ) STRICT, WITHOUT ROWID;
 ";
 
@@ -262,7 +263,10 @@ impl Tables {
     }
 
     pub fn add_refusal(&self, id: MovementId, refusal: Refusal) -> Result<()> {
-        self.write("INSERT INTO refusals VALUES (?, ?)", (id, encode(&refusal)))
+        self.write(
+            "INSERT INTO refusals VALUES (?, ?, ?)",
+            (id, encode(&refusal), checksum(id, refusal)),
+        )
     }
 
     fn read<T>(
@@ -279,18 +283,23 @@ impl Tables {
     }
 }
 
+/// Nothing else would show rot in a refusal.
+pub(crate) fn checksum(id: MovementId, refusal: Refusal) -> u32 {
+    let [a, b, c, d, ..] = hash("harbormint/1/reserve/refusal", &(id, refusal)).0;
+    u32::from_le_bytes([a, b, c, d])
+}
+
 fn amount(row: &Row) -> Result<Amount> {
     row.get(0).map(Amount)
 }
 
-fn decoded<T: BorshDeserialize>(row: &Row) -> Result<T> {
+pub(crate) fn decoded<T: BorshDeserialize>(row: &Row) -> Result<T> {
     Ok(decode(row.get_ref(0)?.as_blob()?).map_err(Damaged::other)?)
 }
 
 #[cfg(test)]
 mod tests {
     use harbormint_crypto::ed25519::SigningKey;
-    use harbormint_protocol::hash;
     use rusqlite::StatementStatus::VmStep;
 
     use super::*;

@@ -1,0 +1,62 @@
+//! Looks for rot in the database at a start. SQLite has no checksums, and would sign for a flipped bit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use harbormint_crypto::ed25519::PublicKey;
+use harbormint_protocol::Account;
+use rusqlite::{Connection, Result};
+
+use crate::{
+    Movement,
+    book::payout_id,
+    tables::{MovementId, checksum, decoded},
+};
+
+/// What is wrong, if anything. It reads every row, and writes nothing.
+pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
+    let verdict: String =
+        connection.query_row("PRAGMA integrity_check(1)", (), |row| row.get(0))?;
+    if verdict != "ok" {
+        return Ok(Some("its pages do not fit together"));
+    }
+    let mut refusals = connection.prepare("SELECT refusal, id, checksum FROM refusals")?;
+    let is_sound =
+        |row: &rusqlite::Row| Ok(checksum(row.get(1)?, decoded(row)?) == row.get::<_, u32>(2)?);
+    for is_sound in refusals.query_map((), is_sound)? {
+        if !is_sound? {
+            return Ok(Some("a refusal is not the one that was made"));
+        }
+    }
+
+    let identity: PublicKey = connection.query_row("SELECT identity FROM reserve", (), decoded)?;
+    // By account, what the journal leaves that the tables do not show. `None` is the faucet.
+    let mut missing = BTreeMap::<Option<Account>, i128>::new();
+    let mut mints = BTreeSet::new();
+    let mut journal = connection.prepare("SELECT movement, id FROM journal")?;
+    for row in journal.query_map((), |row| Ok((decoded(row)?, row.get(1)?)))? {
+        let (movement, id): (Movement, MovementId) = row?;
+        let true_id = match &movement {
+            Movement::Transfer(signed) => {
+                mints.extend(signed.transfer.claim.map(|_| signed.transfer.to));
+                signed.transfer.id(&identity).0
+            }
+            Movement::Payout { mint, receipt } => payout_id(*mint, receipt.fact.id),
+        };
+        let Some((from, to, amount)) = movement.flow().filter(|_| id == true_id) else {
+            return Ok(Some("a movement is not the one that was made"));
+        };
+        *missing.entry(from).or_default() -= i128::from(amount.0);
+        *missing.entry(Some(to)).or_default() += i128::from(amount.0);
+    }
+    let query = "SELECT account, amount FROM balances UNION ALL SELECT NULL, -supply FROM reserve";
+    let mut balances = connection.prepare(query)?;
+    for row in balances.query_map((), |row| Ok((row.get(0)?, row.get(1)?)))? {
+        let (account, amount): (Option<[u8; 32]>, i64) = row?;
+        *missing.entry(account.map(Account)).or_default() -= i128::from(amount);
+    }
+    // A mint that is short is told so by its guardians and its audit, which need the reserve for that.
+    let is_right = |(account, missing): (Option<Account>, i128)| {
+        missing == 0 || missing > 0 && account.is_some_and(|it| mints.contains(&it))
+    };
+    Ok((!missing.into_iter().all(is_right)).then_some("a balance is not what the journal leaves"))
+}
