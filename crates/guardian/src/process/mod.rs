@@ -8,7 +8,8 @@ pub mod secrets;
 
 use std::{
     convert::Infallible,
-    fs::{File, TryLockError},
+    fs::{self, File, TryLockError},
+    net::TcpListener,
     path::Path,
     sync::mpsc,
     thread,
@@ -62,6 +63,10 @@ impl Config {
         let (setup, listen_http) = self.load()?;
         let door = self.door()?;
         wait_until_free(&self.data)?;
+        // The network would only panic.
+        TcpListener::bind(setup.listen_peers).map_err(|error| {
+            Error::Config(format!("cannot listen for guardians on {}: {error}", setup.listen_peers))
+        })?;
         let threads = setup.cores.get().div_ceil(2).clamp(2, 8);
         let front = start_front((threads / 2).max(2))?;
         runner(&self.data, threads).start(|context| async move {
@@ -83,9 +88,12 @@ impl Config {
     }
 }
 
-/// The runtime locks the data folder, and would wait for that without end.
+/// The runtime locks the data folder, and would wait for that without end. If it may not write there, it panics.
 fn wait_until_free(data: &Path) -> Result<(), Error> {
-    let Ok(lock) = File::open(data.join(".hold")) else { return Ok(()) };
+    let open = |()| File::options().create(true).append(true).open(data.join(".hold"));
+    let lock = fs::create_dir_all(data).and_then(open);
+    let lock = lock
+        .map_err(|error| Error::Config(format!("cannot write in {}: {error}", data.display())))?;
     for _ in 0..FOLDER_LOCK_PATIENCE.div_duration_f32(FOLLOW_INTERVAL) as u32 {
         if !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
             return Ok(());

@@ -141,6 +141,14 @@ fn a_founder_that_died_after_all_had_signed_finishes_alone_and_tells_the_fingerp
     assert!(shell.succeed(&founders.run(1)).contains(&fingerprint));
     assert!(shell.fail(&founders.run(1)).contains(&fingerprint));
 
+    // Neither of these is a reason to panic.
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let guardian = format!("guardian --keys 1/keys --listen-peers {}", taken.local_addr().unwrap());
+    assert!(
+        shell.fail(&format!("{guardian} --data 1/data")).contains("cannot listen for guardians")
+    );
+    assert!(shell.fail(&format!("{guardian} --data /dev/null/data")).contains("/dev/null/data"));
+
     // A flipped bit in the mint's name would make it the key file of another federation.
     let mut keys = fs::read(shell.path("1/keys")).unwrap();
     let name = keys.windows(3).position(|it| it == b"\"A\"").unwrap();
