@@ -11,6 +11,8 @@ A new proxy at a real gateway does well once one of its requests is accepted. Wi
 Under unfinished bodies from 250 addresses, 100 members behind it made 2,171 reissues in 20 s. But 450, who each gave up after 10 s and called again, made none: they share one address's part, so all are slow together.
 Half of their calls got error 302, and the rest were given up. No test shows that case.
 
+**Who found it:** a developer, by measuring a limit that [security](../docs/security.md#still-open) already admitted.
+
 ## The cause
 
 Half of the free time goes by address, and half by merit, which is an address's part of the latest 131,072 or more accepted requests. A new address has one part in about 500, and needs hundreds of requests to double it.
@@ -20,9 +22,26 @@ Its earnings do not help while its batches are small, since a batch costs more t
 
 transport: `a_new_gateway_at_a_busy_mint_keeps_a_quarter_of_its_rate_in_a_crowd` is expected to fail. It is served 25 times, and 500 without the crowd.
 
+## What was tried
+
+The gateways that carry a busy mint pay from their earnings, and their part of the free time goes to the flood. So we held a source's merit only against that of the sources that wait.
+The test above then passed, but the change was discarded. In simulated time, beside a flood from 250 addresses:
+
+| | as it is | with the change |
+|---|--:|--:|
+| the new gateway is served, of 500 times | 25 | 500 |
+| if the old gateway always waits too | 13 | 19 |
+| if each of the flood's addresses has brought 100 requests | 25 | 25 |
+| those without merit get, of 6,100 ms, beside eleven addresses that have brought 2,047 requests | 5,805 ms | **430 ms** |
+
+The last row breaks the rule that half goes by address, on which every wallet and new proxy depends. A source's weight is fixed as it joins the queue. The eleven have merits of 1, 2, 4 and so on, and join in that order,
+so each outweighs all that wait, and counts as half of the crowd. `sources_with_little_merit_cannot_take_the_half_of_those_who_have_none` now guards that rule, and fails with the change.
+
+A second queue for the merit's half, with a virtual time of its own, would keep the rule. It was not built. It would do little for the second and third rows, and nothing for the proxy that has had no request accepted.
+
 ## Why it is open
 
-No fix has been tried in code. Sessions are anonymous, so until its first request is accepted nothing tells the gateway from one of the flood, and no rule can give it more than each of them.
+Sessions are anonymous, so until its first request is accepted nothing tells the gateway from one of the flood, and no rule can give it more than each of them.
 After that it could be given more, but so would each of the flood's addresses that brought one reissue, at the cost of the gateways that carry the mint.
 A real fix needs a pass for gateways, such as guardians [show at the reserve](bug-64-dense-reads.md).
 

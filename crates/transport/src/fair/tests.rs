@@ -100,6 +100,27 @@ fn a_source_that_has_brought_all_useful_work_gets_half_however_large_the_crowd()
     }
 }
 
+/// Each of the eleven has more merit than all that come before it, and they come again together.
+#[test]
+fn sources_with_little_merit_cannot_take_the_half_of_those_who_have_none() {
+    with_server(async |server| {
+        let gateway = server.connect("10.0.1.1");
+        (0..MERITS_MAX / 2).for_each(|_| gateway.add_merit());
+        let crowd =
+            Vec::from_iter((1..=250).map(|host| server.flood(&format!("10.0.0.{host}"), 2, 5)));
+        let gang = Vec::from_iter((0..11).map(|host| server.connect(&format!("10.0.2.{host}"))));
+        for (host, member) in gang.iter().enumerate() {
+            (0..1 << host).for_each(|_| member.add_merit());
+        }
+        let end = server.context.current() + ms(6_000);
+        while server.context.current() < end {
+            futures::future::join_all(gang.iter().map(|it| it.pay(ms(1)).map(drop))).await;
+        }
+        let paid: usize = crowd.iter().map(|paid| paid.load(Relaxed)).sum();
+        assert!(paid >= 3_000, "they got {paid} ms");
+    });
+}
+
 /// The new gateway needs a tenth of the budget, and all that it pays for is useful work.
 #[test]
 fn a_new_gateway_at_a_busy_mint_keeps_a_quarter_of_its_rate_in_a_crowd() {
