@@ -22,6 +22,7 @@ use harbormint_reserve::{
     Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, identity,
     limits::DELIVERY_PAYOUTS_MAX, save_identity, serve_on,
 };
+use rusqlite::Connection;
 use tokio::{net::TcpListener, time::sleep};
 
 async fn listen() -> (TcpListener, String) {
@@ -301,4 +302,28 @@ async fn only_the_operator_opens_a_mints_account() {
     assert!(!call.send().await.is_ok_and(|answer| answer.status().is_success()));
     let reserve = HttpReserve::new(&cast.dealt.federation, Some(&url));
     assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(Rejection::UnknownMint.into()));
+}
+
+/// Neither takes any money: a refusal is kept for ever, and so is what the faucet gives.
+#[test]
+fn a_strangers_transfers_do_not_fill_the_disk() {
+    let (cast, runtime) = (Cast::new(1), tokio::runtime::Runtime::new().unwrap());
+    for transfer in [Cast::deposit, Cast::faucet] {
+        let folder = tempfile::tempdir().unwrap();
+        let (reserve, _) = runtime.block_on(start(&cast, folder.path()));
+        let pages_after = |round: u64| {
+            runtime.block_on(async {
+                for first in (round * 1_000..).step_by(100).take(10) {
+                    let calls = (first..first + 100).map(|it| transfer(&cast, 1, it));
+                    join_all(calls.map(|it| reserve.transfer(it))).await;
+                }
+            });
+            let database = Connection::open(folder.path().join("reserve.sqlite")).unwrap();
+            database.pragma_query_value(None, "page_count", |row| row.get::<_, u32>(0)).unwrap()
+        };
+        let [first, second] = [0, 1].map(pages_after);
+        harbormint_known_bug::fails(82, "it goes on growing", || {
+            assert!(second <= first + 2, "it goes on growing: {first} pages, and then {second}");
+        });
+    }
 }
