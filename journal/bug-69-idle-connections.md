@@ -8,6 +8,8 @@
 The gateway's log of such a run shows its session with that guardian ending three times, and then a dial that was cut off in the handshake. Another guardian was dead,
 so the gateway had no quorum, and refused every call until its next dial, up to a second later. No answer was wrong.
 
+**Who found it:** that test of ours, by failing. A separate review of the first fix found the sessions that hang up, and the crowd that talks.
+
 ## The cause
 
 All of an address's connections were one group, of which the longest silent made way. Behind a proxy everybody has one address. An idle gateway sends a frame every 500 ms, so whoever opened as many
@@ -33,6 +35,11 @@ Getting back in was as hard. Each silent connection paid for a handshake from th
 Without the fourth, `strangers_who_ask_and_hang_up_do_not_keep_the_guardian_from_accepting` fails. Without the fifth, the gateway loses its session in
 `a_crowd_of_sessions_that_talk_throws_out_no_gateway` and `a_gateway_that_comes_after_such_a_crowd_is_served_and_stays_once_it_has_brought_a_request`.
 The test that first showed the bug is unchanged. It failed 3 runs of 7 before, and then passed 21 of 21 on a loaded machine, five of them on two cores.
+
+A separate review of the last fix took out the counting by stage, the waiting, the seat after a hang-up, the kept seats and the stage of useful sessions, one at a time. The kept seats had blunted two tests,
+whose sessions now sat in them: `connections_that_finish_no_handshake_` passed with all stages counted as one, and `strangers_who_ask_and_hang_up_` without the fourth part.
+Both fill the kept seats first now, and fail again. At a real guardian, 9,000 sessions that spoke once and fell silent lost all their seats, the kept ones too, within 70 s, and a newcomer was answered throughout.
+A crowd could still throw out a gateway by filling the memory, which is [bug 84](bug-84-gateway-holds-most.md).
 
 ## What it cost
 

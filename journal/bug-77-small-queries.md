@@ -7,6 +7,8 @@
 A separate review opened 9,000 sessions with a real guardian, from 250 addresses. Each sent 6 KB: a few accusations that waited for their turn, and behind them 3,000 times `Ready`.
 The guardian took 4,473 MB and was still growing, where sessions have a budget of twice 512 MiB. It was given the free time of 64 cores, so that took a minute. With 8 cores it would only have taken longer.
 
+**Who found it:** that separate review.
+
 ## The cause
 
 Memory was counted by the bytes on the wire, and several things take far more than that.
@@ -36,6 +38,8 @@ The probe's `small_queries` has the first case and three others, and is the only
 | 700 that ask for unknown tags and do not read | 374 MB | 466 MB |
 
 So only its own test shows the fault in counting unread answers.
+
+A separate review of this fix found one more place where queries were not counted, which is [bug 83](bug-83-behind-a-receipt.md).
 
 ## What it cost
 

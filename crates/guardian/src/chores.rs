@@ -84,7 +84,7 @@ impl Queue<Asked> {
 impl<T> Queued<T> {
     async fn for_each<F: Future<Output = ()>>(mut self, outbox: &Outbox, work: impl Fn(T) -> F) {
         let each = async |(item, place): (T, Place)| {
-            place.grow(size_of::<F>());
+            outbox.resources().grow(&place, size_of::<F>());
             outbox.room().await;
             work(item).await;
         };

@@ -103,7 +103,9 @@ impl Outbox {
             Some(queue) if queue.bytes + bytes <= OUTBOX_BYTES_MAX => {
                 queue.bytes += bytes;
                 queue.overhead += overhead;
-                queue.place.get_or_insert_with(|| self.0.resources.hold(0)).grow(bytes + overhead);
+                let resources = &self.0.resources;
+                let place = queue.place.get_or_insert_with(|| resources.hold(0));
+                resources.grow(place, bytes + overhead);
                 add(queue);
             }
             _ => *slot = None,

@@ -94,8 +94,26 @@ impl Resources {
 
     /// Counts memory. Strangers who fill theirs throw out no session that is established.
     pub fn hold(&self, bytes: usize) -> Place {
-        let is_established = self.frames.balance() >= ESTABLISHED_BALANCE_MIN;
-        self.memory[usize::from(is_established)].take(&self.guest, PLACE_BYTES + bytes)
+        let [others, established] = &self.memory;
+        if self.frames.balance() >= ESTABLISHED_BALANCE_MIN {
+            return established.take(&self.guest, PLACE_BYTES + bytes);
+        }
+        let place = others.take(&self.guest, 0);
+        self.grow(&place, PLACE_BYTES + bytes);
+        place
+    }
+
+    /// Counts more memory in one of its places.
+    ///
+    /// A gateway that is not established holds more than each of a crowd's many addresses. So a
+    /// session with any earnings is excused, or it would be the first to make way.
+    pub fn grow(&self, place: &Place, bytes: usize) {
+        let earnings = self.frames.balance();
+        if earnings.is_zero() || earnings >= ESTABLISHED_BALANCE_MIN {
+            place.grow(bytes);
+        } else {
+            place.grow_excused(bytes);
+        }
     }
 
     pub fn meter<I>(self: &Arc<Self>, stream: I) -> Metered<I> {

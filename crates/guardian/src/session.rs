@@ -194,6 +194,8 @@ async fn read_frames<E: Runtime>(
         drop(resources.frames.pay(wire::MESSAGE + price::QUERY * count.unwrap_or(0)).await);
         match count.and_then(|_| decode::<Vec<Query>>(&frame)) {
             Ok(mut queries) => {
+                // Before any wait, or sessions could keep their queries here uncounted.
+                let place = Arc::new(resources.hold(weigh(&frame, &queries)));
                 // One receipt for each handshake, so that showing them is no cheaper than dialling.
                 let shown = queries.extract_if(.., |query| matches!(query, Query::Show(_))).next();
                 if let Some(Query::Show(shown)) = shown
@@ -204,7 +206,6 @@ async fn read_frames<E: Runtime>(
                         return;
                     }
                 }
-                let place = Arc::new(resources.hold(weigh(&frame, &queries)));
                 let Ok(slots) = received.reserve_many(queries.len()).await else { return };
                 slots.zip(queries).for_each(|(slot, query)| slot.send((query, place.clone())));
             }

@@ -5,10 +5,13 @@
 use std::time::Duration;
 
 use commonware_runtime::{Clock, Network, Sink, SinkOf, StreamOf, Supervisor};
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, select_all};
 use harbormint_client::{Config, Mint, Quorum};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{limits::FRAME_BYTES_MAX, *};
+use harbormint_protocol::{
+    limits::{FRAME_BYTES_MAX, FRAME_QUERIES_MAX, READ_ITEMS_MAX},
+    *,
+};
 use harbormint_testkit::simulator::runtime::Context;
 use harbormint_transport::{
     session::{self, Receiver, Sender},
@@ -17,10 +20,12 @@ use harbormint_transport::{
 
 use crate::{
     member::Member,
+    strangers::{largest_deposit, submit},
     world::{WAIT_MAX, World, behind_proxy, simulate},
 };
 
 const SEATS: u32 = 1_024;
+const KEPT_SEATS: u32 = SEATS / 4;
 /// Five times the guardian's seats, and more than all of them between two of a gateway's frames.
 const CROWD: u32 = 5_000;
 const GAP: Duration = Duration::from_micros(100);
@@ -28,12 +33,15 @@ const GAP: Duration = Duration::from_micros(100);
 const BURST: u32 = 120;
 const TALKER_GAP: Duration = Duration::from_millis(3);
 
+type Session = (Sender<SinkOf<Context>>, Receiver<StreamOf<Context>>);
+
 #[test]
 fn connections_that_finish_no_handshake_throw_out_no_session() {
     for opening in [Vec::new(), [*b"hmnt", VERSION.to_le_bytes()].concat()] {
         simulate(4, async |world| {
             let home = world.stranger().await;
             world.stop(3);
+            let _kept = take_kept_seats(world).await;
             let gateway = start_gateway(world, &home);
             gateway.wait_connected(3).await.unwrap();
             join(crowd(world, &home, &opening), async {
@@ -53,6 +61,7 @@ fn silent_connections_neither_throw_out_a_handshake_nor_hold_it_up() {
     simulate(4, async |world| {
         let home = world.stranger().await;
         world.stop(3);
+        let _kept = take_kept_seats(world).await;
         join(crowd(world, &home, &[]), async {
             world.sleep(GAP * CROWD / 2).await;
             let gateway = start_gateway(world, &home);
@@ -71,6 +80,7 @@ fn strangers_who_ask_and_hang_up_do_not_keep_the_guardian_from_accepting() {
     simulate(4, async |world| {
         let (home, den) = (world.stranger().await, world.stranger().await);
         world.stop(3);
+        let _kept = take_kept_seats(world).await;
         let frame = encode(&vec![accusation(world); 50]);
         for (mut sender, _) in join_all((0..100).map(|_| dial(world, &den))).await {
             sender.send(frame.clone()).await.unwrap();
@@ -136,6 +146,73 @@ fn a_gateway_that_comes_after_such_a_crowd_is_served_and_stays_once_it_has_broug
     });
 }
 
+/// They have seats, and their frames fit in memory. With the queries decoded, they do not.
+#[test]
+fn queries_that_wait_behind_a_shown_receipt_count_for_their_memory() {
+    simulate(4, async |world| {
+        let den = world.stranger().await;
+        let fact = Acceptance { id: RequestId([0; 32]), position: Position(1), payout: None };
+        let receipt = Receipt { fact, attestations: Vec::new() };
+        let mut queries = vec![longest_find(); 6];
+        queries.push(Query::Show(Box::new(ShownReceipt { receipt, summary: None })));
+        queries.resize(FRAME_QUERIES_MAX, Query::Ready);
+        let (frame, mut sessions) = (encode(&queries), seated(world, &den, SEATS - 24).await);
+        let is_thrown_out = join_all(sessions.iter_mut().map(async |(sender, receiver)| {
+            sender.send(frame.clone()).await.unwrap();
+            receiver.recv().await.is_err()
+        }));
+        assert!(is_thrown_out.await.contains(&true), "all are held in memory at once");
+    });
+}
+
+/// This crowd has addresses of its own. Each holds less than the gateway's requests take together.
+#[test]
+fn a_crowd_that_fills_the_memory_throws_out_no_gateway_that_has_brought_a_request() {
+    simulate(4, async |world| {
+        let (home, mut dens) = (world.stranger().await, Vec::new());
+        for _ in 0..240 {
+            dens.push(world.stranger().await);
+        }
+        world.stop(3);
+        let gateway = start_gateway(world, &home);
+        submit(&gateway, &largest_deposit(world, &gateway).await).await.unwrap();
+        let requests = join_all((0..8).map(|_| largest_deposit(world, &gateway))).await;
+
+        let frame = encode(&[vec![accusation(world); 50], vec![longest_find(); 12]].concat());
+        let mut crowd = Vec::new();
+        for dens in dens.chunks(30) {
+            let sessions = join_all(dens.iter().map(|den| seated(world, den, 3))).await;
+            crowd.extend(sessions.into_iter().flatten());
+        }
+        join_all(crowd.iter_mut().map(|(sender, _)| sender.send(frame.clone()))).await;
+        let hang_ups = crowd.iter_mut().map(|(_, receiver)| Box::pin(receiver.recv()));
+        assert!(select_all(hang_ups).await.0.is_err(), "the memory is not full");
+
+        let answers = join_all(requests.iter().map(|request| submit(&gateway, request)));
+        let (answers, ()) = join(answers, stays_connected(world, &gateway, 5_000)).await;
+        assert!(answers.iter().all(Result::is_ok));
+    });
+}
+
+/// Leaves only contested seats at guardian 0. A kept one would hide how those are counted.
+async fn take_kept_seats(world: &mut World) -> Vec<Session> {
+    let elsewhere = world.stranger().await;
+    let sessions = seated(world, &elsewhere, KEPT_SEATS).await;
+    world.sleep(Duration::from_secs(1)).await;
+    sessions
+}
+
+/// Sessions with guardian 0 that have each sent one frame.
+async fn seated(world: &World, home: &Context, count: u32) -> Vec<Session> {
+    let sit = async |number| {
+        world.sleep(TALKER_GAP * number).await;
+        let (mut sender, receiver) = dial(world, home).await;
+        sender.send(encode(&Vec::<Query>::new())).await.unwrap();
+        (sender, receiver)
+    };
+    join_all((0..count).map(sit)).await
+}
+
 /// Sessions with guardian 0 that come one after another, and speak more often than an idle gateway.
 async fn talkers(world: &World, home: &Context, count: u32) {
     let talk = async |number| {
@@ -156,6 +233,11 @@ async fn stays_connected(world: &World, gateway: &Quorum, milliseconds: u32) {
     }
 }
 
+/// It takes 8 KiB.
+fn longest_find() -> Query {
+    Query::Find { nonce: Nonce([0; 32]), tags: vec![Tag([0; 32]); READ_ITEMS_MAX] }
+}
+
 /// A proof that does not hold. It has no answer.
 fn accusation(world: &World) -> Query {
     let mark = Mark { position: Position(0), head: Digest([0; 32]) };
@@ -166,10 +248,7 @@ fn accusation(world: &World) -> Query {
     Query::Accuse(Box::new(Proof::Outvoted { lie, others: Vec::new() }))
 }
 
-async fn dial(
-    world: &World,
-    home: &Context,
-) -> (Sender<SinkOf<Context>>, Receiver<StreamOf<Context>>) {
+async fn dial(world: &World, home: &Context) -> Session {
     let (namespace, address) = (world.federation.id().0, behind_proxy(0));
     let identity = world.federation.guardian(GuardianId(0)).unwrap().identity;
     let context = home.child("stranger");

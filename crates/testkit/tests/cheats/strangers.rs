@@ -194,7 +194,7 @@ async fn client(world: &mut World) -> Quorum {
 }
 
 /// Insists while the guardians are busy.
-async fn submit(client: &Quorum, request: &Arc<Request>) -> Result<Answer, Error> {
+pub async fn submit(client: &Quorum, request: &Arc<Request>) -> Result<Answer, Error> {
     loop {
         match client.submit_via(request.clone(), Route::Exactly(TARGET)).await {
             Err(Error::Busy { .. }) => {}
@@ -204,7 +204,7 @@ async fn submit(client: &Quorum, request: &Arc<Request>) -> Result<Answer, Error
 }
 
 /// A sound request with as many outputs as there can be.
-async fn largest_deposit(world: &World, client: &Quorum) -> Arc<Request> {
+pub async fn largest_deposit(world: &World, client: &Quorum) -> Arc<Request> {
     let (federation, amount) = (&world.federation, Amount(OUTPUTS_MAX as u64));
     let (bank, [owner, claim]) = (federation.charter().reserve.identity, [(); 2].map(|()| key()));
     let pay_in = Transfer::deposit(owner.public(), federation.account(), amount, claim.public());

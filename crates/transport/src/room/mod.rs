@@ -163,17 +163,15 @@ impl Place {
     /// Makes the place larger, and no younger.
     pub fn grow(&self, more: usize) {
         let mut places = self.room.0.lock();
-        if let Some(size) = places.leaving.get_mut(&self.number) {
-            *size += more;
-            places.leaving_sum += more;
-            return;
-        }
-        places.change(self.source, |holding| {
-            if let Some(taken) = holding.taken.get_mut(&self.number) {
-                taken.size += more;
-                holding.used += more;
-            }
-        });
+        places.grow(self.source, self.number, more);
+        places.make_room();
+    }
+
+    /// The same, but it is [excused](Self::excuse) before anybody is chosen to make way.
+    pub fn grow_excused(&self, more: usize) {
+        let mut places = self.room.0.lock();
+        places.grow(self.source, self.number, more);
+        places.excuse(self.source, self.number, Ground::UsefulWork);
         places.make_room();
     }
 
@@ -225,6 +223,20 @@ impl Places {
         });
         self.make_room();
         number
+    }
+
+    fn grow(&mut self, source: Source, number: u64, more: usize) {
+        if let Some(size) = self.leaving.get_mut(&number) {
+            *size += more;
+            self.leaving_sum += more;
+            return;
+        }
+        self.change(source, |holding| {
+            if let Some(taken) = holding.taken.get_mut(&number) {
+                taken.size += more;
+                holding.used += more;
+            }
+        });
     }
 
     fn remove(&mut self, source: Source, number: u64) -> Option<Taken> {

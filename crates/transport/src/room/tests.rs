@@ -40,6 +40,15 @@ fn what_is_excused_takes_room_but_is_not_held_against_its_source() {
 }
 
 #[test]
+fn a_place_that_grows_excused_does_not_make_way_for_its_own_growth() {
+    let (room, guests) = (Room::new(10), [1, 2, 3, 4].map(guest));
+    let held = [(0, 0), (1, 3), (2, 3), (3, 3)].map(|(who, size)| room.take(&guests[who], size));
+    held[0].grow_excused(4);
+    let evicted = guests.each_ref().map(|guest| guest.evicted().now_or_never().is_some());
+    assert_eq!(evicted, [false, true, false, false]);
+}
+
+#[test]
 fn a_source_that_is_excused_cannot_keep_newcomers_out() {
     let (room, newcomer) = (Room::new(100), guest(2));
     let held = [(); 10].map(|()| room.take(&guest(1), 10));
