@@ -14,7 +14,7 @@ use std::{
 use harbormint_client::Mint;
 use harbormint_protocol::{
     Amount, Deposit, Digest, Federation, LockedSecret, LockedToken, Output, OutputSecret,
-    OwnedNote, Payee, Receipt, Record, Serial, Summary, Tag, Terms,
+    OwnedNote, Payee, Position, Receipt, Record, Serial, Summary, Tag, Terms,
 };
 use harbormint_reserve::{Accounts, Reserve, Transfer};
 
@@ -65,14 +65,15 @@ impl Wallet {
         let operation = self.finish(network, operation).await?;
 
         let Round { mut delays, ended } = self.carry_on(network).await?;
-        // A deposit that the search has taken up was claimed since, so it has not found those notes.
-        let missed = ended.iter().find(|op| {
-            op.number > operation.number && matches!(op.failure(), Some(Error::ClaimedElsewhere))
-        });
-        let missed = missed.map(|deposit| Error::DepositMissed(deposit.amount));
         let is_part = |op: &Operation| {
             op.is_shared || matches!(op.kind, Kind::Restore(_) | Kind::FindDeposits)
         };
+        // Another request may have taken a part's inputs after the search, which then lacks its notes.
+        let missed = ended.iter().find(|op| is_part(op) && op.status == Status::Spent);
+        let missed = missed.and_then(|op| match op.kind {
+            Kind::Deposit(_) => Some(Error::DepositMissed(op.amount)),
+            _ => op.failure(),
+        });
         let parts: Vec<_> = self.pending()?.into_iter().filter(is_part).collect();
         // A part that had no turn is waiting for what has failed another operation.
         delays.sort_by_key(|delay| parts.iter().any(|op| delay.unfinished() == Some(op.number)));
@@ -118,14 +119,15 @@ impl Wallet {
     ) -> Result<(), Error> {
         // Before the records, so that a deposit which is claimed meanwhile is seen to be.
         let transfers = network.transfers(self.address()).await.ok();
-        let (mut past, mut unspent) = (Vec::new(), BTreeSet::new());
+        let mut past = self.look_up(network, &[], None).await?;
+        let serials: BTreeSet<_> = past.iter().flat_map(|past| past.serials.clone()).collect();
+        let mut unspent = unspent_of(network, &serials).await?;
         // A lost device's request may be ordered between the two reads. Its inputs then show as spent,
-        // and only a second look finds its record.
-        for _ in 0..2 {
-            let more = self.look_up(network, &past).await?;
-            unspent.extend(unspent_of(network, more.iter().flat_map(|past| &past.serials)).await?);
-            past.extend(more);
-        }
+        // and only a second look finds its record, by guardians that have come as far.
+        let spent: Vec<_> = serials.difference(&unspent).copied().collect();
+        let more = self.look_up(network, &past, network.spent_by(&spent).await?).await?;
+        unspent.extend(unspent_of(network, more.iter().flat_map(|past| &past.serials)).await?);
+        past.extend(more);
         let unknown = self.unknown(&unspent)?;
         // An operation of this wallet will collect these by itself.
         let pending = self.pending()?;
@@ -153,6 +155,8 @@ impl Wallet {
             gone.extend(self.store.notes(State::Held)?);
             gone.retain(|note| asked.contains(&note.serial) && !unspent.contains(&note.serial));
             self.write_off(&gone)?;
+            let others = past.iter().filter(|it| !in_flight.contains(&it.record.acceptance.id));
+            self.end_deposits(&others.map(|it| it.record.inputs_digest).collect())?;
             match transfers {
                 Some(transfers) => self.add_deposits(transfers, &past)?,
                 None if self.pending()?.iter().any(|op| op.kind == Kind::FindDeposits) => {}
@@ -175,7 +179,7 @@ impl Wallet {
     ) -> Result<(), Error> {
         let transfers = network.transfers(self.address()).await?;
         let digests: BTreeSet<_> = transfers.iter().map(|it| self.claim_digest(it)).collect();
-        let mut past = self.look_up(network, &[]).await?;
+        let mut past = self.look_up(network, &[], None).await?;
         past.retain(|past| digests.contains(&past.record.inputs_digest));
         // A claim that came after the search is taken up all the same, so that the member hears of it.
         let serials = past.iter().flat_map(|past| past.serials.iter().copied()).collect();
@@ -192,6 +196,7 @@ impl Wallet {
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         known: &[Past],
+        since: Option<Position>,
     ) -> Result<Vec<Past>, Error> {
         // No tag is shown before it must be: the guardians will know it when it is used.
         let others = (1..SERIES_COUNT).map(first_of).map(|first| first..first + 1);
@@ -205,7 +210,7 @@ impl Wallet {
             let mut counters: Vec<_> = ranges.iter().cloned().flatten().collect();
             counters.retain(|counter| !known.contains(counter));
             let tags: Vec<_> = counters.iter().map(|c| Tag::of(&self.keys.tag(*c))).collect();
-            let (records, mut ends) = (network.find(&tags).await?, BTreeMap::new());
+            let (records, mut ends) = (network.find(&tags, since).await?, BTreeMap::new());
             for ((counter, tag), record) in counters.into_iter().zip(tags).zip(records) {
                 let Some(record) = record else { continue };
                 let denominations = record.denominations.iter().copied();
@@ -235,6 +240,21 @@ impl Wallet {
             let deposit = self.store.add_operation(kind, transfer.amount)?;
             // A claim has no salt, so another device may make the very same one.
             self.store.save(&Operation { is_shared: true, ..deposit })?;
+        }
+        Ok(())
+    }
+
+    /// Ends the pending deposits that another device has `claimed`, so that none is said to be missed.
+    fn end_deposits(&self, claimed: &BTreeSet<Digest>) -> Result<(), Error> {
+        for mut operation in self.pending()? {
+            if let Kind::Deposit(signed) = operation.kind
+                && operation.receipts.is_empty()
+                && claimed.contains(&self.claim_digest(&signed.transfer))
+            {
+                operation.in_flight.clear();
+                operation.lost = operation.amount;
+                self.end(&mut operation, Status::Spent)?;
+            }
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::{
     fs, io,
     net::{SocketAddr, TcpListener},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -34,10 +34,17 @@ pub struct Founder {
     reserve: Option<ReserveInfo>,
 
     /// What a member pays for each new note. All must give the same, and it can never change.
+    // Gain: filling the guardians' disks by reissuing costs money, and nothing else stops that.
+    // This gain was not measured. Off, since members pay it for ever, nobody can be paid from it,
+    // and it leaves less for padding: at a fee of 10, amounts gave away 61 payers in 100. Turn it
+    // on if strangers can hold notes. See journal/fees-and-audit.md and journal/bug-30-linking.md.
     #[arg(long, value_name = "AMOUNT", default_value_t = 0, requires = "codes")]
     note_fee: u64,
 
     /// The others have finished with this fingerprint: keep the keys that were saved for it.
+    // Gain: a founder that was cut short at the last step keeps its keys, and the others need not
+    // start over (not measured). Off, since it cannot know by itself whether they finished. Give it
+    // when they have, with the fingerprint that they read out. See journal/ceremony.md.
     #[arg(long, value_name = "FINGERPRINT")]
     finished: Option<Digest>,
 
@@ -68,12 +75,26 @@ impl Founder {
     /// The key file gets its name last. Until then no guardian can have voted with these keys, so
     /// it is safe to make a first data folder. After that it never is, and this refuses to.
     pub fn run(self) -> Result<()> {
+        let passphrase = self.identity.passphrase()?;
+        let saved_in = |path: &Path| {
+            let (federation, _) = secrets::read_keys(path, passphrase.as_ref()).ok()?;
+            Some(federation.fingerprint())
+        };
         if self.keys.exists() {
             files::sync_name(&self.keys)?;
-            bail!("{} exists: its ceremony is over", self.keys.display());
+            // The run that finished may have died before it could tell the others.
+            let told = saved_in(&self.keys).map(|it| format!(", with the fingerprint {it}"));
+            bail!(
+                "{} exists: its ceremony is over{}",
+                self.keys.display(),
+                told.unwrap_or_default()
+            );
         }
-        let passphrase = self.identity.passphrase()?;
-        if self.finished.is_none() {
+        // The federation file is written only once all have signed.
+        let written = files::read_json::<Federation>(&self.file.federation).ok();
+        let is_signed =
+            written.is_some_and(|it| saved_in(&self.unfinished()) == Some(it.fingerprint()));
+        if self.finished.is_none() && !is_signed {
             self.hold(passphrase.as_ref())?;
         }
 

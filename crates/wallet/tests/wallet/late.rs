@@ -9,7 +9,7 @@ use crate::{
     Member,
     fake::{
         Call,
-        Conduct::{Honest, Stalls},
+        Conduct::{BacksOverstater, Honest, Lags, Overstates, Stalls, Trails},
         World,
     },
     restores::dies,
@@ -42,6 +42,7 @@ async fn restore_around(
             return false;
         }
         world.order(request).unwrap();
+        world.state().stuck.clear();
         restoring.await
     };
     if said.is_err() {
@@ -67,6 +68,36 @@ async fn a_restore_does_not_succeed_without_the_change_of_a_request_that_is_orde
     }
 }
 
+/// "Spent" takes f+1 guardians and "no record" t, so with one cheat both can be said of one request.
+#[tokio::test(start_paused = true)]
+async fn guardians_that_are_behind_do_not_make_a_restore_succeed_without_a_requests_change() {
+    let world = World::new(1);
+    let (network, mut phone) = (world.honest(), Member::funded(&world, 20).await);
+    let (address, mut heir) = (phone.address(), Member::with_seed(&world, phone.seed()));
+    assert!(dies(&world, 0, phone.redeem(&network, Amount(3), address)).await);
+    let request = world.state().seen.last().unwrap().clone();
+    let spent = world.state().spent.clone();
+    let records = world.state().records.clone();
+    world.state().stale = (spent, records);
+    world.order(request).unwrap();
+
+    let said = heir.restore(&world.network(&[Lags, Honest], Honest), None).await;
+    assert_eq!(said.unwrap().amount, Amount(17));
+    heir.prove(&world, 17).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_false_position_nor_a_busy_mint_stalls_a_restore() {
+    for routes in [&[Overstates][..], &[BacksOverstater, Honest], &[Trails]] {
+        let world = World::new(1);
+        let mut phone = Member::funded(&world, 20).await;
+        let (address, mut heir) = (phone.address(), Member::with_seed(&world, phone.seed()));
+        phone.redeem(&world.honest(), Amount(20), address).await.unwrap();
+        let said = heir.restore(&world.network(routes, Honest), None).await;
+        assert!(said.is_ok(), "{routes:?}: {said:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restore_does_not_succeed_without_a_deposit_that_a_lost_device_claims_meanwhile() {
     let world = World::new(1);
@@ -77,6 +108,51 @@ async fn a_restore_does_not_succeed_without_a_deposit_that_a_lost_device_claims_
         }
         assert_eq!(heir.holds(), spendable(100), "at moment {moment}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_second_restore_that_finishes_the_deposit_of_the_first() {
+    let world = World::new(1);
+    for moment in 0.. {
+        let (claim, mut heir) = lost_amid_a_deposit(&world).await;
+        world.state().stuck.push(Call::Attest);
+        heir.restore(&world.honest(), None).await.unwrap_err();
+        world.state().stuck.clear();
+        if !restore_around(&world, &mut heir, claim, moment).await {
+            break;
+        }
+        assert_eq!(heir.holds(), spendable(100), "at moment {moment}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_does_not_succeed_without_the_change_of_a_request_that_overtakes_the_first()
+ {
+    for moment in 0.. {
+        let world = World::new(1);
+        let mut phone = Member::funded(&world, 20).await;
+        let (address, mut heir) = (phone.address(), Member::with_seed(&world, phone.seed()));
+        assert!(dies(&world, 0, phone.redeem(&world.honest(), Amount(3), address)).await);
+        let request = world.state().seen.last().unwrap().clone();
+        world.state().stuck.push(Call::Submit);
+        heir.restore(&world.honest(), None).await.unwrap_err();
+        if !restore_around(&world, &mut heir, request, moment).await {
+            break;
+        }
+        assert_eq!(heir.holds(), spendable(17), "at moment {moment}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_that_finds_the_notes_of_a_pending_deposit_does_not_say_it_lacks_them() {
+    let world = World::new(1);
+    let (claim, mut heir) = lost_amid_a_deposit(&world).await;
+    world.state().stuck.push(Call::Attest);
+    heir.restore(&world.honest(), None).await.unwrap_err();
+    world.state().stuck.clear();
+    world.order(claim).unwrap();
+    heir.restore(&world.honest(), None).await.unwrap();
+    heir.prove(&world, 100).await;
 }
 
 #[tokio::test(start_paused = true)]
