@@ -17,7 +17,10 @@ The same connection has SQLite check its pages, and holds each id, refusal and b
 **The test.** federation: `a_reserve_that_has_lost_an_answer_does_not_start_and_deletes_nothing` does six kinds of harm. Before the fix the reserve started after the first.
 reserve: `a_database_with_a_rotten_row_is_refused` failed too.
 
-**What it cost.** A second sync for each commit that changes anything, version 4 of the database, and a start that reads all of it. The time of neither was measured.
+**What it cost.** A second sync for each commit that changes anything, version 4 of the database, and a start that reads all of it. 
+On a busy machine that start took 4.4 s for a million movements, and 19 s for four million, or 47 s from a cold disk. The sync was not timed.
 
-**What is left.** A whole folder from a backup cannot know that it is old. Rot while it runs is noticed only at the next start, and rot in a signature only by an audit.
+**A separate review** injected 561 kills and errors into first and second starts. No sound reserve refused to start, and none lost an answer.
+
+**What is left.** A whole folder from a backup cannot know that it is old. Rot while it runs is noticed only at the next start, and rot in a signature only by an audit. The lists that point into the journal, and the mints' files, get only SQLite's own check.
 No promise covers these, and the reserve is a simulation.

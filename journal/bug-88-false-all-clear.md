@@ -14,3 +14,5 @@
 **The test.** federation: `a_receipt_that_reached_no_guardian_gets_no_all_clear`, which failed before the fix.
 
 **What it cost.** Nothing.
+
+**A separate review** got no false all-clear from freezes, pauses or slow disks. By its reading, a guardian that needs over a second to verify the receipt drops it and still answers. It could not bring that about.

@@ -13,3 +13,5 @@
 **The test.** federation: `a_founder_that_died_after_all_had_signed_finishes_alone_and_tells_the_fingerprint`, which failed before the fix. An older test imitated a crash just after signing, but left the federation file in place. It now removes that too.
 
 **What it cost.** Nothing.
+
+**A separate review** killed six ceremonies at three points, and all finished.

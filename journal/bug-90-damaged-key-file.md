@@ -13,3 +13,5 @@
 **The test.** federation: the end of `a_founder_that_died_after_all_had_signed_finishes_alone_and_tells_the_fingerprint` flips that bit.
 
 **What it cost.** Version 2 of the key file. Older ones are refused as being of another version.
+
+**A separate review** damaged 180 key files, and all were refused.

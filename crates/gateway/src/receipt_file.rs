@@ -20,18 +20,12 @@ use tracing::warn;
 
 use crate::limits::{RECEIPT_READ_WAIT_MAX, RECEIPT_RETRY_GAP, RECEIPT_SAVE_GAP};
 
-const EIO: i32 = 5;
-
 /// Fails if the file could never be kept here, as opposed to not just now.
 pub async fn check(file: &Path) -> io::Result<()> {
-    use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     let path = file.to_owned();
     let tried = timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || try_place(&path))).await;
     let Ok(Ok(Err(error))) = tried else { return Ok(()) };
-    // A disk that is full or failing may get better. The last kind of error has no name.
-    if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
-        || error.raw_os_error() == Some(EIO)
-    {
+    if !is_lasting(&error) {
         return Ok(());
     }
     Err(io::Error::other(format!(
@@ -83,13 +77,33 @@ fn load(file: &Path) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
+/// Whether the place is wrong. A disk that is full or failing has many errors, and may get better.
+fn is_lasting(error: &io::Error) -> bool {
+    use ErrorKind::*;
+    /// A loop of links, for which `ErrorKind` has no stable name.
+    const ELOOP: i32 = 40;
+    let kinds = [
+        InvalidFilename,
+        IsADirectory,
+        NotADirectory,
+        NotFound,
+        PermissionDenied,
+        ReadOnlyFilesystem,
+        ResourceBusy,
+    ];
+    kinds.contains(&error.kind()) || error.raw_os_error() == Some(ELOOP)
+}
+
 /// Leaves the file's contents as they are. Only replacing it shows that it can be replaced.
 fn try_place(file: &Path) -> io::Result<()> {
-    use ErrorKind::{IsADirectory, PermissionDenied};
+    use ErrorKind::{IsADirectory, NotFound, PermissionDenied};
     create_draft(file)?;
     _ = fs::remove_file(draft_of(file));
     match load(file) {
-        Ok(bytes) => replace(file, &bytes),
+        // The folder is there, so only another gateway can have taken the draft away.
+        Ok(bytes) => {
+            replace(file, &bytes).or_else(|it| if it.kind() == NotFound { Ok(()) } else { Err(it) })
+        }
         Err(error) if matches!(error.kind(), IsADirectory | PermissionDenied) => Err(error),
         Err(_) => Ok(()),
     }
@@ -97,8 +111,10 @@ fn try_place(file: &Path) -> io::Result<()> {
 
 /// An old draft may be another user's.
 fn create_draft(file: &Path) -> io::Result<File> {
-    _ = fs::remove_file(draft_of(file));
-    File::create(draft_of(file))
+    File::create(draft_of(file)).or_else(|_| {
+        _ = fs::remove_file(draft_of(file));
+        File::create(draft_of(file))
+    })
 }
 
 fn draft_of(file: &Path) -> PathBuf {
@@ -115,4 +131,17 @@ fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
     written.sync_all()?;
     fs::rename(draft_of(&file), &file)?;
     file.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_error_of_a_full_or_failing_disk_is_a_wrong_place() {
+        // EIO, ENOSPC, EBADMSG, ETIMEDOUT, ESTALE, EUCLEAN and EDQUOT.
+        for number in [5, 28, 74, 110, 116, 117, 122] {
+            assert!(!is_lasting(&io::Error::from_raw_os_error(number)), "{number}");
+        }
+    }
 }
