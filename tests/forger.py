@@ -120,7 +120,7 @@ class Forger:
     def add_report(self, position: int, outstanding: int, closed_keysets: int = 0, suffix=".probe"):
         nonce = secrets.token_bytes(32)
         report = U64(position) + bytes(48) + outstanding.to_bytes(16, "little")
-        report += U64(closed_keysets) + bytes(32 + 16 + 1) + U64(0) + bytes(1)
+        report += U64(closed_keysets) + bytes(8 + 32 + 16 + 1) + U64(0) + bytes(1)
         signed = self.keys[HONEST].sign(to_sign(H("report", self.federation.id + nonce + report)))
         url = f"{self.federation.urls[HONEST]}/report/{nonce.hex()}"
         self.add_fetched(url, None, report + signed.signature, suffix)

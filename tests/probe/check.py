@@ -286,7 +286,8 @@ def judge(x, curves=10**9):
                 for n in (deposited, redeemed, held, outstanding)
             )
             and raw[72:80] == u64(0)
-            and raw[80:-73] in stages
+            and raw[80:88] == u64(sum(bool(x.requests[id].deposit) for id in order))
+            and raw[88:-73] in stages
             and raw[-65] == 0
             and signed(mint.ids[g], H("report", mint.id, nonce, raw[:-64]), raw[-64:]),
             g,

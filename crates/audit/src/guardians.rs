@@ -1,10 +1,11 @@
 //! Asks the guardians for their books. Only what verifies gets past this file.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use borsh::BorshDeserialize;
-use futures::{StreamExt, stream::FuturesUnordered};
-use harbormint_guardian::{Certified, Report, Totals};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
+use harbormint_guardian::{Certified, Credits, Report, Totals};
+use harbormint_ledger::Credit;
 use harbormint_protocol::{Federation, GuardianId, Nonce, decode};
 use harbormint_transport::{read_body, tls};
 use reqwest::{Client, redirect};
@@ -12,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::{
     Error,
-    limits::{CHECKPOINT_BYTES_MAX, REPORT_BYTES_MAX, STRAGGLERS_TIMEOUT},
+    limits::{CHECKPOINT_BYTES_MAX, CREDITS_BYTES_MAX, REPORT_BYTES_MAX, STRAGGLERS_TIMEOUT},
 };
 
 /// One guardian's fresh report, and a checkpoint no older than the one that the report names.
@@ -25,11 +26,15 @@ pub struct Answer {
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
+/// Calls guardians, each for at most `timeout`.
+pub fn client(federation: &Federation, timeout: Duration) -> Result<Client, Error> {
+    let http = tls::client_for(urls(federation)).redirect(redirect::Policy::none());
+    Ok(http.timeout(timeout).build()?)
+}
+
 /// At least t answers. Whoever carries them can withhold one, but cannot alter or replay it.
-pub async fn ask(federation: &Federation, timeout: Duration) -> Result<Vec<Answer>, Error> {
-    let urls = federation.charter().guardians.iter().map(|guardian| guardian.url.as_str());
-    let http = tls::client_for(urls.clone()).redirect(redirect::Policy::none());
-    let (http, nonce) = (&http.timeout(timeout).build()?, Nonce(rand::random()));
+pub async fn ask(http: &Client, federation: &Federation) -> Result<Vec<Answer>, Error> {
+    let (urls, nonce) = (urls(federation), Nonce(rand::random()));
     let call = |(guardian, url)| async move {
         let answer = ask_one(http, federation, guardian, url, nonce).await;
         answer.map_err(|failure| format!("guardian {guardian}: {}", root_cause(&*failure)))
@@ -49,6 +54,26 @@ pub async fn ask(federation: &Federation, timeout: Duration) -> Result<Vec<Answe
     Ok(answers)
 }
 
+/// Each guardian's own word on this range of the credited deposits, as they come in.
+pub fn credits(
+    http: &Client,
+    federation: &Federation,
+    range: Range<u64>,
+) -> impl Stream<Item = Vec<Credit>> {
+    let Range { start, end } = range;
+    let call = move |(guardian, url)| async move {
+        let url = format!("{url}/credits/{start}/{end}");
+        let page: Credits = get(http, url, CREDITS_BYTES_MAX).await.ok()?;
+        page.verify(federation, guardian, start..end).then_some(page.credits)
+    };
+    let calls = federation.guardian_ids().zip(urls(federation)).map(call);
+    calls.collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
+}
+
+fn urls(federation: &Federation) -> impl Iterator<Item = &str> + Clone {
+    federation.charter().guardians.iter().map(|guardian| guardian.url.trim_end_matches('/'))
+}
+
 async fn ask_one(
     http: &Client,
     federation: &Federation,
@@ -56,7 +81,6 @@ async fn ask_one(
     url: &str,
     nonce: Nonce,
 ) -> Result<Answer, Failure> {
-    let url = url.trim_end_matches('/');
     let report: Report = get(http, format!("{url}/report/{nonce}"), REPORT_BYTES_MAX).await?;
     if !report.verify(federation, guardian, nonce) {
         return Err("the report is not its signed answer to this call".into());

@@ -1,9 +1,11 @@
 //! The mint's account, replayed from the reserve's journal.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use harbormint_ledger::Settled;
-use harbormint_protocol::{Acceptance, Federation, Payout, Position, RequestId, TransferId};
+use harbormint_ledger::{Credit, Settled};
+use harbormint_protocol::{
+    Acceptance, Amount, Federation, Payout, Position, RequestId, TransferId,
+};
 use harbormint_reserve::{Accounts, HttpReserve, Movement};
 
 use crate::Error;
@@ -23,8 +25,9 @@ pub struct Journal {
     pub unordered: u128,
     /// Is missing from the balance that the reserve signs, with no movement to show for it.
     pub vanished: u128,
-    pub deposit_ids: BTreeSet<TransferId>,
-    /// The same by id, and also those that are disowned.
+    /// Each of the deposits.
+    pub deposited: BTreeMap<TransferId, Amount>,
+    /// The payouts by id, and also those that are disowned.
     pub paid: BTreeMap<RequestId, Payout>,
 }
 
@@ -63,6 +66,11 @@ impl Journal {
     /// The chain that a ledger has if those payouts are just the ones that it has settled.
     pub fn chain_to(&self, end: Position) -> Settled {
         self.payouts_to(end).fold(Settled::default(), |chain, it| chain.then(&it))
+    }
+
+    /// What the deposits lack of one that the ledger has credited.
+    pub fn lacks(&self, (transfer, amount): &Credit) -> u128 {
+        amount.0.saturating_sub(self.deposited.get(transfer).map_or(0, |it| it.0)).into()
     }
 
     /// Notes a payout that was made on a good receipt.
@@ -105,8 +113,8 @@ impl Journal {
     }
 
     fn post(&mut self, federation: &Federation, movement: &Movement) -> Result<(), &'static str> {
-        let (from, to, amount) = movement.flow().ok_or("a payout names no amount")?;
-        let (mint, amount) = (federation.account(), u128::from(amount.0));
+        let (from, to, moved) = movement.flow().ok_or("a payout names no amount")?;
+        let (mint, amount) = (federation.account(), u128::from(moved.0));
         if from == Some(mint) {
             match movement {
                 Movement::Payout { receipt, .. }
@@ -121,7 +129,8 @@ impl Journal {
             match movement {
                 Movement::Transfer(signed) if signed.transfer.claim.is_some() => {
                     let id = signed.verify(&federation.charter().reserve.identity);
-                    if !self.deposit_ids.insert(id.ok_or("a deposit is not signed by its payer")?) {
+                    let id = id.ok_or("a deposit is not signed by its payer")?;
+                    if self.deposited.insert(id, moved).is_some() {
                         return Err("a deposit comes twice");
                     }
                     self.deposits += amount;
@@ -143,8 +152,7 @@ mod fuzz {
     use harbormint_fuzz::Target;
     use harbormint_guardian::Totals;
     use harbormint_protocol::{
-        Account, Amount, Bulletin, Dealt, Digest, Fact, GuardianId, Header, Mark, Receipt, decode,
-        encode,
+        Account, Bulletin, Dealt, Digest, Fact, GuardianId, Header, Mark, Receipt, decode, encode,
     };
     use harbormint_reserve::Transfer;
     use rand::{SeedableRng, rngs::StdRng};
@@ -180,6 +188,7 @@ mod fuzz {
             fees: 0,
             outstanding: 5,
             closed_keysets: 0,
+            credits: 1,
             settled: Settled::default(),
             unpaid: 4,
             oldest_unpaid: payout.map(|payout| (fact.id, position, payout)),
@@ -194,7 +203,7 @@ mod fuzz {
                 );
                 assert!(journal.payouts.len() <= 1);
                 journal.disown_payouts_after(totals.position);
-                Reckoning::new(totals, &journal).shortfall();
+                Reckoning::new(totals, &journal, 0).shortfall();
             }
         };
         let target = Target::new("audited journal", [encode(&(totals, movements))]);

@@ -3,6 +3,7 @@
 //! It has no secret, and believes no gateway. It must not know any note: the notes outstanding are
 //! a total that it takes from the guardians. The arithmetic is all in `reckoning.rs`.
 
+mod credits;
 mod guardians;
 mod journal;
 mod limits;
@@ -10,14 +11,18 @@ mod limits;
 mod model;
 mod reckoning;
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
+use futures::Stream;
 use harbormint_guardian::Totals;
+use harbormint_ledger::Credit;
 use harbormint_protocol::{Federation, GuardianId, Position};
 use harbormint_reserve::HttpReserve;
+use reqwest::Client;
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    credits::Credits,
     guardians::Answer,
     journal::Journal,
     limits::{ROUND_INTERVAL, ROUNDS_MAX},
@@ -70,6 +75,8 @@ pub enum Error {
     Behind(Position),
     #[error("payouts are still under way, and could hide a loss of their size")]
     PayoutsWait,
+    #[error("too few guardians agree on the first {0} deposits that they have credited")]
+    CreditsUnknown(u64),
     #[error("cannot read the reserve's journal: {0}")]
     Reserve(#[from] harbormint_reserve::Error),
     #[error("the reserve's journal is unsound at movement {number}: {flaw}")]
@@ -85,7 +92,8 @@ pub async fn audit(
     reserve: &HttpReserve,
     timeout: Duration,
 ) -> Result<Findings, Error> {
-    decide(&mut Network { federation, reserve, timeout }, federation, timeout).await
+    let http = guardians::client(federation, timeout)?;
+    decide(&mut Network { federation, reserve, http }, federation, timeout).await
 }
 
 /// Those whom an audit hears. Each answer is verified, and no older than the call.
@@ -93,12 +101,14 @@ trait Sources {
     async fn read_on(&mut self, journal: &mut Journal) -> Result<(), Error>;
     /// At least t answers.
     async fn ask(&mut self) -> Result<Vec<Answer>, Error>;
+    /// At most one page from each guardian, of just that length. It may be old.
+    fn credits(&mut self, range: Range<u64>) -> impl Stream<Item = Vec<Credit>>;
 }
 
 struct Network<'a> {
     federation: &'a Federation,
     reserve: &'a HttpReserve,
-    timeout: Duration,
+    http: Client,
 }
 
 impl Sources for Network<'_> {
@@ -107,7 +117,11 @@ impl Sources for Network<'_> {
     }
 
     async fn ask(&mut self) -> Result<Vec<Answer>, Error> {
-        guardians::ask(self.federation, self.timeout).await
+        guardians::ask(&self.http, self.federation).await
+    }
+
+    fn credits(&mut self, range: Range<u64>) -> impl Stream<Item = Vec<Credit>> {
+        guardians::credits(&self.http, self.federation, range)
     }
 }
 
@@ -122,20 +136,22 @@ async fn decide(
 ) -> Result<Findings, Error> {
     // The order matters. What was paid before we asked must be in the guardians' ledger, and what
     // they had credited or settled when they answered must be in the journal afterwards.
-    let mut journal = Journal::default();
+    let (mut journal, mut credits) = (Journal::default(), Credits::default());
     sources.read_on(&mut journal).await?;
     let mut answers = ask_until_level(sources, federation, &mut journal).await?;
-    let (paid_to, deadline) = (journal.paid_to(), Instant::now() + timeout);
+    let (paid_to, mut deadline) = (journal.paid_to(), None);
     loop {
         sources.read_on(&mut journal).await?;
-        let findings = Findings::new(federation, &answers, &journal);
+        let listed = credits.read_on(sources, &answers, federation.f(), &journal).await;
+        let findings = Findings::new(federation, &answers, &journal, credits.lost(&journal));
         let settled = answers.iter().filter(|answer| answer.totals.settled_to() >= paid_to);
         // A mismatch alone waits too, since the size of a theft shows only in settled books.
         let is_grave = findings.shortfall() > 0 || findings.is_overdrawn || findings.is_halted;
         if is_grave || settled.count() >= federation.t() {
-            return Ok(findings);
+            // Only clearing the mint takes the whole list.
+            return if findings.is_backed() { listed.map(|()| findings) } else { Ok(findings) };
         }
-        if Instant::now() > deadline {
+        if Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + timeout) {
             return findings.is_unmatched.then_some(findings).ok_or(Error::PayoutsWait);
         }
         sleep(ROUND_INTERVAL).await;
@@ -144,15 +160,16 @@ async fn decide(
 }
 
 impl Findings {
-    fn new(federation: &Federation, answers: &[Answer], journal: &Journal) -> Self {
+    fn new(federation: &Federation, answers: &[Answer], journal: &Journal, lost: u128) -> Self {
         let certified = answers.iter().filter_map(|answer| answer.certified.as_ref());
         let checkpoint =
             certified.max_by_key(|it| it.checkpoint.epoch).map(|it| CheckpointFindings {
                 epoch: it.checkpoint.epoch,
                 signers: it.endorsement.signatures.len(),
-                reckoning: Reckoning::new(Totals::from(&it.checkpoint.books), journal),
+                reckoning: Reckoning::new(Totals::from(&it.checkpoint.books), journal, lost),
             });
-        let reckon = |answer: &Answer| (answer.guardian, Reckoning::new(answer.totals, journal));
+        let reckon =
+            |answer: &Answer| (answer.guardian, Reckoning::new(answer.totals, journal, lost));
         let reports: Vec<_> = answers.iter().map(reckon).collect();
         let is_unmatched = reports.iter().filter(|(_, it)| !it.is_matched).count() > federation.f();
         let (reporter, current) = believed(reports, federation.f());
@@ -248,11 +265,12 @@ mod tests {
                     fees,
                     outstanding,
                     closed_keysets,
+                    credits: 1,
                     settled: Default::default(),
                     unpaid: 0,
                     oldest_unpaid: None,
                 };
-                (GuardianId(0), Reckoning::new(totals, &journal))
+                (GuardianId(0), Reckoning::new(totals, &journal, 0))
             };
             believed(claims.iter().copied().map(report).collect(), 2).1.shortfall()
         };

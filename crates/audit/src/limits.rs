@@ -5,13 +5,17 @@ use std::time::Duration;
 /// How long the other guardians are waited for, once t have answered.
 pub const STRAGGLERS_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A guardian's report. It has at most 274 bytes.
+/// A guardian's report. It has at most 282 bytes.
 pub const REPORT_BYTES_MAX: usize = 1 << 10;
+
+/// A page of credited deposits. It has at most 41,028 bytes.
+pub const CREDITS_BYTES_MAX: usize = 64 << 10;
 
 /// A certified checkpoint. It is large only while payouts wait: this holds half a million.
 pub const CHECKPOINT_BYTES_MAX: usize = 64 << 20;
 
-/// How often the guardians are asked while too few have reached the reserve's last payout.
+/// How often the guardians are asked while too few have reached the reserve's last payout, or agree
+/// on a page of credited deposits.
 pub const ROUNDS_MAX: usize = 10;
 /// The pause between those rounds.
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,11 +1,12 @@
 //! The audit's decision in a made-up world, in which anything may happen between any two answers.
 //!
-//! The reserve is honest. Guardians lag, and the first f lie or are silent. Thieves make any receipt.
+//! The reserve is honest, but may have lost a deposit. Guardians lag, and the first f lie or are silent.
+//! Thieves make any receipt.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use harbormint_ledger::Settled;
-use harbormint_protocol::{Acceptance, Account, Amount, Dealt, Payout, RequestId};
+use harbormint_protocol::{Acceptance, Account, Amount, Dealt, Payout, RequestId, TransferId};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
@@ -40,12 +41,27 @@ async fn no_theft_from_before_the_audit_is_hidden_by_what_thieves_do_during_it()
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_lost_deposit_is_found_to_the_unit_whatever_deposits_are_on_their_way() {
+    for federation in [4, 7].map(federation) {
+        for seed in 0..SEEDS {
+            let mut world = World::new(&federation, seed, false);
+            world.lose_deposit(2);
+            let verdict = decide(&mut world, &federation, Duration::from_secs(30)).await;
+            assert!(
+                verdict.as_ref().is_ok_and(|it| it.shortfall() == 2),
+                "seed {seed}: {verdict:?}"
+            );
+        }
+    }
+}
+
 fn federation(n: usize) -> Federation {
     Dealt::new(n, &mut StdRng::seed_from_u64(0), |_| ()).unwrap().federation
 }
 
 enum Movement {
-    Deposit(u128),
+    Deposit(Credit),
     Payout(Acceptance),
 }
 
@@ -56,6 +72,8 @@ struct World {
     /// The books at each position.
     history: Vec<Totals>,
     queue: VecDeque<Acceptance>,
+    credits: Vec<Credit>,
+    unclaimed: Vec<Credit>,
     /// How far each guardian has come.
     reached: Vec<usize>,
     movements: Vec<Movement>,
@@ -73,13 +91,16 @@ impl World {
             has_thieves,
             history: vec![Totals::from(&harbormint_ledger::Books::new(federation.id()))],
             queue: VecDeque::new(),
+            credits: Vec::new(),
+            unclaimed: Vec::new(),
             reached: vec![0; federation.n()],
             movements: Vec::new(),
             made: BTreeMap::new(),
             balance: 0,
             due: 0,
         };
-        world.deposit(20);
+        world.transfer(20);
+        world.claim();
         world.go_on(30);
         world
     }
@@ -90,13 +111,15 @@ impl World {
 
     /// What the reserve truly lacks.
     fn loss(&self) -> u128 {
-        (self.books().outstanding + self.due).saturating_sub(self.balance)
+        let unclaimed: u128 = self.unclaimed.iter().map(|(_, it)| u128::from(it.0)).sum();
+        (self.books().outstanding + unclaimed + self.due).saturating_sub(self.balance)
     }
 
     fn go_on(&mut self, steps_max: usize) {
         for _ in 0..self.rng.random_range(0..=steps_max) {
-            match self.rng.random_range(0..12) {
-                0 => self.deposit(2),
+            match self.rng.random_range(0..13) {
+                0 => self.transfer(2),
+                12 => self.claim(),
                 1..=2 => self.redeem(),
                 3..=5 => self.deliver(),
                 6..=10 => self.settle(),
@@ -113,13 +136,39 @@ impl World {
         self.history.push(Totals { position, unpaid, oldest_unpaid, ..books });
     }
 
-    fn deposit(&mut self, amount: u128) {
-        self.movements.push(Movement::Deposit(amount));
-        self.balance += amount;
+    fn transfer(&mut self, amount: u64) {
+        let credit = (TransferId(self.rng.random()), Amount(amount));
+        self.movements.push(Movement::Deposit(credit));
+        self.balance += u128::from(amount);
+        self.unclaimed.push(credit);
+    }
+
+    fn claim(&mut self) {
+        if let Some(credit) = self.unclaimed.pop() {
+            self.credit(credit);
+        }
+    }
+
+    fn credit(&mut self, credit @ (_, amount): Credit) {
         let mut books = self.books();
-        books.deposited += amount;
-        books.outstanding += amount;
+        self.credits.push(credit);
+        books.credits += 1;
+        books.deposited += u128::from(amount.0);
+        books.outstanding += u128::from(amount.0);
         self.advance(books);
+    }
+
+    fn lose_deposit(&mut self, amount: u64) {
+        let transfer = TransferId(self.rng.random());
+        self.credit((transfer, Amount(amount)));
+        self.sign(self.books().position);
+    }
+
+    /// The liars are among the signers of a receipt, and the last f are not.
+    fn sign(&mut self, position: Position) {
+        for reached in self.reached.iter_mut().rev().skip(self.f) {
+            *reached = (*reached).max(position.0 as usize);
+        }
     }
 
     /// Amounts are few, so that sums often agree by chance.
@@ -145,15 +194,12 @@ impl World {
         }
     }
 
-    /// Guardians deliver the oldest, and members any. The liars are among the signers, and the last
-    /// f are not.
+    /// Guardians deliver the oldest, and members any.
     fn deliver(&mut self) {
         let oldest = self.queue.iter().find(|it| !self.made.contains_key(&it.id)).copied();
         let fact = if self.rng.random() { oldest } else { self.any_waiting() };
         let Some(fact) = fact else { return };
-        for reached in self.reached.iter_mut().rev().skip(self.f) {
-            *reached = (*reached).max(fact.position.0 as usize);
-        }
+        self.sign(fact.position);
         self.pay(fact);
     }
 
@@ -205,15 +251,21 @@ impl World {
         match self.rng.random_range(0..5) {
             0 => None,
             1 => Some(self.history[self.rng.random_range(0..self.history.len())]),
-            2 => Some(Totals { unpaid: u128::MAX, settled: Settled::default(), ..books }),
-            _ => Some(Totals { outstanding: 0, ..fitting }),
+            2 => {
+                let settled = Settled::default();
+                Some(Totals { unpaid: u128::MAX, credits: u64::MAX, settled, ..books })
+            }
+            _ => Some(Totals { outstanding: 0, credits: 0, ..fitting }),
         }
     }
 
     fn copy_to(&self, journal: &mut Journal) {
         for movement in &self.movements[journal.length as usize..] {
             match movement {
-                Movement::Deposit(amount) => journal.deposits += amount,
+                Movement::Deposit((transfer, amount)) => {
+                    journal.deposits += u128::from(amount.0);
+                    journal.deposited.insert(*transfer, *amount);
+                }
                 Movement::Payout(fact) => {
                     journal.pay(*fact);
                     if fact.payout.is_some_and(|it| it.account == MINT) {
@@ -248,6 +300,22 @@ impl Sources for World {
             self.go_on(2);
         }
         Ok(answers)
+    }
+
+    /// The liars answer first and alike, to hide a loss or to invent one.
+    fn credits(&mut self, range: Range<u64>) -> impl Stream<Item = Vec<Credit>> {
+        let (start, end) = (range.start as usize, range.end as usize);
+        let lie = (TransferId([0; 32]), Amount(self.rng.random_range(0..2)));
+        let mut pages = vec![vec![lie; end - start]; self.f];
+        for reached in &mut self.reached[self.f..] {
+            if self.rng.random_ratio(4, 5) {
+                *reached = self.history.len() - 1;
+            }
+            let known = &self.credits[..self.history[*reached].credits as usize];
+            pages.extend(known.get(start..end).map(<[_]>::to_vec));
+        }
+        self.go_on(5);
+        futures::stream::iter(pages)
     }
 }
 

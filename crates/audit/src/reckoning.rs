@@ -13,13 +13,13 @@ use crate::journal::Journal;
 pub struct Reckoning {
     /// The books.
     pub totals: Totals,
-    /// Deposits at the reserve beyond those that the books have credited.
+    /// Deposits that the books have not credited.
     pub uncredited: u128,
     /// Redemptions in the books that the reserve has yet to pay.
     pub unpaid: u128,
     /// Payouts for notes that were redeemed after these books.
     pub paid_since: u128,
-    /// What the books have credited beyond all deposits at the reserve. It should be 0.
+    /// What the ledger has credited, and the journal lacks. It should be 0.
     pub never_deposited: u128,
     /// What the reserve has paid out beyond the ledger's redemptions. It should be 0.
     pub never_redeemed: u128,
@@ -33,7 +33,10 @@ pub struct Reckoning {
 }
 
 impl Reckoning {
-    pub(crate) fn new(totals: Totals, journal: &Journal) -> Self {
+    /// `lost` is what the journal lacks of the deposits that these books, or later ones, have credited.
+    pub(crate) fn new(totals: Totals, journal: &Journal, lost: u128) -> Self {
+        // Notes were issued for those too. Left out, they would cancel deposits that are not claimed.
+        let deposits = journal.deposits + lost;
         let (settled_to, paid) = (totals.settled_to(), journal.sum_to(totals.position));
         let unacknowledged = paid.saturating_sub(journal.sum_to(settled_to));
         // A theft passes for the payouts that wait, since totals do not say which those are. But
@@ -47,10 +50,10 @@ impl Reckoning {
             .max(waiting);
         Self {
             totals,
-            uncredited: journal.deposits.saturating_sub(totals.deposited),
+            uncredited: deposits.saturating_sub(totals.deposited),
             unpaid,
             paid_since: journal.sum_to(journal.paid_to()) - paid,
-            never_deposited: totals.deposited.saturating_sub(journal.deposits),
+            never_deposited: totals.deposited.saturating_sub(journal.deposits).max(lost),
             never_redeemed: (paid + journal.unordered).saturating_add(unpaid) - totals.redeemed,
             vanished: journal.vanished,
             held: journal.balance(),
@@ -85,6 +88,7 @@ mod tests {
         fees: 5,
         outstanding: 695,
         closed_keysets: 0,
+        credits: 1,
         settled: Settled(Digest([0; 32])),
         unpaid: 0,
         oldest_unpaid: None,
@@ -102,7 +106,7 @@ mod tests {
             });
         }
         journal.disown_payouts_after(Position(20));
-        let reckoning = Reckoning::new(TOTALS, &journal);
+        let reckoning = Reckoning::new(TOTALS, &journal, 0);
         (reckoning.owed(), reckoning.held)
     }
 

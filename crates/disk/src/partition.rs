@@ -23,7 +23,7 @@ impl Partition<'static> {
     /// An empty file whose name is the identity of the guardian that has run on the folder.
     pub const GUARDIAN: Self = Self { name: "guardian", version: 1 };
     /// The newest certified checkpoints.
-    pub const CHECKPOINTS: Self = Self { name: "checkpoints", version: 2 };
+    pub const CHECKPOINTS: Self = Self { name: "checkpoints", version: 3 };
     /// The spent set and the records.
     pub const SEGMENTS: Self = Self { name: "segments", version: 2 };
     /// Proofs against cheats.

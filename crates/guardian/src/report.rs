@@ -2,9 +2,11 @@
 //!
 //! A checkpoint can be old, and a young mint has none. A report is about now.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
-use harbormint_ledger::{Books, Settled};
+use harbormint_ledger::{Books, Credit, Settled};
 use harbormint_protocol::{Federation, GuardianId, Nonce, Payout, Position, RequestId, hash};
 
 use crate::Status;
@@ -24,6 +26,8 @@ pub struct Totals {
     pub outstanding: u128,
     /// How many keysets an overdraft has closed.
     pub closed_keysets: u64,
+    /// How many deposits have been credited.
+    pub credits: u64,
     /// The redemptions whose payout the reserve has acknowledged.
     pub settled: Settled,
     /// What the others come to.
@@ -41,6 +45,16 @@ pub struct Report {
     pub certified_epoch: u64,
     /// Whether it has halted, because t guardians have signed a receipt that its ledger lacks.
     pub is_halted: bool,
+    /// By its identity key.
+    pub signature: Signature,
+}
+
+/// One guardian's word on a part of the list of credited deposits. It takes no nonce, since the list
+/// only grows.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Credits {
+    /// In the ledger's order.
+    pub credits: Vec<Credit>,
     /// By its identity key.
     pub signature: Signature,
 }
@@ -68,6 +82,31 @@ impl Report {
     }
 }
 
+impl Credits {
+    /// Puts `identity`'s name to the `credits` that come after the first `start`.
+    pub fn sign(
+        identity: &SigningKey,
+        federation: &Federation,
+        start: u64,
+        credits: Vec<Credit>,
+    ) -> Self {
+        Self { signature: identity.sign(&Self::message(federation, start, &credits)), credits }
+    }
+
+    /// Whether `guardian` signed that these are just that `range` of the list.
+    pub fn verify(&self, federation: &Federation, guardian: GuardianId, range: Range<u64>) -> bool {
+        let message = Self::message(federation, range.start, &self.credits);
+        range.count() == self.credits.len()
+            && federation
+                .guardian(guardian)
+                .is_some_and(|g| g.identity.verify(&message, &self.signature))
+    }
+
+    fn message(federation: &Federation, start: u64, credits: &[Credit]) -> [u8; 32] {
+        hash("harbormint/1/credits", &(federation.id(), start, credits)).0
+    }
+}
+
 impl Totals {
     /// The position up to which every redemption is in `settled`. No later one is.
     pub fn settled_to(&self) -> Position {
@@ -84,6 +123,7 @@ impl From<&Books> for Totals {
             fees: books.fees(),
             outstanding: sum(books.supply().outstanding().values()),
             closed_keysets: books.supply().closed().len() as u64,
+            credits: books.credited().count(),
             settled: books.unpaid().settled(),
             unpaid: books.unpaid().amount(),
             oldest_unpaid: books
@@ -106,6 +146,7 @@ impl From<&Status> for Totals {
             fees,
             outstanding,
             closed_keysets,
+            credits: status.credits,
             settled: Settled(status.settled),
             unpaid: status.unpaid_amount,
             oldest_unpaid,

@@ -1,8 +1,9 @@
 //! The ledger's two halves, which always stand at the same position.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
-use harbormint_ledger::{Books, View};
+use futures::future::BoxFuture;
+use harbormint_ledger::{Books, Credit, Credited, View};
 use harbormint_protocol::{LedgerKey, Position};
 use harbormint_store::{Error, Store};
 
@@ -78,5 +79,21 @@ impl<E: Runtime> Guardian<E> {
         show(&self.metrics.own_unpaid, unpaid);
         show(&self.metrics.closed_keysets, closed.len());
         show(&self.metrics.position, books.mark().position.0);
+    }
+}
+
+/// The list of credited deposits, for those who do not know the guardian's runtime.
+pub(crate) trait CreditList: Send + Sync {
+    /// `None` if it is not yet so long, or a segment is damaged.
+    fn read(&self, range: Range<u64>) -> BoxFuture<'_, Option<Vec<Credit>>>;
+}
+
+impl<E: Runtime> CreditList for Guardian<E> {
+    fn read(&self, range: Range<u64>) -> BoxFuture<'_, Option<Vec<Credit>>> {
+        Box::pin(async move {
+            let keys = Credited::keys(range.clone());
+            let (view, list) = self.view_with(keys, |books| books.credited().clone()).await.ok()?;
+            list.read(&view, range)
+        })
     }
 }

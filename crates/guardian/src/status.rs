@@ -17,7 +17,10 @@ use harbormint_protocol::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Conviction, Readiness, Totals, lost_history::roll_call::RollCall, metrics::Metrics};
+use crate::{
+    Conviction, Readiness, Totals, lost_history::roll_call::RollCall, metrics::Metrics,
+    state::CreditList,
+};
 
 /// A window on a running guardian.
 #[derive(Clone)]
@@ -33,10 +36,11 @@ pub struct Monitor {
     instruments: Arc<Mutex<Option<Instruments>>>,
 }
 
-/// What the dashboard reads in a guardian that has started.
+/// What the dashboard and auditors read in a guardian that has started.
 #[derive(Clone)]
 pub(crate) struct Instruments {
     pub metrics: Weak<Metrics>,
+    pub credits: Weak<dyn CreditList>,
     pub heard: watch::Receiver<Vec<Option<Heard>>>,
     pub muted_until: watch::Receiver<Vec<SystemTime>>,
 }
@@ -62,6 +66,8 @@ pub struct Status {
     pub leader: Option<GuardianId>,
     /// All deposits ever credited.
     pub deposited: u128,
+    /// How many they are.
+    pub credits: u64,
     /// All payouts ever accepted.
     pub redeemed: u128,
     /// All fees ever paid.
@@ -137,6 +143,7 @@ impl Monitor {
             certified_epoch: 0,
             leader: None,
             deposited: 0,
+            credits: 0,
             redeemed: 0,
             fees: 0,
             outstanding: BTreeMap::new(),
@@ -187,6 +194,7 @@ impl Monitor {
         self.update(|status| {
             status.mark = books.mark();
             status.deposited = books.deposited();
+            status.credits = books.credited().count();
             status.redeemed = books.redeemed();
             status.fees = books.fees();
             status.outstanding.clone_from(books.supply().outstanding());

@@ -26,8 +26,7 @@ const NO_VERDICT: u8 = 3;
 
 const TAKEN_ON_TRUST: &str = "\
 Taken on the guardians' word: the totals. Nobody can count blind notes, so a quorum that signs notes
-  off the books is not seen here. Nor do the books say which deposits they hold, so one that is
-  still on its way can hide a loss of the same size until it arrives.
+  off the books is not seen here.
 Taken on the reserve's word: that this is its whole journal, and that the money is there.";
 
 impl Command {

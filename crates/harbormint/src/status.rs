@@ -176,7 +176,7 @@ mod fuzz {
             "census":{"guardians":4,"heard":4,"voting":4,"ready":3,"quorum":3}},
             "mark":{"position":1,"head":"HASH"},"height":1,
             "epoch":1,"certified_epoch":1,"leader":0,"deposited":5,"redeemed":1,"fees":0,
-            "outstanding":{"0011223344556677":4},"closed":[],"unpaid":0,"unpaid_amount":0,
+            "outstanding":{"0011223344556677":4},"closed":[],"credits":1,"unpaid":0,"unpaid_amount":0,
             "settled":"HASH","convicted":[1]},
             "guardians":[{"name":"c","state":"up","lag_blocks":1,"silent_ms":2,"muted":true}],
             "backing":{"balance":4,"verdict":{"backed":4},"age_ms":2},

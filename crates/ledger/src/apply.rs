@@ -104,7 +104,7 @@ impl Books {
                 return Ok(Decision::Deferred { id, lane });
             }
             Standing::Open => {
-                let acceptance = self.accept(id, request, lane)?;
+                let acceptance = self.accept(id, request, lane, inserts)?;
                 // Through the view, so that the very next entry sees these notes as spent.
                 inserts.extend(verified.input_keys().iter().map(|key| view.spend(*key)));
                 inserts.push(view.file(&request.terms.tag, &record(acceptance, verified)));

@@ -1,12 +1,13 @@
 //! The small part of the state: totals, unpaid payouts and the head of the history.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use harbormint_protocol::{
-    Acceptance, Amount, FederationId, GuardianId, Inputs, KeysetId, Mark, Position, Request,
-    RequestId, hash,
+    Acceptance, Amount, FederationId, GuardianId, Inputs, KeysetId, LedgerKey, Mark, Position,
+    Request, RequestId, hash,
 };
 
-use crate::{Supply, Unpaid};
+use crate::{Credited, Supply, Unpaid};
 
 /// What the mint owes, and how it came to. A checkpoint holds a copy.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,6 +19,7 @@ pub struct Books {
     fees: u128,
     supply: Supply,
     unpaid: Unpaid,
+    credited: Credited,
 }
 
 /// Promise 4 is broken. No entry can do that, only a bug, and the guardian must stop.
@@ -44,6 +46,7 @@ impl Books {
             fees: 0,
             supply: Supply::default(),
             unpaid: Unpaid::default(),
+            credited: Credited::default(),
         }
     }
 
@@ -71,6 +74,11 @@ impl Books {
     /// All deposits ever credited.
     pub fn deposited(&self) -> u128 {
         self.deposited
+    }
+
+    /// Which deposits those are.
+    pub fn credited(&self) -> &Credited {
+        &self.credited
     }
 
     /// All payouts ever accepted, paid or not.
@@ -107,9 +115,11 @@ impl Books {
         id: RequestId,
         request: &Request,
         lane: GuardianId,
+        inserts: &mut Vec<(LedgerKey, Bytes)>,
     ) -> Result<Acceptance, Imbalance> {
         let position = self.advance(Change::Accepted(id));
         self.post(request).ok_or(Imbalance(position))?;
+        inserts.extend(self.credited.take_group());
         let acceptance = Acceptance { id, position, payout: request.terms.payout };
         if acceptance.payout.is_some() {
             self.unpaid.push(acceptance, lane);
@@ -140,6 +150,7 @@ impl Books {
         let Request { inputs, terms, .. } = request;
         if let Inputs::Deposit(deposit) = inputs {
             self.deposited = self.deposited.checked_add(deposit.fact.amount.0.into())?;
+            self.credited.push((deposit.fact.transfer, deposit.fact.amount));
         }
         self.supply.post(request)?;
         if let Some(payout) = terms.payout {

@@ -10,6 +10,7 @@
 mod accepted;
 mod apply;
 mod books;
+mod credited;
 mod supply;
 mod unpaid;
 mod view;
@@ -17,6 +18,7 @@ mod view;
 pub use accepted::Accepted;
 pub use apply::{Applied, Decision, Ordered, keys};
 pub use books::{Books, Imbalance};
+pub use credited::{Credit, Credited};
 pub use supply::Supply;
 pub use unpaid::{Settled, Unpaid};
 pub use view::{Standing, View, receipt_key};

@@ -123,7 +123,7 @@ impl View {
         (key, value)
     }
 
-    fn get(&self, key: &LedgerKey) -> Option<&Bytes> {
+    pub(crate) fn get(&self, key: &LedgerKey) -> Option<&Bytes> {
         self.0.get(key).expect("the caller looks up every key that it asks about").as_ref()
     }
 }

@@ -1,11 +1,13 @@
-//! The two signed pages that `harbormint audit` reads.
+//! The signed pages that `harbormint audit` reads.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::{net::SocketAddr, sync::atomic::Ordering::SeqCst};
 
-use axum::{Router, extract::Path, http::StatusCode, routing::get};
-use harbormint_protocol::{Nonce, encode};
+use axum::{Extension, Router, extract::Path, http::StatusCode, routing::get};
+use harbormint_ledger::Credited;
+use harbormint_protocol::{Nonce, encode, price};
+use harbormint_transport::fair::Allowance;
 
-use crate::{Phase, Report, Setup, Totals};
+use crate::{Credits, Phase, Report, Setup, Totals, limits::PAGE_CREDITS_MAX};
 
 pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
@@ -24,5 +26,27 @@ pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     };
     let monitor = setup.monitor.clone();
     let checkpoint = async move || monitor.certified.lock().clone().ok_or(StatusCode::NOT_FOUND);
-    Router::new().route("/report/{nonce}", get(report)).route("/checkpoint", get(checkpoint))
+    Router::new()
+        .route("/report/{nonce}", get(report))
+        .route("/checkpoint", get(checkpoint))
+        .merge(credits(setup))
+}
+
+fn credits<R>(setup: &Setup<R>) -> Router {
+    let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
+    let monitor = setup.monitor.clone();
+    let page =
+        async move |Path((start, end)): Path<(u64, u64)>,
+                    Extension((_, allowance)): Extension<(SocketAddr, Allowance)>| {
+            if end.checked_sub(start).is_none_or(|count| count > PAGE_CREDITS_MAX) {
+                return Err(StatusCode::BAD_REQUEST);
+            }
+            let _payment =
+                allowance.pay(price::PAGE * Credited::keys(start..end).len() as u32).await;
+            let list = monitor.instruments().and_then(|it| it.credits.upgrade());
+            let credits = list.ok_or(StatusCode::SERVICE_UNAVAILABLE)?.read(start..end).await;
+            let credits = credits.ok_or(StatusCode::NOT_FOUND)?;
+            Ok(encode(&Credits::sign(&keys.identity, &federation, start, credits)))
+        };
+    Router::new().route("/credits/{start}/{end}", get(page))
 }

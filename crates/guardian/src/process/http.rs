@@ -46,7 +46,8 @@ pub(super) async fn serve(
         bytes: HTTP_BYTES_MAX,
         time_per_second: HTTP_TIME_PER_SECOND,
     };
-    Ok(http::serve(listener, pages, capacity, |caller, _| caller).await)
+    Ok(http::serve(listener, pages, capacity, |caller, allowance| (caller, allowance.clone()))
+        .await)
 }
 
 fn ready(monitor: &Monitor) -> (StatusCode, String) {

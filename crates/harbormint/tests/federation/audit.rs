@@ -19,7 +19,8 @@ use axum::{
     http::{Method, StatusCode, Uri},
     routing::get,
 };
-use harbormint_guardian::{Certified, Phase, Report, Status, Totals, secrets::read_keys};
+use futures::future::join_all;
+use harbormint_guardian::{Certified, Credits, Phase, Report, Status, Totals, secrets::read_keys};
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Reserve};
 use harbormint_testkit::local::{Local, Node};
@@ -128,6 +129,40 @@ fn copy_folder(from: &Path, to: &Path) {
     }
 }
 
+/// Has a deposit credited, and then restores the reserve from a copy that lacks it.
+pub async fn lose_deposit(local: &mut Local, member: &Member, denominations: &[u8]) {
+    let (data, backup) = (local.layout().data(Node::Reserve), local.layout().root().join("old"));
+    local.kill(Node::Reserve).unwrap();
+    copy_folder(&data, &backup);
+    local.start_all().unwrap();
+    member.deposit(denominations).await;
+    local.kill(Node::Reserve).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(backup, data).unwrap();
+    local.start_all().unwrap();
+}
+
+#[test]
+fn a_deposit_that_is_not_claimed_does_not_stand_in_for_one_that_the_reserve_lost() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        member.deposit(&[9]).await;
+        member.transfer(Amount(1000)).await;
+        audit(&invite(local), 0, "fully backed").await;
+        lose_deposit(local, &member, &[6]).await;
+        audit(&invite(local), 1, "shortfall of 64.").await;
+
+        // Now it is on the disk, and guardian 0 reads it from a checkpoint.
+        join_all((0..70).map(|_| member.deposit(&[0]))).await;
+        let epoch = local.settled_status().unwrap().epoch;
+        pass_epoch(local, &member, epoch).await;
+        local.kill(guardian(0)).unwrap();
+        local.start_all().unwrap();
+        local.settled_status().unwrap();
+        local.kill(guardian(1)).unwrap();
+        audit(&invite(local), 1, "shortfall of 64.").await;
+    });
+}
+
 #[test]
 fn a_young_mint_is_audited_and_a_deposit_that_the_reserve_lost_is_found() {
     with_federation(4, async |local, member| {
@@ -192,6 +227,7 @@ enum Lie {
     OldReport,
     OldCheckpoint,
     AlteredCheckpoint,
+    AlteredCredits,
 }
 
 pub async fn fetch(url: String) -> Vec<u8> {
@@ -212,15 +248,25 @@ async fn through_liar(local: &Local, lie: Lie, old_checkpoint: &[u8]) -> Invite 
             match lie {
                 Lie::OldCheckpoint => return old,
                 Lie::AlteredCheckpoint => certified.checkpoint.epoch += 1,
-                Lie::None | Lie::OldReport => {}
+                Lie::None | Lie::OldReport | Lie::AlteredCredits => {}
             }
             encode(&certified)
+        };
+        let credits = format!("{real}/credits");
+        let credits = async move |extract::Path((start, end)): extract::Path<(u64, u64)>| {
+            let mut page: Credits =
+                decode(&fetch(format!("{credits}/{start}/{end}")).await).unwrap();
+            if matches!(lie, Lie::AlteredCredits) {
+                page.credits.iter_mut().for_each(|(_, amount)| *amount = Amount(0));
+            }
+            encode(&page)
         };
         let report = async move |extract::Path(nonce): extract::Path<Nonce>| {
             let nonce = if matches!(lie, Lie::OldReport) { Nonce([0; 32]) } else { nonce };
             fetch(format!("{real}/report/{nonce}")).await
         };
         router = router.route(&format!("/{number}/checkpoint"), get(checkpoint));
+        router = router.route(&format!("/{number}/credits/{{start}}/{{end}}"), get(credits));
         router = router.route(&format!("/{number}/report/{{nonce}}"), get(report));
     }
     serve_file(local, charter, listener, router)
@@ -277,6 +323,17 @@ fn neither_a_lying_gateway_nor_a_liar_on_the_way_hides_a_shortfall() {
         }
         // This gateway serves a file with its own addresses for the guardians.
         audit(&Invite::new(local.federation(), stale.gateways), 1, "shortfall of 70.").await;
+    });
+}
+
+#[test]
+fn a_liar_on_the_way_cannot_take_a_lost_deposit_off_the_list() {
+    with_federation(4, async |local, member| {
+        member.transfer(Amount(1000)).await;
+        lose_deposit(local, &member, &[6]).await;
+        audit(&through_liar(local, Lie::None, &[]).await, 1, "shortfall of 64.").await;
+        audit(&through_liar(local, Lie::AlteredCredits, &[]).await, 3, "too few guardians agree")
+            .await;
     });
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use harbormint_client::{Answer, Issued, Readings};
 use harbormint_fuzz::Target;
 use harbormint_gateway::{GuardianAddress, Problem, PublishedProof};
-use harbormint_guardian::{Report, Totals};
+use harbormint_guardian::{Credits, Report, Totals};
 use harbormint_protocol::*;
 
 use crate::samples::*;
@@ -142,6 +142,20 @@ fn published_proofs() {
 }
 
 #[test]
+fn audit_credits() {
+    let credits = vec![(TransferId([1; 32]), Amount(7)); 2];
+    let page = Credits::sign(&DEALT.guardians[0].identity, federation(), 3, credits);
+    target("audit credits", [page.clone()]).check_every(50).run(canonical, |it: Credits| {
+        assert_eq!(it.verify(federation(), GuardianId(0), 3..5), it == page);
+        assert!([3..4, 3..6, 4..6].iter().all(|at| !it.verify(
+            federation(),
+            GuardianId(0),
+            at.clone()
+        )));
+    });
+}
+
+#[test]
 fn audit_reports() {
     let totals = Totals {
         position: Position(9),
@@ -150,6 +164,7 @@ fn audit_reports() {
         fees: 1,
         outstanding: 4,
         closed_keysets: 0,
+        credits: 1,
         settled: Default::default(),
         unpaid: 0,
         oldest_unpaid: None,

@@ -15,6 +15,7 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use harbormint_protocol::{Digest, hash};
+use harbormint_transport::fair::Allowance;
 
 use crate::{Error, limits::PASSWORD_CHARS_MIN};
 
@@ -49,7 +50,7 @@ impl Door {
 
 pub(super) async fn guard(
     State(door): State<Door>,
-    Extension(caller): Extension<SocketAddr>,
+    Extension((caller, _)): Extension<(SocketAddr, Allowance)>,
     request: Request,
     next: Next,
 ) -> Response {
