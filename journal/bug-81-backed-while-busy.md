@@ -20,10 +20,23 @@ Between the two bounds the verdict is "backed to within" the difference. That le
 
 federation: `steady_payouts_do_not_make_a_robbed_mint_fully_backed`. Before the fix its condition was broken at 18 of 32 looks, which were all that showed a balance from after the theft.
 
+## Two more ways
+
+A tester found these in a separate review of that fix.
+
+**A guardian that heard its peers 2.5 s late** called a reserve that lacked 64 "fully backed" at 20 of 20 looks, and ended its alarm. Its books lacked the last deposits, so those counted as a surplus.
+It is [bug 13](bug-13-false-shortfall.md) mirrored: "short" waited for a roll call, and "backed" did not. Now every verdict does, and one that comes too late for the newest balance can end an alarm but is not shown.
+federation: `deposits_that_a_guardian_has_yet_to_hear_of_do_not_make_up_for_a_loss`.
+
+**After an overdraft** all seven showed "holds 0: fully backed, with 0 owed", with a true note of 1,024 unpaid. A closed keyset proves that the books do not know what is owed, so a balance can then be too low, but never enough.
+guardian: `after_an_overdraft_a_balance_can_be_too_low_but_never_enough`.
+
 ## What it cost
 
 A sound mint that is busy shows "backed to within", unless its fees cover what is on its way. An alarm for a shortfall that has been made good lasts until a reading says "fully backed".
 The overview's `verdict` has the new form `{"within": N}`.
+
+A guardian now calls the roll all the time: four small questions a second to each peer. It says "cannot tell yet" of a sound mint while fewer than t answer, or if that and catching up take it over 2 s.
 
 ## What is left
 

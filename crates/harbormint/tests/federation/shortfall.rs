@@ -18,7 +18,7 @@ use harbormint_testkit::local::Local;
 use tokio::time::sleep;
 
 use crate::{
-    audit::rob,
+    audit::{lose_deposit, rob},
     harness::{Member, guardian, issued, payout, with_federation},
     link::link,
     shell::wait_until,
@@ -62,6 +62,31 @@ fn a_guardian_that_is_cut_off_does_not_keep_a_false_shortfall() {
             assert_eq!(shortfall(local), 0);
             is_cut.store(false, Relaxed);
             local.settled_status().unwrap();
+        }
+    });
+}
+
+#[test]
+fn deposits_that_a_guardian_has_yet_to_hear_of_do_not_make_up_for_a_loss() {
+    with_federation(4, async |local, member| {
+        let is_cut = Arc::new(AtomicBool::new(false));
+        reroute(local, Duration::ZERO, is_cut.clone()).await;
+        lose_deposit(local, &member, &[6]).await;
+        for quarter in [7, 6] {
+            wait_until(|| {
+                overview(local).backing.is_some_and(|it| {
+                    it.verdict == Verdict::Short(64) && it.age_ms % 2000 / 250 == quarter
+                })
+            });
+            is_cut.store(true, Relaxed);
+            member.deposit(&[7]).await;
+            for _ in 0..15 {
+                let verdict = overview(local).backing.map(|it| it.verdict);
+                assert!(!matches!(verdict, Some(Verdict::Backed(_))), "{verdict:?}");
+                assert_eq!(shortfall(local), 64);
+                sleep(Duration::from_millis(200)).await;
+            }
+            is_cut.store(false, Relaxed);
         }
     });
 }

@@ -24,7 +24,7 @@ pub struct Backing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// Only current books can tell.
+    /// Only current books can tell, and after an overdraft none can.
     Unknown,
     /// It covered all that the mint owed, which was at most this much.
     Backed(u128),
@@ -61,7 +61,7 @@ impl Verdict {
         }
     }
 
-    /// `later` is from well after `balance` was read.
+    /// It is true if `later` holds every request that had a receipt when `balance` was read.
     pub(super) fn new(earlier: Earlier, balance: u64, later: &Status) -> Self {
         let balance = u128::from(balance);
         let kept = earlier.deposited.saturating_sub(later.fees);
@@ -72,10 +72,36 @@ impl Verdict {
             Self::Short(notes - balance)
         } else if balance < owed_min {
             Self::Doubtful
+        } else if !later.closed.is_empty() {
+            // More notes exist than the books know.
+            Self::Unknown
         } else if balance < owed_max {
             Self::Within(owed_max - balance)
         } else {
             Self::Backed(owed_max)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_protocol::Dealt;
+    use rand_chacha::ChaCha8Rng;
+    use rand_core::SeedableRng;
+
+    use super::*;
+    use crate::Monitor;
+
+    #[test]
+    fn after_an_overdraft_a_balance_can_be_too_low_but_never_enough() {
+        let Dealt { federation, .. } =
+            Dealt::new(4, &mut ChaCha8Rng::seed_from_u64(0), |_| ()).unwrap();
+        let mut books = Status { deposited: 10, ..Monitor::new(&federation).status() };
+        let earlier = Earlier::from(&books);
+        books.deposited = 12;
+        let verdicts = |books: &Status| [9, 10, 12].map(|it| Verdict::new(earlier, it, books));
+        assert_eq!(verdicts(&books), [Verdict::Short(1), Verdict::Within(2), Verdict::Backed(12)]);
+        books.closed.insert(federation.active_keyset().id());
+        assert_eq!(verdicts(&books), [Verdict::Short(1), Verdict::Unknown, Verdict::Unknown]);
     }
 }

@@ -53,7 +53,7 @@ impl Reading {
     }
 
     fn may_cover(self, later: &Status) -> bool {
-        matches!(self.judged_by(later).verdict, Verdict::Backed(_) | Verdict::Within(_))
+        !matches!(self.judged_by(later).verdict, Verdict::Short(_) | Verdict::Doubtful)
     }
 }
 
@@ -171,10 +171,10 @@ impl Recorder {
     }
 
     pub async fn follow_reserve(&self, reserve: HttpReserve, mut rng: impl Rng) {
-        // A reading that seemed too low. It is judged once the books are known to have every payout
-        // from before it, which takes as long as this guardian's links take.
-        let mut suspect = None;
-        // The verdict on the last of those.
+        // The reading for which a roll call is out. It is judged once the books are known to have
+        // every deposit and payout from before it, which takes as long as this guardian's links take.
+        let mut called = None;
+        // The verdict on the last of those, for as long as the balance seems too low.
         let mut confirmed = Verdict::Unknown;
         loop {
             let (asked_at, earlier) =
@@ -195,49 +195,42 @@ impl Recorder {
                 };
                 *self.reading.lock() = unjudged.map(first_look);
             }
-            if suspect.is_none() && unjudged.is_some_and(|it| !it.may_cover(&self.monitor.status()))
-            {
+            if called.is_none() && unjudged.is_some() {
                 let mut nonce = Nonce([0; 32]);
                 rng.fill_bytes(&mut nonce.0);
                 *self.monitor.roll_call.lock() = Some(RollCall::new(nonce));
-                suspect = unjudged;
+                called = unjudged;
             }
 
             self.context.sleep(BALANCE_INTERVAL).await;
             let Some(newest) = unjudged else { continue };
             let later = self.monitor.status();
-            let mut newest = newest.judged_by(&later);
-            if newest.may_cover(&later) {
-                (suspect, confirmed) = (None, Verdict::Unknown);
-                if !self.is_current(&later) {
-                    newest.verdict = Verdict::Unknown;
+            let judged = called.take_if(|_| self.end_roll_call(&later));
+            let judged = judged.map(|it| it.judged_by(&later));
+            let verdict = if newest.may_cover(&later) {
+                confirmed = Verdict::Unknown;
+                let judged = judged.filter(|_| self.is_current(&later));
+                // Behind slow links that is an older reading. It ends an alarm, but is not shown.
+                if judged.is_some_and(|it| matches!(it.verdict, Verdict::Backed(_))) {
+                    show(&self.gauges.shortfall, 0);
                 }
+                judged.filter(|it| it.asked_at == asked_at).map_or(confirmed, |it| it.verdict)
             } else {
-                if let Some(suspect) = suspect.take_if(|_| self.has_every_payout(&later)) {
-                    confirmed = suspect.judged_by(&later).verdict;
-                }
-                newest.verdict = newest.verdict.no_graver_than(confirmed);
+                confirmed = judged.map_or(confirmed, |it| it.verdict);
+                newest.judged_by(&later).verdict.no_graver_than(confirmed)
+            };
+            if let Verdict::Short(by) = verdict {
+                show(&self.gauges.shortfall, by.min(i64::MAX as u128));
             }
-            if suspect.is_none() {
-                *self.monitor.roll_call.lock() = None;
-            }
-            self.publish(newest);
+            show(&self.gauges.doubtful, u8::from(verdict == Verdict::Doubtful));
+            *self.reading.lock() = Some(Reading { verdict, ..newest });
         }
     }
 
-    fn publish(&self, reading: Reading) {
-        match reading.verdict {
-            Verdict::Backed(_) => show(&self.gauges.shortfall, 0),
-            Verdict::Short(by) => show(&self.gauges.shortfall, by.min(i64::MAX as u128)),
-            Verdict::Within(_) | Verdict::Doubtful | Verdict::Unknown => {}
-        }
-        show(&self.gauges.doubtful, u8::from(reading.verdict == Verdict::Doubtful));
-        *self.reading.lock() = Some(reading);
-    }
-
-    fn has_every_payout(&self, status: &Status) -> bool {
-        let call = self.monitor.roll_call.lock();
-        call.as_ref().is_some_and(|it| it.is_reached_by(status.mark.position, self.federation.t()))
+    /// Ends it if these books hold every request that had a receipt when it began, and says whether.
+    fn end_roll_call(&self, status: &Status) -> bool {
+        let (position, t) = (status.mark.position, self.federation.t());
+        self.monitor.roll_call.lock().take_if(|it| it.is_reached_by(position, t)).is_some()
     }
 
     fn backing(&self) -> Option<Backing> {
@@ -247,7 +240,7 @@ impl Recorder {
         (age <= BALANCE_AGE_MAX).then_some(backing)
     }
 
-    /// Books that are behind, or cut off, lack deposits that the reserve should hold.
+    /// A guardian that is not up may have lost history, and with it deposits.
     fn is_current(&self, status: &Status) -> bool {
         self.guardians(status)[self.me.index()].state == PeerState::Up
     }
