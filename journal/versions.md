@@ -13,3 +13,5 @@ a connection, as its forger could anyway, and put a false line in the log. So a 
 process or its redialling, and is logged at most once a minute for each peer.
 
 There is no negotiation. With one version in existence it could not be tested.
+
+Since [bug 92](bug-92-one-version-two-ledgers.md), guardians have a version of their own among themselves, so that a change to the ledger shuts out no wallet.

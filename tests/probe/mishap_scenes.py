@@ -52,7 +52,7 @@ async def unwritable_logs(s):
             _, writer = await asyncio.open_connection("127.0.0.1", port)
         except OSError:
             return
-        writer.write(b"hmnt" + u32(2) + bytes(64))
+        writer.write(b"hmnt" + u32(999) + bytes(64))
         await sleep(1)
         writer.close()
 

@@ -108,7 +108,7 @@ impl<E: Network + Clock> Shared<E> {
     }
 
     async fn read_knock<I: Stream>(&self, sink: &mut impl Sink, stream: I) -> Option<(usize, I)> {
-        let (mut stream, verdict) = version::greet(sink, stream).await;
+        let (mut stream, verdict) = version::greet(sink, stream, version::PEER_VERSION).await;
         let knock = stream.recv(KNOCK_BYTES).await;
         self.complaints.report(None, &verdict, self.context.current());
         Some((self.knocks.check(knock.ok()?.coalesce().as_ref())?, stream.into_inner()))

@@ -65,7 +65,10 @@ where
     E: Spawner + Clock + CryptoRng + commonware_runtime::Network + Resolver + Metrics,
 {
     let peers = tracked_peers(&config)?;
-    let namespace = version::bind(&[b"harbormint peers ", config.namespace.as_slice()].concat());
+    let namespace = version::bind(
+        &[b"harbormint peers ", config.namespace.as_slice()].concat(),
+        version::PEER_VERSION,
+    );
     let roster = peers.primary.iter().chain(peers.secondary.iter()).cloned();
     let watchdog = Watchdog {
         clock: Arc::new(context.child("watchdog")),

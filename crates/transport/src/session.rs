@@ -47,7 +47,7 @@ pub async fn open<O: Sink, I: Stream>(
     (mut sink, stream): (O, I),
     message_bytes_max: u32,
 ) -> Result<(Sender<O>, Receiver<I>), Error> {
-    let (stream, verdict) = version::greet(&mut sink, stream).await;
+    let (stream, verdict) = version::greet(&mut sink, stream, version::VERSION).await;
     let (sender, receiver) = handshake(anonymous)
         .dial(context, &scoped(namespace), message_bytes_max, guardian, stream, sink)
         .await
@@ -77,7 +77,7 @@ impl<O: Sink, I: Stream> Call<O, I> {
     /// Waits for the greeting, which an honest client sends right behind its call.
     pub async fn hear(clock: &impl Clock, mut sink: O, stream: I) -> Result<Self, Error> {
         before(clock.sleep(HANDSHAKE_TIMEOUT), async {
-            let (mut stream, verdict) = version::greet(&mut sink, stream).await;
+            let (mut stream, verdict) = version::greet(&mut sink, stream, version::VERSION).await;
             let greeting = stream.check().await;
             greeting.map_err(|error| explain(FrameError::RecvFailed(error).into(), &verdict))?;
             Ok::<_, Error>(Self(sink, stream))
@@ -155,7 +155,7 @@ async fn connect<E: Network + Resolver>(
 
 /// Keeps a handshake with a client apart from one between peers.
 fn scoped(namespace: &[u8]) -> Vec<u8> {
-    version::bind(&[b"harbormint session ", namespace].concat())
+    version::bind(&[b"harbormint session ", namespace].concat(), version::VERSION)
 }
 
 fn explain(error: sake::Error, verdict: &Verdict) -> Error {

@@ -15,21 +15,24 @@ use tracing::warn;
 use crate::keys::PeerKey;
 use crate::limits::MISMATCH_REPORT_INTERVAL;
 
-/// It goes up with any change that a program of the version before would misread.
+/// The version that clients speak. It goes up with any change that a program of the version before
+/// would misread.
 pub const VERSION: u32 = 1;
 
-/// The other side speaks this other version.
+/// The version that guardians speak among themselves. It also goes up with any change to the
+/// ledger's state, since guardians that differ in that cannot certify a checkpoint together.
+pub const PEER_VERSION: u32 = 2;
+
+/// The other side speaks the first of these versions, and this side the second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "it speaks protocol version {0}, and this program version {VERSION}: upgrade the older one"
-)]
-pub struct Mismatch(pub u32);
+#[error("it speaks protocol version {0}, and this program version {1}: upgrade the older one")]
+pub struct Mismatch(pub u32, pub u32);
 
 /// A stream that fails unless it begins with our own greeting.
 pub(crate) struct Greeted<I> {
     stream: I,
-    /// Until the greeting has been read.
-    verdict: Option<Verdict>,
+    /// Our version, until the greeting has been read.
+    expected: Option<(u32, Verdict)>,
 }
 
 /// Says afterwards whether a [`Greeted`] failed for its version.
@@ -46,20 +49,24 @@ pub(crate) struct Complaints {
 const MAGIC: [u8; 4] = *b"hmnt";
 
 /// Sends our greeting. The other side's is checked at the first read.
-pub(crate) async fn greet<I>(sink: &mut impl Sink, stream: I) -> (Greeted<I>, Verdict) {
+pub(crate) async fn greet<I>(
+    sink: &mut impl Sink,
+    stream: I,
+    version: u32,
+) -> (Greeted<I>, Verdict) {
     // A sink that has failed fails again, and the handshake reports that.
-    let _ = sink.send(greeting()).await;
+    let _ = sink.send(greeting(version)).await;
     let verdict = Verdict::default();
-    (Greeted { stream, verdict: Some(verdict.clone()) }, verdict)
+    (Greeted { stream, expected: Some((version, verdict.clone())) }, verdict)
 }
 
 /// A handshake's namespace that no other version has.
-pub(crate) fn bind(namespace: &[u8]) -> Vec<u8> {
-    [namespace, &greeting()].concat()
+pub(crate) fn bind(namespace: &[u8], version: u32) -> Vec<u8> {
+    [namespace, &greeting(version)].concat()
 }
 
-fn greeting() -> Vec<u8> {
-    [MAGIC, VERSION.to_le_bytes()].concat()
+fn greeting(version: u32) -> Vec<u8> {
+    [MAGIC, version.to_le_bytes()].concat()
 }
 
 impl Complaints {
@@ -80,7 +87,7 @@ impl Complaints {
 impl<I> Greeted<I> {
     /// A stream whose greeting has been checked already.
     pub(crate) fn already(stream: I) -> Self {
-        Self { stream, verdict: None }
+        Self { stream, expected: None }
     }
 
     /// The stream, which is past the greeting if anything has been read.
@@ -92,17 +99,17 @@ impl<I> Greeted<I> {
 impl<I: Stream> Greeted<I> {
     /// Reads the greeting, unless that has been done.
     pub(crate) async fn check(&mut self) -> Result<(), IoError> {
-        if let Some(verdict) = &self.verdict {
-            let ours = greeting();
+        if let Some((our_version, verdict)) = &self.expected {
+            let ours = greeting(*our_version);
             let theirs = self.stream.recv(ours.len()).await?.coalesce();
             if theirs.as_ref() != ours {
                 let version = theirs.as_ref().strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk);
                 if let Some(version) = version {
-                    verdict.get_or_init(|| Mismatch(u32::from_le_bytes(*version)));
+                    verdict.get_or_init(|| Mismatch(u32::from_le_bytes(*version), *our_version));
                 }
                 return Err(IoError::Closed);
             }
-            self.verdict = None;
+            self.expected = None;
         }
         Ok(())
     }
@@ -115,7 +122,7 @@ impl<I: Stream> Stream for Greeted<I> {
     }
 
     fn peek(&self, max_len: usize) -> &[u8] {
-        if self.verdict.is_some() { &[] } else { self.stream.peek(max_len) }
+        if self.expected.is_some() { &[] } else { self.stream.peek(max_len) }
     }
 }
 
@@ -144,13 +151,13 @@ mod fuzz {
     fn greetings() {
         let decode = |bytes: &[u8]| {
             let (stream, verdict) = (Recorded(bytes.to_vec()), Verdict::default());
-            let mut greeted = Greeted { stream, verdict: Some(verdict.clone()) };
+            let mut greeted = Greeted { stream, expected: Some((VERSION, verdict.clone())) };
             assert!(greeted.peek(1).is_empty());
             let read = greeted.recv(0).now_or_never().expect("the bytes are there");
-            assert_eq!(read.is_ok(), bytes.starts_with(&greeting()));
-            assert_ne!(verdict.get(), Some(&Mismatch(VERSION)));
+            assert_eq!(read.is_ok(), bytes.starts_with(&greeting(VERSION)));
+            assert_ne!(verdict.get(), Some(&Mismatch(VERSION, VERSION)));
             read.ok()
         };
-        Target::new("greeting", [[greeting(), vec![1; 4]].concat()]).run(decode, drop);
+        Target::new("greeting", [[greeting(VERSION), vec![1; 4]].concat()]).run(decode, drop);
     }
 }

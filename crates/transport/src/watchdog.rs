@@ -65,7 +65,7 @@ impl<E: Clock> Upgrader for Watchdog<E> {
         stream: I,
         mut sink: O,
     ) -> Result<(cups::Sender<Cipher, O>, Watched<E, I>), sake::Error> {
-        let (stream, verdict) = version::greet(&mut sink, stream).await;
+        let (stream, verdict) = version::greet(&mut sink, stream, version::PEER_VERSION).await;
         // A sink that has failed fails again, and the handshake reports that.
         let _ = sink.send(self.knocks.make(&peer, &mut context)).await;
         let dialled =

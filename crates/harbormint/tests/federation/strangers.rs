@@ -62,7 +62,7 @@ fn strangers_of_every_manner_and_origin_cannot_keep_a_guardian_out() {
         local.kill(guardian(3)).unwrap();
         let name = local.federation().charter().guardians[0].identity.0;
         let opening: Arc<[u8]> =
-            [b"hmnt\x01\0\0\0", &name[..], &[1; 16], &name, &[1; 32]].concat().into();
+            [b"hmnt\x02\0\0\0", &name[..], &[1; 16], &name, &[1; 32]].concat().into();
         let before_mb = peak_memory_mb(local, guardian(2));
         eprintln!("with no strangers: back after {:.2?}", rejoin(local).await);
 

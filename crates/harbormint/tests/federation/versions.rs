@@ -1,9 +1,10 @@
-//! Programs that meet one from the future refuse it, and say why.
+//! Programs that meet one of another version refuse it, and say why.
 
 use std::{
     fs,
     io::{self, Read, Write},
     net::{SocketAddr, TcpListener, TcpStream},
+    path::Path,
     thread,
 };
 
@@ -15,28 +16,26 @@ use crate::{
     shell::wait_until,
 };
 
-const OURS: &[u8] = b"hmnt\x01\0\0\0";
-const THEIRS: &[u8] = b"hmnt\x02\0\0\0";
-const MESSAGE: &str = "speaks protocol version 2, and this program version 1";
+const FIRST: &[u8] = b"hmnt\x01\0\0\0";
+const SECOND: &[u8] = b"hmnt\x02\0\0\0";
+/// Guardians of version 1 keep other books. Clients still speak that version.
+const OF_A_PEER: &str = "speaks protocol version 1, and this program version 2";
+const OF_A_CLIENT: &str = "speaks protocol version 2, and this program version 1";
 
 #[test]
 fn guardians_and_gateways_refuse_another_version_and_serve_on() {
     with_federation(4, async |local, member| {
-        let logs = |node, words: &str| {
-            let log = fs::read_to_string(local.layout().log(node)).unwrap();
-            log.lines().filter(|line| line.contains(words) && line.contains(MESSAGE)).count()
-        };
-
         // A caller is told our version, and then nothing.
         let [peers, clients, _] = local.ports().guardian(GuardianId(1));
-        for address in [peers, clients] {
+        let path = local.layout().log(guardian(1));
+        for (address, ours, theirs) in [(peers, SECOND, FIRST), (clients, FIRST, SECOND)] {
             let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), Vec::new());
             stream.set_read_timeout(Some(PATIENCE)).unwrap();
-            stream.write_all(THEIRS).unwrap();
+            stream.write_all(theirs).unwrap();
             stream.read_to_end(&mut answer).unwrap();
-            assert_eq!(answer, OURS);
+            assert_eq!(answer, ours);
         }
-        wait_until(|| logs(guardian(1), "a caller") > 0);
+        wait_until(|| logs(&path, "a caller", OF_A_PEER));
 
         let call = ureq::post(local.url(Node::Gateway(0)) + "/check");
         let call = call.header("harbormint-version", "2").config().proxy(None);
@@ -44,25 +43,29 @@ fn guardians_and_gateways_refuse_another_version_and_serve_on() {
         let problem = refusal.body_mut().read_to_string().unwrap();
         assert!(problem.contains("gateway speaks protocol version 1, and its caller version 2"));
 
-        // Guardian 3 is upgraded too soon. All others dial it.
+        // Guardian 3 runs another version. All others dial it.
         let [peers, clients, _] = local.ports().guardian(GuardianId(3));
         let paths = [guardian(0), Node::Gateway(0)].map(|node| local.layout().log(node));
         let identity = local.federation().charter().guardians[3].identity.to_string();
         local.kill(guardian(3)).unwrap();
-        [peers, clients].into_iter().for_each(answer_from_the_future);
-        for (path, name) in paths.iter().zip([&identity, "guardian 3"]) {
-            let names_it = |line: &str| line.contains(name) && line.contains(MESSAGE);
-            wait_until(|| fs::read_to_string(path).unwrap().lines().any(names_it));
-        }
+        answer_with(peers, FIRST);
+        answer_with(clients, SECOND);
+        wait_until(|| logs(&paths[0], &identity, OF_A_PEER));
+        wait_until(|| logs(&paths[1], "guardian 3", OF_A_CLIENT));
         member.reissue(&member.deposit(&[0]).await).await;
     });
 }
 
-fn answer_from_the_future(address: SocketAddr) {
+fn logs(path: &Path, name: &str, message: &str) -> bool {
+    fs::read_to_string(path).unwrap().lines().any(|it| it.contains(name) && it.contains(message))
+}
+
+fn answer_with(address: SocketAddr, greeting: &'static [u8]) {
     let listener = TcpListener::bind(address).unwrap();
     thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
-            let _ = stream.write_all(THEIRS).and_then(|()| io::copy(&mut stream, &mut io::sink()));
+            let _ =
+                stream.write_all(greeting).and_then(|()| io::copy(&mut stream, &mut io::sink()));
         }
     });
 }
