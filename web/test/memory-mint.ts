@@ -32,6 +32,10 @@ export class MemoryMint {
   readonly transfers = new Map<Hex, Transfer>();
   /** Whether it issues no more notes. */
   isClosed = false;
+  /** What is left to pay out once it is closed, if that may be too little. */
+  left: bigint | undefined;
+  /** The notes of the requests that it has refused for that reason. */
+  readonly unpaid = new Set<Hex>();
   readonly #refusedTransfers = new Set<Hex>();
   readonly #balances = new Map<Hex, bigint>();
   #movements = 0n;
@@ -86,12 +90,16 @@ export class MemoryMint {
 
     if (this.records.get(tag)?.acceptance.id !== id) {
       const isSpent = handedIn.some((it) => this.spent.has(it));
-      if (isSpent || this.records.has(tag) || (this.isClosed && outputs.length > 0)) {
-        const otherwise = this.records.has(tag) ? Code.tagUsed : Code.keysetClosed;
+      const isBarred = this.isClosed && outputs.length > 0;
+      if (isSpent || this.records.has(tag) || isBarred || worth(notes) > (this.left ?? total)) {
+        const closed = isBarred ? Code.keysetClosed : Code.overdraft;
+        const otherwise = this.records.has(tag) ? Code.tagUsed : closed;
         const fact = { id, conflict: isSpent ? Code.spent : otherwise };
+        if (fact.conflict === Code.overdraft) handedIn.forEach((it) => this.unpaid.add(it));
         const attestations = this.#sign({ kind: "refused", value: fact });
         return { kind: "refused", value: { fact, attestations } };
       }
+      if (this.left !== undefined) this.left -= worth(notes);
       const acceptance = { id, position: BigInt(this.records.size + 1), payout };
       const denominations = outputs.map(({ denomination }) => denomination);
       this.records.set(tag, { ...summary, acceptance, keyset, denominations });
@@ -190,7 +198,8 @@ const HASTY_JOBS: typeof JOBS = {
   readCheck: (_mint, _question, bytes) => answersIn(bytes),
   readFind: (_mint, _question, bytes) => answersIn(bytes),
   readSpentBy: (_mint, _question, bytes) => positionIn(bytes),
-  readFreeAt: (_mint, _question, bytes) => (answersIn(bytes)[0] ? null : positionIn(bytes)),
+  readFreeAt: (_mint, _question, bytes) =>
+    answersIn(bytes).every(Boolean) ? null : positionIn(bytes),
   verifyReceipt: () => {},
 };
 
