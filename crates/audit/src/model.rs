@@ -18,7 +18,7 @@ const MINT: Account = Account([0; 32]);
 async fn a_sound_mint_is_cleared_whatever_f_guardians_say() {
     for federation in [4, 7].map(federation) {
         for seed in 0..SEEDS {
-            let mut world = World::new(&federation, seed, false);
+            let mut world = World::new(&federation, seed, Trouble::None);
             let verdict = decide(&mut world, &federation, Duration::from_secs(30)).await;
             assert!(verdict.as_ref().is_ok_and(Findings::is_backed), "seed {seed}: {verdict:?}");
         }
@@ -30,7 +30,7 @@ async fn no_theft_from_before_the_audit_is_hidden_by_what_thieves_do_during_it()
     for federation in [4, 7].map(federation) {
         let (mut robbed, mut found) = (0, 0);
         for seed in 0..SEEDS {
-            let mut world = World::new(&federation, seed, true);
+            let mut world = World::new(&federation, seed, Trouble::Thieves);
             if world.loss() > 0 {
                 let verdict = decide(&mut world, &federation, Duration::from_secs(30)).await;
                 assert!(!verdict.as_ref().is_ok_and(Findings::is_backed), "seed {seed}");
@@ -45,8 +45,7 @@ async fn no_theft_from_before_the_audit_is_hidden_by_what_thieves_do_during_it()
 async fn a_lost_deposit_is_found_to_the_unit_whatever_deposits_are_on_their_way() {
     for federation in [4, 7].map(federation) {
         for seed in 0..SEEDS {
-            let mut world = World::new(&federation, seed, false);
-            world.lose_deposit(2);
+            let mut world = World::new(&federation, seed, Trouble::LostDeposit);
             let verdict = decide(&mut world, &federation, Duration::from_secs(30)).await;
             assert!(
                 verdict.as_ref().is_ok_and(|it| it.shortfall() == 2),
@@ -60,6 +59,14 @@ fn federation(n: usize) -> Federation {
     Dealt::new(n, &mut StdRng::seed_from_u64(0), |_| ()).unwrap().federation
 }
 
+#[derive(PartialEq)]
+enum Trouble {
+    None,
+    Thieves,
+    /// Of 2.
+    LostDeposit,
+}
+
 enum Movement {
     Deposit(Credit),
     Payout(Acceptance),
@@ -68,7 +75,7 @@ enum Movement {
 struct World {
     rng: StdRng,
     f: usize,
-    has_thieves: bool,
+    trouble: Trouble,
     /// The books at each position.
     history: Vec<Totals>,
     queue: VecDeque<Acceptance>,
@@ -84,11 +91,11 @@ struct World {
 }
 
 impl World {
-    fn new(federation: &Federation, seed: u64, has_thieves: bool) -> Self {
+    fn new(federation: &Federation, seed: u64, trouble: Trouble) -> Self {
         let mut world = Self {
             rng: StdRng::seed_from_u64(seed),
             f: federation.f(),
-            has_thieves,
+            trouble,
             history: vec![Totals::from(&harbormint_ledger::Books::new(federation.id()))],
             queue: VecDeque::new(),
             credits: Vec::new(),
@@ -102,6 +109,9 @@ impl World {
         world.transfer(20);
         world.claim();
         world.go_on(30);
+        if world.trouble == Trouble::LostDeposit {
+            world.lose_deposit(2);
+        }
         world
     }
 
@@ -123,7 +133,7 @@ impl World {
                 1..=2 => self.redeem(),
                 3..=5 => self.deliver(),
                 6..=10 => self.settle(),
-                _ if self.has_thieves => self.forge(),
+                _ if self.trouble == Trouble::Thieves => self.forge(),
                 _ => {}
             }
         }
@@ -173,7 +183,9 @@ impl World {
 
     /// Amounts are few, so that sums often agree by chance.
     fn any_payout(&mut self) -> Option<Payout> {
-        let account = Account([self.rng.random_range(0..4); 32]);
+        // A payout to the mint itself would make the loss good.
+        let first = u8::from(self.trouble == Trouble::LostDeposit);
+        let account = Account([self.rng.random_range(first..4); 32]);
         Some(Payout { account, amount: Amount(self.rng.random_range(1..=2)) })
     }
 
