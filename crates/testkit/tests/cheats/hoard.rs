@@ -13,7 +13,7 @@ use harbormint_guardian::{
     },
     connect,
 };
-use harbormint_ledger::Books;
+use harbormint_ledger::{Books, Credited};
 use harbormint_protocol::{Digest, Federation, GuardianId, decode, encode};
 use harbormint_store::Manifest;
 use harbormint_testkit::{attackers::Attack::BadCheckpoints, simulator::runtime::Stop};
@@ -83,7 +83,8 @@ fn large_books(federation: &Federation) -> Checkpoint {
     let keysets: BTreeMap<_, _> =
         (0..CHECKPOINT_BYTES / 24).map(|id| (id.to_be_bytes(), 0u128)).collect();
     let mark = Books::new(federation.id()).mark();
-    let books = decode(&encode(&(mark, [0u128; 3], keysets, [0u32; 3], 0u128, [0u8; 32]))).unwrap();
+    let fields = (mark, [0u128; 3], keysets, [0u32; 3], 0u128, [0u8; 32], Credited::default());
+    let books = decode(&encode(&fields)).unwrap();
     Checkpoint::opening(federation, 1, books, Manifest::default())
 }
 
