@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use super::peers::Peers;
+use super::{congestion::Congestion, peers::Peers};
 use crate::{Digest, Tip, limits::PEER_REQUESTS_MAX, metrics::Metrics};
 
 /// For how many timeouts a peer that failed to answer is the last choice.
@@ -35,6 +35,13 @@ pub(super) struct Need {
     pub grace: Duration,
 }
 
+impl Need {
+    /// Whether it is a final block, or a batch of one.
+    pub fn is_final(&self) -> bool {
+        matches!(self.source, Source::Height(_))
+    }
+}
+
 /// Who should have an item.
 #[derive(Clone, Copy)]
 pub(super) enum Source {
@@ -47,6 +54,7 @@ pub(super) enum Source {
 }
 
 pub(super) struct Fetcher {
+    congestion: Congestion,
     requests: BTreeMap<Item, Request>,
     /// A peer that left a request unanswered is the last choice until then.
     shunned_until: Vec<SystemTime>,
@@ -71,6 +79,13 @@ impl Request {
             (Source::Reporter(_), Source::Height(_)) => false,
             _ => true,
         }
+    }
+
+    /// On a full link a first request waits too, since the author's push may be in the queue. And
+    /// a peer that seems to be missing may be in the middle of its answer.
+    fn is_due(&self, allowance: Duration, peers: &Peers, now: SystemTime) -> bool {
+        let is_in_vain = self.asked.is_some_and(|peer| peers.is_missing(peer));
+        self.due + allowance <= now || (is_in_vain && allowance.is_zero())
     }
 
     /// The request for `need`, if that is what is left of the stretch of a lane that this was for.
@@ -106,6 +121,7 @@ impl Fetcher {
     pub fn new(guardians: usize) -> Self {
         let never = vec![SystemTime::UNIX_EPOCH; guardians];
         Self {
+            congestion: Congestion::new(guardians),
             requests: BTreeMap::new(),
             shunned_until: never.clone(),
             last_answer: never,
@@ -116,6 +132,11 @@ impl Fetcher {
     /// Notes that a peer sent something that we asked for.
     pub fn answered(&mut self, peer: u8, now: SystemTime) {
         self.last_answer[usize::from(peer)] = now;
+    }
+
+    /// Notes an answer that begins with `item`, whether or not we still need it.
+    pub fn received(&mut self, peer: u8, item: Item, now: SystemTime) {
+        self.congestion.answered(peer, item, self.requests.contains_key(&item), now);
     }
 
     pub fn need(&self, item: &Item) -> Option<Need> {
@@ -140,6 +161,8 @@ impl Fetcher {
         timeout: Duration,
         now: SystemTime,
     ) -> Vec<(u8, Need)> {
+        self.congestion.timeout = timeout;
+        let allowance = self.congestion.allowance(now);
         let mut earlier = std::mem::take(&mut self.requests);
         let mut load = vec![0; self.shunned_until.len()];
         let (mut due, mut asks) = (Vec::new(), Vec::new());
@@ -154,14 +177,14 @@ impl Fetcher {
                 .filter(|_| old.is_none())
                 .find_map(|it| it.continued(need, timeout, now));
             let mut request = old.or(begun).map_or(fresh, |old| Request { need, ..old });
-            let is_in_vain = request.asked.is_some_and(|peer| peers.is_missing(peer));
-            if (request.due <= now || is_in_vain) && !self.is_queued(&request, timeout, now) {
+            if request.is_due(allowance, peers, now) && !self.is_queued(&request, timeout, now) {
                 due.push(need.item);
             } else if let Some(peer) = request.asked {
                 load[usize::from(peer)] += 1;
                 if begun.is_some() && request.coming_above.is_none() {
                     request.coming_above = need.stretch_above;
                     metrics.peers[usize::from(peer)].requests.inc();
+                    self.congestion.asked(peer, need, now);
                     asks.push((peer, need));
                 }
             }
@@ -169,7 +192,7 @@ impl Fetcher {
         }
 
         for item in due {
-            let Request { need, asked, .. } = self.requests[&item];
+            let request @ Request { need, asked, .. } = self.requests[&item];
             // Others hold what a quorum voted for. Waiting out a leader that lacks it for block after
             // block, while the timeouts double, would take minutes.
             let is_worth_asking = |peer| {
@@ -183,7 +206,7 @@ impl Fetcher {
                 (Source::Peer(peer) | Source::Reporter(peer), None) if is_worth_asking(peer) => {
                     Some(peer)
                 }
-                _ => self.choose(&need, asked, &load, peers, timeout, now),
+                _ => self.choose(&request, &load, peers, timeout, now),
             };
             let Some(peer) = peer else { continue };
             if let Some(failed) = asked {
@@ -194,6 +217,7 @@ impl Fetcher {
             metrics.peers[usize::from(peer)].requests.inc();
             let (due, coming_above) = (now + timeout, need.stretch_above);
             self.requests.insert(item, Request { need, due, asked: Some(peer), coming_above });
+            self.congestion.asked(peer, need, now);
             asks.push((peer, need));
         }
         asks
@@ -202,7 +226,7 @@ impl Fetcher {
     /// Whether an overdue request may just be behind our others, which the peer is answering.
     fn is_queued(&self, request: &Request, timeout: Duration, now: SystemTime) -> bool {
         let is_busy = |peer: u8| now < self.last_answer[usize::from(peer)] + timeout;
-        matches!(request.need.source, Source::Height(_))
+        request.need.is_final()
             && request.asked.is_some_and(is_busy)
             && now < request.due + QUEUE_TIMEOUTS * timeout
     }
@@ -211,8 +235,7 @@ impl Fetcher {
     /// that no report, true or false, keeps us from the one that has the item.
     fn choose(
         &mut self,
-        need: &Need,
-        failed: Option<u8>,
+        &Request { need, due, asked: failed, .. }: &Request,
         load: &[usize],
         peers: &Peers,
         timeout: Duration,
@@ -221,7 +244,10 @@ impl Fetcher {
         self.turn = (self.turn + 1) % load.len();
         let first = failed.map_or(self.turn, |peer| usize::from(peer) + 1);
         let in_turn = (first..first + load.len()).map(|peer| (peer % load.len()) as u8);
-        let present = in_turn.filter(|peer| !peers.is_missing(*peer));
+        let overdue = crate::elapsed(due, now);
+        let present = in_turn
+            .filter(|peer| !peers.is_missing(*peer))
+            .filter(|peer| !need.is_final() || self.congestion.admits(*peer, overdue, now));
         let mut up = present.filter_map(|peer| Some((peer, peers.recent(peer, 2 * timeout, now)?)));
         let is_free = |peer: u8| load[usize::from(peer)] < PEER_REQUESTS_MAX;
         if failed.is_some() {

@@ -172,7 +172,7 @@ pub(super) fn keeps_up(report: &Report, height: u64) -> bool {
     report.committed_height >= height.saturating_sub(LEAD_BLOCKS_MAX)
 }
 
-fn nth_greatest<T: Copy + Default + Ord>(mut values: Vec<T>, n: usize) -> T {
+pub(super) fn nth_greatest<T: Copy + Default + Ord>(mut values: Vec<T>, n: usize) -> T {
     values.sort_unstable();
     values.iter().rev().nth(n - 1).copied().unwrap_or_default()
 }

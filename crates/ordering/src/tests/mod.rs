@@ -12,6 +12,7 @@ mod halts;
 mod lures;
 pub(crate) mod machine;
 mod marks;
+mod narrows;
 mod network;
 mod repairs;
 mod rollbacks;

@@ -1,0 +1,122 @@
+//! Keeps the fetcher from filling our link with copies of what is on its way.
+//!
+//! The remedies are TCP's (RFC 5681, RFC 6298): waits that follow the round trips, a window for
+//! each peer, and single probes at doubling intervals for one that does not answer.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, SystemTime},
+};
+
+use super::{
+    fetch::{Item, Need},
+    peers::nth_greatest,
+};
+use crate::{
+    elapsed,
+    limits::{OWED_ANSWERS_MAX, PEER_REQUESTS_MAX, quorum},
+};
+
+// None of these is counted in timeouts. Those grow in a stall, which may be waiting for us.
+
+/// How long a round trip counts once the peer owes nothing.
+const MEMORY: Duration = Duration::from_secs(2);
+/// The longest silence that a slow answer before it excuses.
+const EXCUSE_MAX: Duration = Duration::from_secs(32);
+/// How far the interval between probes may double.
+const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(4);
+
+pub(super) struct Congestion {
+    routes: Vec<Route>,
+    /// How long a healthy peer may take to answer.
+    pub timeout: Duration,
+}
+
+#[derive(Clone)]
+struct Route {
+    /// What the peer has yet to answer, oldest first, also if we have since asked another.
+    asked: VecDeque<(Need, SystemTime)>,
+    last_answer: SystemTime,
+    round_trip: Duration,
+    /// How many requests for what is final it may owe.
+    window: usize,
+    /// Requests since its last answer that it had no room for.
+    probes: u32,
+}
+
+impl Congestion {
+    pub fn new(guardians: usize) -> Self {
+        let route = Route {
+            asked: VecDeque::new(),
+            last_answer: SystemTime::UNIX_EPOCH,
+            round_trip: Duration::ZERO,
+            window: PEER_REQUESTS_MAX,
+            probes: 0,
+        };
+        Self { routes: vec![route; guardians], timeout: Duration::ZERO }
+    }
+
+    /// How much longer than usual anything may take: twice as much as all but f peers are late by.
+    ///
+    /// Cheats cannot raise that, even with the help of f-1 honest peers that are slow.
+    pub fn allowance(&self, now: SystemTime) -> Duration {
+        let counts = |route: &&Route| {
+            let silence = elapsed(route.last_answer, now);
+            silence < MEMORY || (route.owed().next().is_some() && silence < route.excuse())
+        };
+        let round_trips = self.routes.iter().filter(counts).map(|route| route.round_trip).collect();
+        2 * nth_greatest(round_trips, quorum(self.routes.len()) - 1).saturating_sub(self.timeout)
+    }
+
+    /// Whether `peer` may be asked for something final, which has been due for `overdue`.
+    ///
+    /// The item must wait as long as the probe, or one that nobody has would use up every probe.
+    pub fn admits(&self, peer: u8, overdue: Duration, now: SystemTime) -> bool {
+        let route = &self.routes[usize::from(peer)];
+        let doubled = self.timeout.saturating_mul(2u32.saturating_pow(route.probes));
+        let interval = doubled.min(PROBE_INTERVAL_MAX).max(self.timeout);
+        let last = route.owed().next_back().unwrap_or(now).max(route.last_answer);
+        self.has_room(route, now)
+            || (elapsed(last, now) >= interval.max(route.excuse())
+                && overdue + self.timeout >= interval)
+    }
+
+    pub fn asked(&mut self, peer: u8, need: Need, now: SystemTime) {
+        let is_probe = need.is_final() && !self.has_room(&self.routes[usize::from(peer)], now);
+        let route = &mut self.routes[usize::from(peer)];
+        route.probes = route.probes.saturating_add(is_probe.into());
+        if route.asked.len() == OWED_ANSWERS_MAX {
+            route.asked.pop_front();
+        }
+        route.asked.push_back((need, now));
+    }
+
+    /// Takes an answer that begins with `item`. A peer answers in order, so it owes nothing older.
+    pub fn answered(&mut self, peer: u8, item: Item, is_news: bool, now: SystemTime) {
+        let route = &mut self.routes[usize::from(peer)];
+        let Some(index) = route.asked.iter().rposition(|(it, _)| it.item == item) else { return };
+        route.round_trip = elapsed(route.asked[index].1, now);
+        route.asked.drain(..=index);
+        (route.last_answer, route.probes) = (now, 0);
+        let is_wasted = !is_news && route.round_trip > self.timeout;
+        route.window = if is_wasted { 1 } else { PEER_REQUESTS_MAX.min(route.window + 1) };
+    }
+
+    fn has_room(&self, route: &Route, now: SystemTime) -> bool {
+        let is_overdue = |asked| elapsed(asked, now) >= self.timeout + self.allowance(now);
+        route.owed().count() < route.window && !route.owed().next().is_some_and(is_overdue)
+    }
+}
+
+impl Route {
+    /// When it was asked for each final item. Anything else may be a cheat's invention, and an
+    /// honest peer is silent about what it lacks.
+    fn owed(&self) -> impl DoubleEndedIterator<Item = SystemTime> {
+        self.asked.iter().filter(|(need, _)| need.is_final()).map(|(_, at)| *at)
+    }
+
+    /// How long its next answer may take, going by its last.
+    fn excuse(&self) -> Duration {
+        (2 * self.round_trip).min(EXCUSE_MAX)
+    }
+}

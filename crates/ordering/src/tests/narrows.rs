@@ -1,0 +1,110 @@
+//! Guardian 4 has been away, and fetches what it has missed over a narrow link.
+
+use std::time::Duration;
+
+use commonware_runtime::Clock as _;
+
+use super::{
+    network::{BULK, Packet},
+    world::{World, ms, simulate},
+};
+use crate::{PAYLOAD_BYTES_MAX, elapsed, wire::Bulk};
+
+const RETURNER: usize = 4;
+const CHEATS: [usize; 2] = [5, 6];
+/// What a MiB takes at 10 Mbit/s.
+const NARROW: Duration = Duration::from_millis(840);
+
+/// Has the returner miss about `count` batches of `bytes` each. Returns how long they take its link.
+async fn miss(world: &mut World, count: u64, bytes: usize) -> Duration {
+    world.warm_up().await;
+    world.cut_power(RETURNER);
+    let before = world.history().appended;
+    world.history().load = Some(ms(200));
+    world.history().payload_bytes = bytes;
+    world.wait_until(60, "the gap", |world| world.history().appended >= before + count).await;
+    world.history().payload_bytes = 200;
+    let missed = (world.history().appended - before) as usize * bytes;
+    world.wait(1000).await;
+    NARROW * (missed >> 10) as u32 / 1024
+}
+
+/// Starts the returner, which must draw level `within` this long.
+async fn catch_up(world: &mut World, within: Duration) {
+    let start = world.context.current();
+    world.start_all();
+    let is_level = |world: &World| world.memory(RETURNER).height + 2 >= world.height();
+    world.wait_until(within.as_secs() + 1, "it has caught up", is_level).await;
+    let took = elapsed(start, world.context.current());
+    assert!(took <= within, "{took:?}");
+}
+
+fn is_answer(packet: &Packet) -> bool {
+    (packet.to, packet.channel) == (RETURNER, BULK) && !Bulk::is_push(&packet.bytes)
+}
+
+#[test]
+fn a_guardian_on_a_narrow_link_catches_up_in_a_time_that_follows_the_gap() {
+    for (count, bytes, slowdown_max) in [(400, 40 << 10, 2), (24, PAYLOAD_BYTES_MAX, 5)] {
+        simulate(0, 7, async |world| {
+            let gap = miss(world, count, bytes).await;
+            world.network.links().narrow.insert(RETURNER, NARROW);
+            catch_up(world, slowdown_max * gap).await;
+        });
+    }
+}
+
+/// The pushes take 72% of the link. They wait behind the answers, and must not all be fetched too.
+#[test]
+fn a_guardian_catches_up_on_a_link_that_is_mostly_taken_by_live_traffic() {
+    simulate(0, 7, async |world| {
+        let gap = miss(world, 200, 40 << 10).await;
+        world.history().payload_bytes = 30 << 10;
+        world.network.links().narrow.insert(RETURNER, NARROW);
+        catch_up(world, 2 * gap * 100 / 28).await;
+    });
+}
+
+#[test]
+fn a_guardian_on_a_narrow_link_catches_up_although_cheats_are_silent_and_answers_are_lost() {
+    simulate(0, 7, async |world| {
+        let (gap, mut count) = (miss(world, 400, 40 << 10).await, 0);
+        world.network.links().narrow.insert(RETURNER, NARROW);
+        world.network.links().tamper = Box::new(move |packet| {
+            count += u32::from(is_answer(packet));
+            !is_answer(packet) || !(CHEATS.contains(&packet.from) || count % 10 == 0)
+        });
+        catch_up(world, 3 * gap).await;
+    });
+}
+
+/// The link is quick. Both cheats are silent, or send their first answer again and again.
+#[test]
+fn cheats_cannot_pass_for_a_narrow_link() {
+    for repeats in [false, true] {
+        simulate(0, 7, async |world| {
+            miss(world, 400, 200).await;
+            let mut first = None;
+            world.network.links().tamper = Box::new(move |packet| {
+                if is_answer(packet) && CHEATS.contains(&packet.from) {
+                    packet.bytes = first.get_or_insert(packet.bytes.clone()).clone();
+                    return repeats;
+                }
+                true
+            });
+            catch_up(world, ms(1500)).await;
+        });
+    }
+}
+
+#[test]
+fn a_guardian_catches_up_after_all_answers_were_lost_for_long() {
+    simulate(0, 7, async |world| {
+        miss(world, 100, 200).await;
+        world.network.links().tamper = Box::new(|packet| !is_answer(packet));
+        world.start(RETURNER);
+        world.wait(20_000).await;
+        world.network.links().tamper = Box::new(|_| true);
+        catch_up(world, ms(5000)).await;
+    });
+}
