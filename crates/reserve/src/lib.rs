@@ -17,9 +17,11 @@ pub mod limits;
 mod local;
 mod merit;
 mod price;
+mod rot;
 mod server;
 mod tables;
 mod transfer;
+mod watermark;
 mod wire;
 
 use harbormint_protocol::{Account, Amount, Bulletin, Deposit, Paid, Receipt, TransferId};

@@ -3,7 +3,7 @@
 use borsh::BorshDeserialize;
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{
-    Account, Amount, Federation, FederationId, Position, Receipt, decode, encode,
+    Account, Amount, Federation, FederationId, Position, Receipt, decode, encode, hash,
 };
 use rusqlite::{
     Connection, Error::SqliteFailure, OptionalExtension, Params, Result, Row, ffi,
@@ -18,11 +18,14 @@ use crate::{
 /// The database.
 pub(crate) struct Tables(Connection);
 
+/// An open transaction, with the number of rows that had been changed before it.
+pub(crate) struct Begun(u64);
+
 /// Names a movement, so that it is made once: a transfer's id, or a hash of mint and request id.
 pub(crate) type MovementId = [u8; 32];
 
 /// The version of [`SCHEMA`], and of the encodings in it. SQLite keeps it as `user_version`.
-pub(crate) const VERSION: u32 = 3;
+pub(crate) const VERSION: u32 = 4;
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
 /// 128 MiB each, so that no page is written twice for one commit.
@@ -35,7 +38,8 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS reserve (
         one INTEGER PRIMARY KEY CHECK (one = 1),
         identity BLOB NOT NULL,
-        supply INTEGER NOT NULL
+        supply INTEGER NOT NULL,
+        commits INTEGER NOT NULL
     ) STRICT;
     CREATE TABLE IF NOT EXISTS mints (file TEXT NOT NULL) STRICT;
     CREATE TABLE IF NOT EXISTS balances (
@@ -67,7 +71,8 @@ const SCHEMA: &str = "
     ) STRICT, WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS refusals (
         id BLOB PRIMARY KEY,
-        refusal BLOB NOT NULL
+        refusal BLOB NOT NULL,
+        checksum INTEGER NOT NULL
     ) STRICT, WITHOUT ROWID;
 ";
 
@@ -85,13 +90,22 @@ pub(crate) fn foreign_version(connection: &Connection) -> Result<Option<u32>> {
     Ok((version != VERSION && !is_new).then_some(version))
 }
 
+/// How many transactions have changed anything. A first start may have died before it made the tables.
+pub(crate) fn commits(connection: &Connection) -> Result<u64> {
+    if !connection.table_exists(None, "reserve")? {
+        return Ok(0);
+    }
+    let mut query = connection.prepare_cached("SELECT commits FROM reserve")?;
+    Ok(query.query_row((), |row| row.get(0)).optional()?.unwrap_or_default())
+}
+
 impl Tables {
     /// Makes the tables if they are new.
     pub fn new(connection: Connection, identity: &PublicKey) -> Result<Self> {
         // First, so that a crash leaves no tables without a version.
         connection.pragma_update(None, "user_version", VERSION)?;
         connection.execute_batch(SCHEMA)?;
-        connection.execute("INSERT OR IGNORE INTO reserve VALUES (1, ?, 0)", [identity.0])?;
+        connection.execute("INSERT OR IGNORE INTO reserve VALUES (1, ?, 0, 0)", [identity.0])?;
         let tables = Self(connection);
         tables.sync()?;
         Ok(tables)
@@ -106,12 +120,19 @@ impl Tables {
         if is_busy { Err(busy()) } else { Ok(()) }
     }
 
-    pub fn begin(&self) -> Result<()> {
-        self.write("BEGIN IMMEDIATE", ())
+    pub fn begin(&self) -> Result<Begun> {
+        self.write("BEGIN IMMEDIATE", ()).map(|()| Begun(self.0.total_changes()))
     }
 
-    pub fn commit(&self) -> Result<()> {
+    pub fn commit(&self, Begun(changes): Begun) -> Result<()> {
+        if self.0.total_changes() > changes {
+            self.write("UPDATE reserve SET commits = commits + 1", ())?;
+        }
         self.write("COMMIT", ())
+    }
+
+    pub fn commits(&self) -> Result<u64> {
+        commits(&self.0)
     }
 
     /// The key that these tables were made for.
@@ -242,7 +263,10 @@ impl Tables {
     }
 
     pub fn add_refusal(&self, id: MovementId, refusal: Refusal) -> Result<()> {
-        self.write("INSERT INTO refusals VALUES (?, ?)", (id, encode(&refusal)))
+        self.write(
+            "INSERT INTO refusals VALUES (?, ?, ?)",
+            (id, encode(&refusal), checksum(id, refusal)),
+        )
     }
 
     fn read<T>(
@@ -259,18 +283,23 @@ impl Tables {
     }
 }
 
+/// Nothing else would show rot in a refusal.
+pub(crate) fn checksum(id: MovementId, refusal: Refusal) -> u32 {
+    let [a, b, c, d, ..] = hash("harbormint/1/reserve/refusal", &(id, refusal)).0;
+    u32::from_le_bytes([a, b, c, d])
+}
+
 fn amount(row: &Row) -> Result<Amount> {
     row.get(0).map(Amount)
 }
 
-fn decoded<T: BorshDeserialize>(row: &Row) -> Result<T> {
+pub(crate) fn decoded<T: BorshDeserialize>(row: &Row) -> Result<T> {
     Ok(decode(row.get_ref(0)?.as_blob()?).map_err(Damaged::other)?)
 }
 
 #[cfg(test)]
 mod tests {
     use harbormint_crypto::ed25519::SigningKey;
-    use harbormint_protocol::hash;
     use rusqlite::StatementStatus::VmStep;
 
     use super::*;
