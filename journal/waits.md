@@ -28,6 +28,8 @@ We assume t honest guardians that reach each other. A *timeout* is the leader ti
 | | its head, to come within 32 of the final height | It hands over at once. | `questions.rs` |
 | any guardian | a push that was lost | Any peer's report shows the hole. The peers that report it are asked in turn, each for the whole stretch, and keep what they have reported. A full lane first drops what was fetched in vain. | `needs.rs` |
 | | a final block or its batches | The most promising peer is asked, then all in turn. What has come is pinned. Once f+1 have pruned it, the guardian [jumps](catching-up.md). | `fetch.rs` |
+| | a peer to have room for such a request | Its answer. One that is silent is still sent one request after a timeout, doubling up to 4 s, or after twice its last round trip, 32 s at most. | `congestion.rs` |
+| | its own [full link](bug-93-drowned-in-requests.md), before any request | Twice as long as all but f peers answer late. A round trip counts for 2 s, or while that peer is excused as above. | `congestion.rs` |
 | | a peer's next message | Its allowance on that channel, which only its own messages use up. | the policer |
 | | a connection | It dials again and again, and whatever was lost meanwhile is asked for or repeated. | `transport` |
 | | its log, to take more blocks | The fsync of the 64 MiB that are waiting. | `blocks.rs` |
