@@ -9,10 +9,14 @@ marked that folder, and waited for a quorum that needed itself. The mint stayed 
 
 **The cause.** A recovering guardian signed [milestones](rollbacks.md#votes-peers-remember-on-disk). The empty folder had followed the others further than the true one, and the peers showed that back.
 
-**The fix.** Only a voting guardian sends milestones. They are there to reveal forgotten votes, and a recovering guardian casts none.
+**The fix.** Milestones are there to reveal forgotten votes, and a recovering guardian casts none. So it sends the first only at the end of its recovery, which takes a mint that orders without it.
+
+**Our first fix caused a bug,** which another tester found. It sent the first milestone with the first votes. When the guardian's link failed just then, and its true folder was put back, that noticed nothing and voted again in one view.
+The guardian was convicted in 4 runs of 5, and never before the fix. Now it votes only once t−1 peers have shown that milestone back.
 
 **The test.** ordering: `a_start_on_an_empty_folder_that_never_voted_does_not_spoil_the_true_folder` found the guardian recovering before the fix.
+`a_recovered_guardian_votes_only_once_a_quorum_has_its_milestone` fails with the first fix alone.
 
-**What it cost.** Nothing. A folder that is replaced by one that has voted is still old, as it must be.
+**What it cost.** A recovery takes one beat and one round trip more. A folder that is replaced by one that has come so far is still old, as it must be.
 
 The tester also saw that the guide's way back from a lost history can leave the mint closed if just five folders are put back, and one of those guardians has voted from its backup. That folder is rightly old. The guide now says to put back all that there are.

@@ -321,7 +321,9 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         // do too, with the newest view in place of that finalization's.
         let committed = self.replica.fresh_commit().zip(self.progress.newest());
         let fresh = fresh.or(committed.map(|(height, it)| Fresh { view: it.view().get(), height }));
-        self.standing.conclude_recovery(latest, fresh, self.replica.delivered_height()).await
+        self.standing
+            .conclude_recovery(&self.federation, latest, fresh, self.replica.delivered_height())
+            .await
     }
 
     /// Adjusts the timeouts, judges the leader, and tells the peers.
@@ -383,9 +385,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     fn beat(&mut self, now: SystemTime) {
         self.last_beat = now;
         self.report(now);
-        // While we probe, a new milestone would be shown back to us as one that we have forgotten.
-        // One from a recovery would condemn the true folder, if this is an empty one by mistake.
-        if self.standing.role() == Role::Voting {
+        if self.standing.may_sign_milestones() {
             let milestone = self.replica.milestone();
             self.replica.send(None, &Control::Milestone(milestone));
         }

@@ -88,6 +88,12 @@ enum Mark {
 enum Stage {
     Probing(Box<Probe>),
     Recovering(Option<Fresh>),
+    /// The end of a recovery. Once a quorum holds a milestone of this height, any earlier folder
+    /// will be shown that it is old, even if nobody hears the votes that follow.
+    Announcing {
+        height: u64,
+        heard_by: Vec<u8>,
+    },
     Voting,
 }
 
@@ -223,15 +229,27 @@ impl<E: Runtime> Standing<E> {
     pub fn role(&self) -> Role {
         match self.stage {
             Stage::Probing(_) => Role::Probing,
-            Stage::Recovering(_) => Role::Recovering,
+            Stage::Recovering(_) | Stage::Announcing { .. } => Role::Recovering,
             Stage::Voting => Role::Voting,
         }
     }
 
+    /// While we probe, a new milestone would be shown back to us as one that we have forgotten. And
+    /// one from a recovery that cannot end would condemn the true folder, if this one is a mistake.
+    pub fn may_sign_milestones(&self) -> bool {
+        matches!(self.stage, Stage::Announcing { .. } | Stage::Voting)
+    }
+
     /// The nonce to probe `peer` with, if we still wait for its answer.
     pub fn probe_for(&self, peer: u8) -> Option<u64> {
-        let Stage::Probing(probe) = &self.stage else { return None };
-        (!probe.answered.contains(&peer)).then_some(probe.nonce)
+        match &self.stage {
+            Stage::Probing(probe) => (!probe.answered.contains(&peer)).then_some(probe.nonce),
+            // No answer from before this boot can show so high a milestone.
+            Stage::Announcing { height, heard_by } => {
+                (!heard_by.contains(&peer)).then_some(*height)
+            }
+            Stage::Recovering(_) | Stage::Voting => None,
+        }
     }
 
     /// Takes a peer's answer to our probe, believing only what bears our own signature.
@@ -240,13 +258,18 @@ impl<E: Runtime> Standing<E> {
             return;
         }
         let finalization = answer.finalization.and_then(|bytes| self.decode(bytes));
-        let Stage::Probing(probe) = &mut self.stage else { return };
         let Federation { namespace, roster, me } = federation;
+        let is_ours = |shown: Milestone| shown.is_signed_by(namespace, &roster[usize::from(*me)]);
+        if let Stage::Announcing { height, heard_by } = &mut self.stage
+            && answer.milestone.is_some_and(|shown| shown.height >= *height && is_ours(shown))
+        {
+            heard_by.push(answer.peer);
+        }
+        let Stage::Probing(probe) = &mut self.stage else { return };
         probe.answered.push(answer.peer);
         let milestone = answer.milestone.filter(|_| matches!(self.mark, Mark::Intact { .. }));
-        probe.forgot |= milestone.is_some_and(|shown| {
-            shown.height > probe.height && shown.is_signed_by(namespace, &roster[usize::from(*me)])
-        });
+        probe.forgot |=
+            milestone.is_some_and(|shown| shown.height > probe.height && is_ours(shown));
         let decode = |bytes| Vote::decode(bytes::Bytes::from(bytes)).ok();
         for vote in answer.votes.into_iter().filter_map(decode) {
             probe.forgot |= vote.view().get() > probe.finalized_view
@@ -291,14 +314,22 @@ impl<E: Runtime> Standing<E> {
     /// Ends the recovery if it can be ended. `fresh` describes `latest`, if that is fresh.
     pub async fn conclude_recovery(
         &mut self,
+        federation: &Federation,
         latest: &Finalization,
         fresh: Option<Fresh>,
         delivered_height: u64,
     ) -> Result<Option<Permit>, Error> {
-        let Stage::Recovering(first) = &mut self.stage else { return Ok(None) };
-        *first = first.or(fresh);
-        let Some(Fresh { view, height }) = *first else { return Ok(None) };
-        if latest.view().get() < view + OPTIMISTIC_VIEWS || delivered_height < height {
+        if let Stage::Recovering(first) = &mut self.stage {
+            *first = first.or(fresh);
+            if let Some(Fresh { view, height }) = *first
+                && latest.view().get() >= view + OPTIMISTIC_VIEWS
+                && delivered_height >= height
+            {
+                self.stage = Stage::Announcing { height, heard_by: Vec::new() };
+            }
+        }
+        let Stage::Announcing { heard_by, .. } = &self.stage else { return Ok(None) };
+        if heard_by.len() + 1 < quorum(federation.size()) {
             return Ok(None);
         }
         Journal::create(&self.disk).await?;

@@ -5,10 +5,10 @@ use rand_core::{Rng as _, SeedableRng as _};
 
 use super::{
     machine::Disk,
-    network::VOTES,
+    network::{CONTROL, Packet, VOTES},
     world::{World, ms, simulate},
 };
-use crate::Role;
+use crate::{Role, wire::Control};
 
 #[test]
 fn a_far_guardian_notices_its_rollback_after_all_have_lost_power() {
@@ -67,6 +67,37 @@ fn a_start_on_an_empty_folder_that_never_voted_does_not_spoil_the_true_folder() 
         world.start(0);
         assert_eq!(role_after_probe(world, 0).await, Role::Voting);
         assert!(world.orders_within(10, |node| node != 1).await);
+    });
+}
+
+/// Else its first votes could be lost with that milestone, and the folder before would vote again.
+#[test]
+fn a_recovered_guardian_votes_only_once_a_quorum_has_its_milestone() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.cut_power(0);
+        let true_folder = world.backup(0);
+        world.wait(500).await;
+        world.wipe(0);
+        let reaches = |heard: usize| {
+            Box::new(move |it: &mut Packet| {
+                let is_milestone = it.channel == CONTROL
+                    && matches!(borsh::from_slice(&it.bytes), Ok(Control::Milestone(_)));
+                it.from != 0 || it.channel != VOTES && (!is_milestone || it.to <= heard)
+            })
+        };
+        world.network.links().tamper = reaches(1);
+        world.start(0);
+        world.wait(5000).await;
+        assert_eq!(world.role(0), Some(Role::Recovering));
+        world.network.links().tamper = reaches(2);
+        world.wait_until(1, "it votes", |world| world.role(0) == Some(Role::Voting)).await;
+
+        world.cut_power(0);
+        world.restore(0, true_folder);
+        world.network.links().cut.insert((1, 0));
+        world.start(0);
+        assert_eq!(role_after_probe(world, 0).await, Role::Recovering);
     });
 }
 
