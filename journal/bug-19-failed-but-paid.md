@@ -87,4 +87,4 @@ If a write failed after the operation was on disk, the call threw, the form show
 
 `web/test/endings.test.ts` fills the disk at every write of each kind of payment. It failed before the fix for a lock, a redemption and a deposit. The first case is in `web/browser-test/mishaps.test.ts`, and failed in Chromium against the binary before the fix. A second there keeps the storage full.
 
-The rule rests on the store: a write that is rejected must have changed nothing. IndexedDB promises that. The full disk is a `put` that throws, not a real one.
+The rule rests on the store: a write that is rejected must have changed nothing. IndexedDB promises that, but Chromium does not keep it ([bug 95](bug-95-aborted-and-yet-paid.md)). The full disk is a `put` that throws, not a real one.

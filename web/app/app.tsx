@@ -1,6 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import { BrowserCrew, InviteText, Wallet, type Overview } from "../core/index.ts";
-import { useRegularly, useRoute } from "./hooks.ts";
+import { useInterval, useRegularly, useRoute } from "./hooks.ts";
 import { Details } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
 import { Invited } from "./screens/invited.tsx";
@@ -22,21 +22,23 @@ const crew = new BrowserCrew("crew.js");
 
 export function App({ store }: { store: WatchedStore }) {
   const [wallet, setWallet] = useState<Wallet | null>();
+  const [unopened, setUnopened] = useState<Error | null>(null);
   const route = useRoute();
+  const open = () =>
+    Wallet.open(store, { crew }).then((opened) => setWallet(opened ?? null), setUnopened);
   useEffect(() => {
     if (wallet) return;
-    const open = () =>
-      void Wallet.open(store, { crew }).then((opened) => setWallet(opened ?? null));
-    open();
+    void open();
     return store.watch(open);
   }, [wallet]);
+  useInterval(open, RESUME_INTERVAL_MS, wallet === undefined && !!unopened);
 
   const join = async (invite: string, words?: string) => {
     setWallet(await Wallet.join(store, invite, { words, crew }));
     // Otherwise a browser that is short of space may throw the money away.
     void navigator.storage?.persist();
   };
-  if (wallet === undefined) return null;
+  if (wallet === undefined) return unopened && <Unsaved error={unopened} retry={open} />;
   if (wallet === null)
     return <Welcome invite={InviteText.matches(route) ? route : ""} join={join} />;
   return <Screens {...{ store, wallet, route, join }} />;
@@ -51,11 +53,14 @@ function Screens(given: {
   const { store, wallet, route, join } = given;
   const [overview, setOverview] = useState<Overview>();
   const [unsaved, setUnsaved] = useState<Error | null>(null);
-  const refresh = () => wallet.overview().then(setOverview, setUnsaved);
+  const refresh = () =>
+    wallet.overview().then((it) => (setOverview(it), setUnsaved(null)), setUnsaved);
   useEffect(() => {
     void refresh();
     return store.watch(refresh);
   }, [wallet]);
+  // No write tells of a store that has failed, or of what it holds when it is back.
+  useInterval(refresh, RESUME_INTERVAL_MS, !!overview);
   const trouble = useRegularly(() => wallet.resume(), RESUME_INTERVAL_MS, [wallet]);
 
   if (!overview) return unsaved && <Unsaved wallet={wallet} error={unsaved} retry={refresh} />;
@@ -70,6 +75,8 @@ function Screens(given: {
   if (name === "deposit") return <Deposit {...props} />;
   if (name === "redeem") return <Redeem {...props} />;
   if (name === "settings") return <Settings {...props} join={join} />;
+  // A history that may lack a payment would have the member make it again.
+  if (unsaved) return <Unsaved error={unsaved} retry={refresh} />;
   const home = <Home {...props} trouble={trouble} />;
   if (!InviteText.matches(route)) return home;
   return <Invited key={route} {...{ wallet, join }} invite={route} otherwise={home} />;

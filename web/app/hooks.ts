@@ -1,4 +1,4 @@
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 
 /** Shows another screen. With `replace`, going back skips the one that is left. */
 export function go(route: string, how: "push" | "replace" = "push"): void {
@@ -42,6 +42,17 @@ export function useRegularly(work: () => Promise<unknown>, intervalMs: number, i
     return () => clearInterval(timer);
   }, [isOnline, ...inputs]);
   return error;
+}
+
+/** Begins `work` at every interval while `isWanted`, with a network or without. */
+export function useInterval(work: () => unknown, intervalMs: number, isWanted: boolean): void {
+  const latest = useRef(work);
+  latest.current = work;
+  useEffect(() => {
+    if (!isWanted) return;
+    const timer = setInterval(() => latest.current(), intervalMs);
+    return () => clearInterval(timer);
+  }, [isWanted]);
 }
 
 export interface Task {

@@ -8,11 +8,4 @@ import { WatchedStore } from "./watched-store.ts";
 // There is no service worker on a page that came over plain HTTP from another machine.
 void navigator.serviceWorker?.register("worker.js").catch(() => {});
 
-BrowserStore.open().then(
-  (store) => render(<App store={new WatchedStore(store)} />, document.body),
-  () =>
-    render(
-      <p class="notice bad">This browser does not let the wallet store anything.</p>,
-      document.body,
-    ),
-);
+render(<App store={new WatchedStore(new BrowserStore())} />, document.body);

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser } from "playwright-core";
+import type { Operation, Purse } from "../core/index.ts";
 import { InviteText, TokenText } from "../core/protocol/text.ts";
 import { LocalFederation, until } from "./federation.ts";
 import { launch, Phone } from "./phone.ts";
@@ -192,6 +193,67 @@ describe("mishaps", () => {
     assert.equal(await ada.read("Token"), token);
   });
 
+  test("a redemption whose commit is called aborted, and counts, is shown as made", async () => {
+    const ada = await member();
+    await misreportCommit(ada, "redeem", "counts");
+    await redeem(ada);
+    await ada.sees(/^Done$|^The browser cannot save/);
+    assert.equal(await ada.page.getByRole("alert").count(), 0);
+    await ada.holds("4,700");
+  });
+
+  test("a redemption whose commit is aborted, and does not count, has failed", async () => {
+    const ada = await member();
+    await misreportCommit(ada, "redeem", "is lost");
+    await redeem(ada);
+    await ada.sees(/^The browser cannot save/);
+    await ada.page.reload();
+    await ada.holds("5,000");
+  });
+
+  for (const [kind, balance] of [
+    ["redeem", "4,700"],
+    ["receive", "5,000"],
+  ] as const) {
+    test(`a ${kind} whose commit cannot be settled is not called failed`, async () => {
+      const ada = await member();
+      const token = kind === "receive" ? await ada.send("40") : "";
+      await misreportCommit(ada, kind, "counts, and the storage closes");
+      await (kind === "redeem" ? redeem(ada) : ada.receive(token, /storage/));
+      assert.match(await ada.page.getByRole("alert").innerText(), /Do not repeat it/);
+      await ada.page.evaluate(() => void (location.hash = ""));
+      await ada.sees(/do not clear this site's data/);
+      assert.equal(await ada.page.getByText("History").count(), 0);
+      await ada.page.evaluate(() => void Object.assign(window, { isFull: false }));
+      await ada.holds(balance);
+    });
+  }
+
+  test("a till whose storage was closed on it carries on by itself", async () => {
+    const [ada, shop] = await Promise.all([member(), member()]);
+    await shop.setOffline(true);
+    await shop.receive(await ada.send("500"), "Not final");
+    await shop.page.evaluate(() => {
+      const { transaction } = IDBDatabase.prototype;
+      IDBDatabase.prototype.transaction = function (...values) {
+        IDBDatabase.prototype.transaction = transaction;
+        this.close();
+        return transaction.apply(this, values);
+      };
+    });
+    await shop.setOffline(false);
+    await shop.holds("5,500");
+  });
+
+  test("a page whose storage cannot be opened warns against clearing it, and tries again", async () => {
+    const ada = await member();
+    await ada.page.addInitScript(refuseToOpen);
+    await ada.page.reload();
+    assert.match(await ada.page.locator(".notice").innerText(), /do not clear this site's data/);
+    await ada.page.evaluate(() => void Object.assign(window, { isFull: false }));
+    await ada.holds("5,000");
+  });
+
   test("a token that the member has taken back is not said to be claimed by the payee", async () => {
     const ada = await member();
     await ada.receive(await ada.send("40"), /Done|Taken back/);
@@ -205,6 +267,43 @@ async function redeem(ada: Phone): Promise<void> {
   await ada.go("Redeem");
   await ada.type("Amount", "300");
   await ada.press("Redeem");
+}
+
+/** Runs in the page. No database can be opened while `window.isFull`. */
+function refuseToOpen(isFull: boolean | void = true): void {
+  const { open } = IDBFactory.prototype;
+  Object.assign(window, { isFull });
+  IDBFactory.prototype.open = function (...values) {
+    if (Reflect.get(window, "isFull")) throw new DOMException("It is full.", "QuotaExceededError");
+    return open.apply(this, values);
+  };
+}
+
+/** The write that begins the next such operation is reported as aborted, as Chromium does if its sync fails. */
+async function misreportCommit(
+  { page }: Phone,
+  kind: Operation["kind"],
+  fate: "is lost" | "counts" | "counts, and the storage closes",
+): Promise<void> {
+  await page.evaluate(refuseToOpen, false);
+  await page.evaluate(
+    ({ kind, fate }) => {
+      const { put } = IDBObjectStore.prototype;
+      IDBObjectStore.prototype.put = function (value: Partial<Purse> | undefined, key) {
+        const { transaction } = this;
+        const request = put.call(this, value, key);
+        if (value?.operations?.at(-1)?.kind !== kind) return request;
+        IDBObjectStore.prototype.put = put;
+        if (fate === "is lost") request.onsuccess = () => transaction.abort();
+        transaction.oncomplete = () => {
+          Object.assign(window, { isFull: fate !== "counts" });
+          transaction.dispatchEvent(new Event("abort"));
+        };
+        return request;
+      };
+    },
+    { kind, fate },
+  );
 }
 
 /** The network stalls. She leaves the spinner, and pays again only if her history has no payment. */

@@ -48,7 +48,7 @@ export function Home(props: Props & { trouble: unknown }) {
           ))}
         </nav>
       </section>
-      {trouble instanceof Problem && trouble.code === Code.storage && (
+      {trouble instanceof Error && !isSilence(trouble) && (
         <p class="notice bad">{trouble.message} What is waiting goes on once it can.</p>
       )}
       <Overtaken operations={operations} />
@@ -80,6 +80,11 @@ export function Home(props: Props & { trouble: unknown }) {
       )}
     </main>
   );
+}
+
+/** The history shows what waits for an answer. */
+function isSilence(error: Error): boolean {
+  return error instanceof Problem && error.code === Code.noAnswer;
 }
 
 /** Says why the balance has fallen, until the member does something else. */

@@ -1,11 +1,12 @@
-// A wallet that was opened and cannot be written. A power cut might undo what it holds, so none of that is shown.
+// A wallet that cannot be written. A power cut might undo what it holds, so none of that is shown.
 
 import type { Wallet } from "../../core/index.ts";
 import { useTask } from "../hooks.ts";
 import { Form } from "../parts/layout.tsx";
 import { BackupCard } from "./settings.tsx";
 
-export function Unsaved(props: { wallet: Wallet; error: Error; retry(): Promise<unknown> }) {
+/** There is no `wallet` if it cannot be read either. */
+export function Unsaved(props: { wallet?: Wallet; error: Error; retry(): Promise<unknown> }) {
   const { wallet, error, retry } = props;
   return (
     <main>
@@ -16,7 +17,7 @@ export function Unsaved(props: { wallet: Wallet; error: Error; retry(): Promise<
           do not make them again.
         </p>
       </Form>
-      <BackupCard wallet={wallet} uncovered={0n} />
+      {wallet && <BackupCard wallet={wallet} uncovered={0n} />}
     </main>
   );
 }

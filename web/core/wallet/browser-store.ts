@@ -1,43 +1,117 @@
 import { Code, Problem } from "../errors.ts";
+import { random32, type Hex } from "../protocol/borsh.ts";
 import type { Purse } from "./purse.ts";
-import type { Store } from "./store.ts";
+import { maybeWritten, type Store } from "./store.ts";
 
-const TABLE = "wallet";
-const KEY = "purse";
-
-/** A purse in IndexedDB, whose writing transactions take turns across all tabs. */
+/**
+ * A purse in IndexedDB, whose writing transactions take turns across all tabs.
+ *
+ * When its disk fails, Chromium closes connections, and calls a commit aborted that it later finds in its
+ * log. So after a failure this connects anew, and believes nothing that it has not written again.
+ */
 export class BrowserStore implements Store {
-  private constructor(private readonly database: IDBDatabase) {}
+  #connection: Promise<IDBDatabase> | undefined;
+  #hasConnected = false;
 
-  static async open(name = "harbormint"): Promise<BrowserStore> {
-    const opening = indexedDB.open(name, 1);
-    opening.onupgradeneeded = () => opening.result.createObjectStore(TABLE);
-    return new BrowserStore(await resultOf(opening));
+  /** It connects when it is first used. */
+  constructor(private readonly name = "harbormint") {}
+
+  /** Throws error 704 unless it can connect now. */
+  static async open(name?: string): Promise<BrowserStore> {
+    const store = new BrowserStore(name);
+    await store.read();
+    return store;
   }
 
   read(): Promise<Purse | undefined> {
-    return resultOf(this.database.transaction(TABLE).objectStore(TABLE).get(KEY));
+    return this.#use((database) =>
+      resultOf(database.transaction(TABLE).objectStore(TABLE).get(PURSE)),
+    );
   }
 
-  write(change: (purse: Purse | undefined) => Purse): Promise<void> {
-    return new Promise((resolve, reject) => {
-      // Without "strict" a browser reports success before the bytes are on disk.
-      const transaction = this.database.transaction(TABLE, "readwrite", { durability: "strict" });
-      transaction.oncomplete = () => resolve();
-      transaction.onabort = () => reject(unwritable());
-      const table = transaction.objectStore(TABLE);
-      const reading = table.get(KEY);
-      reading.onsuccess = () => {
-        let purse;
-        try {
-          table.put((purse = change(reading.result)), KEY);
-        } catch (error) {
-          reject(purse ? unwritable() : error);
-          transaction.abort();
-        }
-      };
+  async write(change: (purse: Purse | undefined) => Purse): Promise<void> {
+    const own = random32();
+    let replaced: Contents | undefined;
+    const edit = (contents: Contents) => {
+      const purse = change(contents.purse);
+      replaced = contents;
+      return { purse, lastWrite: own };
+    };
+    const unput = await this.#use((database) => commit(database, edit)).catch(async (error) => {
+      if (!replaced) throw error;
+      const lastWrite = await this.#use(rewrite).catch(() => Promise.reject(maybeWritten()));
+      // A third write that has come between hides what became of this one.
+      if (lastWrite !== own) throw lastWrite === replaced.lastWrite ? error : maybeWritten();
     });
+    if (unput) throw replaced ? unwritable() : unput.error;
   }
+
+  /** Any failure is error 704, and ends the connection. */
+  async #use<T>(work: (database: IDBDatabase) => Promise<T>): Promise<T> {
+    const connection = (this.#connection ??= this.#connect());
+    const forget = () => void (this.#connection === connection && (this.#connection = undefined));
+    let database;
+    try {
+      database = await connection;
+      database.onclose = forget;
+      return await work(database);
+    } catch {
+      forget();
+      database?.close();
+      throw unwritable();
+    }
+  }
+
+  async #connect(): Promise<IDBDatabase> {
+    const opening = indexedDB.open(this.name, 1);
+    opening.onupgradeneeded = () => opening.result.createObjectStore(TABLE);
+    const database = await resultOf(opening);
+    // The first time that is left to `Runner.sync`, so that a full disk still shows the backup.
+    if (this.#hasConnected)
+      await rewrite(database).catch((error) => (database.close(), Promise.reject(error)));
+    this.#hasConnected = true;
+    return database;
+  }
+}
+
+const TABLE = "wallet";
+const PURSE = "purse";
+const LAST_WRITE = "lastWrite";
+
+interface Contents {
+  purse: Purse | undefined;
+  /** The random name of the write that made the purse. */
+  lastWrite: Hex | undefined;
+}
+
+/** Makes what can be read final, so that no aborted commit can replace it. Returns its `lastWrite`. */
+async function rewrite(database: IDBDatabase): Promise<Hex | undefined> {
+  let lastWrite;
+  const unput = await commit(database, (contents) => (({ lastWrite } = contents), contents));
+  if (unput) throw unput.error;
+  return lastWrite;
+}
+
+/** Rejects if the browser aborts it. What `edit` or `put` throws is returned: no commit was tried then. */
+function commit(database: IDBDatabase, edit: (contents: Contents) => Contents) {
+  return new Promise<{ error: unknown } | void>((resolve, reject) => {
+    // Without "strict" a browser reports success before the bytes are on disk.
+    const transaction = database.transaction(TABLE, "readwrite", { durability: "strict" });
+    transaction.oncomplete = () => resolve();
+    transaction.onabort = () => reject(transaction.error);
+    const table = transaction.objectStore(TABLE);
+    const [purse, lastWrite] = [table.get(PURSE), table.get(LAST_WRITE)];
+    lastWrite.onsuccess = () => {
+      try {
+        const edited = edit({ purse: purse.result, lastWrite: lastWrite.result });
+        table.put(edited.purse, PURSE);
+        table.put(edited.lastWrite, LAST_WRITE);
+      } catch (error) {
+        resolve({ error });
+        transaction.abort();
+      }
+    };
+  });
 }
 
 function unwritable(): Problem {

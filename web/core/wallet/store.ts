@@ -8,7 +8,8 @@ export interface Store {
 
   /**
    * Replaces the purse with what `change` makes of a copy. It must resolve only once that would
-   * survive a power cut, change nothing if it rejects, and let no other write come between.
+   * survive a power cut, change nothing if it rejects, and let no other write come between. If it cannot
+   * tell, it rejects with `maybeWritten()`, and answers no read until the outcome is on disk.
    */
   write(change: (purse: Purse | undefined) => Purse): Promise<void>;
 }
@@ -21,6 +22,14 @@ export async function update<T>(store: Store, change: (purse: Purse) => T): Prom
     return purse!;
   });
   return result;
+}
+
+export function maybeWritten(): Problem {
+  return new Problem(
+    Code.unfinished,
+    "The wallet's storage has failed, or is full. This may have been written down all the same, and " +
+      "would then be carried out. Do not repeat it unless the history lacks it after a reload.",
+  );
 }
 
 export function existing(purse: Purse | undefined): Purse {

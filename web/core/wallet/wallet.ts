@@ -65,7 +65,8 @@ export interface Overview {
 /**
  * One member's money at one mint. Any number of these may share a store.
  *
- * A call that throws has paid nobody, and never will. One that returns an operation has written it down,
+ * A call that throws has paid nobody, and never will, unless the error is 722: the store then cannot tell
+ * whether it is written down, and the next `overview` will. One that returns an operation has written it down,
  * and its `status` says how far it got. Never repeat one that is `pending`: `resume` carries it on.
  *
  * A payment may wait for the network before it is written down, and no history shows it until then. Abort
