@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { isWorthShowing, wordingOf } from "../app/wording.ts";
 import type { Purse } from "../core/index.ts";
+import { SENTINEL_WAIT_MS } from "../core/limits.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Statement } from "../core/protocol/statements.ts";
 import { AccountText } from "../core/protocol/text.ts";
@@ -105,13 +106,28 @@ test("a wallet whose own notes are refused finds out what else is gone", async (
   await world.run(phone.wallet.resume());
 });
 
-test("a silent gateway does not hide from a payer that its token is worthless", async (t) => {
+for (const silent of [1, 3]) {
+  test(`${silent} silent of ${silent + 1} gateways do not have a wallet pay with spent notes`, async (t) => {
+    const world = new Simulation(t);
+    const phone = await overtaken(world);
+    const gateways = ["first", ...Array.from({ length: silent }, (_, i) => `silent${i}`)];
+    await phone.disk.write((purse) => ({ ...purse!, gateways }));
+    await phone.start();
+    phone.network = (call) =>
+      new Promise((resolve) => setTimeout(resolve, 1500)).then(() => without(/^silent/)(call));
+    await assert.rejects(world.run(phone.wallet.send(16n)), { code: 712 });
+  });
+}
+
+test("a slow network does not hide from a payer that its token is worthless", async (t) => {
   const world = new Simulation(t);
   const phone = await overtaken(world);
   phone.network = (call) =>
-    new Promise((resolve) => setTimeout(resolve, 100)).then(() => without(/^second/)(call));
+    new Promise((resolve) => setTimeout(resolve, SENTINEL_WAIT_MS)).then(() =>
+      without(/^second/)(call),
+    );
   const { number } = await world.run(phone.wallet.send(16n));
-  await world.pass(10_000);
+  await world.pass(4 * SENTINEL_WAIT_MS);
   assert.equal(wordingOf((await phone.purse()).operations[number]!).badge, "Spent");
   assert.equal(await phone.spendable(), 0n);
 });

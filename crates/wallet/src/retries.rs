@@ -62,6 +62,11 @@ impl<T> Routes<T> {
     ) -> Result<A, Error> {
         let mut next_at = Instant::now();
         let deadline = next_at + timeout;
+        // However short the question, and whatever the others do, the last route has time to answer.
+        let all_tried_by = deadline - ROUTE_PATIENCE.min(timeout / 2);
+        let turn = |now: Instant, untried: usize| {
+            (all_tried_by - now).checked_div(untried as u32).unwrap_or(Duration::MAX)
+        };
         // Each with the time before which it is left alone.
         let mut idle: VecDeque<_> = (0..self.routes.len()).map(|index| (index, next_at)).collect();
         idle.rotate_left(self.best.load(Relaxed));
@@ -76,8 +81,8 @@ impl<T> Routes<T> {
                 let attempt = if is_first { Attempt::First } else { Attempt::Later };
                 let answer = question(&self.routes[index], attempt);
                 asking.push(async move { (index, answer.await) });
-                next_at = now + ROUTE_PATIENCE;
                 untried = untried.saturating_sub(1);
+                next_at = now + ROUTE_PATIENCE.min(turn(now, untried));
             }
             let wake_at = idle.front().map_or(deadline, |(_, at)| next_at.max(*at).min(deadline));
             tokio::select! {
@@ -97,7 +102,8 @@ impl<T> Routes<T> {
                         idle.push_back((index, now + Duration::from_millis(RETRY_DELAY_MS)));
                         next_at = now;
                         if let Some(hint) = retry_after.filter(|_| !is_backlogged) {
-                            next_at += pause(hint, was_busy, untried, deadline - now);
+                            let pause = pause(hint, was_busy, untried, deadline - now);
+                            next_at += pause.min(turn(now, untried));
                             was_busy = true;
                         }
                         cause = Some(why);
@@ -200,6 +206,24 @@ mod tests {
         for _ in 0..100 {
             routes.best.store(0, Relaxed);
             routes.ask(Duration::from_secs(30), ask).await.unwrap();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalling_gateways_leave_time_for_the_guardians_however_short_the_question() {
+        // They are silent, or call themselves busy after this long.
+        for stall_ms in (0..2_500).step_by(50).chain([60_000]) {
+            let ask = async |route: &usize| {
+                if *route < GATEWAYS_MAX {
+                    tokio::time::sleep(Duration::from_millis(stall_ms)).await;
+                    let busy = harbormint_client::Error::Busy { retry_after: Duration::MAX };
+                    return Err(busy.into());
+                }
+                tokio::time::sleep(Duration::from_millis(1_900)).await;
+                Ok(())
+            };
+            let routes = Routes::new(Party::Mint, (0..=GATEWAYS_MAX).collect());
+            assert!(routes.ask(Duration::from_secs(5), ask).await.is_ok(), "{stall_ms}");
         }
     }
 

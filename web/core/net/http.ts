@@ -8,6 +8,8 @@ export interface Connection {
   fetch: typeof fetch;
   /** How long one question is pursued. */
   patienceMs: number;
+  /** Every URL is asked within this long, for a caller that will not wait out its patience. */
+  allAskedWithinMs?: number;
   /** True if there is certainly no network, so that nobody waits to learn it. */
   isOffline(): boolean;
 }
@@ -47,7 +49,12 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   const answered = new Set<string>();
   const backlogged = new Set<string>();
   // However many gateways stall or claim to be busy, the last gets its turn in good time.
-  const turnMs = Math.min(NEXT_GATEWAY_AFTER_MS, connection.patienceMs / (3 * urls.length));
+  const turnMs = Math.min(
+    NEXT_GATEWAY_AFTER_MS,
+    connection.patienceMs / (3 * urls.length),
+    // One that stalls, and then claims to be busy, takes two turns.
+    (connection.allAskedWithinMs ?? Infinity) / (2 * (urls.length - 1)),
+  );
 
   const pursue = async (url: string, onFailure: () => void) => {
     for (let pauseMs = RETRY_MS_MIN; !signal.aborted && !connection.isOffline();) {

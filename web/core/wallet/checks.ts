@@ -1,6 +1,7 @@
 // Asking the mint which notes are spent. It learns that the notes in one question belong together.
 
-import { SENTINEL_WAIT_MS } from "../limits.ts";
+import { NEXT_GATEWAY_AFTER_MS, SENTINEL_WAIT_MS } from "../limits.ts";
+import { Gateways } from "../net/gateways.ts";
 import { worth } from "../protocol/notes.ts";
 import { writeOff, type Held, type Operation } from "./purse.ts";
 import type { Context } from "./steps.ts";
@@ -17,7 +18,11 @@ export async function checkOvertaken(context: Context): Promise<void> {
 export async function checkOvertakenBriefly(context: Context): Promise<void> {
   let timer;
   const late = new Promise((resolve) => (timer = setTimeout(resolve, SENTINEL_WAIT_MS, false)));
-  const answer = isSentinelSpent(context).catch(() => false);
+  // The last gateway must have time to answer, whatever the others do.
+  const { connection, mint, urls, crew } = context.otherGateways;
+  const allAskedWithinMs = SENTINEL_WAIT_MS - NEXT_GATEWAY_AFTER_MS;
+  const otherGateways = new Gateways({ ...connection, allAskedWithinMs }, mint, urls, crew);
+  const answer = isSentinelSpent({ ...context, otherGateways }).catch(() => false);
   const isSpent = await Promise.race([answer, late]);
   clearTimeout(timer);
   if (isSpent) return catchUp(context);

@@ -216,6 +216,15 @@ pub fn locked(wallet: &Wallet, payment: &Operation, token: &LockedToken) -> Repo
     with_token(operation(wallet, payment), token, aside)
 }
 
+/// For a balance or a token, if the question whether the wallet is overtaken got no answer.
+pub fn unchecked(mut report: Report) -> Report {
+    let warning = "The mint did not answer, so these notes are not checked. They are worthless if \
+                   your 12 words have been restored on another device.";
+    report.json["warning"] = warning.into();
+    report.aside = lines([report.aside, warning.into()].into_iter().filter(|it| !it.is_empty()));
+    report
+}
+
 fn with_token(mut report: Report, token: &impl Display, aside: String) -> Report {
     report.json["token"] = token.to_string().into();
     Report { text: token.to_string(), aside, ..report }

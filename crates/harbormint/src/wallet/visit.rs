@@ -51,9 +51,10 @@ impl Visit<'_> {
         if action.resumes_first() {
             self.finished.extend(self.wallet.resume(&self.network).await?);
         }
-        let is_overtaken = action.asks_if_overtaken() && self.is_seen_overtaken().await?;
+        let is_overtaken =
+            if action.asks_if_overtaken() { self.is_overtaken().await? } else { Some(false) };
         self.network.timeout = timeout;
-        if is_overtaken {
+        if is_overtaken == Some(true) {
             self.drop_spent().await?;
         }
         *begun_after = Some(self.last_number()?);
@@ -62,11 +63,11 @@ impl Visit<'_> {
         if spends_own && matches!(outcome, Err(Error::Spent { .. })) {
             self.network.timeout = timeout.min(RESUME_TIMEOUT);
             // The next `balance` or `check` asks again, if this gets no answer.
-            if matches!(self.is_seen_overtaken().await, Ok(true)) {
+            if matches!(self.is_overtaken().await, Ok(Some(true))) {
                 let _ = self.drop_spent().await;
             }
         }
-        outcome
+        if is_overtaken.is_none() { outcome.map(report::unchecked) } else { outcome }
     }
 
     /// A member who gives up waiting must hear whether the payment will be made all the same.
@@ -210,10 +211,11 @@ impl Visit<'_> {
         Ok(())
     }
 
-    async fn is_seen_overtaken(&mut self) -> Result<bool, Error> {
+    /// `None` if the mint does not answer.
+    async fn is_overtaken(&mut self) -> Result<Option<bool>, Error> {
         match self.wallet.is_overtaken(&self.network).await {
-            Err(Error::NoAnswer { .. }) => Ok(false),
-            answer => answer,
+            Err(Error::NoAnswer { .. }) => Ok(None),
+            answer => answer.map(Some),
         }
     }
 

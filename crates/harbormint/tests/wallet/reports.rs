@@ -72,6 +72,19 @@ fn a_device_that_a_restore_has_overtaken_says_so_and_pays_nobody() {
     assert_eq!(refused["finished"][0]["kind"], "overtaken");
 }
 
+#[test]
+fn a_wallet_that_could_not_learn_whether_it_is_overtaken_says_so() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let alice = Member::funded(&local, folder.path());
+    local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
+    for command in ["balance", "send 5"] {
+        let warning = &alice.exits(0, &format!("{command} --timeout 1"))["warning"];
+        assert!(warning.as_str().is_some_and(|it| it.contains("did not answer")), "{command}");
+    }
+    assert!(alice.succeeds("balance --offline")["warning"].is_null());
+}
+
 /// The question would show the gateway, beside the account, a note by which it knows the wallet again.
 #[test]
 fn a_command_that_names_the_account_asks_about_no_note_unless_it_is_refused() {
