@@ -35,13 +35,14 @@ export class BrowserStore implements Store {
     const edit = (contents: Contents) => {
       const purse = change(contents.purse);
       replaced = contents;
-      return { purse, lastWrite: own };
+      return { purse, writes: [own, ...contents.writes].slice(0, WRITES_KEPT) };
     };
     const unput = await this.#use((database) => commit(database, edit)).catch(async (error) => {
       if (!replaced) throw error;
-      const lastWrite = await this.#use(rewrite).catch(() => Promise.reject(maybeWritten()));
-      // A third write that has come between hides what became of this one.
-      if (lastWrite !== own) throw lastWrite === replaced.lastWrite ? error : maybeWritten();
+      const writes = await this.#use(rewrite).catch(() => Promise.reject(maybeWritten()));
+      if (writes.includes(own)) return;
+      const reachBack = writes.length < WRITES_KEPT || writes.includes(replaced.writes[0]!);
+      throw reachBack ? error : maybeWritten();
     });
     if (unput) throw replaced ? unwritable() : unput.error;
   }
@@ -76,20 +77,22 @@ export class BrowserStore implements Store {
 
 const TABLE = "wallet";
 const PURSE = "purse";
-const LAST_WRITE = "lastWrite";
+const WRITES = "writes";
+/** Others may come between an aborted write and the look for it. */
+const WRITES_KEPT = 16;
 
 interface Contents {
   purse: Purse | undefined;
-  /** The random name of the write that made the purse. */
-  lastWrite: Hex | undefined;
+  /** The random names of the last writes that made the purse, newest first. */
+  writes: Hex[];
 }
 
-/** Makes what can be read final, so that no aborted commit can replace it. Returns its `lastWrite`. */
-async function rewrite(database: IDBDatabase): Promise<Hex | undefined> {
-  let lastWrite;
-  const unput = await commit(database, (contents) => (({ lastWrite } = contents), contents));
+/** Makes what can be read final, so that no aborted commit can replace it. Returns its `writes`. */
+async function rewrite(database: IDBDatabase): Promise<Hex[]> {
+  let writes!: Hex[];
+  const unput = await commit(database, (contents) => (({ writes } = contents), contents));
   if (unput) throw unput.error;
-  return lastWrite;
+  return writes;
 }
 
 /** Rejects if the browser aborts it. What `edit` or `put` throws is returned: no commit was tried then. */
@@ -100,12 +103,12 @@ function commit(database: IDBDatabase, edit: (contents: Contents) => Contents) {
     transaction.oncomplete = () => resolve();
     transaction.onabort = () => reject(transaction.error);
     const table = transaction.objectStore(TABLE);
-    const [purse, lastWrite] = [table.get(PURSE), table.get(LAST_WRITE)];
-    lastWrite.onsuccess = () => {
+    const [purse, writes] = [table.get(PURSE), table.get(WRITES)];
+    writes.onsuccess = () => {
       try {
-        const edited = edit({ purse: purse.result, lastWrite: lastWrite.result });
+        const edited = edit({ purse: purse.result, writes: writes.result ?? [] });
         table.put(edited.purse, PURSE);
-        table.put(edited.lastWrite, LAST_WRITE);
+        table.put(edited.writes, WRITES);
       } catch (error) {
         resolve({ error });
         transaction.abort();
