@@ -1,6 +1,6 @@
 # Bug 81: the dashboard called a robbed mint "fully backed" for as long as it was busy
 
-**Mended.**
+**Partly mended.** A deposit that nobody has claimed still hides a loss from the dashboard, though not from the audit.
 
 ## How it showed
 
@@ -42,3 +42,7 @@ A guardian now calls the roll all the time: four small questions a second to eac
 
 A guardian still raises no alarm for a loss that is smaller than 2 s of traffic, until the mint is quiet for a moment. To tell, it would have to read the reserve's journal, as `harbormint audit` does.
 Nor does it know of deposits that are not claimed yet, so "fully backed" speaks of notes and payouts alone.
+federation: `a_deposit_that_is_never_claimed_does_not_make_up_for_a_loss` is expected to fail.
+
+No rule on totals can mend that: a reserve that has lost 64 and holds an unclaimed 64 shows the same books and balance as a sound one. Each guardian would have to follow the journal, and hold it against
+[its list of credits](bug-91-lost-deposit-hidden.md). That has not been tried.

@@ -18,3 +18,6 @@ Until the command line learns of a spend, its line still says "returned", and po
 
 `a_token_that_its_payee_spends_after_a_refused_take_back…` in [`closed.rs`](../crates/wallet/tests/wallet/closed.rs), and `a payment that an overdrawn mint does not let be taken back…` in `web/test/restores.test.ts`,
 failed before the fix. The day that showed it, with seed 156, passes. It costs nothing.
+
+A tester, in a separate review of this fix, found that the line stayed "returned" if it was `check --all` or a restore that learned of the spend. They now count it too.
+`a_check_too_learns_what_the_payee_has_spent…` failed before.

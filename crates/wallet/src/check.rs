@@ -96,6 +96,8 @@ impl Wallet {
             return Ok(None);
         }
         self.forget(gone)?;
+        // After error 204 some may be a token's.
+        self.count_as_paid(gone)?;
         let mut operation = self.store.add_operation(Kind::Overtaken, worth(gone)?)?;
         self.end(&mut operation, Status::Done)?;
         Ok(Some(operation))

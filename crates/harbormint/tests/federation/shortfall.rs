@@ -91,6 +91,23 @@ fn deposits_that_a_guardian_has_yet_to_hear_of_do_not_make_up_for_a_loss() {
     });
 }
 
+#[test]
+fn a_deposit_that_is_never_claimed_does_not_make_up_for_a_loss() {
+    with_federation(4, async |local, member| {
+        lose_deposit(local, &member, &[6]).await;
+        let backing = || overview(local).backing;
+        wait_until(|| backing().is_some_and(|it| it.verdict == Verdict::Short(64)));
+        member.transfer(Amount(64)).await;
+        wait_until(|| {
+            backing().is_some_and(|it| it.balance == 64 && it.verdict != Verdict::Unknown)
+        });
+        harbormint_known_bug::may_fail(81, || {
+            let verdict = backing().map(|it| it.verdict);
+            assert!(!matches!(verdict, Some(Verdict::Backed(_))), "{verdict:?}");
+        });
+    });
+}
+
 /// Redeems a note of 1 as a wallet does, which takes the receipt to the reserve itself.
 async fn redeem(member: &Member, note: &[OwnedNote]) {
     let request = member.draft(&[]).paying(payout(1)).spend(note);

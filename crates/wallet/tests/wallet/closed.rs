@@ -106,3 +106,19 @@ async fn a_token_that_its_payee_spends_after_a_refused_take_back_is_not_called_r
     let payment = history.iter().find(|op| op.number == payment.number).unwrap();
     assert_eq!((payment.status, alice.holds()), (Status::Done, spendable(70)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_check_too_learns_what_the_payee_has_spent_after_a_refused_take_back() {
+    let world = World::new(1);
+    let (mut alice, network) = (Member::funded(&world, 100).await, world.honest());
+    let (payment, paid) = alice.send(Amount(30)).unwrap();
+    world.state().closed_with = Some(Amount(0));
+    assert_eq!(alice.take_back(&network, payment.number).await.unwrap_err().code(), 204);
+
+    let note = paid.plain_notes()[0];
+    world.state().spent.insert(note.serial.ledger_key());
+    alice.check_held(&network).await.unwrap();
+    let history = alice.history(u32::MAX).unwrap();
+    let payment = history.iter().find(|op| op.number == payment.number).unwrap();
+    assert_eq!(payment.lost, note.denomination.amount());
+}
