@@ -60,3 +60,8 @@ A restore now reports error 201 if *any* operation that it waits for ends so aft
 The web wallet gives each operation its own line. But of a reissue that was overtaken it said only "You got the rest", with 84 of 90. It now says to restore again, and `a restore that is overtaken after its search…` failed first.
 
 **It costs** a needless error 201, and one more restore, if such an operation was overtaken before the search but hears so only after it.
+
+## At a closed keyset
+
+A tester, in a separate review of the fix for [bug 86](bug-86-refused-take-back.md), found by reading that the web wallet left out "restore again" if the rest of an overtaken restore went to the member's account.
+It said only "Paid to your account", with 84 of 90. That line now has the warning too, at no cost. `so does one whose other notes are paid to the account…` failed first.

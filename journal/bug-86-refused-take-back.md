@@ -21,3 +21,6 @@ failed before the fix. The day that showed it, with seed 156, passes. It costs n
 
 A tester, in a separate review of this fix, found that the line stayed "returned" if it was `check --all` or a restore that learned of the spend. They now count it too.
 `a_check_too_learns_what_the_payee_has_spent…` failed before.
+
+The same review found that a web wallet which *receives* its own token at such a mint said "Returned" and "Failed", and not that the token still pays. The failed line now says so, of anybody's token.
+The payment's line still says "Returned", and refers to the other. `a token that an overdrawn mint does not let be received…` failed before.

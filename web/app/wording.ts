@@ -62,14 +62,16 @@ export function wordingOf(operation: Operation): Wording {
   }
   // The token still pays, and a member who read "Failed" would pay again.
   if (kind === "send" && problem) {
-    const explanation = `${problem.message} Whoever has the token can still spend them.`;
+    const explanation = `${problem.message} ${STILL_PAYS}`;
     return { title, badge: "Not taken back", tone: "bad", explanation, change: leftBy(operation) };
   }
   if (problem) {
+    // After error 204 a token's notes join the balance as they are.
+    const isShared = kind === "receive" && problem.code !== Code.spent;
     const failed = {
       badge: "Failed",
       tone: "bad",
-      explanation: problem.message,
+      explanation: isShared ? `${problem.message} ${STILL_PAYS}` : problem.message,
       change: leftBy(operation),
     } as const;
     // A page that is put back from a backup carries on before anyone can tell it so.
@@ -83,7 +85,8 @@ export function wordingOf(operation: Operation): Wording {
   if (out > 0n && status !== "pending") {
     const explanation = `The mint has stopped issuing notes, so ${figure(out)} goes to your account at the reserve instead. That is not private: whoever knows the amount can find your account.`;
     const rest = (kind === "send" ? -lost : change) - out;
-    return { title, badge: "Paid to your account", tone: "wait", explanation, change: rest };
+    const badge = "Paid to your account";
+    return { title, badge, tone: "wait", explanation, warning: again, change: rest };
   }
   if (status === "pending" && operation.isBacklogged) {
     const explanation =
@@ -157,6 +160,7 @@ const WAITING = {
   tone: "wait",
   explanation: "No answer has come yet. The wallet keeps trying, so do not do it again.",
 } as const;
+const STILL_PAYS = "Whoever has the token can still spend them.";
 const REISSUED = "The mint has reissued it to this wallet, so the token cannot be spent again.";
 
 const KINDS: Record<

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { wordingOf } from "../app/wording.ts";
+import { cashedOut } from "../core/index.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Statement } from "../core/protocol/statements.ts";
 import { SILENCE, Simulation, SOUND, without, type Call } from "./simulation.ts";
@@ -34,6 +35,29 @@ test("a restore that is overtaken after its search says to restore again", async
   assert.match(wordingOf((await heir.purse()).operations[0]!).warning ?? "", /restore again/);
   await world.run(heir.wallet.restore());
   assert.equal(await heir.spendable(), 90n);
+});
+
+test("so does one whose other notes are paid to the account at a closed keyset", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  let request!: Call;
+  phone.network = (call) =>
+    call.url.endsWith("/submit") ? ((request = call), SILENCE) : SOUND(call);
+  await world.run(phone.wallet.redeem(10n));
+  const heir = await world.device(await phone.wallet.words());
+  heir.network = (call) => {
+    if (call.url.endsWith("/submit") && !world.mint.isClosed) {
+      request.deliver();
+      world.mint.isClosed = true;
+    }
+    return SOUND(call);
+  };
+  await world.run(heir.wallet.resume());
+  const first = (await heir.purse()).operations[0]!;
+  assert.deepEqual([wordingOf(first).badge, cashedOut(first)], ["Paid to your account", 84n]);
+  assert.match(wordingOf(first).warning ?? "", /restore again/);
+  await world.run(heir.wallet.restore());
+  assert.equal(cashedOut((await heir.purse()).operations.at(-1)!), 6n);
 });
 
 test("guardians that are behind do not make a restore succeed without a request's change", async (t) => {

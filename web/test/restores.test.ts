@@ -330,6 +330,19 @@ test("a payment that an overdrawn mint does not let be taken back is not called 
   assert.deepEqual([ended.problem?.code, wordingOf(ended).badge], [204, "Not taken back"]);
 });
 
+test("a token that an overdrawn mint does not let be received is said to pay still", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = [await world.member(100n), await world.member(100n)];
+  const own = await world.run(phone.wallet.send(30n));
+  const other = await world.run(payer.wallet.send(30n));
+  Object.assign(world.mint, { isClosed: true, left: 0n });
+  for (const { token } of [own, other]) {
+    const ended = await world.run(phone.wallet.receive(token!));
+    assert.equal(ended.problem?.code, 204);
+    assert.match(wordingOf(ended).explanation, /Whoever has the token can still spend/);
+  }
+});
+
 test("a pending payment that a restore has overtaken has failed", async (t) => {
   const world = new Simulation(t);
   const phone = await world.member(100n);
