@@ -7,13 +7,14 @@ use harbormint_reserve::Accounts;
 use harbormint_wallet::{Balance, Error, Kind, Operation, Status};
 
 use super::{Day, Device, FUNDS};
-use crate::Member;
+use crate::{Member, fake::World};
 
 /// The member's requests that the mint has accepted.
 type Accepted = BTreeMap<RequestId, Arc<Request>>;
 
 /// An operation was done, or never will be, or is on disk. `begun` is what the command added to the history.
 pub fn what_was_said(
+    world: &World,
     said: &Result<(), Error>,
     begun: &[Operation],
     before: Balance,
@@ -31,12 +32,14 @@ pub fn what_was_said(
         Err(Error::Closed(Conflict::Overdraft))
             if matches!(own.unwrap().kind, Kind::Receive | Kind::Accept) =>
         {
-            assert_eq!(own.unwrap().status, OVERDRAWN)
+            assert!(!world.state().overdrafts.is_empty());
+            assert_eq!(own.unwrap().status, OVERDRAWN);
         }
         // A token was partly spent, and the rest has gone to the member's account.
         Err(Error::PartlyPaid { paid, .. }) if own.unwrap().kind == Kind::Receive => {
             let own = own.unwrap();
             assert_eq!((own.status, paid.0), (Status::Spent, own.amount.0 - own.lost.0));
+            assert_eq!(before, after);
         }
         Err(error) => {
             assert!(own.is_none_or(|own| own.failure().is_some()), "{error}");
@@ -156,7 +159,9 @@ impl Day {
         };
         match (op.kind, op.status) {
             (kind, Status::Unknown) => assert_eq!((kind, op.lost), (Kind::Accept, op.amount)),
-            (Kind::Accept, OVERDRAWN) => assert!(op.receipts.is_empty()),
+            (Kind::Accept, OVERDRAWN) => {
+                assert!(op.receipts.is_empty() && !self.world.state().overdrafts.is_empty())
+            }
             (Kind::Accept, status) => assert!(matches!(status, Status::Pending | Status::Done)),
             (Kind::Redeem(to), Status::Done) => assert_eq!(self.paid_to(to), op.amount.0),
             (Kind::Redeem(to), Status::Spent | Status::Closed(_)) => {

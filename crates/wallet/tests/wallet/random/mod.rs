@@ -277,7 +277,7 @@ impl Day {
             } else if action == Action::Check && code.is_none() && fault == Fault::None {
                 self.judge_check(&device);
             } else if !matches!(action, Action::Resume | Action::Check | Action::Restore) {
-                judge::what_was_said(said, &begun, before, device.member.holds());
+                judge::what_was_said(&world, said, &begun, before, device.member.holds());
             }
         }
         for payment in begun.iter().filter(|operation| operation.kind == Kind::Send) {
@@ -385,9 +385,10 @@ impl Day {
         if let Some(notes) = tokens.choose(&mut self.rng).map(|token| token.plain_notes()) {
             let count = self.rng.random_range(1..=2 * notes.len()).min(notes.len());
             // A payer's note that is passed on as it came has never been the words' to bring back.
-            let from_payers = self.notes_from_payers();
-            let (passed_on, own): (Vec<_>, Vec<_>) =
-                notes[..count].iter().partition(|note| from_payers.contains(note));
+            let (from_payers, unpaid) = (self.notes_from_payers(), self.unpaid());
+            let (passed_on, own): (Vec<_>, Vec<_>) = notes[..count]
+                .iter()
+                .partition(|note| from_payers.contains(note) && unpaid.contains(note));
             self.spend(&passed_on);
             self.claimed += self.spend(&own);
         }
