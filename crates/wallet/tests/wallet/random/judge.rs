@@ -12,13 +12,15 @@ use crate::{Member, fake::World};
 /// The member's requests that the mint has accepted.
 type Accepted = BTreeMap<RequestId, Arc<Request>>;
 
-/// An operation was done, or never will be, or is on disk. `begun` is what the command added to the history.
+/// An operation was done, or never will be, or is on disk. `begun` is what the command added to the history,
+/// and `asked_back` what was unclaimed of the payment that it was to take back.
 pub fn what_was_said(
     world: &World,
     said: &Result<(), Error>,
     begun: &[Operation],
     before: Balance,
     after: Balance,
+    asked_back: Amount,
 ) {
     let own = begun.iter().find(|op| !matches!(op.kind, Kind::Change | Kind::Overtaken));
     match said {
@@ -39,7 +41,8 @@ pub fn what_was_said(
         Err(Error::PartlyPaid { paid, .. }) if own.unwrap().kind == Kind::Receive => {
             let own = own.unwrap();
             assert_eq!((own.status, paid.0), (Status::Spent, own.amount.0 - own.lost.0));
-            assert_eq!(before, after);
+            let unclaimed = before.unclaimed.try_sub(asked_back).unwrap();
+            assert_eq!(Balance { unclaimed, ..before }, after);
         }
         Err(error) => {
             assert!(own.is_none_or(|own| own.failure().is_some()), "{error}");

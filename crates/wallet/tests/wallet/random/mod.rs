@@ -233,6 +233,9 @@ impl Day {
             self.devices.iter_mut().for_each(|other| other.may_be_stale = true);
         }
         let (world, before, mut said) = (self.world.clone(), device.member.holds(), None);
+        let payment =
+            last_unclaimed(&device.member).unwrap().filter(|_| action == Action::TakeBack);
+        let asked_back = Amount(payment.map_or(0, |op| op.amount.0 - op.lost.0));
         let (mut moment, mut copy) = (usize::MAX, None);
         match fault {
             Fault::None => {}
@@ -277,7 +280,14 @@ impl Day {
             } else if action == Action::Check && code.is_none() && fault == Fault::None {
                 self.judge_check(&device);
             } else if !matches!(action, Action::Resume | Action::Check | Action::Restore) {
-                judge::what_was_said(&world, said, &begun, before, device.member.holds());
+                judge::what_was_said(
+                    &world,
+                    said,
+                    &begun,
+                    before,
+                    device.member.holds(),
+                    asked_back,
+                );
             }
         }
         for payment in begun.iter().filter(|operation| operation.kind == Kind::Send) {
@@ -332,8 +342,7 @@ impl Day {
                 member.send(Amount(amount.0 + 3)).map(drop)
             }
             Action::TakeBack => {
-                let history = member.history(u32::MAX)?;
-                let payment = history.iter().find(|op| op.status == Status::Unclaimed);
+                let payment = last_unclaimed(member)?;
                 member.take_back(&network, payment.map_or(0, |op| op.number)).await.map(drop)
             }
             Action::Lock => member.lock(&network, amount, self.shop).await.map(drop),
@@ -422,6 +431,10 @@ impl Day {
         }
         self.devices.push(device);
     }
+}
+
+fn last_unclaimed(wallet: &Wallet) -> Result<Option<Operation>, Error> {
+    Ok(wallet.history(u32::MAX)?.into_iter().find(|op| op.status == Status::Unclaimed))
 }
 
 /// Runs `acting` to its end, and `copying` at this moment of it, if it has so many.
