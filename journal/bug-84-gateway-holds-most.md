@@ -23,6 +23,10 @@ The rule of HTTP holds here too: what a session with any earnings holds among th
 cheats: `a_crowd_that_fills_the_memory_throws_out_no_gateway_that_has_brought_a_request` is the first case, and loses its session without the fix.
 transport: `a_place_that_grows_excused_does_not_make_way_for_its_own_growth`.
 
+A tester, in a separate review of this fix, ran it on real processes, with a crowd at 1,700 addresses. The gateway kept its session 10 times of 10, where it had lost it twice of twice.
+But it lost it 5 times of 5 after a pause of 6 s, in which its earnings faded to nothing. So a session now remembers that it has earned, for its seat too.
+cheats: `nor_when_the_guardian_has_been_paused_since_that_request` failed before.
+
 ## What it cost
 
 Each reply reads its session's earnings once more, and a session that is not established takes the budget's lock twice for each thing that it holds. We did not measure the peak rate again.
@@ -30,5 +34,6 @@ Strangers who earn can have half of the budget excused, which leaves those witho
 
 ## What is left
 
-The limits of bug 66. A gateway whose session has brought no request holds nothing that a stranger could not. Strangers who each bring one share the excused half with it.
+The limits of bug 66. A gateway whose session has brought no request holds nothing that a stranger could not. In such a crowd a new session that begins with large requests can be thrown out again and again, until a small one gets through: see [bug 78](bug-78-new-gateway.md).
+Strangers who each bring one share the excused half with it.
 Excuses go by source, so they do not help a gateway that has the crowd's own address.

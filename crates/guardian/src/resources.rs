@@ -4,7 +4,14 @@
 //! the [prices](harbormint_protocol::price) of the protocol. It earns by requests that are accepted.
 //! So a busy gateway seldom waits for its means, and all floods together get a fixed part of the cores.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use commonware_runtime::{Error, IoBufs, Stream};
 use harbormint_transport::{
@@ -43,6 +50,7 @@ pub(crate) struct Resources {
     pub deposits: Allowance,
     pub guest: Guest,
     memory: [Room; 2],
+    has_earned: AtomicBool,
 }
 
 /// Has a frame paid for when it is announced, and counts its bytes until the next is asked for.
@@ -74,6 +82,7 @@ impl Commons {
             deposits,
             guest: Guest::new(address),
             memory,
+            has_earned: AtomicBool::new(false),
         })
     }
 }
@@ -84,6 +93,12 @@ impl Resources {
         for allowance in [&self.frames, &self.requests, &self.answers, &self.deposits] {
             allowance.earn(reward);
         }
+        self.has_earned.store(true, Relaxed);
+    }
+
+    /// Whether it has ever brought an accepted request. Its earnings may have faded to nothing.
+    pub fn has_earned(&self) -> bool {
+        self.has_earned.load(Relaxed)
     }
 
     /// Counts an accepted request to the merit of the session's source, in each of the two budgets.
@@ -106,10 +121,9 @@ impl Resources {
     /// Counts more memory in one of its places.
     ///
     /// A gateway that is not established holds more than each of a crowd's many addresses. So a
-    /// session with any earnings is excused, or it would be the first to make way.
+    /// session that has ever earned is excused, or it would be the first to make way.
     pub fn grow(&self, place: &Place, bytes: usize) {
-        let earnings = self.frames.balance();
-        if earnings.is_zero() || earnings >= ESTABLISHED_BALANCE_MIN {
+        if !self.has_earned() || self.frames.balance() >= ESTABLISHED_BALANCE_MIN {
             place.grow(bytes);
         } else {
             place.grow_excused(bytes);

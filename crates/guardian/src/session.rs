@@ -189,7 +189,7 @@ async fn read_frames<E: Runtime>(
             Ok(frame) => frame,
             Err(error) => break error,
         };
-        seat.renew(!resources.frames.balance().is_zero());
+        seat.renew(resources.has_earned());
         let count = count_queries(&frame);
         drop(resources.frames.pay(wire::MESSAGE + price::QUERY * count.unwrap_or(0)).await);
         match count.and_then(|_| decode::<Vec<Query>>(&frame)) {

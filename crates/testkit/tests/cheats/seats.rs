@@ -168,6 +168,16 @@ fn queries_that_wait_behind_a_shown_receipt_count_for_their_memory() {
 /// This crowd has addresses of its own. Each holds less than the gateway's requests take together.
 #[test]
 fn a_crowd_that_fills_the_memory_throws_out_no_gateway_that_has_brought_a_request() {
+    crowd_fills_the_memory(None);
+}
+
+/// Nothing is left of its earnings then.
+#[test]
+fn nor_when_the_guardian_has_been_paused_since_that_request() {
+    crowd_fills_the_memory(Some(Duration::from_secs(6)));
+}
+
+fn crowd_fills_the_memory(pause: Option<Duration>) {
     simulate(4, async |world| {
         let (home, mut dens) = (world.stranger().await, Vec::new());
         for _ in 0..240 {
@@ -177,6 +187,12 @@ fn a_crowd_that_fills_the_memory_throws_out_no_gateway_that_has_brought_a_reques
         let gateway = start_gateway(world, &home);
         submit(&gateway, &largest_deposit(world, &gateway).await).await.unwrap();
         let requests = join_all((0..8).map(|_| largest_deposit(world, &gateway))).await;
+        if let Some(pause) = pause {
+            world.machines[0].freeze(true);
+            world.sleep(pause).await;
+            world.machines[0].freeze(false);
+            world.sleep(Duration::from_secs(5)).await;
+        }
 
         let frame = encode(&[vec![accusation(world); 50], vec![longest_find(); 12]].concat());
         let mut crowd = Vec::new();
