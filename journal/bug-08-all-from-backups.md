@@ -26,9 +26,10 @@ A disk that is full, failing or hung may pass, and a gateway must be able to res
 federation: `a_gateway_does_not_start_without_a_place_for_its_receipt_unless_told_to_keep_none` fails without that. It costs a gateway whose disk has turned read-only its next start, until its operator moves the file or says `none`.
 
 A tester, in a separate review of that fix, found places where it still started and could never save: a name that is too long, a loop of links, and a sticky folder with the file of another user. And a draft that another user had left stopped it for no reason.
-It now writes the file again with its own contents, removes a draft that it cannot write, and knows those errors. The test has the first two places, and failed before. The others need a second user, and were tried by hand.
+It now writes the file again with its own contents, and knows those errors. The test has the first two places, and failed before. The others need a second user, and were tried by hand.
 Another tester showed that our first try, which listed the errors that may pass, stopped a gateway on a corrupt or distant disk, and refused one of two that shared a file. Both are mended.
-Gateways that share a file, against the flag's help, can still spoil it for each other.
+A third showed that a link in the draft's place, or such a neighbour, could then empty the file. Each draft now has a name of its own, and a start removes old ones.
+gateway: `neither_a_link_in_a_drafts_place_nor_a_neighbour_empties_the_file` failed before.
 
 ## Payouts that were buried
 

@@ -31,12 +31,15 @@ federation: `deposits_that_a_guardian_has_yet_to_hear_of_do_not_make_up_for_a_lo
 **After an overdraft** all seven showed "holds 0: fully backed, with 0 owed", with a true note of 1,024 unpaid. A closed keyset proves that the books do not know what is owed, so a balance can then be too low, but never enough.
 guardian: `after_an_overdraft_a_balance_can_be_too_low_but_never_enough`.
 
+**That fix caused a bug,** which another tester found. The roll was called four times a second, and the questions piled up in a link that was cut. When it healed they passed their channel's quota, which holds up the whole connection.
+So after a cut of 8 s the mint stayed closed for 2.8 s, and not 0.4. A question is now repeated only every 2 s. guardian: `the_questions_and_answers_of_a_cut_of_eight_seconds_fit_the_channels_burst`.
+
 ## What it cost
 
 A sound mint that is busy shows "backed to within", unless its fees cover what is on its way. An alarm for a shortfall that has been made good lasts until a reading says "fully backed".
 The overview's `verdict` has the new form `{"within": N}`.
 
-A guardian now calls the roll all the time: four small questions a second to each peer. It says "cannot tell yet" of a sound mint while fewer than t answer, or if that and catching up take it over 2 s.
+A guardian now calls the roll all the time: a small question to each peer every 2 s. It says "cannot tell yet" of a sound mint while fewer than t answer, or if that and catching up take it over 2 s.
 
 ## What is left
 

@@ -31,7 +31,8 @@ The worlds of bug 12's two tests now have those liars, and unclaimed deposits, t
 
 ## What it cost
 
-Each deposit takes 40 more bytes on every guardian's disk for ever, and an audit fetches those from each guardian, in one call for each 1,024. It has not been timed on a large mint.
+Each deposit takes 40 more bytes on every guardian's disk for ever, and an audit fetches those from each guardian, in one call for each 1,024. With 8,200 deposits an audit took 0.5 s, and 22 to 24 s while 200 addresses asked for the same pages.
+A guardian serves about 55 pages a second, so 2 million deposits would take 36 s, or over an hour in that flood. That was not run.
 The books gained up to 2.5 KB, so checkpoints are of version 3, and an older data folder is refused. A report and a status gained `credits`.
 
 ## What is left

@@ -97,45 +97,65 @@ fn is_lasting(error: &io::Error) -> bool {
 /// Leaves the file's contents as they are. Only replacing it shows that it can be replaced.
 fn try_place(file: &Path) -> io::Result<()> {
     use ErrorKind::{IsADirectory, NotFound, PermissionDenied};
+    let file = &std::path::absolute(file)?;
     create_draft(file)?;
-    _ = fs::remove_file(draft_of(file));
-    match load(file) {
-        // The folder is there, so only another gateway can have taken the draft away.
-        Ok(bytes) => {
-            replace(file, &bytes).or_else(|it| if it.kind() == NotFound { Ok(()) } else { Err(it) })
-        }
+    remove_drafts(file);
+    match load(file).map(|bytes| replace(file, &bytes)) {
+        // A gateway that shares the file has removed our draft.
+        Ok(Err(error)) if error.kind() == NotFound => Ok(()),
+        Ok(replaced) => replaced,
         Err(error) if matches!(error.kind(), IsADirectory | PermissionDenied) => Err(error),
         Err(_) => Ok(()),
     }
 }
 
-/// An old draft may be another user's.
-fn create_draft(file: &Path) -> io::Result<File> {
-    File::create(draft_of(file)).or_else(|_| {
-        _ = fs::remove_file(draft_of(file));
-        File::create(draft_of(file))
-    })
-}
-
-fn draft_of(file: &Path) -> PathBuf {
-    let mut draft = file.as_os_str().to_owned();
-    draft.push(".new");
-    draft.into()
-}
-
 /// A power cut leaves the old contents or the new.
 fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
     let file = std::path::absolute(file)?;
-    let mut written = create_draft(&file)?;
-    written.write_all(bytes)?;
-    written.sync_all()?;
-    fs::rename(draft_of(&file), &file)?;
+    let (draft, mut written) = create_draft(&file)?;
+    let saved = written.write_all(bytes).and_then(|()| written.sync_all());
+    saved.and_then(|()| fs::rename(&draft, &file)).inspect_err(|_| _ = fs::remove_file(&draft))?;
     file.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}
+
+const DRAFT: &str = ".new-";
+
+/// Each has a name of its own, so that no link or other gateway has a hand in it.
+fn create_draft(file: &Path) -> io::Result<(PathBuf, File)> {
+    let mut draft = file.as_os_str().to_owned();
+    draft.push(format!("{DRAFT}{:08x}", rand::random::<u32>()));
+    File::create_new(&draft).map(|written| (draft.into(), written))
+}
+
+/// A gateway that is killed may leave one.
+fn remove_drafts(file: &Path) {
+    let start = format!("{}{DRAFT}", file.display());
+    let entries = file.parent().and_then(|folder| fs::read_dir(folder).ok());
+    for path in entries.into_iter().flatten().flatten().map(|entry| entry.path()) {
+        if path.to_string_lossy().strip_prefix(&start).is_some_and(|rest| rest.len() == 8) {
+            _ = fs::remove_file(path);
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn neither_a_link_in_a_drafts_place_nor_a_neighbour_empties_the_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("receipt");
+        fs::write(&file, "proof").unwrap();
+        std::os::unix::fs::symlink(&file, folder.path().join("receipt.new")).unwrap();
+        try_place(&file).unwrap();
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| (0..20).for_each(|_| try_place(&file).unwrap()));
+            }
+        });
+        assert_eq!(fs::read(&file).unwrap(), b"proof");
+    }
 
     #[test]
     fn no_error_of_a_full_or_failing_disk_is_a_wrong_place() {

@@ -14,7 +14,7 @@ use harbormint_protocol::{Nonce, Position, ShownReceipt, decode, encode};
 use harbormint_transport::{keys::PeerKey, policer::Tariff};
 use rand_core::Rng;
 
-use super::inquiry::Inquiry;
+use super::{inquiry::Inquiry, roll_call::RollCall};
 use crate::{
     Error, Runtime,
     guardian::Guardian,
@@ -113,7 +113,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
     }
 
     fn call_the_roll(&mut self) {
-        let nonce = self.guardian.monitor.roll_call.lock().as_ref().map(|call| call.nonce);
+        let nonce = self.guardian.monitor.roll_call.lock().as_mut().and_then(RollCall::tick);
         if let Some(nonce) = nonce {
             self.ask(nonce);
         }

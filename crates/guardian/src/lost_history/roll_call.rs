@@ -7,15 +7,26 @@ use std::collections::BTreeMap;
 
 use harbormint_protocol::{Nonce, Position};
 
+/// Questions pile up in a link that is cut. Beyond the channel's burst they then hold up its votes.
+const TICKS_PER_QUESTION: u64 = 8;
+
 pub(crate) struct RollCall {
-    pub nonce: Nonce,
+    nonce: Nonce,
+    ticks: u64,
     /// Each guardian's first answer.
     positions: BTreeMap<usize, Position>,
 }
 
 impl RollCall {
     pub fn new(nonce: Nonce) -> Self {
-        Self { nonce, positions: BTreeMap::new() }
+        Self { nonce, ticks: 0, positions: BTreeMap::new() }
+    }
+
+    /// The nonce, if it is time to ask.
+    pub fn tick(&mut self) -> Option<Nonce> {
+        let is_due = self.ticks.is_multiple_of(TICKS_PER_QUESTION);
+        self.ticks += 1;
+        is_due.then_some(self.nonce)
     }
 
     pub fn hear(&mut self, guardian: usize, nonce: Nonce, position: Position) {
@@ -32,6 +43,15 @@ impl RollCall {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_questions_and_answers_of_a_cut_of_eight_seconds_fit_the_channels_burst() {
+        let mut call = RollCall::new(Nonce([1; 32]));
+        let ticks = 8_000 / crate::limits::NEWS_INTERVAL.as_millis();
+        let questions = (0..ticks).filter_map(|_| call.tick()).count() as u32;
+        let burst = crate::lost_history::peers::TARIFF.quota.burst_size().get();
+        assert!((2..=burst / 2).contains(&questions), "{questions}");
+    }
 
     #[test]
     fn liars_make_a_ledger_seem_neither_current_nor_behind() {

@@ -203,7 +203,8 @@ fn a_gateway_does_not_start_without_a_place_for_its_receipt_unless_told_to_keep_
         local.kill(GATEWAY).unwrap();
         let (root, port) = (local.layout().root().to_owned(), local.ports().gateway(0).port());
         let default = format!("gateway-127.0.0.1-{port}.receipt");
-        fs::create_dir(root.join(format!("{default}.new"))).unwrap();
+        _ = fs::remove_file(root.join(&default));
+        fs::create_dir(root.join(&default)).unwrap();
         let missing = root.join("missing/receipt").display().to_string();
         std::os::unix::fs::symlink("loop", root.join("loop")).unwrap();
         let [looped, long] = ["loop/receipt".into(), "x".repeat(300)]
