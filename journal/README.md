@@ -84,7 +84,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [9](bug-09-false-checkpoint.md): a guardian with the true history jumps to a false checkpoint.
 - [10](bug-10-status-says-open.md): `status` said that the mint was open while nothing was ordered.
 - [11](bug-11-audit-of-an-empty-account.md): the audit called an empty account fully backed.
-- [12](bug-12-audit-believes-a-liar.md): one false report hid a theft from the audit. **Partly mended.**
+- [12](bug-12-audit-believes-a-liar.md): one false report hid a theft from the audit.
 - [13](bug-13-false-shortfall.md): a bad link raised `ReserveShort` on a sound mint.
 - [14](bug-14-chosen-key.md): three founders could choose the whole key.
 - [15](bug-15-three-vouchers.md): three vouchers could empty the reserve with one blank request.
@@ -140,8 +140,34 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [65](bug-65-hindered-repair.md): an author kept honest guardians from fetching its lane. **Partly mended.**
 - [66](bug-66-largest-holder.md): strangers at hundreds of addresses can have a busy HTTP client hung up on.
 - [67](bug-67-copy-of-a-running-guardian.md): the benchmark copied a folder while its guardian still wrote.
-- [68](bug-68-silent-voter.md): a cheat that reported and did not vote cost one honest leader after another its term. **Partly mended.**
-- [69](bug-69-idle-connections.md): idle connections threw out a gateway's session with a guardian. **Partly mended.**
+- [68](bug-68-silent-voter.md): a cheat that reported and did not vote cost one honest leader after another its term.
+- [69](bug-69-idle-connections.md): idle connections threw out a gateway's session with a guardian.
 - [70](bug-70-a-stranger-fills-the-log.md): a stranger fills a server's log.
 - [71](bug-71-leader-blamed-for-vouchers.md): once a batch took t vouchers, honest leaders lost their terms.
 - [72](bug-72-files-made-in-vain.md): a slow disk made files in vain, and was of no use for 16 s.
+- [73](bug-73-two-marks.md): a noticed rollback is forgotten, and a torn mark costs the vote.
+- [74](bug-74-rot-at-the-last-true-guardian.md): one flipped bit makes the last true guardian delete its history. **Partly mended.**
+- [75](bug-75-late-request-in-a-restore.md): a restore succeeds without the notes of a request that is ordered meanwhile.
+- [76](bug-76-hidden-payout.md): the web wallet's history hides a payout to the member's account.
+- [77](bug-77-small-queries.md): queries of one byte take a guardian to 4 GB.
+- [78](bug-78-new-gateway.md): in a flood from hundreds of addresses, a new gateway at a busy mint is slow. **Open.**
+- [79](bug-79-hashes-in-the-quarantine.md): a power cut during a joint repair leaves the chunk hashes where nobody looks.
+- [80](bug-80-quitter-and-lost-packet.md): while a cheat voted to quit, each lost packet cost a term.
+- [81](bug-81-backed-while-busy.md): the dashboard called a robbed mint "fully backed" for as long as it was busy. **Partly mended.**
+- [82](bug-82-free-transfers.md): anybody can fill the reserve's disk. **Open.**
+- [83](bug-83-behind-a-receipt.md): queries that wait behind a shown receipt take memory that is not counted.
+- [84](bug-84-gateway-holds-most.md): a crowd that fills a guardian's memory throws out a gateway that brings requests.
+- [85](bug-85-leader-that-waited.md): a leader that waited for its open proposals lost its term.
+- [86](bug-86-refused-take-back.md): the history is wrong about a token that an overdrawn mint did not let be taken back.
+- [87](bug-87-reserve-forgets.md): the reserve forgot its answers after one flipped bit, or without one file.
+- [88](bug-88-false-all-clear.md): `proof show` gave an all-clear for a receipt that no guardian had seen.
+- [89](bug-89-ceremony-without-a-fingerprint.md): a ceremony could end with nobody able to finish it.
+- [90](bug-90-damaged-key-file.md): a damaged key file was taken for another federation's.
+- [91](bug-91-lost-deposit-hidden.md): the audit cleared a reserve that had lost a credited deposit.
+- [92](bug-92-one-version-two-ledgers.md): guardians that kept different books did not refuse each other.
+- [93](bug-93-drowned-in-requests.md): a returning guardian drowned in its own repeated requests.
+- [94](bug-94-empty-start-spoils-the-folder.md): one start on an empty folder spoiled the true one.
+- [95](bug-95-aborted-and-yet-paid.md): the browser called a write aborted, and the payment was made after a reload.
+- [96](bug-96-closed-storage.md): after a full disk, an open web wallet never worked again, and did not say so.
+- [97](bug-97-silent-gateways-hide-a-restore.md): behind silent gateways, a wallet showed money that was gone, and paid with it.
+- [98](bug-98-panics-at-the-start.md): a guardian panicked at a port that was taken, or a folder that it could not write.
