@@ -30,6 +30,7 @@ It now writes the file again with its own contents, and knows those errors. The 
 Another tester showed that our first try, which listed the errors that may pass, stopped a gateway on a corrupt or distant disk, and refused one of two that shared a file. Both are mended.
 A third showed that a link in the draft's place, or such a neighbour, could then empty the file. Each draft now has a name of its own, and a start removes old ones.
 gateway: `neither_a_link_in_a_drafts_place_nor_a_neighbour_empties_the_file` failed before.
+A fourth held up the sync of that first write for over 10 s, and it then put the old receipt over a newer one. Writes now take turns: `a_slow_check_does_not_undo_a_later_save`.
 
 ## Payouts that were buried
 

@@ -20,7 +20,8 @@ Until the command line learns of a spend, its line still says "returned", and po
 failed before the fix. The day that showed it, with seed 156, passes. It costs nothing.
 
 A tester, in a separate review of this fix, found that the line stayed "returned" if it was `check --all` or a restore that learned of the spend. They now count it too.
-`a_check_too_learns_what_the_payee_has_spent…` failed before.
+Another showed that they then also blamed another device for it, which they no longer do. `a_check_too_learns_what_the_payee_has_spent…` failed before each.
+If the same notes are sent again, a spend is counted for the later payment, since the wallet cannot know whose it was.
 
 The same review found that a web wallet which *receives* its own token at such a mint said "Returned" and "Failed", and not that the token still pays. The failed line now says so, of anybody's token.
 The payment's line still says "Returned", and refers to the other. `a token that an overdrawn mint does not let be received…` failed before.

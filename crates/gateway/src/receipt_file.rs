@@ -8,6 +8,7 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Read, Write},
     path::{Path, PathBuf},
+    sync::Mutex,
 };
 
 use harbormint_client::Quorum;
@@ -23,7 +24,8 @@ use crate::limits::{RECEIPT_READ_WAIT_MAX, RECEIPT_RETRY_GAP, RECEIPT_SAVE_GAP};
 /// Fails if the file could never be kept here, as opposed to not just now.
 pub async fn check(file: &Path) -> io::Result<()> {
     let path = file.to_owned();
-    let tried = timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || try_place(&path))).await;
+    let tried =
+        timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || in_turn(|| try_place(&path)))).await;
     let Ok(Ok(Err(error))) = tried else { return Ok(()) };
     if !is_lasting(&error) {
         return Ok(());
@@ -57,7 +59,7 @@ pub async fn keep(file: PathBuf, quorum: Quorum) {
     while let Ok(furthest) = quorum.furthest_receipt().await {
         if let Some(shown) = furthest.filter(|shown| Some(shown.position()) > saved) {
             let (path, bytes) = (file.clone(), encode(&shown));
-            match spawn_blocking(move || replace(&path, &bytes)).await {
+            match spawn_blocking(move || in_turn(|| replace(&path, &bytes))).await {
                 Ok(Ok(())) => saved = Some(shown.position()),
                 Ok(Err(error)) => {
                     warn!(file = %file.display(), %error, "cannot save the newest receipt");
@@ -68,6 +70,13 @@ pub async fn keep(file: PathBuf, quorum: Quorum) {
         }
         sleep(RECEIPT_SAVE_GAP).await;
     }
+}
+
+/// A check that a hung disk has outlasted goes on, and must not put its old receipt over a newer one.
+fn in_turn<T>(work: impl FnOnce() -> T) -> T {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    work()
 }
 
 /// No receipt is longer than the frame that shows it.
@@ -123,7 +132,7 @@ const DRAFT: &str = ".new-";
 /// Each has a name of its own, so that no link or other gateway has a hand in it.
 fn create_draft(file: &Path) -> io::Result<(PathBuf, File)> {
     let mut draft = file.as_os_str().to_owned();
-    draft.push(format!("{DRAFT}{:08x}", rand::random::<u32>()));
+    draft.push(format!("{DRAFT}{:016x}", rand::random::<u64>()));
     File::create_new(&draft).map(|written| (draft.into(), written))
 }
 
@@ -132,7 +141,7 @@ fn remove_drafts(file: &Path) {
     let start = format!("{}{DRAFT}", file.display());
     let entries = file.parent().and_then(|folder| fs::read_dir(folder).ok());
     for path in entries.into_iter().flatten().flatten().map(|entry| entry.path()) {
-        if path.to_string_lossy().strip_prefix(&start).is_some_and(|rest| rest.len() == 8) {
+        if path.to_string_lossy().strip_prefix(&start).is_some_and(|rest| rest.len() == 16) {
             _ = fs::remove_file(path);
         }
     }
@@ -155,6 +164,22 @@ mod tests {
             }
         });
         assert_eq!(fs::read(&file).unwrap(), b"proof");
+    }
+
+    /// A pipe holds the check up until it is given the old receipt.
+    #[test]
+    fn a_slow_check_does_not_undo_a_later_save() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("receipt");
+        assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
+        std::thread::scope(|scope| {
+            scope.spawn(|| in_turn(|| try_place(&file)).unwrap());
+            let mut pipe = File::options().write(true).open(&file).unwrap();
+            scope.spawn(|| in_turn(|| replace(&file, b"new")).unwrap());
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            pipe.write_all(b"old").unwrap();
+        });
+        assert_eq!(fs::read(&file).unwrap(), b"new");
     }
 
     #[test]

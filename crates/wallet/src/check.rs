@@ -92,13 +92,17 @@ impl Wallet {
 
     /// Drops own notes that another device has spent, with a line in the history if there are any.
     pub(crate) fn write_off(&self, gone: &[Note]) -> Result<Option<Operation>, Error> {
-        if gone.is_empty() {
-            return Ok(None);
+        // After error 204 some may be a token's, which its payee can have spent.
+        let mut taken = Vec::new();
+        for note in gone {
+            taken.extend(self.store.payment(note.serial)?.is_none().then_some(*note));
         }
         self.forget(gone)?;
-        // After error 204 some may be a token's.
         self.count_as_paid(gone)?;
-        let mut operation = self.store.add_operation(Kind::Overtaken, worth(gone)?)?;
+        if taken.is_empty() {
+            return Ok(None);
+        }
+        let mut operation = self.store.add_operation(Kind::Overtaken, worth(&taken)?)?;
         self.end(&mut operation, Status::Done)?;
         Ok(Some(operation))
     }

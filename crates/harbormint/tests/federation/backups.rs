@@ -196,7 +196,7 @@ fn a_receipt_file_that_cannot_be_read_is_not_written_over() {
     });
 }
 
-/// Rights do not bind root, so a folder that is in the way stands for one that may not be written.
+/// Rights do not bind root, so a folder that is in the way stands for a file that may not be used.
 #[test]
 fn a_gateway_does_not_start_without_a_place_for_its_receipt_unless_told_to_keep_none() {
     with_federation(4, async |local, member| {

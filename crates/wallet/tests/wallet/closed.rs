@@ -117,7 +117,7 @@ async fn a_check_too_learns_what_the_payee_has_spent_after_a_refused_take_back()
 
     let note = paid.plain_notes()[0];
     world.state().spent.insert(note.serial.ledger_key());
-    alice.check_held(&network).await.unwrap();
+    assert!(alice.check_held(&network).await.unwrap().is_none(), "no other device took it");
     let history = alice.history(u32::MAX).unwrap();
     let payment = history.iter().find(|op| op.number == payment.number).unwrap();
     assert_eq!(payment.lost, note.denomination.amount());
