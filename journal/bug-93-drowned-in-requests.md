@@ -46,3 +46,7 @@ No format changed. Copies are bounded but not gone: until all but f peers have a
 After a long loss of all answers, the next request may be 4 s away, not one timeout. While honest answers come late, and for 2 s after, what a cheat keeps back
 waits as much longer as all else. If answers are lost just after very late ones, that can last for 32 s. A peer's window stays small until it has answered again.
 We did not measure the peak rate again.
+
+A tester, in a separate review of this fix, could not break it, and found one more cost. If a round trip takes longer than the timeout, blocks are fetched at about half the old rate: 80 a second at 0.4 s, and 20 at 1.2 s,
+where a busy mint made 31. The guardian went live in every run, after 10 to 20 s at 1.2 s, where it had taken 9 to 10. A long, heavy load at that distance was not tried.
+Nor does the fix help a live guardian in a burst: at 5 Mbit/s it received 35 MB for 6, as before.

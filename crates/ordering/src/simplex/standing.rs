@@ -260,8 +260,9 @@ impl<E: Runtime> Standing<E> {
         let finalization = answer.finalization.and_then(|bytes| self.decode(bytes));
         let Federation { namespace, roster, me } = federation;
         let is_ours = |shown: Milestone| shown.is_signed_by(namespace, &roster[usize::from(*me)]);
+        // No signature could show that a peer has kept it, and one that we once garbled must not bar us.
         if let Stage::Announcing { height, heard_by } = &mut self.stage
-            && answer.milestone.is_some_and(|shown| shown.height >= *height && is_ours(shown))
+            && answer.milestone.is_some_and(|shown| shown.height >= *height)
         {
             heard_by.push(answer.peer);
         }

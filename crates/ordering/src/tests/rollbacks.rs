@@ -8,7 +8,10 @@ use super::{
     network::{CONTROL, Packet, VOTES},
     world::{World, ms, simulate},
 };
-use crate::{Role, wire::Control};
+use crate::{
+    Milestone, Role,
+    wire::{Control, encode},
+};
 
 #[test]
 fn a_far_guardian_notices_its_rollback_after_all_have_lost_power() {
@@ -98,6 +101,29 @@ fn a_recovered_guardian_votes_only_once_a_quorum_has_its_milestone() {
         world.network.links().cut.insert((1, 0));
         world.start(0);
         assert_eq!(role_after_probe(world, 0).await, Role::Recovering);
+    });
+}
+
+/// Peers keep the highest unchecked, and show no other afterwards.
+#[test]
+fn a_guardian_that_once_sent_a_false_milestone_can_still_recover() {
+    simulate(0, 4, async |world| {
+        world.network.links().tamper = Box::new(|it| {
+            if it.from == 0
+                && it.channel == CONTROL
+                && matches!(borsh::from_slice(&it.bytes), Ok(Control::Milestone(_)))
+            {
+                let milestone = Milestone { height: u64::MAX, signature: [1; 64] };
+                it.bytes = encode(&Control::Milestone(milestone)).into();
+            }
+            true
+        });
+        world.warm_up().await;
+        world.cut_power(0);
+        world.network.links().tamper = Box::new(|_| true);
+        world.wipe(0);
+        world.start(0);
+        world.wait_until(10, "it votes", |world| world.role(0) == Some(Role::Voting)).await;
     });
 }
 
