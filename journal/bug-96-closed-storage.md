@@ -15,4 +15,21 @@ The screens read the wallet every 3 s. While that fails, or the wallet cannot be
 **The tests.** `a till whose storage was closed on it…` and `a page whose storage cannot be opened…` in `web/browser-test/mishaps.test.ts` failed before the fix.
 In the first cases, on a really full file system, the till reissues the token by itself and the payer's `take-back` is refused, in 4 of 4 runs.
 
-**What it cost.** One more read of the purse every 3 s. The backup cannot be shown while the database cannot be opened, or opened again and written.
+**What it cost.** One more read of the purse every 3 s. The backup cannot be shown while the database cannot be opened, in a page that has not yet read it.
+
+## The fix hid the backup from a full browser
+
+**Mended.**
+
+**Who found it.** A tester, in a separate review of that fix.
+
+**How it showed.** In Chromium, a page was opened with its site over the quota. "Show the backup" did nothing, at 3 of 3 presses, where it had worked before the fix. The screen said that "this may have been written down all the same" (722), though the member had done nothing. With room again, the warning stayed until "Try again".
+
+**The cause.** Only the first connection is spared the writing again. But `overview` writes at once, a full storage aborts that, and from then on no read was answered. The test of this case made `put` throw, which keeps the connection. Chromium aborts the transaction.
+
+**The fix.** While the store cannot be read, [`backup` and `words`](../web/core/wallet/wallet.ts) answer from the purse that was read last. The warning offers the backup also when the storage fails later. `Runner.sync` changes nothing, so its error is 704 and never 722. The screens also try every 3 s before the first `overview` has worked.
+
+**The tests.** `a page that is opened while every commit is aborted…` and `a page whose commits are aborted from some time on…` in `web/browser-test/mishaps.test.ts` abort the transaction, and failed before the fix.
+In the first case the words show at 3 of 3 presses, and the first screen comes back by itself.
+
+**What it cost.** A copy of the purse stays in memory. Such a backup may lack the payee of a locked payment that was made since the last read.

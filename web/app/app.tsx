@@ -60,7 +60,7 @@ function Screens(given: {
     return store.watch(refresh);
   }, [wallet]);
   // No write tells of a store that has failed, or of what it holds when it is back.
-  useInterval(refresh, RESUME_INTERVAL_MS, !!overview);
+  useInterval(refresh, RESUME_INTERVAL_MS, true);
   const trouble = useRegularly(() => wallet.resume(), RESUME_INTERVAL_MS, [wallet]);
 
   if (!overview) return unsaved && <Unsaved wallet={wallet} error={unsaved} retry={refresh} />;
@@ -76,7 +76,7 @@ function Screens(given: {
   if (name === "redeem") return <Redeem {...props} />;
   if (name === "settings") return <Settings {...props} join={join} />;
   // A history that may lack a payment would have the member make it again.
-  if (unsaved) return <Unsaved error={unsaved} retry={refresh} />;
+  if (unsaved) return <Unsaved wallet={wallet} error={unsaved} retry={refresh} />;
   const home = <Home {...props} trouble={trouble} />;
   if (!InviteText.matches(route)) return home;
   return <Invited key={route} {...{ wallet, join }} invite={route} otherwise={home} />;

@@ -179,6 +179,8 @@ describe("mishaps", () => {
         if (!("hasRoom" in window)) throw new DOMException("It is full.", "QuotaExceededError");
         return put.apply(this, values);
       };
+      // Only the button is to try again.
+      Object.assign(window, { setInterval: () => 0 });
     });
     await ada.setOffline(true);
     await ada.page.reload();
@@ -191,6 +193,30 @@ describe("mishaps", () => {
     await ada.press("Try again");
     await ada.go(/^Sent/);
     assert.equal(await ada.read("Token"), token);
+  });
+
+  test("a page that is opened while every commit is aborted shows the backup, and tries again", async () => {
+    const ada = await member();
+    await ada.go(/Backup/);
+    const words = await showWords(ada);
+    await ada.page.addInitScript(abortCommits);
+    await ada.page.reload();
+    assert.match(await ada.page.locator(".notice").innerText(), /^The browser cannot save/);
+    assert.equal(await showWords(ada), words);
+    await ada.page.evaluate(() => void Object.assign(window, { isFull: false }));
+    await ada.holds("5,000");
+  });
+
+  test("a page whose commits are aborted from some time on shows the backup", async () => {
+    const ada = await member();
+    await ada.go(/Backup/);
+    const words = await showWords(ada);
+    await ada.page.evaluate(abortCommits);
+    await redeem(ada);
+    await ada.page.getByRole("alert").waitFor();
+    await ada.page.evaluate(() => void (location.hash = ""));
+    await ada.sees(/do not clear this site's data/);
+    assert.equal(await showWords(ada), words);
   });
 
   test("a redemption whose commit is called aborted, and counts, is shown as made", async () => {
@@ -267,6 +293,22 @@ async function redeem(ada: Phone): Promise<void> {
   await ada.go("Redeem");
   await ada.type("Amount", "300");
   await ada.press("Redeem");
+}
+
+async function showWords(ada: Phone): Promise<string> {
+  await ada.press("Show the backup");
+  return ada.page.getByLabel("Words").innerText();
+}
+
+/** Runs in the page. While `window.isFull` every write is aborted, as Chromium does over its quota. */
+function abortCommits(): void {
+  const { put } = IDBObjectStore.prototype;
+  Object.assign(window, { isFull: true });
+  IDBObjectStore.prototype.put = function (...values) {
+    const request = put.apply(this, values);
+    if (Reflect.get(window, "isFull")) request.onsuccess = () => this.transaction.abort();
+    return request;
+  };
 }
 
 /** Runs in the page. No database can be opened while `window.isFull`. */

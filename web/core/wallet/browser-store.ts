@@ -1,7 +1,6 @@
-import { Code, Problem } from "../errors.ts";
 import { random32, type Hex } from "../protocol/borsh.ts";
 import type { Purse } from "./purse.ts";
-import { maybeWritten, type Store } from "./store.ts";
+import { maybeWritten, unwritable, type Store } from "./store.ts";
 
 /**
  * A purse in IndexedDB, whose writing transactions take turns across all tabs.
@@ -67,7 +66,7 @@ export class BrowserStore implements Store {
     const opening = indexedDB.open(this.name, 1);
     opening.onupgradeneeded = () => opening.result.createObjectStore(TABLE);
     const database = await resultOf(opening);
-    // The first time that is left to `Runner.sync`, so that a full disk still shows the backup.
+    // The first time that is left to `Runner.sync`, so that on a full disk the wallet opens, for its backup.
     if (this.#hasConnected)
       await rewrite(database).catch((error) => (database.close(), Promise.reject(error)));
     this.#hasConnected = true;
@@ -115,10 +114,6 @@ function commit(database: IDBDatabase, edit: (contents: Contents) => Contents) {
       }
     };
   });
-}
-
-function unwritable(): Problem {
-  return new Problem(Code.storage, "The browser cannot save the wallet. Its storage may be full.");
 }
 
 function resultOf<T>(request: IDBRequest<T>): Promise<T> {

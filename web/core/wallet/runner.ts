@@ -7,7 +7,7 @@ import type { Outline } from "./outputs.ts";
 import type { Operation, Purse } from "./purse.ts";
 import { findDeposits, findNotes } from "./restore.ts";
 import { step, type Context } from "./steps.ts";
-import { existing, update } from "./store.ts";
+import { existing, unwritable, update } from "./store.ts";
 
 export class Runner {
   /** By the name of a job, or the number of an operation. */
@@ -33,7 +33,11 @@ export class Runner {
    * be read, and yet a power cut would undo it.
    */
   async sync(): Promise<void> {
-    if (!this.#isSynced) await this.update(() => {});
+    if (this.#isSynced) return;
+    await this.update(() => {}).catch((error) => {
+      // This write changes nothing, so it leaves nothing in doubt.
+      throw error instanceof Problem && error.code === Code.unfinished ? unwritable() : error;
+    });
   }
 
   isRunning({ number }: Operation): boolean {

@@ -24,6 +24,10 @@ export async function update<T>(store: Store, change: (purse: Purse) => T): Prom
   return result;
 }
 
+export function unwritable(): Problem {
+  return new Problem(Code.storage, "The browser cannot save the wallet. Its storage may be full.");
+}
+
 export function maybeWritten(): Problem {
   return new Problem(
     Code.unfinished,

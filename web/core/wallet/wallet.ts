@@ -76,6 +76,8 @@ export class Wallet {
   readonly mint: Federation;
   readonly #context: Context;
   readonly #runner: Runner;
+  /** For the backup alone, which is needed most when the store fails. */
+  #lastRead: Purse;
 
   private constructor(store: Store, purse: Purse, { crew = ALONE, ...given }: Options) {
     const connection = { ...USUAL_CONNECTION, ...given };
@@ -90,6 +92,7 @@ export class Wallet {
       reserve: new Reserve(connection, mint.charter.reserve),
     };
     this.#runner = new Runner(this.#context);
+    this.#lastRead = purse;
   }
 
   /** The wallet in the store, if there is one. It needs no network. */
@@ -134,12 +137,12 @@ export class Wallet {
   }
 
   async words(): Promise<string> {
-    return (await this.#read()).words;
+    return (await this.backup()).words;
   }
 
-  /** All that a restore needs. */
+  /** All that a restore needs. While the store cannot be read, it is as of the last read. */
   async backup(): Promise<Backup> {
-    return backupOf(this.mint, await this.#read());
+    return backupOf(this.mint, await this.#read().catch(() => this.#lastRead));
   }
 
   /** Whether `join` with this invite would change nothing. */
@@ -422,8 +425,8 @@ export class Wallet {
     return this.#runner.update((purse) => (signal?.throwIfAborted(), change(purse)));
   }
 
-  #read(): Promise<Purse> {
-    return this.#runner.read();
+  async #read(): Promise<Purse> {
+    return (this.#lastRead = await this.#runner.read());
   }
 
   get #account() {
