@@ -33,3 +33,20 @@ In the first cases, on a really full file system, the till reissues the token by
 In the first case the words show at 3 of 3 presses, and the first screen comes back by itself.
 
 **What it cost.** A copy of the purse stays in memory. Such a backup may lack the payee of a locked payment that was made since the last read.
+
+## The fix left a till waiting for events that never come
+
+**Mended.**
+
+**Who found it.** A tester, in a separate review of that fix.
+
+**How it showed.** A till took 12 tokens offline, and went online while its disk was full now and then. With a sound disk, some tokens stayed "not final" until a reload. More rarely, every read and write of a tab hung.
+
+**The cause.** When Chromium closes a connection, a transaction that has just begun may get neither `complete` nor `abort`. Its operation then counted as running for ever. An `indexedDB.open` just after that may get no event either, and every later call waited for it.
+
+**The fix.** In [the store](../web/core/wallet/browser-store.ts), the end of a connection fails all that waits on it, and a write is then settled as after an abort. A transaction that gets its turn after that changes nothing. Opening is given up after 10 s, and tried again by the next call.
+
+**The tests.** Two of `a till carries on though its storage closes and one … is never answered` failed before the fix. They imitate the browser's silence. `a redemption that has failed with its connection…` fails if a late transaction may write.
+In the first case, Chromium left a transaction unanswered in 4 of 4 runs, and each time the till reissued all 12 tokens by itself.
+
+**What it cost.** One failure also fails the other calls on its connection. A database that takes over 10 s to open shows the warning meanwhile.

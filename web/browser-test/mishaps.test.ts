@@ -271,6 +271,53 @@ describe("mishaps", () => {
     await shop.holds("5,500");
   });
 
+  for (const silent of ["transaction", "opening"] as const) {
+    test(`a till carries on though its storage closes and one ${silent} is never answered`, async () => {
+      const [ada, shop] = await Promise.all([member(), member()]);
+      await shop.setOffline(true);
+      await shop.receive(await ada.send("500"), "Not final");
+      await shop.page.evaluate((silent) => {
+        const [{ put }, { open }] = [IDBObjectStore.prototype, IDBFactory.prototype];
+        IDBObjectStore.prototype.put = function (value: Partial<Purse> | undefined, key) {
+          const { transaction } = this;
+          const request = put.call(this, value, key);
+          const receiving = value?.operations?.find(({ kind }) => kind === "receive");
+          if (receiving?.status !== "done") return request;
+          IDBObjectStore.prototype.put = put;
+          if (silent === "transaction") transaction.oncomplete = transaction.onabort = null;
+          else IDBFactory.prototype.open = () => ((IDBFactory.prototype.open = open), {} as never);
+          request.onsuccess = () => {
+            transaction.abort();
+            transaction.db.close();
+            transaction.db.dispatchEvent(new Event("close"));
+          };
+          return request;
+        };
+      }, silent);
+      await shop.setOffline(false);
+      await shop.holds("5,500");
+    });
+  }
+
+  test("a redemption that has failed with its connection is not written when its turn comes", async () => {
+    const ada = await member();
+    await ada.go("Redeem");
+    await ada.type("Amount", "300");
+    await ada.page.evaluate(() => {
+      const { transaction } = IDBDatabase.prototype;
+      IDBDatabase.prototype.transaction = function (...values) {
+        if (values[1] === "readwrite") queueMicrotask(() => this.dispatchEvent(new Event("close")));
+        return transaction.apply(this, values);
+      };
+    });
+    await ada.press("Redeem");
+    await ada.sees(/^The browser cannot save/);
+    await ada.page.reload();
+    await ada.go();
+    assert.equal(await ada.page.getByText("Redemption").count(), 0);
+    await ada.holds("5,000");
+  });
+
   test("a page whose storage cannot be opened warns against clearing it, and tries again", async () => {
     const ada = await member();
     await ada.page.addInitScript(refuseToOpen);

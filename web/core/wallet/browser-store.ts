@@ -1,3 +1,4 @@
+import { STORAGE_OPEN_MS_MAX } from "../limits.ts";
 import { random32, type Hex } from "../protocol/borsh.ts";
 import type { Purse } from "./purse.ts";
 import { maybeWritten, unwritable, type Store } from "./store.ts";
@@ -9,7 +10,7 @@ import { maybeWritten, unwritable, type Store } from "./store.ts";
  * log. So after a failure this connects anew, and believes nothing that it has not written again.
  */
 export class BrowserStore implements Store {
-  #connection: Promise<IDBDatabase> | undefined;
+  #connection: Promise<Connection> | undefined;
   #hasConnected = false;
 
   /** It connects when it is first used. */
@@ -31,12 +32,16 @@ export class BrowserStore implements Store {
   async write(change: (purse: Purse | undefined) => Purse): Promise<void> {
     const own = random32();
     let replaced: Contents | undefined;
+    let isGivenUp = false;
     const edit = (contents: Contents) => {
+      // The transaction may get its turn after the caller was told that it failed.
+      if (isGivenUp) throw unwritable();
       const purse = change(contents.purse);
       replaced = contents;
       return { purse, writes: [own, ...contents.writes].slice(0, WRITES_KEPT) };
     };
     const unput = await this.#use((database) => commit(database, edit)).catch(async (error) => {
+      isGivenUp = true;
       if (!replaced) throw error;
       const writes = await this.#use(rewrite).catch(() => Promise.reject(maybeWritten()));
       if (writes.includes(own)) return;
@@ -48,29 +53,56 @@ export class BrowserStore implements Store {
 
   /** Any failure is error 704, and ends the connection. */
   async #use<T>(work: (database: IDBDatabase) => Promise<T>): Promise<T> {
-    const connection = (this.#connection ??= this.#connect());
-    const forget = () => void (this.#connection === connection && (this.#connection = undefined));
-    let database;
+    const connecting = (this.#connection ??= this.#connect());
+    const forget = () => void (this.#connection === connecting && (this.#connection = undefined));
     try {
-      database = await connection;
-      database.onclose = forget;
-      return await work(database);
+      const connection = await connecting;
+      connection.onclose = forget;
+      return await connection.run(work);
     } catch {
       forget();
-      database?.close();
       throw unwritable();
     }
   }
 
-  async #connect(): Promise<IDBDatabase> {
-    const opening = indexedDB.open(this.name, 1);
-    opening.onupgradeneeded = () => opening.result.createObjectStore(TABLE);
-    const database = await resultOf(opening);
+  async #connect(): Promise<Connection> {
+    const connection = new Connection(await openDatabase(this.name));
     // The first time that is left to `Runner.sync`, so that on a full disk the wallet opens, for its backup.
-    if (this.#hasConnected)
-      await rewrite(database).catch((error) => (database.close(), Promise.reject(error)));
+    if (this.#hasConnected) await connection.run(rewrite);
     this.#hasConnected = true;
-    return database;
+    return connection;
+  }
+}
+
+/** An open database, until its first failure. Chromium may send no event for what is under way by then. */
+class Connection {
+  onclose = () => {};
+  readonly #waiting = new Set<(error: Error) => void>();
+
+  constructor(private readonly database: IDBDatabase) {
+    database.onclose = () => this.#close();
+  }
+
+  /** Rejects at once if the connection ends, though the work may still go on. */
+  async run<T>(work: (database: IDBDatabase) => Promise<T>): Promise<T> {
+    let giveUp!: (error: Error) => void;
+    try {
+      return await new Promise((resolve, reject) => {
+        this.#waiting.add((giveUp = reject));
+        work(this.database).then(resolve, reject);
+      });
+    } catch (error) {
+      this.#close();
+      throw error;
+    } finally {
+      this.#waiting.delete(giveUp);
+    }
+  }
+
+  #close(): void {
+    this.database.close();
+    this.onclose();
+    for (const giveUp of this.#waiting) giveUp(unwritable());
   }
 }
 
@@ -84,6 +116,21 @@ interface Contents {
   purse: Purse | undefined;
   /** The random names of the last writes that made the purse, newest first. */
   writes: Hex[];
+}
+
+/** After a full disk, Chromium may never answer. */
+function openDatabase(name: string): Promise<IDBDatabase> {
+  return new Promise((resolve, reject) => {
+    const opening = indexedDB.open(name, 1);
+    opening.onupgradeneeded = () => opening.result.createObjectStore(TABLE);
+    const timer = setTimeout(() => {
+      opening.onsuccess = () => opening.result.close();
+      reject(unwritable());
+    }, STORAGE_OPEN_MS_MAX);
+    resultOf(opening)
+      .then(resolve, reject)
+      .finally(() => clearTimeout(timer));
+  });
 }
 
 /** Makes what can be read final, so that no aborted commit can replace it. Returns its `writes`. */
