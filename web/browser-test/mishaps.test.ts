@@ -179,6 +179,8 @@ describe("mishaps", () => {
         if (!("hasRoom" in window)) throw new DOMException("It is full.", "QuotaExceededError");
         return put.apply(this, values);
       };
+      // Only the button is to try again.
+      Object.assign(window, { setInterval: () => 0 });
     });
     await ada.setOffline(true);
     await ada.page.reload();
@@ -191,6 +193,30 @@ describe("mishaps", () => {
     await ada.press("Try again");
     await ada.go(/^Sent/);
     assert.equal(await ada.read("Token"), token);
+  });
+
+  test("a page that is opened while every commit is aborted shows the backup, and tries again", async () => {
+    const ada = await member();
+    await ada.go(/Backup/);
+    const words = await showWords(ada);
+    await ada.page.addInitScript(abortCommits);
+    await ada.page.reload();
+    assert.match(await ada.page.locator(".notice").innerText(), /^The browser cannot save/);
+    assert.equal(await showWords(ada), words);
+    await ada.page.evaluate(() => void Object.assign(window, { isFull: false }));
+    await ada.holds("5,000");
+  });
+
+  test("a page whose commits are aborted from some time on shows the backup", async () => {
+    const ada = await member();
+    await ada.go(/Backup/);
+    const words = await showWords(ada);
+    await ada.page.evaluate(abortCommits);
+    await redeem(ada);
+    await ada.page.getByRole("alert").waitFor();
+    await ada.page.evaluate(() => void (location.hash = ""));
+    await ada.sees(/do not clear this site's data/);
+    assert.equal(await showWords(ada), words);
   });
 
   test("a redemption whose commit is called aborted, and counts, is shown as made", async () => {
@@ -245,6 +271,53 @@ describe("mishaps", () => {
     await shop.holds("5,500");
   });
 
+  for (const silent of ["transaction", "opening"] as const) {
+    test(`a till carries on though its storage closes and one ${silent} is never answered`, async () => {
+      const [ada, shop] = await Promise.all([member(), member()]);
+      await shop.setOffline(true);
+      await shop.receive(await ada.send("500"), "Not final");
+      await shop.page.evaluate((silent) => {
+        const [{ put }, { open }] = [IDBObjectStore.prototype, IDBFactory.prototype];
+        IDBObjectStore.prototype.put = function (value: Partial<Purse> | undefined, key) {
+          const { transaction } = this;
+          const request = put.call(this, value, key);
+          const receiving = value?.operations?.find(({ kind }) => kind === "receive");
+          if (receiving?.status !== "done") return request;
+          IDBObjectStore.prototype.put = put;
+          if (silent === "transaction") transaction.oncomplete = transaction.onabort = null;
+          else IDBFactory.prototype.open = () => ((IDBFactory.prototype.open = open), {} as never);
+          request.onsuccess = () => {
+            transaction.abort();
+            transaction.db.close();
+            transaction.db.dispatchEvent(new Event("close"));
+          };
+          return request;
+        };
+      }, silent);
+      await shop.setOffline(false);
+      await shop.holds("5,500");
+    });
+  }
+
+  test("a redemption that has failed with its connection is not written when its turn comes", async () => {
+    const ada = await member();
+    await ada.go("Redeem");
+    await ada.type("Amount", "300");
+    await ada.page.evaluate(() => {
+      const { transaction } = IDBDatabase.prototype;
+      IDBDatabase.prototype.transaction = function (...values) {
+        if (values[1] === "readwrite") queueMicrotask(() => this.dispatchEvent(new Event("close")));
+        return transaction.apply(this, values);
+      };
+    });
+    await ada.press("Redeem");
+    await ada.sees(/^The browser cannot save/);
+    await ada.page.reload();
+    await ada.go();
+    assert.equal(await ada.page.getByText("Redemption").count(), 0);
+    await ada.holds("5,000");
+  });
+
   test("a page whose storage cannot be opened warns against clearing it, and tries again", async () => {
     const ada = await member();
     await ada.page.addInitScript(refuseToOpen);
@@ -267,6 +340,22 @@ async function redeem(ada: Phone): Promise<void> {
   await ada.go("Redeem");
   await ada.type("Amount", "300");
   await ada.press("Redeem");
+}
+
+async function showWords(ada: Phone): Promise<string> {
+  await ada.press("Show the backup");
+  return ada.page.getByLabel("Words").innerText();
+}
+
+/** Runs in the page. While `window.isFull` every write is aborted, as Chromium does over its quota. */
+function abortCommits(): void {
+  const { put } = IDBObjectStore.prototype;
+  Object.assign(window, { isFull: true });
+  IDBObjectStore.prototype.put = function (...values) {
+    const request = put.apply(this, values);
+    if (Reflect.get(window, "isFull")) request.onsuccess = () => this.transaction.abort();
+    return request;
+  };
 }
 
 /** Runs in the page. No database can be opened while `window.isFull`. */
