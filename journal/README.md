@@ -158,7 +158,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [83](bug-83-behind-a-receipt.md): queries that wait behind a shown receipt take memory that is not counted.
 - [84](bug-84-gateway-holds-most.md): a crowd that fills a guardian's memory throws out a gateway that brings requests.
 - [85](bug-85-leader-that-waited.md): a leader that waited for its open proposals lost its term.
-- [86](bug-86-refused-take-back.md): the history is wrong about a token that an overdrawn mint did not let be taken back.
+- [86](bug-86-refused-take-back.md): the history is wrong about a token that an overdrawn mint did not let be taken back. **Partly mended.**
 - [87](bug-87-reserve-forgets.md): the reserve forgot its answers after one flipped bit, or without one file.
 - [88](bug-88-false-all-clear.md): `proof show` gave an all-clear for a receipt that no guardian had seen.
 - [89](bug-89-ceremony-without-a-fingerprint.md): a ceremony could end with nobody able to finish it.
@@ -171,3 +171,4 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [96](bug-96-closed-storage.md): after a full disk, an open web wallet never worked again, and did not say so.
 - [97](bug-97-silent-gateways-hide-a-restore.md): behind silent gateways, a wallet showed money that was gone, and paid with it.
 - [98](bug-98-panics-at-the-start.md): a guardian panicked at a port that was taken, or a folder that it could not write.
+- [99](bug-99-old-folder-with-a-rotten-log.md): an old folder with a rotten log was not noticed, and voted twice. **Partly mended.**

@@ -1,6 +1,6 @@
 # Bug 86: The history is wrong about a token that an overdrawn mint did not let be taken back
 
-**Mended.** It takes a mint with too little left, and so a leaked key or more than f cheats. No money was lost by it.
+**Partly mended.** It takes a mint with too little left, and so a leaked key or more than f cheats. No money was lost by it.
 
 ## How it showed
 
@@ -25,3 +25,8 @@ If the same notes are sent again, a spend is counted for the later payment, sinc
 
 The same review found that a web wallet which *receives* its own token at such a mint said "Returned" and "Failed", and not that the token still pays. The failed line now says so, of anybody's token.
 The payment's line still says "Returned", and refers to the other. `a token that an overdrawn mint does not let be received…` failed before.
+
+## What is left
+
+A token of somebody else's that gets error 204 joins the balance too. If its payer then spends it, the command line says that another device has the member's words, and by our reading so does the web wallet, of any token. The balance is right.
+A tester found this in a separate review of the fixes above. Such notes would need a mark in both wallets' files, which we have not tried. `no_other_device_is_blamed_for_what_a_payer_takes_back…` in `open.rs` is expected to fail.

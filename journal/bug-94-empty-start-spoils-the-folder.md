@@ -18,7 +18,7 @@ The guardian was convicted in 4 runs of 5, and never before the fix. Now it vote
 `a_recovered_guardian_votes_only_once_a_quorum_has_its_milestone` fails with the first fix alone.
 
 **A third review** ran 47 rounds on real processes. Every old folder was noticed, and every recovery ended. By reading it saw that a guardian which had once sent a garbled milestone could never recover, since we checked
-the signature of what was shown back. We no longer do: `a_guardian_that_once_sent_a_false_milestone_can_still_recover`. It also suspects that a true folder whose log has rotted too may still vote twice, since that ignores milestones. Nobody has tried it.
+the signature of what was shown back. We no longer do: `a_guardian_that_once_sent_a_false_milestone_can_still_recover`. It also suspected [bug 99](bug-99-old-folder-with-a-rotten-log.md).
 
 **What it cost.** A recovery takes one beat and one round trip more. A folder that is replaced by one that has come so far is still old, as it must be.
 

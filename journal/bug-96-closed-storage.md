@@ -50,3 +50,6 @@ In the first case the words show at 3 of 3 presses, and the first screen comes b
 In the first case, Chromium left a transaction unanswered in 4 of 4 runs, and each time the till reissued all 12 tokens by itself.
 
 **What it cost.** One failure also fails the other calls on its connection. A database that takes over 10 s to open shows the warning meanwhile.
+
+**A last review** found no hang and no lost write in 31 rounds. But with 2 s for each sync, the screen's retries queued up writes, and the wallet took 61 s to open where it had taken 18. They now share one, which gave 45 s.
+`those who wait for a slow disk at the start share one write` failed before.

@@ -141,7 +141,11 @@ fn remove_drafts(file: &Path) {
     let start = format!("{}{DRAFT}", file.display());
     let entries = file.parent().and_then(|folder| fs::read_dir(folder).ok());
     for path in entries.into_iter().flatten().flatten().map(|entry| entry.path()) {
-        if path.to_string_lossy().strip_prefix(&start).is_some_and(|rest| rest.len() == 16) {
+        if path
+            .to_string_lossy()
+            .strip_prefix(&start)
+            .is_some_and(|rest| rest.len() == 16 && u64::from_str_radix(rest, 16).is_ok())
+        {
             _ = fs::remove_file(path);
         }
     }

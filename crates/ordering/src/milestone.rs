@@ -7,6 +7,8 @@ use commonware_cryptography::{
     ed25519::{PrivateKey, PublicKey, Signature},
 };
 
+use crate::wire::encode;
+
 /// Says that the signer's disk holds every block up to `height`, or a checkpoint in their place.
 ///
 /// Peers keep it only to show it back. A guardian that is too far away for its votes to count casts
@@ -15,20 +17,23 @@ use commonware_cryptography::{
 pub struct Milestone {
     /// The last block that the signer had delivered.
     pub height: u64,
+    /// The signer's folder knows a finalization of this view or a later one, which no folder from
+    /// before its last recovery does. Unlike the height, that outlasts a rotten log.
+    pub view: u64,
     /// By its identity key.
     pub signature: [u8; 64],
 }
 
 impl Milestone {
-    pub(crate) fn sign(namespace: &[u8; 32], signer: &PrivateKey, height: u64) -> Self {
-        let signature = signer.sign(&domain(namespace), &height.to_le_bytes());
+    pub(crate) fn sign(namespace: &[u8; 32], signer: &PrivateKey, height: u64, view: u64) -> Self {
+        let signature = signer.sign(&domain(namespace), &encode(&(height, view)));
         let signature = signature.as_ref().try_into().expect("Ed25519 signatures have 64 bytes");
-        Self { height, signature }
+        Self { height, view, signature }
     }
 
     pub(crate) fn is_signed_by(&self, namespace: &[u8; 32], key: &PublicKey) -> bool {
         Signature::decode(bytes::Bytes::copy_from_slice(&self.signature))
-            .is_ok_and(|it| key.verify(&domain(namespace), &self.height.to_le_bytes(), &it))
+            .is_ok_and(|it| key.verify(&domain(namespace), &encode(&(self.height, self.view)), &it))
     }
 }
 

@@ -34,7 +34,7 @@ export class Runner {
    */
   async sync(): Promise<void> {
     if (this.#isSynced) return;
-    await this.update(() => {}).catch((error) => {
+    await this.once("sync", () => this.update(() => {})).catch((error) => {
       // This write changes nothing, so it leaves nothing in doubt.
       throw error instanceof Problem && error.code === Code.unfinished ? unwritable() : error;
     });

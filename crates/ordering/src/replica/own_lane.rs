@@ -47,9 +47,9 @@ impl OwnLane {
         self.tip.sequence == 0
     }
 
-    pub fn milestone(&mut self, federation: &Federation, height: u64) -> Milestone {
-        self.milestone.take_if(|last| last.height != height);
-        let sign = || Milestone::sign(&federation.namespace, &self.signer, height);
+    pub fn milestone(&mut self, federation: &Federation, height: u64, view: u64) -> Milestone {
+        self.milestone.take_if(|last| (last.height, last.view) != (height, view));
+        let sign = || Milestone::sign(&federation.namespace, &self.signer, height, view);
         *self.milestone.get_or_insert_with(sign)
     }
 

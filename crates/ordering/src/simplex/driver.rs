@@ -385,8 +385,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     fn beat(&mut self, now: SystemTime) {
         self.last_beat = now;
         self.report(now);
-        if self.standing.may_sign_milestones() {
-            let milestone = self.replica.milestone();
+        if let Some(view) = self.standing.milestone_view() {
+            let milestone = self.replica.milestone(view);
             self.replica.send(None, &Control::Milestone(milestone));
         }
         for peer in self.federation.guardians().filter(|peer| *peer != self.federation.me) {

@@ -149,7 +149,7 @@ mod fuzz {
 
     #[test]
     fn files() {
-        let milestone = Some(Milestone { height: 7, signature: [1; 64] });
+        let milestone = Some(Milestone { height: 7, view: 3, signature: [1; 64] });
         let state = vec![Signed { votes: [Some((3, vec![1; 40])), None, None], milestone }; 2];
         Target::new("last signed", [encode(&(checksum(&state), &state))])
             .with_byte_strings()

@@ -68,6 +68,8 @@ pub(super) struct Standing<E: Runtime> {
     store: Option<Store<E>>,
     mark: Mark,
     stage: Stage,
+    /// The view of the fresh block, or of the mark's floor. No later mark has a lower floor.
+    recovered_view: u64,
 }
 
 type Store<E> = Metadata<Inspected<E>, U64, Vec<u8>>;
@@ -154,7 +156,8 @@ impl<E: Runtime> Standing<E> {
         let journal =
             Journal::read(context.child("journal"), (&scheme, me), quarantine, noted).await;
         let stage = Stage::Recovering(None);
-        let mut standing = Self { disk, scheme, store: Some(store), mark, stage };
+        let mut standing =
+            Self { disk, scheme, store: Some(store), mark, stage, recovered_view: 0 };
         let marked = match &standing.mark {
             Mark::Intact { floor } | Mark::Refilling { floor } => {
                 floor.clone().map_or(Some(None), |bytes| standing.decode(bytes).map(Some))
@@ -165,6 +168,7 @@ impl<E: Runtime> Standing<E> {
             marked.iter().flatten().chain(&journal.last).max_by_key(|it| it.view()).cloned()
         };
         let view_of = |floor: &Option<Finalization>| floor.as_ref().map_or(0, |it| it.view().get());
+        standing.recovered_view = marked.as_ref().map_or(0, view_of);
         let journal =
             journal.and_then(|it| it.check(&synced, view_of(&floor_of(&it))).map(|()| it));
         let journal = match journal.map_err(|error| error.judged(quarantine)) {
@@ -234,10 +238,13 @@ impl<E: Runtime> Standing<E> {
         }
     }
 
+    /// What our milestones say of the last recovery, if we may sign any.
+    ///
     /// While we probe, a new milestone would be shown back to us as one that we have forgotten. And
     /// one from a recovery that cannot end would condemn the true folder, if this one is a mistake.
-    pub fn may_sign_milestones(&self) -> bool {
+    pub fn milestone_view(&self) -> Option<u64> {
         matches!(self.stage, Stage::Announcing { .. } | Stage::Voting)
+            .then_some(self.recovered_view)
     }
 
     /// The nonce to probe `peer` with, if we still wait for its answer.
@@ -268,9 +275,11 @@ impl<E: Runtime> Standing<E> {
         }
         let Stage::Probing(probe) = &mut self.stage else { return };
         probe.answered.push(answer.peer);
-        let milestone = answer.milestone.filter(|_| matches!(self.mark, Mark::Intact { .. }));
-        probe.forgot |=
-            milestone.is_some_and(|shown| shown.height > probe.height && is_ours(shown));
+        let has_its_log = matches!(self.mark, Mark::Intact { .. });
+        probe.forgot |= answer.milestone.is_some_and(|shown| {
+            (shown.view > probe.finalized_view || has_its_log && shown.height > probe.height)
+                && is_ours(shown)
+        });
         let decode = |bytes| Vote::decode(bytes::Bytes::from(bytes)).ok();
         for vote in answer.votes.into_iter().filter_map(decode) {
             probe.forgot |= vote.view().get() > probe.finalized_view
@@ -326,6 +335,7 @@ impl<E: Runtime> Standing<E> {
                 && latest.view().get() >= view + OPTIMISTIC_VIEWS
                 && delivered_height >= height
             {
+                self.recovered_view = view;
                 self.stage = Stage::Announcing { height, heard_by: Vec::new() };
             }
         }

@@ -113,7 +113,7 @@ fn a_guardian_that_once_sent_a_false_milestone_can_still_recover() {
                 && it.channel == CONTROL
                 && matches!(borsh::from_slice(&it.bytes), Ok(Control::Milestone(_)))
             {
-                let milestone = Milestone { height: u64::MAX, signature: [1; 64] };
+                let milestone = Milestone { height: u64::MAX, view: 0, signature: [1; 64] };
                 it.bytes = encode(&Control::Milestone(milestone)).into();
             }
             true

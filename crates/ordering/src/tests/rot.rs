@@ -43,6 +43,42 @@ fn three_rotten_logs_cost_no_vote_though_the_power_fails_before_they_are_refille
 }
 
 #[test]
+fn a_folder_that_was_replaced_is_noticed_though_its_log_has_rotted() {
+    assert_eq!(put_back_with_a_rotten_log(true), Role::Recovering);
+}
+
+#[test]
+fn so_is_an_old_copy_of_a_guardian_whose_votes_reach_nobody() {
+    harbormint_known_bug::fails(99, "Voting", || {
+        assert_eq!(put_back_with_a_rotten_log(false), Role::Recovering);
+    });
+}
+
+/// Only milestones can show that the folder is old.
+fn put_back_with_a_rotten_log(was_replaced: bool) -> Role {
+    simulate(0, 4, async |world| {
+        world.network.links().tamper =
+            Box::new(|it| it.from != 0 || it.channel != super::network::VOTES);
+        world.warm_up().await;
+        world.cut_power(0);
+        let folder = world.backup(0);
+        if was_replaced {
+            world.wipe(0);
+        }
+        world.start(0);
+        world.wait_until(10, "it votes", |world| world.role(0) == Some(Role::Voting)).await;
+        world.wait(500).await;
+        world.cut_power(0);
+        world.restore(0, folder);
+        let disk = &world.nodes[0].disk;
+        disk.flip(LOG, &disk.files(LOG)[0].0, 30);
+        world.nodes[0].memory.lock().seen_height = 0;
+        world.start(0);
+        role_after_probe(world, 0).await
+    })
+}
+
+#[test]
 fn with_every_log_rotten_nobody_comes_to_a_fresh_block() {
     simulate(0, 4, async |world| {
         world.warm_up().await;

@@ -61,7 +61,7 @@ fn bulk_messages() {
 #[test]
 fn control_messages() {
     let (tips, vote) = (cut().tips, votes()[0].to_vec());
-    let milestone = Milestone { height: 2, signature: [1; 64] };
+    let milestone = Milestone { height: 2, view: 1, signature: [1; 64] };
     let seeds = [
         Control::Proposal(cut()),
         Control::GetBlocks { digest: [1; 32], above: 2 },
