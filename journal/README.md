@@ -172,3 +172,4 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [97](bug-97-silent-gateways-hide-a-restore.md): behind silent gateways, a wallet showed money that was gone, and paid with it.
 - [98](bug-98-panics-at-the-start.md): a guardian panicked at a port that was taken, or a folder that it could not write.
 - [99](bug-99-old-folder-with-a-rotten-log.md): an old folder with a rotten log was not noticed, and voted twice. **Partly mended.**
+- [100](bug-100-rotten-marks.md): rot in the marks of three guardians closes the mint for good. **Open.**

@@ -16,3 +16,5 @@
 
 **What is left.** An old copy of the same folder, with no recovery since, if its log has rotted and peers have saved its milestones but none of its later votes. Those share a connection, so that is rare.
 `so_is_an_old_copy_of_a_guardian_whose_votes_reach_nobody` is expected to fail. The log's height could be kept outside the log, synced before each milestone. That has not been tried.
+
+**A separate review** reran the first case, which was noticed 15 times of 15. In 84 rounds of faults after recoveries no sound folder was taken for old.

@@ -38,6 +38,23 @@ fn a_noticed_rollback_outlives_a_rotten_mark_whenever_the_next_start_is_cut_shor
     });
 }
 
+#[test]
+fn rot_in_one_mark_costs_no_vote() {
+    let roles = MARKS.map(|name| {
+        simulate(0, 4, async |world| {
+            world.warm_up().await;
+            world.cut_power(0);
+            let disk = &world.nodes[0].disk;
+            if disk.files(STANDING).iter().any(|(file, bytes)| file == name && bytes.len() > 10) {
+                disk.flip(STANDING, name, 10);
+            }
+            world.start(0);
+            role_after_probe(world, 0).await
+        })
+    });
+    harbormint_known_bug::fails(100, "Recovering", || assert_eq!(roles, [Role::Voting; 2]));
+}
+
 /// Guardians that start together also write their marks together.
 #[test]
 fn rotten_logs_cost_no_vote_though_a_power_cut_tears_the_marks() {
