@@ -170,6 +170,18 @@ mod tests {
         assert_eq!(fs::read(&file).unwrap(), b"proof");
     }
 
+    #[test]
+    fn a_start_removes_old_drafts_and_nothing_that_only_looks_like_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("receipt");
+        let (draft, _) = create_draft(&file).unwrap();
+        let others = folder.path().join("receipt.new-gateway-number-2");
+        fs::write(&others, "proof").unwrap();
+        try_place(&file).unwrap();
+        assert!(!draft.exists());
+        assert!(others.exists());
+    }
+
     /// A pipe holds the check up until it is given the old receipt.
     #[test]
     fn a_slow_check_does_not_undo_a_later_save() {
