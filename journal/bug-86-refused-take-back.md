@@ -1,6 +1,6 @@
 # Bug 86: The history is wrong about a token that an overdrawn mint did not let be taken back
 
-**Partly mended.** It takes a mint with too little left, and so a leaked key or more than f cheats. No money was lost by it.
+**Mended.** It takes a mint with too little left, and so a leaked key or more than f cheats. No money was lost by it.
 
 ## How it showed
 
@@ -26,7 +26,18 @@ If the same notes are sent again, a spend is counted for the later payment, sinc
 The same review found that a web wallet which *receives* its own token at such a mint said "Returned" and "Failed", and not that the token still pays. The failed line now says so, of anybody's token.
 The payment's line still says "Returned", and refers to the other. `a token that an overdrawn mint does not let be received…` failed before.
 
-## What is left
+## Another device was blamed
 
-A token of somebody else's that gets error 204 joins the balance too. If its payer then spends it, the command line says that another device has the member's words, and by our reading so does the web wallet, of any token. The balance is right.
-A tester found this in a separate review of the fixes above. Such notes would need a mark in both wallets' files, which we have not tried. `no_other_device_is_blamed_for_what_a_payer_takes_back…` in `open.rs` is expected to fail.
+A token of somebody else's that gets error 204 joins the balance too. If its payer then spent it, the command line said that another device had the member's words. The web wallet said so of any token,
+also when a redemption met those notes. The balance was right. A tester found this in a separate review of the fixes above.
+
+Both wallets took every note of the balance for one that only the words can spend. Now they mark a token's notes as *exposed* when these join it, and the mark stays through later operations and restores.
+Spent notes with the mark get a line of their own, which says that anyone who had the token can have spent them. On the command line its kind is `gone`. The others are still put down to another device.
+
+Notes that a restore finds are not marked, although error 204 leaves them as they are too. Only another device with the words can have spent them, or put them in a token.
+
+`no_other_device_is_blamed…`, `nor_is_one_after…` and `a_second_device_at_an_overdrawn_mint…` in `closed.rs` failed before, as did the four tests of `web/test/overdrawn.test.ts`.
+The third of these, and the web wallet's fourth, hold that a real second device is still reported, with just what it took. The same change mends [bug 101](bug-101-parts-with-a-spent-note.md).
+
+**It costs** a format. The command line's files are now of version 5, which earlier programs refuse. `a_wallet_of_version_4…` in `files.rs` holds that the upgrade keeps the address, and does not give it to a copy.
+The browser's data has no version, and gains an optional field that an earlier page ignores. Notes that joined a balance before this change have no mark, except those of the command line's own tokens.

@@ -118,6 +118,10 @@ export function wordingOf(operation: Operation): Wording {
   }
   if (status === "pending") return { title, ...pending, change };
   if (kind === "send") return { title, badge: "Spent", tone: "plain", explanation: done, change };
+  if (kind === "overtaken" && operation.isExposed) {
+    const explanation = `Notes worth ${figure(amount)} have left your balance. They were in a token that the mint did not reissue, and are now spent. Anyone who had that token can have done it.`;
+    return { title: "Spent elsewhere", badge: "Gone", tone: "bad", explanation, change };
+  }
   if (kind === "overtaken") {
     const explanation = `Another device with your 12 words has taken ${figure(amount)}, by a restore or a payment. ${done}`;
     return { title, badge: "Gone", tone: "bad", explanation, change };

@@ -102,7 +102,7 @@ impl Wallet {
                         Err(Error::Closed(_)) if needs_no_change => may_merge = false,
                         merged => merged?,
                     }
-                } else if self.drop_spent(network, &taken).await?.is_none() {
+                } else if self.drop_spent(network, &taken).await?.is_empty() {
                     let operation = self.begin_parts(account, amount, &taken)?;
                     return self.succeed(network, operation).await;
                 }

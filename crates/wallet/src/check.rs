@@ -70,41 +70,45 @@ impl Wallet {
         Ok(network.check(self.sentinel()?.as_slice()).await? == [true])
     }
 
-    /// Drops the wallet's own notes that another device has spent, and says so in the history.
+    /// Drops the spent notes of the balance, and says so in the history. Returns the line for those
+    /// that only another device can have spent.
     ///
     /// This lets the guardians link the later spends of all the others.
     pub async fn check_held(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Option<Operation>, Error> {
-        self.drop_spent(network, &self.store.notes(State::Held)?).await
+        let lines = self.drop_spent(network, &self.store.notes(State::Held)?).await?;
+        Ok(lines.into_iter().find(|line| line.kind == Kind::Overtaken))
     }
 
-    /// [`Self::check_held`] for some of the notes.
+    /// Asks about some notes of the balance, and writes off those that are spent.
     pub(crate) async fn drop_spent(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         held: &[Note],
-    ) -> Result<Option<Operation>, Error> {
+    ) -> Result<Vec<Operation>, Error> {
         let gone = spent(network, held).await?;
         self.store.transact(|| self.write_off(&gone))
     }
 
-    /// Drops own notes that another device has spent, with a line in the history if there are any.
-    pub(crate) fn write_off(&self, gone: &[Note]) -> Result<Option<Operation>, Error> {
-        // After error 204 some may be a token's, which its payee can have spent.
-        let mut taken = Vec::new();
+    /// Drops spent notes of the balance. Returns the new lines of the history, which cover them all.
+    pub(crate) fn write_off(&self, gone: &[Note]) -> Result<Vec<Operation>, Error> {
+        let (mut exposed, mut own) = (Vec::new(), Vec::new());
         for note in gone {
-            taken.extend(self.store.payment(note.serial)?.is_none().then_some(*note));
+            if self.store.is_exposed(note.serial)? { exposed.push(*note) } else { own.push(*note) }
         }
         self.forget(gone)?;
         self.count_as_paid(gone)?;
-        if taken.is_empty() {
-            return Ok(None);
+        let mut lines = Vec::new();
+        for (kind, notes) in [(Kind::Gone, exposed), (Kind::Overtaken, own)] {
+            if !notes.is_empty() {
+                let mut line = self.store.add_operation(kind, worth(&notes)?)?;
+                self.end(&mut line, Status::Done)?;
+                lines.push(line);
+            }
         }
-        let mut operation = self.store.add_operation(Kind::Overtaken, worth(&taken)?)?;
-        self.end(&mut operation, Status::Done)?;
-        Ok(Some(operation))
+        Ok(lines)
     }
 
     /// The oldest note. A restore that found any of the wallet's notes found this one.

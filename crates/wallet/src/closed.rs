@@ -2,7 +2,7 @@
 
 use harbormint_protocol::{Conflict, Inputs, Payout, Request};
 
-use crate::{Error, Operation, Status, Wallet, change::surplus, store::State};
+use crate::{Error, Kind, Operation, Status, Wallet, change::surplus, store::State};
 
 impl Wallet {
     /// Acts on the refusal of `request` with error 203 or 204.
@@ -30,6 +30,9 @@ impl Wallet {
             return self.draft(operation, inputs, Vec::new(), Some(payout));
         }
         for note in self.store.notes_of(operation.number, State::Received)? {
+            if operation.kind == Kind::Receive {
+                self.store.set_exposed(note.serial)?;
+            }
             // A locked note must never get into a token, so it stays where it is.
             if self.store.lock(note.serial)?.is_none() {
                 self.store.move_note(note.serial, State::Held, operation.number)?;

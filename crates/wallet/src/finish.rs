@@ -174,7 +174,9 @@ impl Wallet {
                 }
                 self.end(operation, Status::Done)
             }
-            Kind::Deposit(_) | Kind::Change | Kind::Overtaken => self.end(operation, Status::Done),
+            Kind::Deposit(_) | Kind::Change | Kind::Overtaken | Kind::Gone => {
+                self.end(operation, Status::Done)
+            }
             Kind::Send | Kind::Lock(_) => self.end(operation, Status::Unclaimed),
         }
     }

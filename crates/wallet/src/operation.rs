@@ -60,6 +60,9 @@ pub enum Kind {
     Overtaken,
     /// Looks for unclaimed deposits, which a restore could not do while the reserve was silent.
     FindDeposits,
+    /// Drops spent notes of a token that an overdrawn mint did not reissue. Anyone who had the token
+    /// can have spent them, so they do not show that another device has these words.
+    Gone,
 }
 
 /// How far an operation has come.

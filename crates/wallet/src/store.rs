@@ -39,7 +39,7 @@ pub(crate) struct Membership {
 /// Where a note stands.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum State {
-    /// Ours alone, and free to spend.
+    /// Free to spend, and ours alone unless an overdrawn mint did not reissue it.
     Held = 0,
     /// Ours alone, but handed in by a request whose outcome is unknown.
     Pending = 1,
@@ -61,7 +61,7 @@ impl State {
 }
 
 const FILE: &str = "wallet.sqlite";
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 const SCHEMA_1: &str = "
     CREATE TABLE wallet (
         words TEXT NOT NULL,
@@ -101,6 +101,12 @@ const SCHEMA_3: &str = "
 ";
 const SCHEMA_4: &str =
     "CREATE TABLE IF NOT EXISTS anchor (id INTEGER PRIMARY KEY, anchor BLOB NOT NULL) STRICT;";
+/// A note `is_exposed` if it has joined the balance from a token without being reissued. Older files
+/// show that only of the wallet's own tokens. An operation may now be of the kind [`Kind::Gone`].
+const SCHEMA_5: &str = "
+    ALTER TABLE notes ADD COLUMN is_exposed INTEGER NOT NULL DEFAULT 0;
+    UPDATE notes SET is_exposed = 1 WHERE payment IS NOT NULL AND state != 3;
+";
 
 impl Store {
     pub fn exists(folder: &Path) -> bool {
@@ -310,7 +316,7 @@ impl Store {
     ) -> Result<()> {
         let position = issued.and_then(|Position(at)| at.try_into().ok()).unwrap_or(i64::MAX);
         let values = (note.serial.0, encode(note), key.seed(), state as u8, operation, position);
-        self.write("INSERT OR IGNORE INTO notes VALUES (?, ?, ?, ?, ?, NULL, ?, NULL)", values)
+        self.write("INSERT OR IGNORE INTO notes VALUES (?, ?, ?, ?, ?, NULL, ?, NULL, 0)", values)
     }
 
     /// The payment whose token has this note, unless the note has been seen spent.
@@ -322,6 +328,16 @@ impl Store {
 
     pub fn set_payment(&self, serial: Serial, payment: Option<u64>) -> Result<()> {
         self.write("UPDATE notes SET payment = ? WHERE serial = ?", (payment, serial.0))
+    }
+
+    /// Whether the note has joined the balance from a token, whose other holders can still spend it.
+    pub fn is_exposed(&self, serial: Serial) -> Result<bool> {
+        let query = "SELECT 1 FROM notes WHERE serial = ? AND is_exposed";
+        self.connection.prepare_cached(query)?.exists([serial.0])
+    }
+
+    pub fn set_exposed(&self, serial: Serial) -> Result<()> {
+        self.write("UPDATE notes SET is_exposed = 1 WHERE serial = ?", [serial.0])
     }
 
     /// The notes in tokens that are out, less those that have been seen spent.
@@ -338,7 +354,7 @@ impl Store {
         operation: u64,
     ) -> Result<()> {
         let values = (note.serial.0, encode(note), state as u8, operation, encode(lock));
-        self.write("INSERT INTO notes VALUES (?, ?, x'', ?, ?, ?, 0, NULL)", values)
+        self.write("INSERT INTO notes VALUES (?, ?, x'', ?, ?, ?, 0, NULL, 0)", values)
     }
 
     /// The token that `operation` locked to a payee.
@@ -372,8 +388,12 @@ impl Store {
         if from_version <= 2 {
             self.connection.execute_batch(SCHEMA_3)?;
         }
-        self.connection.execute_batch(SCHEMA_4)?;
-        self.anchor_anew()?;
+        // A new anchor in files that had one would let a copy of them pass for the original.
+        if from_version <= 3 {
+            self.connection.execute_batch(SCHEMA_4)?;
+            self.anchor_anew()?;
+        }
+        self.connection.execute_batch(SCHEMA_5)?;
         Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
     }
 

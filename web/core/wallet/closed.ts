@@ -29,6 +29,8 @@ export function meetClosedKeyset(
       };
       return;
     }
+    if (operation.kind === "receive" || operation.kind === "send")
+      for (const note of operation.notes) note.isExposed = true;
     // A locked note's secret is the payee's key, so it must never get into a token.
     release(
       purse,

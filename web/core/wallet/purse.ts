@@ -42,6 +42,8 @@ export interface Held extends Note {
   tweak?: Hex;
   /** Of the request that issued it, if that was this wallet's. */
   position?: bigint;
+  /** It has joined the balance from a token without being reissued, so others can still spend it. */
+  isExposed?: boolean;
 }
 
 export interface Operation {
@@ -58,7 +60,7 @@ export interface Operation {
     | "redeem"
     | "change"
     | "restore"
-    /** Notes were dropped, because another device has spent them. */
+    /** Notes were dropped, because they were spent elsewhere: by another device, unless it `isExposed`. */
     | "overtaken";
   /**
    * `unclaimed` is a payment whose token has not been seen spent. A `send` is `done` once it has been,
@@ -69,6 +71,8 @@ export interface Operation {
   isBacklogged?: boolean;
   /** It was pending when a restore began, so a copy of this purse may know its notes and its draft. */
   isShared?: boolean;
+  /** The notes that it dropped were exposed, so anyone who had their token can have spent them. */
+  isExposed?: boolean;
   /** The shared operation whose notes this restore reissues. */
   sequelOf?: number;
   /** The part of its amount that did not move the balance when a restore began it. */
@@ -177,10 +181,13 @@ export function release(purse: Purse, { isShared, number }: Operation, notes: He
   }
 }
 
-/** Drops own notes that another device has spent, with a line in the history if there are any. */
+/** Drops spent notes of the balance. The exposed ones get one line in the history, and the others the next. */
 export function writeOff(purse: Purse, gone: Held[]): void {
-  if (gone.length > 0)
-    begin(purse, { kind: "overtaken", status: "done", amount: worth(withdraw(purse, gone)) });
+  withdraw(purse, gone);
+  for (const isExposed of [true, false]) {
+    const amount = worth(gone.filter((note) => !!note.isExposed === isExposed));
+    if (amount > 0n) begin(purse, { kind: "overtaken", status: "done", amount, isExposed });
+  }
 }
 
 /** Returns the notes that are new to the wallet, and remembers them. */

@@ -274,6 +274,7 @@ pub fn history(newest_first: &[Operation]) -> Report {
             }
             (None, Status::Returned(number)) => format!("returned: see {number}"),
             (None, _) if is_partly_spent(op) => format!("{} of it spent", op.lost),
+            (None, _) if op.kind == Kind::Gone => "a token's notes, spent elsewhere".into(),
             (None, Status::Unclaimed) => "not seen spent".into(),
             (None, Status::Done) if op.cashed_out() > Amount::ZERO => "paid to your account".into(),
             (None, _) => status(op).into(),
@@ -349,6 +350,10 @@ fn sentence(operation: &Operation) -> String {
             "Another device with your 12 words has taken {amount}, by a restore or a payment. If \
              that was not you, someone else has your words."
         ),
+        Kind::Gone => format!(
+            "Notes worth {amount} have left your balance. They were in a token that the mint did not \
+             reissue, and are now spent. Anyone who had that token can have done it."
+        ),
         Kind::Restore(_) => format!("Restored notes worth {amount}."),
         Kind::FindDeposits => "The reserve has answered, and any deposit is taken up.".into(),
         Kind::Receive | Kind::Accept => format!("Received {amount}."),
@@ -372,6 +377,7 @@ fn kind(operation: &Operation) -> &'static str {
         Kind::Redeem(_) => "redeem",
         Kind::Change => "change",
         Kind::Overtaken => "overtaken",
+        Kind::Gone => "gone",
     }
 }
 

@@ -89,7 +89,7 @@ impl Visit<'_> {
         let is_in =
             |list: &[Operation], op: &Operation| list.iter().any(|it| it.number == op.number);
         news.retain(|op| match op.kind {
-            Kind::Overtaken => op.number > last_before,
+            Kind::Overtaken | Kind::Gone => op.number > last_before,
             _ => {
                 op.status != Status::Pending && is_in(was_pending, op) && !is_in(self.finished, op)
             }

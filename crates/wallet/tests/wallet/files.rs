@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use axum::{Json, Router, routing::get};
-use harbormint_protocol::{Federation, Invite};
+use harbormint_protocol::{Amount, Federation, Invite};
 use harbormint_wallet::{Seed, Wallet, fetch_federation};
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -84,6 +84,7 @@ async fn a_wallet_from_before_locked_notes_keeps_its_money_and_gets_an_address()
     drop(wallet);
     let downgrade = "ALTER TABLE wallet DROP COLUMN salt; ALTER TABLE notes DROP COLUMN lock;
                      ALTER TABLE notes DROP COLUMN position; ALTER TABLE notes DROP COLUMN payment;
+                     ALTER TABLE notes DROP COLUMN is_exposed;
                      UPDATE operations SET operation = substr(operation, 1, length(operation) - 1);
                      DROP TABLE locked_tokens; PRAGMA user_version = 1;";
     let file = rusqlite::Connection::open(folder.path().join("wallet.sqlite")).unwrap();
@@ -93,6 +94,24 @@ async fn a_wallet_from_before_locked_notes_keeps_its_money_and_gets_an_address()
     let (payee, alice) = (alice.payee().unwrap(), alice.restart());
     assert_eq!((alice.payee().unwrap(), alice.history(9).unwrap().len()), (payee, 2));
     alice.prove(&world, 9).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_of_version_4_keeps_its_address_and_knows_its_tokens_and_a_copy_gets_another() {
+    let world = World::new(1);
+    let (mut alice, network) = (Member::funded(&world, 100).await, world.honest());
+    let (payee, (payment, paid)) = (alice.payee().unwrap(), alice.send(Amount(30)).unwrap());
+    world.state().closed_with = Some(Amount(0));
+    assert_eq!(alice.take_back(&network, payment.number).await.unwrap_err().code(), 204);
+    let downgrade = "ALTER TABLE notes DROP COLUMN is_exposed; PRAGMA user_version = 4;";
+    alice.file().execute_batch(downgrade).unwrap();
+
+    assert_ne!(alice.copy().payee().unwrap(), payee);
+    let mut alice = alice.restart();
+    assert_eq!(alice.payee().unwrap(), payee);
+    world.state().spent.extend(paid.plain_notes().iter().map(|note| note.serial.ledger_key()));
+    assert!(alice.check_held(&network).await.unwrap().is_none(), "another device is blamed");
+    assert_eq!(alice.holds().spendable, Amount(70));
 }
 
 #[tokio::test(start_paused = true)]

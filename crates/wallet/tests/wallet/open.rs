@@ -1,28 +1,11 @@
 //! Bugs that are still open. Each test says what should hold, and is expected to fail.
 
-use harbormint_protocol::Amount;
-
 use crate::{Member, fake::World};
 
 fn fails(bug: u32, symptom: &str, test: impl Future<Output = ()>) {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_time().start_paused(true).build().unwrap();
     harbormint_known_bug::fails(bug, symptom, || runtime.block_on(test));
-}
-
-#[test]
-fn no_other_device_is_blamed_for_what_a_payer_takes_back_from_an_overdrawn_mint() {
-    fails(86, "another device is blamed", async {
-        let world = World::new(1);
-        let (mut alice, mut bob) =
-            (Member::funded(&world, 100).await, Member::funded(&world, 1).await);
-        let (_, token) = alice.send(Amount(30)).unwrap();
-        world.state().closed_with = Some(Amount(0));
-        assert_eq!(bob.receive(&world.honest(), &token).await.unwrap_err().code(), 204);
-        world.state().spent.insert(token.plain_notes()[0].serial.ledger_key());
-        let blamed = bob.check_held(&world.honest()).await.unwrap();
-        assert!(blamed.is_none(), "another device is blamed");
-    });
 }
 
 #[test]

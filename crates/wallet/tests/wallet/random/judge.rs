@@ -22,7 +22,8 @@ pub fn what_was_said(
     after: Balance,
     asked_back: Amount,
 ) {
-    let own = begun.iter().find(|op| !matches!(op.kind, Kind::Change | Kind::Overtaken));
+    let own =
+        begun.iter().find(|op| !matches!(op.kind, Kind::Change | Kind::Overtaken | Kind::Gone));
     match said {
         Ok(()) => assert!(own.unwrap().failure().is_none()),
         Err(error) if error.unfinished().is_some() => {
@@ -255,7 +256,7 @@ fn gain(op: &Operation) -> i64 {
     let moved = match (op.kind, op.status) {
         (Kind::Deposit(_) | Kind::Receive | Kind::Accept, _) => amount,
         (Kind::Send, Status::Unclaimed) => 0,
-        (Kind::Send | Kind::Overtaken, _) => return -amount,
+        (Kind::Send | Kind::Overtaken | Kind::Gone, _) => return -amount,
         (Kind::Lock(_), Status::Done) => -amount,
         (Kind::Redeem(_), _) if !op.receipts.is_empty() => -amount,
         _ => 0,
