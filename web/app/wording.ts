@@ -114,7 +114,10 @@ export function wordingOf(operation: Operation): Wording {
       kind === "lock"
         ? "Only the payee can claim this, and needs no network to be sure of it."
         : "Let the payee scan this. Whoever reads it first can claim the money.";
-    return { title, badge: "Not seen claimed", tone: "wait", explanation, change };
+    const warning = operation.isUnchecked
+      ? "The mint did not answer, so these notes were not checked. They are worthless if your 12 words have been restored on another device."
+      : undefined;
+    return { title, badge: "Not seen claimed", tone: "wait", explanation, warning, change };
   }
   if (status === "pending") return { title, ...pending, change };
   if (kind === "send") return { title, badge: "Spent", tone: "plain", explanation: done, change };

@@ -132,6 +132,15 @@ test("a slow network does not hide from a payer that its token is worthless", as
   assert.equal(await phone.spendable(), 0n);
 });
 
+test("a token whose notes could not be checked comes with a warning", async (t) => {
+  const world = new Simulation(t);
+  const [phone, sound] = [await overtaken(world), await world.member(100n)];
+  phone.network = without(/./);
+  const worthless = await world.run(phone.wallet.send(16n));
+  assert.match(wordingOf(worthless).warning ?? "", /not checked/);
+  assert.equal(wordingOf(await world.run(sound.wallet.send(16n))).warning, undefined);
+});
+
 test("a backup that is restored shares no note with a token that it has forgotten", async (t) => {
   const world = new Simulation(t);
   const [ada, bo] = [await world.member(100n), await world.member()];

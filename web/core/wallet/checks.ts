@@ -14,20 +14,22 @@ export async function checkOvertaken(context: Context): Promise<void> {
   if (mayBeOvertaken) await update(context.store, (purse) => delete purse.mayBeOvertaken);
 }
 
-/** Before a payment. If the mint does not answer soon, the payment is made as if offline. */
-export async function checkOvertakenBriefly(context: Context): Promise<void> {
+/** Before a payment. Returns whether the mint answered soon. If not, the payment is made as if offline. */
+export async function checkOvertakenBriefly(context: Context): Promise<boolean> {
   let timer;
-  const late = new Promise((resolve) => (timer = setTimeout(resolve, SENTINEL_WAIT_MS, false)));
+  const late = new Promise((resolve) => (timer = setTimeout(resolve, SENTINEL_WAIT_MS)));
   // The last gateway must have time to answer, whatever the others do.
   const { connection, mint, urls, crew } = context.otherGateways;
   const allAskedWithinMs = SENTINEL_WAIT_MS - NEXT_GATEWAY_AFTER_MS;
   const otherGateways = new Gateways({ ...connection, allAskedWithinMs }, mint, urls, crew);
-  const answer = isSentinelSpent({ ...context, otherGateways }).catch(() => false);
+  const answer = isSentinelSpent({ ...context, otherGateways }).catch(() => undefined);
   const isSpent = await Promise.race([answer, late]);
   clearTimeout(timer);
-  if (isSpent) return catchUp(context);
+  if (isSpent) await catchUp(context);
+  if (isSpent !== undefined) return true;
   // An answer that is too late to stop the payment can still show that its token is worthless.
   answer.then((isSpent) => (isSpent ? catchUp(context) : undefined)).catch(() => {});
+  return false;
 }
 
 /** Drops those of the spendable `notes` that are spent, and says so in the history. */

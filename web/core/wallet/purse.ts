@@ -73,6 +73,8 @@ export interface Operation {
   isShared?: boolean;
   /** The notes that it dropped were exposed, so anyone who had their token can have spent them. */
   isExposed?: boolean;
+  /** Its token was made with no answer to the question whether the wallet is overtaken. */
+  isUnchecked?: boolean;
   /** The shared operation whose notes this restore reissues. */
   sequelOf?: number;
   /** The part of its amount that did not move the balance when a restore began it. */

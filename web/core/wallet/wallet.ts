@@ -181,9 +181,9 @@ export class Wallet {
   /** Makes a token that anyone can claim. It needs a network only if it must make change. */
   async send(amount: bigint, signal?: AbortSignal): Promise<Operation> {
     checkAmount(amount, this.mint.noteFee + 1n);
-    await checkOvertakenBriefly(this.#context);
+    const isUnchecked = !(await checkOvertakenBriefly(this.#context));
     const pay = (purse: Purse, notes: Held[]) =>
-      begin(purse, { kind: "send", amount, ...handOver(this.mint, notes) });
+      begin(purse, { kind: "send", amount, isUnchecked, ...handOver(this.mint, notes) });
     return this.#withNotes({ amount, isExact: true, countMax: TOKEN_NOTES_MAX, signal }, pay);
   }
 

@@ -1,0 +1,15 @@
+# Bug 102: With no answer from the mint, the web wallet said that a worthless token could be claimed
+
+**Mended.**
+
+**Who found it.** A separate review of the wallets suspected it, and a developer reproduced it.
+
+**How it showed.** A phone's words were restored on another device, and then no gateway answered the phone. After 5 s it showed a token, and said "Whoever reads it first can claim the money", with no warning. Its notes were spent.
+
+**The cause.** The fix for [bug 97](bug-97-silent-gateways-hide-a-restore.md) gave the warning to the command line alone. The web wallet's `send` took no answer for "not spent".
+
+**The fix.** The payment records that its notes were not checked, and shows the command line's warning until it is seen spent or taken back. A wallet cannot learn more without an answer, and it must be able to pay offline.
+
+**The test.** `a token whose notes could not be checked comes with a warning` in `web/test/restores.test.ts` failed before.
+
+**What it cost.** Every token that a browser makes offline has the warning too, and a late answer of "not spent" does not take it away. The browser's data gains an optional field.
