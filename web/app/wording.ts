@@ -114,10 +114,17 @@ export function wordingOf(operation: Operation): Wording {
       kind === "lock"
         ? "Only the payee can claim this, and needs no network to be sure of it."
         : "Let the payee scan this. Whoever reads it first can claim the money.";
-    return { title, badge: "Not seen claimed", tone: "wait", explanation, change };
+    const warning = operation.isUnchecked
+      ? "The mint did not answer, so these notes were not checked. They are worthless if your 12 words have been restored on another device."
+      : undefined;
+    return { title, badge: "Not seen claimed", tone: "wait", explanation, warning, change };
   }
   if (status === "pending") return { title, ...pending, change };
   if (kind === "send") return { title, badge: "Spent", tone: "plain", explanation: done, change };
+  if (kind === "overtaken" && operation.isExposed) {
+    const explanation = `Notes worth ${figure(amount)} have left your balance. They were in a token that the mint did not reissue, and are now spent. Anyone who had that token can have done it.`;
+    return { title: "Spent elsewhere", badge: "Gone", tone: "bad", explanation, change };
+  }
   if (kind === "overtaken") {
     const explanation = `Another device with your 12 words has taken ${figure(amount)}, by a restore or a payment. ${done}`;
     return { title, badge: "Gone", tone: "bad", explanation, change };
