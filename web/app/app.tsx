@@ -1,5 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
-import { BrowserCrew, InviteText, Wallet, type Overview } from "../core/index.ts";
+import { BrowserCrew, Code, InviteText, Problem, Wallet, type Overview } from "../core/index.ts";
 import { useInterval, useRegularly, useRoute } from "./hooks.ts";
 import { Details } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
@@ -41,7 +41,7 @@ export function App({ store }: { store: WatchedStore }) {
   if (wallet === undefined) return unopened && <Unsaved error={unopened} retry={open} />;
   if (wallet === null)
     return <Welcome invite={InviteText.matches(route) ? route : ""} join={join} />;
-  return <Screens {...{ store, wallet, route, join }} />;
+  return <Screens {...{ store, wallet, route, join }} reopen={() => setWallet(undefined)} />;
 }
 
 function Screens(given: {
@@ -49,12 +49,19 @@ function Screens(given: {
   wallet: Wallet;
   route: string;
   join(invite: string): Promise<void>;
+  reopen(): void;
 }) {
-  const { store, wallet, route, join } = given;
+  const { store, wallet, route, join, reopen } = given;
   const [overview, setOverview] = useState<Overview>();
   const [unsaved, setUnsaved] = useState<Error | null>(null);
-  const refresh = () =>
-    wallet.overview().then((it) => (setOverview(it), setUnsaved(null)), setUnsaved);
+  const fail = (error: Error) => {
+    const code = error instanceof Problem && error.code;
+    if (code === Code.otherWords) return reopen();
+    // No screen may go on showing the address of a wallet that is gone.
+    if (code === Code.noWallet) setOverview(undefined);
+    setUnsaved(error);
+  };
+  const refresh = () => wallet.overview().then((it) => (setOverview(it), setUnsaved(null)), fail);
   useEffect(() => {
     void refresh();
     return store.watch(refresh);

@@ -327,6 +327,22 @@ describe("mishaps", () => {
     await ada.holds("5,000");
   });
 
+  test("a tab that outlives the clearing of the site's data turns to the new wallet", async () => {
+    const old = await member();
+    await old.address();
+    const browserItself = await old.page.context().newCDPSession(old.page);
+    const { origin } = new URL(mint.walletUrl);
+    await browserItself.send("Storage.clearDataForOrigin", { origin, storageTypes: "indexeddb" });
+    await old.sees(/has been cleared/);
+
+    const fresh = await old.newTab();
+    await fresh.page.goto(mint.walletUrl);
+    await fresh.page.reload();
+    await fresh.press("Join the mint");
+    await fresh.holds("0");
+    assert.equal(await old.address(), await fresh.address());
+  });
+
   test("a token that the member has taken back is not said to be claimed by the payee", async () => {
     const ada = await member();
     await ada.receive(await ada.send("40"), /Done|Taken back/);

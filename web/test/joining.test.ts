@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { InviteText, MemoryStore, Wallet } from "../core/index.ts";
+import { Code, InviteText, MemoryStore, Wallet, type Store } from "../core/index.ts";
 import { ANSWER_BYTES_MAX, FEDERATION_BYTES_MAX, MOVES_MAX } from "../core/limits.ts";
 import { exampleMint } from "./example.ts";
 
@@ -30,6 +30,25 @@ const FALSE_FILES: Record<string, (length: number) => BodyInit> = {
     return json({ ...mint.file, keysets: [{ suite, denominations: swollen }], former });
   },
 };
+
+for (const words of ["other", "the same"]) {
+  test(`a wallet leaves alone one with ${words} words that has taken its place`, async () => {
+    const fetch = async () => new Response(json(mint.file));
+    const invite = InviteText.format({ ...mint, gateways: ["honest"], guardians: [] });
+    let disk = new MemoryStore();
+    const store: Store = { read: () => disk.read(), write: (change) => disk.write(change) };
+    const old = await Wallet.join(store, invite, { fetch });
+    await old.overview();
+    const given = words === "other" ? undefined : await old.words();
+
+    disk = new MemoryStore();
+    await Wallet.join(store, invite, { fetch, words: given });
+    const before = await disk.read();
+    for (const call of [() => old.overview(), () => old.faucet(5n), () => old.resume()])
+      await assert.rejects(call, { code: Code.otherWords });
+    assert.deepEqual(await disk.read(), before);
+  });
+}
 
 for (const [name, make] of Object.entries(FALSE_FILES)) {
   test(`a false federation file with ${name} does not hide an honest gateway`, async () => {

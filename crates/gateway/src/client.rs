@@ -46,7 +46,6 @@ impl Gateway {
     /// Uses HTTP/1.1, with a connection for each call under way. `url` is like `https://host:port`.
     pub fn new(url: &str) -> Result<Self, Error> {
         let pool = tls::client_for([url])
-            .http1_only()
             .redirect(redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(POOL_TIMEOUT)

@@ -20,8 +20,11 @@ pub struct Tls(TlsAcceptor);
 ///
 /// If any has TLS, it trusts the system's authorities, or those in the file `SSL_CERT_FILE`.
 /// Otherwise it reads none, which saves time and works on a system that has none.
+///
+/// It speaks HTTP/1.1, so a call that times out takes its connection with it. With HTTP/2 all later
+/// calls would go on using one that has fallen silent.
 pub fn client_for<'a>(urls: impl IntoIterator<Item = &'a str>) -> ClientBuilder {
-    let client = Client::builder().no_proxy();
+    let client = Client::builder().no_proxy().http1_only();
     let has_tls = |url: &str| url.get(..6).is_some_and(|s| s.eq_ignore_ascii_case("https:"));
     if urls.into_iter().any(has_tls) { client } else { client.tls_certs_only([]) }
 }

@@ -79,9 +79,7 @@ impl Wallet {
         if token.payee != self.payee()? {
             return Err(Error::OtherAddress);
         }
-        let operation = self.take_locked(token, Kind::Accept)?;
-        self.store.remove_old_anchors();
-        Ok(operation)
+        self.take_locked(token, Kind::Accept)
     }
 
     /// [`Self::accept_offline`], and reissues the notes at once.
@@ -136,7 +134,8 @@ impl Wallet {
         let amount = self.verify_locked(token)?;
         self.check_outlasts_fees(amount, 1)?;
         let state = State::incoming(kind);
-        self.begin(kind, amount, |operation| {
+        let is_for_this_device = token.payee == self.payee()?;
+        let operation = self.begin(kind, amount, |operation| {
             for locked in &token.notes {
                 // By serial alone: signatures have other forms, and tokens can be regrouped.
                 let note = token.payee.note(locked);
@@ -146,7 +145,7 @@ impl Wallet {
                 let lock = (token.payee, locked.lock);
                 self.store.add_locked_note(&note, &lock, state, operation.number)?;
             }
-            if kind == Kind::Accept {
+            if is_for_this_device {
                 self.store.anchor_anew()?;
             }
             // A member may pay itself, and the money must not count twice.
@@ -155,7 +154,9 @@ impl Wallet {
                 self.end(&mut payment, Status::Done)?;
             }
             Ok(())
-        })
+        })?;
+        self.store.remove_old_anchors();
+        Ok(operation)
     }
 }
 

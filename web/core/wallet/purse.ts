@@ -2,7 +2,7 @@
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import type { Transfer } from "../net/reserve.ts";
-import type { Hex } from "../protocol/borsh.ts";
+import { random32, type Hex } from "../protocol/borsh.ts";
 import type { FederationFile } from "../protocol/federation.ts";
 import type { Payee } from "../protocol/locks.ts";
 import { worth, type Note } from "../protocol/notes.ts";
@@ -10,6 +10,8 @@ import type { AttestedDeposit, Payout, Receipt } from "../protocol/statements.ts
 import { drawSeries, startOf, type Counters } from "./counters.ts";
 
 export interface Purse extends Counters {
+  /** Random, to tell it from any that later takes its place, even with the same words. */
+  id: Hex;
   words: string;
   file: FederationFile;
   gateways: string[];
@@ -138,6 +140,7 @@ export function newPurse(
 ): Purse {
   const counters = isRestoring ? drawSeries(new Set()) : startOf(0);
   return {
+    id: random32(),
     words,
     file,
     gateways,

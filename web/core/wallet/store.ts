@@ -41,6 +41,19 @@ export function existing(purse: Purse | undefined): Purse {
   return purse;
 }
 
+/** The store, for one purse alone. A tab may outlive its own, and must not use the next with its keys. */
+export function onlyFor({ id }: Purse, store: Store): Store {
+  const own = (purse: Purse | undefined) => {
+    if (purse && purse.id !== id)
+      throw new Problem(Code.otherWords, "Another wallet has taken the place of this one.");
+    return purse;
+  };
+  return {
+    read: async () => own(await store.read()),
+    write: (change) => store.write((purse) => change(own(purse))),
+  };
+}
+
 /** It forgets everything when the program ends, so it is for tests. */
 export class MemoryStore implements Store {
   #purse: Purse | undefined;

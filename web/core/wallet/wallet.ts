@@ -43,7 +43,7 @@ import { beginRestore } from "./restore.ts";
 import { allOf, awaited, Runner } from "./runner.ts";
 import { newWords, parseWords, Secrets } from "./secrets.ts";
 import { beginPayment, type Context } from "./steps.ts";
-import type { Store } from "./store.ts";
+import { onlyFor, type Store } from "./store.ts";
 import { handOver, openToken, parsePayee } from "./tokens.ts";
 
 export interface Options extends Partial<Connection> {
@@ -63,7 +63,8 @@ export interface Overview {
 }
 
 /**
- * One member's money at one mint. Any number of these may share a store.
+ * One member's money at one mint. Any number of these may share a store. If that is cleared, they throw
+ * error 701, and 705 once it holds a new wallet, which must be opened anew.
  *
  * A call that throws has paid nobody, and never will, unless the error is 722: the store then cannot tell
  * whether it is written down, and the next `overview` will. One that returns an operation has written it down,
@@ -83,7 +84,7 @@ export class Wallet {
     const connection = { ...USUAL_CONNECTION, ...given };
     const mint = (this.mint = new Federation(purse.file));
     this.#context = {
-      store,
+      store: onlyFor(purse, store),
       crew,
       mint,
       secrets: new Secrets(purse.words, mint.id),

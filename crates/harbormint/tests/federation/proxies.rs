@@ -1,14 +1,18 @@
 //! Guardians and a reserve behind proxies with TLS, as `docs/operating.md` advises.
 
-use std::{fs, path::Path, process::Command, time::Duration};
+use std::{fs, net::SocketAddr, path::Path, process::Command, time::Duration};
 
 use axum::{Router, http::Uri};
 use harbormint_protocol::Invite;
 use harbormint_transport::{
     http::{self, Capacity, Entrance},
-    tls::Tls,
+    tls::{self, Tls},
 };
-use tokio::net::TcpListener;
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    sync::watch,
+};
 
 use crate::{
     audit::{fetch, run, serve_file},
@@ -50,15 +54,53 @@ fn audit_status_and_proofs_work_over_tls_and_only_with_a_trusted_certificate() {
     });
 }
 
+/// The server offers HTTP/2, with which a call that times out leaves its connection in use.
+#[tokio::test]
+async fn a_connection_that_falls_silent_is_not_used_again() {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, made.cert.pem() + &made.signing_key.serialize_pem()).unwrap();
+    let server = serve(Router::new(), &Tls::read(file.path(), file.path()).unwrap());
+
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://{}", relay.local_addr().unwrap());
+    let silence = watch::Sender::new(());
+    let silenced = silence.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = relay.accept().await {
+            let (mut far, mut silenced) = (TcpStream::connect(server).await, silenced.subscribe());
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = silenced.changed() => std::future::pending().await,
+                    _ = copy_bidirectional(&mut near, far.as_mut().unwrap()) => {}
+                }
+            });
+        }
+    });
+
+    let authority = reqwest::Certificate::from_der(made.cert.der()).unwrap();
+    let client = tls::client_for([&*url]).tls_certs_only([authority]).build().unwrap();
+    let call = |seconds| client.get(&url).timeout(Duration::from_secs(seconds)).send();
+    call(60).await.unwrap().bytes().await.unwrap();
+    silence.send_replace(());
+    _ = call(1).await;
+    call(20).await.expect("it waits on the silent connection");
+}
+
 /// Returns where `url` is now served with TLS.
 fn proxy(url: &str, tls: &Tls) -> String {
-    let (url, listener) = (url.to_owned(), http::listen(([127, 0, 0, 1], 0).into()).unwrap());
-    let address = listener.local_addr().unwrap();
+    let url = url.to_owned();
     let pass = async move |uri: Uri| fetch(format!("{url}{}", uri.path_and_query().unwrap())).await;
-    let (entrance, router) =
-        (Entrance { listener, tls: Some(tls.clone()) }, Router::new().fallback(pass));
+    format!("https://{}", serve(Router::new().fallback(pass), tls))
+}
+
+fn serve(router: Router, tls: &Tls) -> SocketAddr {
+    let listener = http::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    let entrance = Entrance { listener, tls: Some(tls.clone()) };
     let capacity =
         Capacity { connections: 16, bytes: 1 << 24, time_per_second: Duration::from_secs(1) };
     tokio::spawn(http::serve(entrance, router, capacity, |_, _| ()));
-    format!("https://{address}")
+    address
 }

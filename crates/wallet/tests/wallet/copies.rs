@@ -230,6 +230,19 @@ async fn a_backup_that_is_written_over_the_files_does_not_take_a_locked_token_ag
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_one_that_was_recovered_at_the_present_address() {
+    let world = World::new(1);
+    let (mut payer, mut till) = (Member::funded(&world, 100).await, Member::new(&world));
+    let (_, paid) = payer.lock(&world.honest(), Amount(8), till.payee().unwrap()).await.unwrap();
+    let backup = tempfile::tempdir().unwrap();
+    copy_files(till.folder.path(), backup.path());
+    till.recover(&world.honest(), &paid).await.unwrap();
+    assert_eq!(till.payee().unwrap(), paid.payee);
+    copy_files(backup.path(), till.folder.path());
+    assert_eq!(till.restart().accept_offline(&paid).unwrap_err().code(), 718);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_folder_that_is_renamed_keeps_its_address() {
     let till = Member::new(&World::new(1));
     let (payee, parent) = (till.payee().unwrap(), tempfile::tempdir().unwrap());
