@@ -1,6 +1,6 @@
 # Bug 74: one flipped bit makes the last true guardian delete its history
 
-**Partly mended.** It takes [bug 8](bug-08-all-from-backups.md) first: a quorum has gone back to backups, and has certified another history.
+**Mended.** It takes [bug 8](bug-08-all-from-backups.md) first: a quorum has gone back to backups, and has certified another history.
 
 ## How it showed
 
@@ -20,28 +20,35 @@ A later checkpoint is compared with the state that the store has loaded. A damag
 - If no tail is sound, it replays from the very beginning, if its log still reaches there.
 - A guardian that can load neither checkpoint has nothing to compare, but for their sealed segments. To stop there would keep it from coming back unaided in a sound mint.
   So it follows the others, but first keeps what it had in the quarantine: at the start a log that it may be unable to replay, and before the jump its checkpoints and their tails.
-  The log is copied only as far as the quarantine stays half empty, newest section first. So that copy never fills it, however often the guardian starts.
+- That log is kept whole, and the guardian never deletes a log from the quarantine, not a damaged one either. That it has been live since proves nothing, if the others' history is false.
+  Logs have a bound to themselves, so neither they nor other files take the others' room. It is checked once, before the first section. A copy from an earlier start is not counted, but replaced
+  if the section still begins with it. So no length of the log and no number of starts fills the quarantine. If *earlier* logs have filled it, the guardian stops, says so, and deletes nothing.
 
 ## The tests
 
 They are in `cheats/last_copy.rs`. `rot_in_a_segment_that_the_others_have_…` and `rot_in_a_segment_that_no_other_has_…` failed before the fix. `rot_in_the_newest_tail_…` and
 `the_same_rot_in_every_newest_tail_…` fail without its second part, and `rot_in_both_tails_does_not_cost_a_segment_of_the_true_history` without its third.
 `the_same_rot_in_every_first_tail_…` fails without the fourth. `rot_in_both_tails_does_not_cost_the_true_history`, `rot_in_both_checkpoints_…` and `rot_in_the_newest_tail_and_the_log_…` fail without the fifth.
-`a_guardian_that_can_load_no_checkpoint_comes_back_to_a_sound_mint` and the disk crate's `copies_of_sound_files_leave_half_…` guard against the fix doing harm.
+`rot_in_both_tails_and_a_half_full_quarantine_…`, `a_rotten_log_that_may_be_the_last_…`, `a_log_is_kept_whole_…` and `the_copy_of_its_log_does_not_stop_…` failed before the sixth.
+`a_guardian_that_can_load_no_checkpoint_comes_back_to_a_sound_mint`, `a_guardian_that_cannot_keep_its_log_…`, and the disk crate's `a_growing_log_is_kept_whole_…` and `logs_and_other_files_…` guard against the fix doing harm.
+None writes a log of gigabytes: they use a small bound, or a copy whose name claims that length.
 With seed 27001 on a debug build, the probe's `damage`, `state_lost_everywhere`, `passing_read_error`, `bad_sector`, `three_flipped_bits` and `power_cut_catching_up` pass.
 
-A separate review of the first three parts, and of the fixes for bugs [73](bug-73-two-marks.md) and [79](bug-79-hashes-in-the-quarantine.md), broke none of them. With all five parts, the simulator's seeds 9600000 to 9600299 pass.
+A separate review of the first three parts, and of the fixes for bugs [73](bug-73-two-marks.md) and [79](bug-79-hashes-in-the-quarantine.md), broke none of them. With the first five parts, the simulator's seeds 9600000 to 9600299 pass.
 So do the probe's power cuts, halts, `damage`, `state_lost_everywhere`, `bad_sector` and `three_flipped_bits`, with seed 9600002 on a debug build.
 
 ## What it cost
 
-Every start reads the newest tail once more. With a damaged one, it replays from one checkpoint earlier. One that can load no checkpoint copies up to 2 GiB of its log at each start, until it has caught up,
+Every start reads the newest tail once more. With a damaged one, it replays from one checkpoint earlier. One that can load no checkpoint copies its whole log at each start, until it has caught up,
 and its old tails stay in the quarantine until the operator deletes them. None of this was measured, and no format changed.
 
-## What is left
+The quarantine may now take twice the room: 4 GiB of logs and 4 GiB of the rest, each passed by the last that it took.
+And it costs availability. Old logs used to be deleted to make room. Now, once they come to 4 GiB, the next log that must be set aside stops the guardian, also in a sound mint.
+That takes repeated damage, and an operator who has passed over `FilesMovedAside`. A power cut while a damaged log is being moved can bring that stop one log earlier, since the part that was copied counts.
 
-If the quarantine is half full (2 GiB), or the log would make it so, not all of the log is copied. A copy is also deleted when the quarantine later makes room.
-The checkpoints and their tails stay, but the blocks are lost. `rot_in_both_tails_and_a_half_full_quarantine_…` shows that, and is expected to fail.
+## What we got wrong
 
-A first version copied the whole log, whatever its size. A cheat can make a log 2 GiB long, so that could fill the quarantine, and stop a guardian of a sound mint at its next step.
-To close the rest, the guardian would have to learn whether the others' history passes through its own checkpoint, without loading that. This has not been tried.
+A first version copied the whole log under the one bound. A cheat can make a log 2 GiB long, so that could fill the quarantine, and stop a guardian of a sound mint at its next step.
+A second copied it only as far as the quarantine stayed half empty, and deleted the copy when it made room. That lost the blocks.
+
+A guardian could do without the copy if it learned that the others' history passes through its own. Peers do not keep the blocks that would show it. That was not built.

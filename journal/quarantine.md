@@ -51,8 +51,9 @@ path. The simulator's files have no header, and tests on a real disk cover that 
 ## The bound
 
 Deleting the oldest would lose exactly the file that mattered, in the run of failures that follows a disaster. So a full
-quarantine stops the guardian. That alone would let a few flipped bits in logs of a gigabyte each stop a healthy guardian, so it may delete
-what is provably replaced: logs, votes, and segments of which it has a sound copy, after it has been live through a newly certified checkpoint.
+quarantine stops the guardian. That alone would let a few flipped bits in large files stop a healthy guardian, so it may delete
+what is provably replaced: votes, and segments of which it has a sound copy, after it has been live through a newly certified checkpoint.
+Logs were among those, until [bug 74](bug-74-rot-at-the-last-true-guardian.md) showed that this proves nothing of them. They now stay, under a bound of their own.
 The bound is checked before each move and not during it, because half of a log is of little use.
 
 A peer can make us drop a fetch as often as it likes, and each leaves a file that fails its hash. So only a file that was once whole

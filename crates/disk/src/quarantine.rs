@@ -12,6 +12,9 @@ use commonware_runtime::{Blob, Storage, WriteOptions};
 use crate::{Error, Folder, Partition};
 
 /// A quarantine that holds this much takes no more, and the guardian stops instead.
+///
+/// Ordering logs have as much again to themselves. A cheat can make one very long, and nothing can
+/// prove it replaced. So it must neither crowd out other files, nor be crowded out by them.
 const BOUND: Size = Size { files: 4096, bytes: 4 << 30 };
 
 /// One read, write and fsync of a copy. A journal's fsync may have to wait behind as much.
@@ -64,7 +67,7 @@ impl Quarantine {
         partition: Partition<'_>,
         name: &[u8],
     ) -> Result<(), Error> {
-        self.check_room(disk, partition.path(name)).await?;
+        self.check_room(partition.path(name), &self.counted_with(disk, partition).await?)?;
         self.copy_closed(disk, partition, name).await?;
         partition.remove(disk, name).await
     }
@@ -121,7 +124,7 @@ impl Quarantine {
         if names.is_empty() {
             return Ok(());
         }
-        self.check_room(disk, partition.name.into()).await?;
+        self.check_room(partition.name.into(), &self.counted_with(disk, partition).await?)?;
         for name in &names {
             self.copy_closed(disk, partition, name).await?;
         }
@@ -140,25 +143,39 @@ impl Quarantine {
         name: &[u8],
         (blob, len): (&impl Blob, u64),
     ) -> Result<(), Error> {
-        self.check_room(disk, partition.path(name)).await?;
+        self.check_room(partition.path(name), &self.counted_with(disk, partition).await?)?;
         copy_open(disk, partition, name, blob, len).await
     }
 
-    /// Keeps a copy of a sound file, unless the quarantine would then be over half full. The other
-    /// half is for damaged files, which stop the guardian if they find no room.
-    pub async fn keep_copy_if_room(
+    /// Keeps copies of all open `files` of a partition, which stay in use and may grow. Each comes
+    /// with its name and its fsynced length.
+    ///
+    /// It keeps all or none, so they may carry the quarantine past its bound. Earlier copies of
+    /// the same files are not counted but replaced, so to do it again takes no more room.
+    pub async fn keep_copies(
         &self,
         disk: &impl Storage,
         partition: Partition<'_>,
-        name: &[u8],
-        (blob, len): (&impl Blob, u64),
+        files: &[(impl AsRef<[u8]>, &impl Blob, u64)],
     ) -> Result<(), Error> {
-        let Size { files, bytes } = Size::of(&self.entries(disk).await?);
-        if self.is_over_half(Size { files: files + 1, bytes: bytes.saturating_add(len) }) {
-            tracing::warn!(file = %partition.path(name), "no room to keep a copy of a file");
-            return Ok(());
+        let (mut others, mut shorter) = (Vec::new(), Vec::new());
+        for entry in self.counted_with(disk, partition).await? {
+            match files.iter().find(|(name, ..)| name.as_ref() == entry.name) {
+                Some(&(_, blob, len)) if entry.is_prefix_of(partition, blob, len).await? => {
+                    shorter.extend((entry.bytes() < len).then_some(entry));
+                }
+                _ => others.push(entry),
+            }
         }
-        copy_open(disk, partition, name, blob, len).await
+        self.check_room(partition.name.into(), &others)?;
+        for (name, blob, len) in files {
+            copy_open(disk, partition, name.as_ref(), *blob, *len).await?;
+        }
+        let copies = Partition { name: &aside(partition), ..partition };
+        for entry in shorter {
+            copies.remove(disk, &entry.copy_name()).await?;
+        }
+        Ok(())
     }
 
     /// All that it holds. Operators work in its folders, and what they leave there is passed over.
@@ -194,20 +211,20 @@ impl Quarantine {
         Ok(opened)
     }
 
-    /// Deletes the largest of `replaced` until the quarantine is at most half full. The caller
-    /// must know that none of them is the last copy of anything.
+    /// Deletes the largest of `replaced` until the quarantine is at most half full, logs apart. The
+    /// caller must know that none of them is the last copy of anything, so none is of a log.
     pub async fn make_room(
         &self,
         disk: &impl Storage,
         mut replaced: Vec<Entry>,
     ) -> Result<(), Error> {
-        let mut held = Size::of(&self.entries(disk).await?);
+        let mut held = Size::of(&self.counted_with(disk, Partition::SEGMENTS).await?);
         replaced.sort_by_key(Entry::bytes);
         while self.is_over_half(held)
             && let Some(entry) = replaced.pop()
         {
             let copies = Partition { name: &aside(entry.partition), ..entry.partition };
-            let copy = [&entry.name[..], &entry.suffix].concat();
+            let copy = entry.copy_name();
             copies.remove(disk, &copy).await?;
             tracing::warn!(copy = %copies.path(&copy), "deleted a damaged file that is replaced");
             held.files = held.files.saturating_sub(1);
@@ -220,8 +237,19 @@ impl Quarantine {
         held.files > self.bound.files / 2 || held.bytes > self.bound.bytes / 2
     }
 
-    async fn check_room(&self, disk: &impl Storage, file: String) -> Result<(), Error> {
-        let held = Size::of(&self.entries(disk).await?);
+    /// The entries that share a bound with the files of `partition`.
+    async fn counted_with(
+        &self,
+        disk: &impl Storage,
+        partition: Partition<'_>,
+    ) -> Result<Vec<Entry>, Error> {
+        let mut entries = self.entries(disk).await?;
+        entries.retain(|it| (it.partition == Partition::LOG) == (partition == Partition::LOG));
+        Ok(entries)
+    }
+
+    fn check_room(&self, file: String, entries: &[Entry]) -> Result<(), Error> {
+        let held = Size::of(entries);
         if held.files >= self.bound.files || held.bytes >= self.bound.bytes {
             return Err(Error::QuarantineFull { file, held });
         }
@@ -263,6 +291,22 @@ impl Entry {
     fn bytes(&self) -> u64 {
         u64::from_be_bytes(*self.suffix.first_chunk().expect("the length comes first"))
     }
+
+    fn copy_name(&self) -> Vec<u8> {
+        [&self.name[..], &self.suffix].concat()
+    }
+
+    /// Whether the open file of the same name, of `len` bytes, begins with what was copied.
+    async fn is_prefix_of(
+        &self,
+        partition: Partition<'_>,
+        blob: &impl Blob,
+        len: u64,
+    ) -> Result<bool, Error> {
+        Ok(self.partition == partition
+            && self.bytes() <= len
+            && self.copy_name() == name_copy_of(partition, &self.name, blob, self.bytes()).await?)
+    }
 }
 
 impl Size {
@@ -286,27 +330,38 @@ async fn copy_open(
     blob: &impl Blob,
     len: u64,
 ) -> Result<(), Error> {
-    let read = |offset: u64| {
-        partition.read(name, blob, offset, (len - offset).min(COPY_BYTES as u64) as usize)
-    };
-    let mut hasher = blake3::Hasher::new();
-    for offset in (0..len).step_by(COPY_BYTES) {
-        hasher.update(&read(offset).await?);
-    }
     let copies = Partition { name: &aside(partition), ..partition };
-    let copy = copy_name(name, len, hasher.finalize());
+    let copy = name_copy_of(partition, name, blob, len).await?;
     let failed = |cause| copies.error(&copy, cause);
 
     // What an earlier try left has no byte that the file itself lacks.
     copies.remove(disk, &copy).await?;
     let (target, _) = copies.open(disk, &copy).await?;
     for offset in (0..len).step_by(COPY_BYTES) {
-        let part = read(offset).await?;
+        let part = partition.read(name, blob, offset, part_len(offset, len)).await?;
         target.write_at(offset, part, WriteOptions::default()).await.map_err(failed)?;
         target.sync().await.map_err(failed)?;
     }
     report(&partition.path(name), &copies.path(&copy));
     Ok(())
+}
+
+/// The name for a copy of the first `len` bytes of an open file.
+async fn name_copy_of(
+    partition: Partition<'_>,
+    name: &[u8],
+    blob: &impl Blob,
+    len: u64,
+) -> Result<Vec<u8>, Error> {
+    let mut hasher = blake3::Hasher::new();
+    for offset in (0..len).step_by(COPY_BYTES) {
+        hasher.update(&partition.read(name, blob, offset, part_len(offset, len)).await?);
+    }
+    Ok(copy_name(name, len, hasher.finalize()))
+}
+
+fn part_len(offset: u64, len: u64) -> usize {
+    (len - offset).min(COPY_BYTES as u64) as usize
 }
 
 fn aside(partition: Partition<'_>) -> String {

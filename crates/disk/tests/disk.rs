@@ -13,12 +13,17 @@ use harbormint_disk::{Error, Folder, Partition, Quarantine, Size, whole};
 use harbormint_runtime as runtime;
 
 const LOG: Partition = Partition::LOG;
+const VOTES: Partition = Partition::VOTES;
 const COPIES: Partition = Partition { name: "damaged-ordering-log", ..LOG };
 const A: &[u8] = &[0xa; 8];
 const B: &[u8] = &[0xb; 8];
 
 async fn put(disk: &impl Storage, name: &[u8], bytes: &[u8]) {
-    let (blob, _) = LOG.open(disk, name).await.unwrap();
+    put_in(disk, LOG, name, bytes).await;
+}
+
+async fn put_in(disk: &impl Storage, partition: Partition<'_>, name: &[u8], bytes: &[u8]) {
+    let (blob, _) = partition.open(disk, name).await.unwrap();
     blob.write_at(0, bytes.to_vec(), WriteOptions::SYNC).await.unwrap();
 }
 
@@ -121,37 +126,62 @@ fn a_full_quarantine_takes_nothing_and_gives_up_only_what_is_replaced() {
         Runner::default().start(async |disk| {
             let quarantine = Quarantine::default().with_bound(bound);
             for len in [10, 20, 30, 40] {
-                put(&disk, &[len; 8], &vec![0; len.into()]).await;
-                quarantine.take(&disk, LOG, &[len; 8]).await.unwrap();
+                put_in(&disk, VOTES, &[len; 8], &vec![0; len.into()]).await;
+                quarantine.take(&disk, VOTES, &[len; 8]).await.unwrap();
             }
-            put(&disk, A, b"last").await;
+            put_in(&disk, VOTES, A, b"last").await;
             let held = Size { files: 4, bytes: 100 };
-            let full = Error::QuarantineFull { file: LOG.path(A), held };
-            assert_eq!(quarantine.take(&disk, LOG, A).await, Err(full));
-            assert_eq!(contents(&disk, LOG).await, [b"last"]);
+            let full = Error::QuarantineFull { file: VOTES.path(A), held };
+            assert_eq!(quarantine.take(&disk, VOTES, A).await, Err(full));
+            assert_eq!(contents(&disk, VOTES).await, [b"last"]);
 
             let entries = quarantine.entries(&disk).await.unwrap();
             quarantine.make_room(&disk, entries[..3].to_vec()).await.unwrap();
             let left = quarantine.entries(&disk).await.unwrap();
             assert_eq!(left, [entries[0].clone(), entries[3].clone()]);
-            quarantine.take(&disk, LOG, A).await.unwrap();
+            quarantine.take(&disk, VOTES, A).await.unwrap();
         });
     }
 }
 
 #[test]
-fn copies_of_sound_files_leave_half_of_the_quarantine_to_damaged_ones() {
-    for bound in [Size { files: 4, bytes: 1 << 20 }, Size { files: 100, bytes: 50 }] {
+fn logs_and_other_files_do_not_take_each_others_room() {
+    for (first, second) in [(LOG, VOTES), (VOTES, LOG)] {
         Runner::default().start(async |disk| {
-            let quarantine = Quarantine::default().with_bound(bound);
-            for name in (0..9).map(|number| [number; 8]) {
-                put(&disk, &name, &[0; 10]).await;
-                let (blob, len) = LOG.open(&disk, &name).await.unwrap();
-                quarantine.keep_copy_if_room(&disk, LOG, &name, (&blob, len)).await.unwrap();
+            let quarantine = Quarantine::default().with_bound(Size { files: 100, bytes: 50 });
+            for partition in [first, second] {
+                put_in(&disk, partition, A, &[0; 50]).await;
+                quarantine.take(&disk, partition, A).await.unwrap();
+                put_in(&disk, partition, B, b"last").await;
+                assert!(quarantine.take(&disk, partition, B).await.is_err());
             }
-            assert_eq!(contents(&disk, COPIES).await, [[0; 10]; 2]);
         });
     }
+}
+
+#[test]
+fn a_growing_log_is_kept_whole_and_once_and_another_does_not_replace_it() {
+    for bound in [Size { files: 2, bytes: 1 << 20 }, Size { files: 100, bytes: 15 }] {
+        Runner::default().start(async |disk| {
+            let quarantine = Quarantine::default().with_bound(bound);
+            for len in [10, 10, 20, 30] {
+                keep_log(&disk, &quarantine, [&[1; 10], &vec![2; len]]).await.unwrap();
+                assert_eq!(contents(&disk, COPIES).await, [vec![1; 10], vec![2; len]]);
+            }
+            let another = [&[3; 10][..], &[4; 40]];
+            let full = keep_log(&disk, &quarantine, another).await;
+            assert!(matches!(full, Err(Error::QuarantineFull { .. })));
+            keep_log(&disk, &Quarantine::default(), another).await.unwrap();
+            assert_eq!(contents(&disk, COPIES).await.len(), 4);
+        });
+    }
+}
+
+async fn keep_log(disk: &Context, quarantine: &Quarantine, log: [&[u8]; 2]) -> Result<(), Error> {
+    put(disk, A, log[0]).await;
+    put(disk, B, log[1]).await;
+    let ((a, a_len), (b, b_len)) = (LOG.open(disk, A).await?, LOG.open(disk, B).await?);
+    quarantine.keep_copies(disk, LOG, &[(A, &a, a_len), (B, &b, b_len)]).await
 }
 
 /// Every bit of the runtime's header and of ours, and one of the padding and of the contents.

@@ -39,10 +39,10 @@ pub(crate) async fn run<E: Runtime>(
 /// Whether a file is certainly no last copy, given that since it was moved aside this guardian has
 /// been live, and a newer checkpoint has been certified and kept.
 ///
-/// A segment that we hold no sound copy of may be of a history that the mint has lost.
+/// A log, or a segment that we hold no sound copy of, may be of a history that the mint has lost.
 fn is_replaced(partition: Partition, name: &[u8], holds_segment: impl Fn(&Hash) -> bool) -> bool {
     match partition {
-        Partition::LOG | Partition::VOTES => true,
+        Partition::VOTES => true,
         Partition::SEGMENTS => name.try_into().is_ok_and(holds_segment),
         _ => false,
     }
@@ -53,12 +53,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn no_proof_checkpoint_or_segment_without_a_sound_copy_counts_as_replaced() {
+    fn no_log_proof_checkpoint_or_segment_without_a_sound_copy_counts_as_replaced() {
         let replaced = |name: Hash| {
             let all = Partition::ALL.iter().copied();
             Vec::from_iter(all.filter(|it| is_replaced(*it, &name, |hash| *hash == [1; 32])))
         };
-        assert_eq!(replaced([0; 32]), [Partition::LOG, Partition::VOTES]);
-        assert_eq!(replaced([1; 32]), [Partition::SEGMENTS, Partition::LOG, Partition::VOTES]);
+        assert_eq!(replaced([0; 32]), [Partition::VOTES]);
+        assert_eq!(replaced([1; 32]), [Partition::SEGMENTS, Partition::VOTES]);
     }
 }

@@ -42,20 +42,20 @@ impl<B: Blob> Reader<B> {
         self.0.lock().keys().next().copied().unwrap_or_default()
     }
 
-    /// Copies the log, which is fsynced up to `end`, to the quarantine. The newest sections go
-    /// first, since there may not be room for all.
+    /// Copies the log, which is fsynced up to `end`, to the quarantine.
     pub async fn keep_copy(
         &self,
         storage: &impl Storage,
         quarantine: &Quarantine,
         mut end: u64,
     ) -> Result<(), Error> {
-        while let Some((start, blob)) = end.checked_sub(1).and_then(|last| self.section(last)) {
-            let name = start.to_be_bytes();
-            quarantine.keep_copy_if_room(storage, PARTITION, &name, (&*blob, end - start)).await?;
+        let sections = self.0.lock().clone();
+        let mut files = Vec::new();
+        for (&start, blob) in sections.range(..end).rev() {
+            files.push((start.to_be_bytes(), &**blob, end - start));
             end = start;
         }
-        Ok(())
+        Ok(quarantine.keep_copies(storage, PARTITION, &files).await?)
     }
 
     /// Deletes the sections wholly `below` an offset. Oldest first, so that a crash leaves no hole.

@@ -9,6 +9,9 @@ use harbormint_testkit::simulator::runtime::{Image, Stop};
 
 use crate::world::{World, simulate, simulate_sealing_at, simulate_unsealed};
 
+const BOUND_BYTES: u64 = 4 << 30;
+const LOG_COPY: (&str, &[u8]) = ("damaged-ordering-log", &[0; 8]);
+
 #[test]
 fn rot_in_a_segment_that_the_others_have_does_not_cost_the_true_history() {
     simulate(4, async |world| {
@@ -57,22 +60,52 @@ fn rot_in_the_newest_tail_and_the_log_does_not_cost_the_true_history() {
 
 #[test]
 fn rot_in_both_tails_and_a_half_full_quarantine_do_not_cost_the_true_history() {
-    harbormint_known_bug::fails(74, "a file of ordering-log is gone", || {
-        simulate_unsealed(4, async |world| return_with(world, both_tails, half_full).await);
+    simulate_unsealed(4, async |world| return_with(world, both_tails, half_full).await);
+}
+
+#[test]
+fn a_rotten_log_that_may_be_the_last_is_not_deleted_to_make_room() {
+    simulate_unsealed(4, async |world| {
+        return_with(world, newest_tail, |disk| half_full(rot_in_the_log(disk))).await;
     });
 }
 
-/// It also loses power again and again on its way back.
+#[test]
+fn a_log_is_kept_whole_though_it_passes_the_bound() {
+    simulate_unsealed(4, async |world| {
+        return_with(world, both_tails, nearly_full_of_logs).await;
+        assert_eq!(world.machines[3].exit(), None);
+    });
+}
+
+#[test]
+fn a_guardian_that_cannot_keep_its_log_stops_and_says_why() {
+    simulate_unsealed(4, async |world| {
+        return_with(world, both_tails, |disk| with_copy(disk, LOG_COPY, BOUND_BYTES)).await;
+        let exit = world.machines[3].exit();
+        assert!(exit.as_ref().is_some_and(|why| why.contains("another disk")), "{exit:?}");
+    });
+}
+
 #[test]
 fn a_guardian_that_can_load_no_checkpoint_comes_back_to_a_sound_mint() {
+    come_back_from(&[
+        (both_tails, identity),
+        (no_files, rot_in_checkpoints),
+        (newest_tail, rot_in_the_log),
+        (both_tails, half_full),
+    ]);
+}
+
+#[test]
+fn the_copy_of_its_log_does_not_stop_a_guardian_of_a_sound_mint() {
+    come_back_from(&[(both_tails, nearly_full_of_logs)]);
+}
+
+/// The guardian also loses power again and again on its way back.
+fn come_back_from(cases: &[(Pick, Harm)]) {
     simulate_unsealed(4, async |world| {
-        let cases: [(Pick, Harm); 4] = [
-            (both_tails, identity),
-            (no_files, rot_in_checkpoints),
-            (newest_tail, rot_in_the_log),
-            (both_tails, half_full),
-        ];
-        for (pick, harm) in cases {
+        for &(pick, harm) in cases {
             pass_epochs(world, 3).await;
             world.sleep(Duration::from_secs(1)).await;
             world.stop(3);
@@ -161,10 +194,17 @@ fn rot_in_all(disk: Image, partition: &str) -> Image {
     files.fold(disk.clone(), |all, (_, name)| all.with_rot(partition, name, 9))
 }
 
-/// The quarantine goes by the length in a copy's name.
 fn half_full(disk: Image) -> Image {
-    let name = [&[0; 32][..], &(2_u64 << 30).to_be_bytes(), &[0; 8]].concat();
-    disk.with_file("damaged-segments", &name)
+    with_copy(disk, ("damaged-segments", &[0; 32]), BOUND_BYTES / 2)
+}
+
+fn nearly_full_of_logs(disk: Image) -> Image {
+    with_copy(disk, LOG_COPY, BOUND_BYTES - 1)
+}
+
+/// The quarantine goes by the length in a copy's name.
+fn with_copy(disk: Image, (folder, name): (&str, &[u8]), len: u64) -> Image {
+    disk.with_file(folder, &[name, &len.to_be_bytes(), &[0; 8]].concat())
 }
 
 async fn return_with_rot(world: &mut World, pick: Pick) {
