@@ -36,6 +36,7 @@ With seed 27001 on a debug build, the probe's `damage`, `state_lost_everywhere`,
 
 A separate review of the first three parts, and of the fixes for bugs [73](bug-73-two-marks.md) and [79](bug-79-hashes-in-the-quarantine.md), broke none of them. With the first five parts, the simulator's seeds 9600000 to 9600299 pass.
 So do the probe's power cuts, halts, `damage`, `state_lost_everywhere`, `bad_sector` and `three_flipped_bits`, with seed 9600002 on a debug build.
+With the sixth, the simulator's seeds 7400000 to 7400079 pass, and so do the probe's `damage` and `three_flipped_bits`, with seed 7401 on a debug build.
 
 ## What it cost
 
