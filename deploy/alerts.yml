@@ -24,7 +24,7 @@ groups:
         expr: harbormint_health_shortfall > 0
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "The reserve holds {{ $value }} less than the notes are worth." }
+        annotations: { summary: "The reserve holds {{ $value }} less than the mint owes." }
 
       - alert: PayoutsUncovered
         expr: harbormint_health_doubtful == 1

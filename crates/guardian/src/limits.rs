@@ -90,6 +90,8 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 pub const SAMPLES_MAX: usize = 600;
 /// How often the reserve is asked for the mint's balance.
 pub const BALANCE_INTERVAL: Duration = Duration::from_secs(2);
+/// The pause between calls that ask it about credited deposits, while a full call's worth waits.
+pub const INQUIRY_INTERVAL: Duration = Duration::from_millis(100);
 /// An older balance is not shown, and nor is the verdict on it.
 pub const BALANCE_AGE_MAX: Duration = Duration::from_secs(8);
 /// A peer that has reported nothing for this long is shown as down,

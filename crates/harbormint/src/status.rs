@@ -129,7 +129,9 @@ fn reserve(backing: Option<Backing>) -> String {
     let verdict = match verdict {
         Verdict::Unknown => "cannot tell yet".into(),
         Verdict::Backed(owed) => format!("fully backed, with {owed} owed"),
-        Verdict::Within(gap) => format!("backed to within {gap}, as money is on its way"),
+        Verdict::Within(gap) => {
+            format!("backed to within {gap}, which is on its way or not checked yet")
+        }
         Verdict::Doubtful => "too little for the payouts that wait".into(),
         Verdict::Short(by) => format!("short by {by}"),
     };

@@ -4,14 +4,15 @@ use std::{collections::BTreeMap, io};
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Deposit, Federation, FederationId, Paid, Receipt, RequestId,
-    TransferId, hash,
+    Acceptance, Account, Amount, Deposit, Federation, FederationId, Nonce, Paid, Receipt,
+    RequestId, TransferId, hash,
 };
 use rusqlite::{Connection, Result};
 
 use crate::{
-    Movement, Page, Refusal, Rejection, SignedTransfer, Transfer,
+    Holdings, Movement, Page, Refusal, Rejection, SignedTransfer, Transfer, Turnover,
     endorsements::{Delivery, Endorsements},
+    holdings::Inquiry,
     limits::{FAUCET_AMOUNT_MAX, SUPPLY_MAX},
     tables::{MovementId, Tables},
     wire::{Balance, Transfers, Verdict},
@@ -35,6 +36,7 @@ pub(crate) struct Genuine(Receipt);
 struct Mint {
     federation: Federation,
     endorsements: Endorsements,
+    turnover: Turnover,
 }
 
 impl Book {
@@ -45,7 +47,9 @@ impl Book {
         }
         let mints = tables.mints().map_err(io::Error::other)?;
         let mints = mints.into_iter().map(|mint| (mint.account(), Mint::new(mint))).collect();
-        Ok(Self { identity, tables, mints })
+        let mut book = Self { identity, tables, mints };
+        book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
+        Ok(book)
     }
 
     /// Runs `calls` as one transaction. What they answer must not be told before this returns.
@@ -147,6 +151,16 @@ impl Book {
         Ok(Balance { account, amount, length })
     }
 
+    pub fn holdings(&self, mint: FederationId, inquiry: &Inquiry, run: Nonce) -> Answer<Holdings> {
+        let Some(&Mint { turnover, .. }) = self.mints.get(&Account(mint.0)) else {
+            return Ok(Err(Rejection::UnknownMint));
+        };
+        let amount = |id| Ok(self.deposit(mint, id)?.map_or(Amount::ZERO, |it| it.amount));
+        let amounts = inquiry.transfers.iter().copied().map(amount).collect::<Result<_>>()?;
+        let balance = self.tables.balance(Account(mint.0))?;
+        Ok(Ok(Holdings { inquiry: inquiry.digest(mint), run, balance, turnover, amounts }))
+    }
+
     pub fn transfers(&self, account: Account, after: u64) -> Result<Transfers> {
         let (transfers, length) = (self.tables.transfers(account, after)?, self.tables.length()?);
         Ok(Transfers { account, after, transfers, length })
@@ -225,7 +239,7 @@ impl Book {
     }
 
     /// The only place where a balance changes. The caller has checked that the payer can pay.
-    fn make(&self, id: MovementId, movement: &Movement) -> Result<()> {
+    fn make(&mut self, id: MovementId, movement: &Movement) -> Result<()> {
         let (tables, checked) = (&self.tables, "the movement was checked");
         let (from, to, amount) = movement.flow().expect(checked);
         if let Some(payer) = from {
@@ -235,6 +249,7 @@ impl Book {
         }
         let balance = tables.balance(to)?.try_add(amount).expect("no balance exceeds the supply");
         tables.set_balance(to, balance)?;
+        count(&mut self.mints, movement);
         tables.add_movement(id, movement)
     }
 }
@@ -247,7 +262,17 @@ impl Genuine {
 
 impl Mint {
     fn new(federation: Federation) -> Self {
-        Self { endorsements: Endorsements::new(&federation), federation }
+        Self {
+            endorsements: Endorsements::new(&federation),
+            federation,
+            turnover: Turnover::default(),
+        }
+    }
+}
+
+fn count(mints: &mut BTreeMap<Account, Mint>, movement: &Movement) {
+    if let Some(mint) = movement.mint().and_then(|account| mints.get_mut(&account)) {
+        mint.turnover.add(movement);
     }
 }
 

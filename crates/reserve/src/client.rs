@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_protocol::{
-    Account, Amount, Bulletin, Deposit, Federation, GuardianId, Paid, Receipt, RequestId,
+    Account, Amount, Bulletin, Deposit, Federation, GuardianId, Nonce, Paid, Receipt, RequestId,
     TransferId,
 };
 use harbormint_transport::{read_body, tls};
@@ -12,8 +12,9 @@ use reqwest::{Client, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Accounts, Error, Page, Reserve, SignedTransfer, Transfer,
+    Accounts, Error, Holdings, Page, Reserve, SignedTransfer, Transfer,
     endorsements::redemption,
+    holdings::Inquiry,
     limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS},
     merit::{PASS_HEADER, Pass},
     wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
@@ -58,6 +59,16 @@ impl HttpReserve {
         let length = self.journal_length().await?;
         let balance = self.signed_balance(account).await?;
         (balance.length >= length).then_some((balance.amount, balance.length)).ok_or_else(forged)
+    }
+
+    /// The mint's account, no older than this call, and what each of `transfers` has paid into it.
+    pub async fn holdings(&self, transfers: Vec<TransferId>) -> Result<Holdings, Error> {
+        let mint = self.federation.id();
+        let inquiry = Inquiry { nonce: Nonce(rand::random()), transfers };
+        let signed = self.post(&format!("/mints/{mint}/holdings"), &inquiry).await?;
+        self.open(signed, |said: &Holdings| {
+            said.inquiry == inquiry.digest(mint) && said.amounts.len() == inquiry.transfers.len()
+        })
     }
 
     async fn signed_balance(&self, account: Account) -> Result<Balance, Error> {

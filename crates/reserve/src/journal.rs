@@ -34,6 +34,14 @@ pub enum Movement {
 }
 
 impl Movement {
+    /// The mint to which this is a deposit, or whose payout it is.
+    pub(crate) fn mint(&self) -> Option<Account> {
+        match self {
+            Self::Transfer(SignedTransfer { transfer, .. }) => transfer.claim.map(|_| transfer.to),
+            Self::Payout { mint, .. } => Some(Account(mint.0)),
+        }
+    }
+
     /// Who paid (`None` for the faucet), who was paid, and how much.
     ///
     /// There is no answer for a receipt without a payout, which no true journal holds.

@@ -12,6 +12,7 @@ mod client;
 mod endorsements;
 mod error;
 mod folder;
+mod holdings;
 mod journal;
 pub mod limits;
 mod local;
@@ -29,6 +30,7 @@ use harbormint_protocol::{Account, Amount, Bulletin, Deposit, Paid, Receipt, Tra
 pub use client::HttpReserve;
 pub use error::{Error, Refusal, Rejection};
 pub use folder::{identity, save_identity};
+pub use holdings::{Holdings, Turnover};
 pub use journal::{Movement, Page};
 pub use local::LocalReserve;
 pub use server::{Config, serve, serve_on};

@@ -24,6 +24,9 @@ pub const ENDORSEMENTS_PER_GUARDIAN_MAX: usize = DELIVERY_PAYOUTS_MAX;
 /// Movements in a page of the journal, or of one account's transfers.
 pub const PAGE_MOVEMENTS_MAX: usize = 256;
 
+/// Transfers that one call for a mint's holdings may ask about.
+pub const INQUIRY_TRANSFERS_MAX: usize = 256;
+
 /// An HTTP body, either way. A page of the largest receipts has just under 8 MiB.
 pub const BODY_BYTES_MAX: usize = 8 << 20;
 

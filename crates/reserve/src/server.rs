@@ -16,7 +16,9 @@ use axum::{
     routing::{get, post},
 };
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_protocol::{Account, Bulletin, Federation, FederationId, Paid, Receipt, TransferId};
+use harbormint_protocol::{
+    Account, Bulletin, Federation, FederationId, Nonce, Paid, Receipt, TransferId,
+};
 use harbormint_transport::{
     Source, descriptors_max,
     fair::{Allowance, Budget, Payment, Size},
@@ -31,14 +33,15 @@ use tokio::{
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    Error, Page, Rejection, SignedTransfer,
+    Error, Holdings, Page, Rejection, SignedTransfer,
     book::{Book, Genuine},
     endorsements::Delivery,
     folder,
+    holdings::Inquiry,
     limits::{
         BODY_BYTES_MAX, BOOK_TIME_PER_SECOND, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX,
-        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, PAGE_MOVEMENTS_MAX,
-        SHOWN_PAYOUTS_MAX,
+        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, INQUIRY_TRANSFERS_MAX,
+        PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX,
     },
     merit::{Known, Pass},
     price,
@@ -83,11 +86,13 @@ pub async fn serve_on(
         let _lock = lock;
         keep(book, watermark, waiting)
     });
-    let desk = Arc::new(Desk { identity, mints, calls, known: Known::default() });
+    let run = Nonce(rand::random());
+    let desk = Arc::new(Desk { identity, run, mints, calls, known: Known::default() });
     let router = Router::new()
         .route("/ready", get(async || "ready\n"))
         .route("/mints/{mint}/deposits/{transfer}", get(deposit))
         .route("/mints/{mint}/endorsements", post(endorse))
+        .route("/mints/{mint}/holdings", post(holdings))
         .route("/mints/{mint}/payouts", post(present).get(latest_payouts))
         .route("/transfers", post(transfer))
         .route("/accounts/{account}", get(balance))
@@ -121,6 +126,8 @@ pub async fn serve_on(
 /// What the handlers share.
 struct Desk {
     identity: SigningKey,
+    /// See [`Holdings::run`].
+    run: Nonce,
     /// Guardians' signatures are checked here, to spare the book's one thread.
     mints: Vec<Federation>,
     calls: mpsc::Sender<Call>,
@@ -230,6 +237,20 @@ async fn endorse(
     let payment = caller.book.pay(price::delivery(&bulletins)).await;
     let delivery = Delivery::open(desk.federation(mint)?, bulletins)?;
     Ok(Json(desk.call(payment, move |book| book.endorse(mint, &delivery)).await?))
+}
+
+async fn holdings(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    path: Result<Path<FederationId>, PathRejection>,
+    body: Result<Json<Inquiry>, JsonRejection>,
+) -> Reply<Signed<Holdings>> {
+    let (Path(mint), Json(inquiry)) = (path.map_err(malformed)?, body.map_err(malformed)?);
+    if inquiry.transfers.len() > INQUIRY_TRANSFERS_MAX {
+        return Err(Rejection::Malformed.into());
+    }
+    let (payment, run) = (caller.book.pay(price::page(inquiry.transfers.len(), 1)).await, desk.run);
+    Ok(Json(desk.sign(desk.call(payment, move |book| book.holdings(mint, &inquiry, run)).await??)))
 }
 
 async fn present(

@@ -197,6 +197,12 @@ impl Tables {
         self.0.prepare_cached(query)?.query_map((after, PAGE_MOVEMENTS_MAX), decoded)?.collect()
     }
 
+    /// Shows `visit` every movement.
+    pub fn replay(&self, mut visit: impl FnMut(Movement)) -> Result<()> {
+        let mut query = self.0.prepare("SELECT movement FROM journal")?;
+        query.query_map((), decoded)?.try_for_each(|movement| movement.map(&mut visit))
+    }
+
     /// The transfers from `payer` that follow its first `after`.
     pub fn transfers(&self, payer: Account, after: u64) -> Result<Vec<Transfer>> {
         let after = i64::try_from(after).unwrap_or(i64::MAX);

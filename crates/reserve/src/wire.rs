@@ -5,7 +5,7 @@ use harbormint_crypto::ed25519::{PublicKey, Signature, SigningKey};
 use harbormint_protocol::{Account, Amount, Deposit, FederationId, TransferId, hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{Page, Refusal, Rejection, Transfer};
+use crate::{Holdings, Page, Refusal, Rejection, Transfer};
 
 /// Something that the reserve puts its name to.
 pub(crate) trait Statement: BorshSerialize {
@@ -73,6 +73,10 @@ impl Statement for Deposited {
 
 impl Statement for Balance {
     const DOMAIN: &str = "harbormint/1/reserve/balance";
+}
+
+impl Statement for Holdings {
+    const DOMAIN: &str = "harbormint/1/reserve/holdings";
 }
 
 impl Statement for Transfers {

@@ -19,8 +19,9 @@ use harbormint_protocol::{
     Acceptance, Amount, Federation, GuardianId, Paid, Position, TransferId, encode, hash,
 };
 use harbormint_reserve::{
-    Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, identity,
-    limits::DELIVERY_PAYOUTS_MAX, save_identity, serve_on,
+    Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, Turnover, identity,
+    limits::{DELIVERY_PAYOUTS_MAX, INQUIRY_TRANSFERS_MAX},
+    save_identity, serve_on,
 };
 use rusqlite::Connection;
 use tokio::{net::TcpListener, time::sleep};
@@ -138,6 +139,40 @@ async fn what_was_answered_is_in_the_files() {
     assert_eq!(reserve.transfer(cast.deposit(1, 1)).await, Err(Refusal::InsufficientFunds.into()));
     assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(facts.len() as u64)));
     assert_eq!(reserve.journal(0).await, Ok(journal));
+}
+
+#[tokio::test]
+async fn holdings_are_fresh_and_after_a_restart_differ_only_in_their_run() {
+    let (cast, first, second) = (Cast::new(1), tempfile::tempdir(), tempfile::tempdir());
+    let (first, second, federation) = (first.unwrap(), second.unwrap(), &cast.dealt.federation);
+    let (reserve, url) = start(&cast, first.path()).await;
+    let faucet = reserve.transfer(cast.faucet(100, 0)).await.unwrap();
+    let mut asked = vec![faucet, TransferId([0; 32])];
+    for _ in 0..2 {
+        asked.push(reserve.transfer(cast.deposit(30, 0)).await.unwrap());
+        reserve.transfer(cast.deposit(999, 1)).await.unwrap_err();
+        assert_eq!(reserve.present(cast.receipt(0..5, redemption(1, 7))).await, Ok(true));
+    }
+    let before = reserve.holdings(asked.clone()).await.unwrap();
+    for file in std::fs::read_dir(first.path()).unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), second.path().join(file.file_name())).unwrap();
+    }
+    let after = start(&cast, second.path()).await.0.holdings(asked).await.unwrap();
+    assert_ne!(before.run, after.run);
+    assert_eq!(before.run, reserve.holdings(vec![]).await.unwrap().run);
+    for it in [before, after] {
+        assert_eq!((it.balance, it.turnover), (Amount(23), Turnover { deposited: 30, paid: 7 }));
+        assert_eq!(it.amounts, [0, 0, 30, 30].map(Amount));
+    }
+    assert!(reserve.holdings(vec![faucet; INQUIRY_TRANSFERS_MAX]).await.is_ok());
+    let too_many = reserve.holdings(vec![faucet; INQUIRY_TRANSFERS_MAX + 1]).await;
+    assert_eq!(too_many, Err(Rejection::Malformed.into()));
+
+    let call = reqwest::Client::new().post(format!("{url}/mints/{}/holdings", federation.id()));
+    let call = call.json(&serde_json::json!({ "nonce": "00".repeat(32), "transfers": [] }));
+    let recording = call.send().await.unwrap().error_for_status().unwrap().text().await.unwrap();
+    let replayed = impostor(federation, recording).await.holdings(vec![]).await;
+    assert!(matches!(replayed, Err(Error::Unknown(_))), "{replayed:?}");
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! The alarm for a reserve that holds too little, at a guardian whose links are bad.
+//! The alarm for a reserve that holds too little, behind bad links and unclaimed deposits.
 
 use std::{
     sync::{
@@ -8,17 +8,18 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream::iter};
 use harbormint_guardian::{
     Phase,
-    dashboard::{OVERVIEW_PATH, Overview, Verdict},
+    dashboard::{Backing, OVERVIEW_PATH, Overview, Verdict},
 };
 use harbormint_protocol::*;
-use harbormint_reserve::Reserve;
+use harbormint_reserve::{Reserve, limits::INQUIRY_TRANSFERS_MAX};
 use harbormint_testkit::local::Local;
 use tokio::time::sleep;
 
 use crate::{
-    audit::{lose_deposit, rob},
+    audit::{bury_thefts, lose_deposit, rob},
     harness::{Member, guardian, issued, payout, with_federation},
     link::link,
     shell::wait_until,
@@ -101,11 +102,53 @@ fn a_deposit_that_is_never_claimed_does_not_make_up_for_a_loss() {
         wait_until(|| {
             backing().is_some_and(|it| it.balance == 64 && it.verdict != Verdict::Unknown)
         });
-        harbormint_known_bug::may_fail(81, || {
-            let verdict = backing().map(|it| it.verdict);
-            assert!(!matches!(verdict, Some(Verdict::Backed(_))), "{verdict:?}");
-        });
+        until_short(local, 64, 64);
+
+        // A guardian that starts now has seen none of this.
+        local.restart(guardian(0)).unwrap();
+        wait_until(|| local.status(guardian(0)).is_ok());
+        until_short(local, 64, 64);
     });
+}
+
+#[test]
+fn a_deposit_that_is_never_claimed_is_owed_and_does_not_make_up_for_a_theft() {
+    with_federation(4, async |local, member| {
+        bury_thefts(local).await;
+        member.deposit(&[5]).await;
+        member.transfer(Amount(64)).await;
+        wait_until(|| {
+            overview(local)
+                .backing
+                .is_some_and(|it| it.balance == 96 && matches!(it.verdict, Verdict::Backed(_)))
+        });
+        rob(local, &member, Position(1), 30).await;
+        until_short(local, 66, 30);
+    });
+}
+
+#[test]
+fn a_list_of_credits_that_takes_several_calls_is_checked_again_when_the_reserve_restarts() {
+    with_federation(4, async |local, member| {
+        let count = INQUIRY_TRANSFERS_MAX + 4;
+        iter(0..count).for_each_concurrent(16, async |_| drop(member.deposit(&[0]).await)).await;
+        let is_backed = |it: Backing| it.verdict == Verdict::Backed(count as u128);
+        wait_until(|| overview(local).backing.is_some_and(is_backed));
+        lose_deposit(local, &member, &[6]).await;
+        member.transfer(Amount(128)).await;
+        until_short(local, count as u64 + 128, 64);
+    });
+}
+
+/// Waits until this `balance` is called short `by` so much. It must not be called enough meanwhile.
+fn until_short(local: &Local, balance: u64, by: u64) {
+    wait_until(|| {
+        let verdict =
+            overview(local).backing.filter(|it| it.balance == balance).map(|it| it.verdict);
+        assert!(!matches!(verdict, Some(Verdict::Backed(_))), "{verdict:?}");
+        verdict == Some(Verdict::Short(by.into()))
+    });
+    assert_eq!(shortfall(local), by);
 }
 
 /// Redeems a note of 1 as a wallet does, which takes the receipt to the reserve itself.

@@ -4,9 +4,13 @@
 //! it after them. So a balance must cover the deposits from before it was read, less the
 //! redemptions and fees from well after, or it is too low. It is known to be enough only if it
 //! covers the deposits from well after, less the payouts and fees from before.
+//!
+//! A deposit is owed if either the reserve or the books have it: one that nobody has claimed yet,
+//! and one that the reserve has lost. A payout that the reserve has forgotten is owed again.
 
 use serde::{Deserialize, Serialize};
 
+use super::reconciliation::Account;
 use crate::Status;
 
 /// The mint's account at the reserve, as it was a moment ago.
@@ -28,11 +32,12 @@ pub enum Verdict {
     Unknown,
     /// It covered all that the mint owed, which was at most this much.
     Backed(u128),
-    /// It lacked at most this much. Money that moved meanwhile explains that, or hides a loss.
+    /// It lacked at most this much. Money that moved meanwhile explains that, or deposits that the
+    /// reserve has yet to be asked about. Or they hide a loss.
     Within(u128),
-    /// It covered the notes, but not also the payouts that wait. Some of those may have been made.
+    /// It covered the notes and unclaimed deposits, but not also the payouts that wait. Some of those may have been made.
     Doubtful,
-    /// It was this much less than the notes were worth.
+    /// It was this much less than the notes and unclaimed deposits were worth.
     Short(u128),
 }
 
@@ -40,14 +45,15 @@ pub enum Verdict {
 #[derive(Clone, Copy)]
 pub(super) struct Earlier {
     deposited: u128,
-    /// Fees, and payouts that are known to be made.
-    discharged: u128,
+    fees: u128,
+    /// Payouts that the reserve had acknowledged.
+    settled: u128,
 }
 
 impl From<&Status> for Earlier {
     fn from(status: &Status) -> Self {
-        let discharged = (status.fees + status.redeemed).saturating_sub(status.unpaid_amount);
-        Self { deposited: status.deposited, discharged }
+        let settled = status.redeemed.saturating_sub(status.unpaid_amount);
+        Self { deposited: status.deposited, fees: status.fees, settled }
     }
 }
 
@@ -61,13 +67,18 @@ impl Verdict {
         }
     }
 
-    /// It is true if `later` holds every request that had a receipt when `balance` was read.
-    pub(super) fn new(earlier: Earlier, balance: u64, later: &Status) -> Self {
+    /// It is true if `later` holds every request that had a receipt when `account` was read.
+    pub(super) fn new(earlier: Earlier, account: Account, later: &Status) -> Self {
+        let Account { balance, turnover, found, lost } = account;
         let balance = u128::from(balance);
-        let kept = earlier.deposited.saturating_sub(later.fees);
-        let notes = kept.saturating_sub(later.redeemed);
-        let owed_min = (kept + later.unpaid_amount).saturating_sub(later.redeemed);
-        let owed_max = later.deposited.saturating_sub(earlier.discharged);
+        let deposits_min = turnover.deposited.saturating_add(lost).max(earlier.deposited);
+        let deposits_max = turnover.deposited.saturating_add(later.deposited.saturating_sub(found));
+        let owed = |deposits: u128, fees, payouts: u128| {
+            deposits.saturating_sub(fees).saturating_sub(payouts.min(turnover.paid))
+        };
+        let notes = owed(deposits_min, later.fees, later.redeemed);
+        let owed_min = owed(deposits_min, later.fees, Earlier::from(later).settled);
+        let owed_max = owed(deposits_max, earlier.fees, earlier.settled);
         if balance < notes {
             Self::Short(notes - balance)
         } else if balance < owed_min {
@@ -86,6 +97,7 @@ impl Verdict {
 #[cfg(test)]
 mod tests {
     use harbormint_protocol::Dealt;
+    use harbormint_reserve::Turnover;
     use rand_chacha::ChaCha8Rng;
     use rand_core::SeedableRng;
 
@@ -99,7 +111,10 @@ mod tests {
         let mut books = Status { deposited: 10, ..Monitor::new(&federation).status() };
         let earlier = Earlier::from(&books);
         books.deposited = 12;
-        let verdicts = |books: &Status| [9, 10, 12].map(|it| Verdict::new(earlier, it, books));
+        let turnover = Turnover { deposited: 10, paid: 0 };
+        let account = |balance| Account { balance, turnover, found: 10, lost: 0 };
+        let verdicts =
+            |books: &Status| [9, 10, 12].map(|it| Verdict::new(earlier, account(it), books));
         assert_eq!(verdicts(&books), [Verdict::Short(1), Verdict::Within(2), Verdict::Backed(12)]);
         books.closed.insert(federation.active_keyset().id());
         assert_eq!(verdicts(&books), [Verdict::Short(1), Verdict::Unknown, Verdict::Unknown]);

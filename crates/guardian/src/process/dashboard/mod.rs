@@ -6,6 +6,7 @@ mod backing;
 mod door;
 mod headroom;
 mod overview;
+mod reconciliation;
 mod recorder;
 
 use std::sync::Arc;

@@ -145,7 +145,7 @@ pub(super) fn judge(
     let unready = (!status.is_ready()).then(|| status.readiness.explain(&status.phase));
     let verdict = backing.map(|backing| backing.verdict);
     if let Some(Verdict::Short(shortfall)) = verdict {
-        let short = format!("The reserve holds {shortfall} less than the notes are worth.");
+        let short = format!("The reserve holds {shortfall} less than the mint owes.");
         (Health::Failing, unready.into_iter().fold(short, |short, why| format!("{short} {why}")))
     } else if let Some(why) = unready {
         (Health::Failing, why)

@@ -74,7 +74,7 @@ function showBacking({ backing, status }) {
   else if (verdict === "unknown") showVerdict("unknown", "Cannot tell yet", `${held}.`);
   else if (verdict === "doubtful") showVerdict("unknown", "In doubt", `${held}, too little for the payouts that wait.`);
   else if ("short" in verdict) showVerdict("no", `Short by ${digits(verdict.short)}`, `${held}.`);
-  else if ("within" in verdict) showVerdict("unknown", `Backed to within ${digits(verdict.within)}`, `${held}. That much was on its way, and could hide a loss. An audit can tell.`);
+  else if ("within" in verdict) showVerdict("unknown", `Backed to within ${digits(verdict.within)}`, `${held}. That much was on its way or not checked yet, and could hide a loss. An audit can tell.`);
   else showVerdict("yes", "Fully backed", `${held}, and the mint owed ${digits(verdict.backed)}.`);
   write("outstanding", digits(Object.values(status.outstanding).reduce((sum, it) => sum + BigInt(it), 0n)));
   for (const id of ["deposited", "redeemed", "fees", "unpaid"]) write(id, digits(status[id]));

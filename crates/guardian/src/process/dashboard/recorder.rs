@@ -1,12 +1,16 @@
 //! Keeps what only watching over time can tell, and gives the verdicts to Prometheus too.
 
-use std::{collections::VecDeque, mem, sync::Arc, time::SystemTime};
+use std::{
+    collections::VecDeque, convert::Infallible, mem, ops::Range, sync::Arc, time::SystemTime,
+};
 
+use commonware_macros::select;
 use commonware_runtime::{
     Clock,
     telemetry::metrics::{Gauge, MetricsExt},
 };
 use commonware_utils::sync::Mutex;
+use harbormint_ledger::Credit;
 use harbormint_ordering::Heard;
 use harbormint_protocol::{Digest, Federation, GuardianId, Nonce};
 use harbormint_reserve::HttpReserve;
@@ -17,10 +21,11 @@ use super::{
     Backing, Headroom, Verdict,
     backing::Earlier,
     overview::{Charge, Overview, Peer, PeerState, Sample, judge},
+    reconciliation::{Account, Reconciliation},
 };
 use crate::{
     Conviction, Folder, Monitor, Phase, Setup, Status,
-    limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, SAMPLE_INTERVAL, SAMPLES_MAX},
+    limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, INQUIRY_INTERVAL, SAMPLE_INTERVAL, SAMPLES_MAX},
     lost_history::roll_call::RollCall,
     metrics::show,
 };
@@ -43,13 +48,13 @@ pub(super) struct Recorder {
 struct Reading {
     asked_at: SystemTime,
     earlier: Earlier,
-    balance: u64,
+    account: Account,
     verdict: Verdict,
 }
 
 impl Reading {
     fn judged_by(self, later: &Status) -> Self {
-        Self { verdict: Verdict::new(self.earlier, self.balance, later), ..self }
+        Self { verdict: Verdict::new(self.earlier, self.account, later), ..self }
     }
 
     fn may_cover(self, later: &Status) -> bool {
@@ -80,7 +85,7 @@ impl Recorder {
             quorum: context.gauge("quorum", "How many must vote"),
             unpaid: context.gauge("unpaid", "Payouts that the reserve has yet to acknowledge"),
             reserve_up: context.gauge("reserve_up", "1 while the reserve answers"),
-            shortfall: context.gauge("shortfall", "What the reserve lacks to back the notes"),
+            shortfall: context.gauge("shortfall", "What the reserve lacks of what the mint owes"),
             doubtful: context.gauge("doubtful", "1 while it may not cover the payouts that wait"),
             disk_free_bytes: context.gauge("disk_free_bytes", "On the data folder's disk"),
             memory_used_percent: context.gauge("memory_used_percent", "Of what it may have"),
@@ -176,14 +181,14 @@ impl Recorder {
         let mut called = None;
         // The verdict on the last of those, for as long as the balance seems too low.
         let mut confirmed = Verdict::Unknown;
+        let mut credits = Reconciliation::default();
         loop {
             let (asked_at, earlier) =
                 (self.context.current(), Earlier::from(&self.monitor.status()));
-            let balance = reserve.current_balance(self.federation.account()).await.ok();
-            show(&self.gauges.reserve_up, u8::from(balance.is_some()));
+            let account = inquire(&reserve, &mut credits).await;
+            show(&self.gauges.reserve_up, u8::from(account.is_some()));
             let verdict = Verdict::Unknown;
-            let unjudged =
-                balance.map(|(it, _)| Reading { asked_at, earlier, balance: it.0, verdict });
+            let unjudged = account.map(|account| Reading { asked_at, earlier, account, verdict });
             if unjudged.is_none() || self.backing().is_none() {
                 let now = self.monitor.status();
                 let first_look = |it: Reading| match it.may_cover(&now) {
@@ -202,7 +207,10 @@ impl Recorder {
                 called = unjudged;
             }
 
-            self.context.sleep(BALANCE_INTERVAL).await;
+            select! {
+                () = self.context.sleep(BALANCE_INTERVAL) => {},
+                never = self.reconcile(&reserve, &mut credits) => match never {},
+            }
             let Some(newest) = unjudged else { continue };
             let later = self.monitor.status();
             let judged = called.take_if(|_| self.end_roll_call(&later));
@@ -227,6 +235,25 @@ impl Recorder {
         }
     }
 
+    /// Follows the list of credits between two readings, so that a slow disk or a long list holds up
+    /// neither. What does not fill a call is left to the next reading.
+    async fn reconcile(&self, reserve: &HttpReserve, credits: &mut Reconciliation) -> Infallible {
+        loop {
+            self.context.sleep(INQUIRY_INTERVAL).await;
+            let wanted = credits.wanted(self.monitor.read(|status| status.credits));
+            if !wanted.is_empty()
+                && let Some(page) = self.read_credits(wanted).await
+                && credits.take(page)
+            {
+                inquire(reserve, credits).await;
+            }
+        }
+    }
+
+    async fn read_credits(&self, range: Range<u64>) -> Option<Vec<Credit>> {
+        self.monitor.instruments()?.credits.upgrade()?.read(range).await
+    }
+
     /// Ends it if these books hold every request that had a receipt when it began, and says whether.
     fn end_roll_call(&self, status: &Status) -> bool {
         let (position, t) = (status.mark.position, self.federation.t());
@@ -234,9 +261,9 @@ impl Recorder {
     }
 
     fn backing(&self) -> Option<Backing> {
-        let Reading { asked_at, balance, verdict, .. } = (*self.reading.lock())?;
+        let Reading { asked_at, account, verdict, .. } = (*self.reading.lock())?;
         let age = self.context.current().duration_since(asked_at).ok()?;
-        let backing = Backing { balance, verdict, age_ms: age.as_millis() as u64 };
+        let backing = Backing { balance: account.balance, verdict, age_ms: age.as_millis() as u64 };
         (age <= BALANCE_AGE_MAX).then_some(backing)
     }
 
@@ -266,4 +293,8 @@ impl Recorder {
         }
         peers
     }
+}
+
+async fn inquire(reserve: &HttpReserve, credits: &mut Reconciliation) -> Option<Account> {
+    Some(credits.settle(reserve.holdings(credits.inquiry()).await.ok()?))
 }
