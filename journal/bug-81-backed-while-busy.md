@@ -1,6 +1,6 @@
 # Bug 81: the dashboard called a robbed mint "fully backed" for as long as it was busy
 
-**Partly mended.** A deposit that nobody has claimed still hides a loss from the dashboard, though not from the audit.
+**Mended.**
 
 ## How it showed
 
@@ -41,11 +41,43 @@ The overview's `verdict` has the new form `{"within": N}`.
 
 A guardian now calls the roll all the time: a small question to each peer every 2 s. It says "cannot tell yet" of a sound mint while fewer than t answer, or if that and catching up take it over 2 s.
 
+## Deposits that nobody has claimed
+
+The reserve lost a credited deposit of 64, and somebody paid in 64 and never claimed it. The dashboard said "fully backed", and ended its alarm.
+This is [bug 91](bug-91-lost-deposit-hidden.md) at the guardian, which a tester found in a separate review of the fixes for bugs 12 and 81. No rule on totals can mend it: that reserve shows the same books and balance as a sound one.
+
+The mint owes each deposit that either the reserve or the ledger has. So with the balance the reserve now signs [the sums of the mint's deposits and payouts](../docs/reserve.md#holdings), and what it has of up to 256 transfers that the guardian names.
+The guardian goes through its list of credits with that call. One that it has not yet asked about counts as lost towards "fully backed", and as there towards "short".
+A reserve forgets only by starting from an older folder, so the answer names its run, and a new run has the guardian start over. A payout that the reserve has forgotten is owed again, so it hides no loss either.
+
+The answer is signed over a nonce, and a deposit is on the reserve's disk before it is credited. So the network can only withhold a verdict. It all runs in the dashboard's task, which ordering never waits for.
+
+We did not build a guardian that follows the journal. It would read every payout's receipt, and [every transfer that a stranger makes for free](bug-82-free-transfers.md), and remember each unclaimed deposit.
+As it is, a guardian holds 256 credits at most, and unclaimed deposits cost it nothing.
+
+federation: `a_deposit_that_is_never_claimed_does_not_make_up_for_a_loss`, `a_deposit_that_is_never_claimed_is_owed_and_does_not_make_up_for_a_theft` and
+`a_list_of_credits_that_takes_several_calls_is_checked_again_when_the_reserve_restarts` each got "fully backed" before.
+guardian: `no_verdict_is_false_and_a_quiet_mint_gets_an_exact_one` runs the rule in 2,000 seeded worlds, and fails if the run or forgotten payouts are ignored.
+reserve: `holdings_are_fresh_and_after_a_restart_differ_only_in_their_run`.
+
+The first case was run again with seven guardians and 3,000 credited deposits. These are looks at all seven dashboards:
+
+| | before | after |
+|---|---|---|
+| sound, while some 400 unclaimed deposits a second come in | fully backed at 273 of 273 | the same |
+| 64 lost, and 64 more that nobody claims | fully backed at 347 of 441, and no alarm | fully backed at 0 of 434. All say "short by 64" after 4.4 s, as the audit does |
+
+### What that cost
+
+After a start of the guardian or the reserve, a sound mint is "backed to within" what has not been asked about. With 3,000 credits that ended 5 s after the reserve's start.
+A guardian asks about 2,500 a second at most, so 2 million would take over 13 minutes, and seven guardians a fifth of the reserve's budget meanwhile. That was not run.
+The reserve reads its journal once more at each start, for the sums.
+
+No format has changed, but the reserve has a new call, and must be upgraded first. The figure that is "owed" now includes unclaimed deposits, so an operator cannot end an alarm with one.
+
 ## What is left
 
-A guardian still raises no alarm for a loss that is smaller than 2 s of traffic, until the mint is quiet for a moment. To tell, it would have to read the reserve's journal, as `harbormint audit` does.
-Nor does it know of deposits that are not claimed yet, so "fully backed" speaks of notes and payouts alone.
-federation: `a_deposit_that_is_never_claimed_does_not_make_up_for_a_loss` is expected to fail.
+A guardian raises no alarm for a theft that is smaller than 2 s of payouts, until the mint is quiet for a moment. It says "backed to within" that amount meanwhile, and `harbormint audit` can tell.
 
-No rule on totals can mend that: a reserve that has lost 64 and holds an unclaimed 64 shows the same books and balance as a sound one. Each guardian would have to follow the journal, and hold it against
-[its list of credits](bug-91-lost-deposit-hidden.md). That has not been tried.
+As in the audit, a loss takes from the fees first, and a deposit that the reserve loses before it is credited leaves no trace.
+A reserve that is resumed from a snapshot of its memory keeps its run. A guardian starts over then only if it sees the sum of the deposits fall.

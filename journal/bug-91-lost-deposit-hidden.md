@@ -38,4 +38,4 @@ The books gained up to 2.5 KB, so checkpoints are of version 3, and an older dat
 ## What is left
 
 A deposit that the reserve loses before it is credited leaves no trace in the ledger. A loss that the fees cover is shown, and the mint is still backed.
-The dashboard has only totals, so there an unclaimed deposit still makes up for a loss: see [bug 81](bug-81-backed-while-busy.md).
+The dashboard had the same fault: see [bug 81](bug-81-backed-while-busy.md).
