@@ -1,6 +1,6 @@
 # Bug 99: an old folder with a rotten log was not noticed, and voted twice
 
-**Partly mended.** No fork or wrong answer was seen.
+**Mended,** in two steps. No fork or wrong answer was seen.
 
 **Who found it.** One tester suspected it, and another showed it, in separate reviews of the fix for [bug 94](bug-94-empty-start-spoils-the-folder.md). It is older than that fix.
 
@@ -14,7 +14,21 @@
 
 **What it cost.** Eight more bytes in a milestone, on the wire and in `ordering-peers/`.
 
-**What is left.** An old copy of the same folder, with no recovery since, if its log has rotted and peers have saved its milestones but none of its later votes. Those share a connection, so that is rare.
-`so_is_an_old_copy_of_a_guardian_whose_votes_reach_nobody` is expected to fail. The log's height could be kept outside the log, synced before each milestone. That has not been tried.
-
 **A separate review** reran the first case, which was noticed 15 times of 15. In 84 rounds of faults after recoveries no sound folder was taken for old.
+
+## The second step
+
+**What was left.** An old copy of the same folder, with no recovery since, if its log had rotted and peers had saved its milestones but none of its later votes. Its view had not moved.
+
+**The fix.** The view is now that of the last finalization which the vote journal has fsynced, or the mark holds. So it rises as the guardian votes, and a rotten log takes nothing from it.
+Of two milestones of one height, peers keep the one with the later view.
+
+The engine reports a finalization after its fsync, except for the one that it starts from, which may have come from a peer. No milestone names that one at this boot, or a power cut would make a sound folder pass for old.
+A new release of the engine must be checked for this order.
+
+**The tests.** ordering: `so_is_an_old_copy_of_a_guardian_whose_votes_reach_nobody` found the guardian voting before the fix.
+`a_milestone_names_no_finalization_that_a_power_cut_can_take` fails if that exception is taken out. This case was never shown on real processes, and was not run on them.
+
+**What it cost.** No write or fsync of the guardian's own, and no format changed. A milestone is signed again, and saved by the peers, also when only its view has risen.
+
+**What cannot be noticed.** With a rotten log, a milestone shows that a copy is old only if the guardian has journaled a finalization since. Otherwise it is as if no milestone had been heard: see [bug 4](bug-04-missed-rollback.md).

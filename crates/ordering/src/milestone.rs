@@ -17,8 +17,8 @@ use crate::wire::encode;
 pub struct Milestone {
     /// The last block that the signer had delivered.
     pub height: u64,
-    /// The signer's folder knows a finalization of this view or a later one, which no folder from
-    /// before its last recovery does. Unlike the height, that outlasts a rotten log.
+    /// The signer's vote journal or its mark holds a finalization of this view or a later one,
+    /// unless it is recovering. Unlike the height, that outlasts a rotten log.
     pub view: u64,
     /// By its identity key.
     pub signature: [u8; 64],
@@ -29,6 +29,11 @@ impl Milestone {
         let signature = signer.sign(&domain(namespace), &encode(&(height, view)));
         let signature = signature.as_ref().try_into().expect("Ed25519 signatures have 64 bytes");
         Self { height, view, signature }
+    }
+
+    /// Of two milestones, peers keep the one for which this is greater.
+    pub(crate) fn age(&self) -> (u64, u64) {
+        (self.height, self.view)
     }
 
     pub(crate) fn is_signed_by(&self, namespace: &[u8; 32], key: &PublicKey) -> bool {

@@ -54,6 +54,8 @@ pub(super) struct Progress {
     pub term: u64,
     /// The last view whose certification the engine has fsynced.
     pub certified_view: u64,
+    /// The last view whose finalization the engine has fsynced at this boot.
+    pub journaled_view: u64,
     /// The last view that each guardian has voted to nullify, by its own unchecked word.
     pub nullified_views: Vec<u64>,
     pub finalization: Option<Finalization>,
@@ -83,6 +85,8 @@ pub(super) struct Bridge {
     pub progress: watch::Sender<Progress>,
     /// Not yet verified.
     pub evidence: mpsc::Sender<Evidence>,
+    /// The engine starts from this view's finalization, and reports only that one before its fsync.
+    pub floor_view: u64,
 }
 
 impl Bridge {
@@ -163,7 +167,14 @@ impl Reporter for Bridge {
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         match activity {
-            Activity::Finalization(finalization) => self.finalized(finalization),
+            Activity::Finalization(finalization) => {
+                let view = finalization.view().get();
+                self.finalized(finalization);
+                self.progress.send_if_modified(|progress| {
+                    let is_news = view > self.floor_view.max(progress.journaled_view);
+                    is_news.then(|| progress.journaled_view = view).is_some()
+                });
+            }
             Activity::Certification(notarization) => {
                 let view = notarization.view().get();
                 self.progress.send_modify(|progress| progress.certified_view = view);

@@ -385,7 +385,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     fn beat(&mut self, now: SystemTime) {
         self.last_beat = now;
         self.report(now);
-        if let Some(view) = self.standing.milestone_view() {
+        if let Some(view) = self.standing.milestone_view(self.progress.journaled_view) {
             let milestone = self.replica.milestone(view);
             self.replica.send(None, &Control::Milestone(milestone));
         }

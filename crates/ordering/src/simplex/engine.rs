@@ -65,6 +65,7 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
             }
         };
 
+        self.bridge.floor_view = floor.as_ref().map_or(0, |it| it.view().get());
         let lookout = Lookout {
             receiver: self.certificates.1,
             scheme: self.scheme.clone(),

@@ -71,7 +71,7 @@ impl LastSigned {
     pub fn note_milestone(&self, peer: u8, milestone: Milestone) {
         self.0.send_if_modified(|all| {
             let kept = &mut all[usize::from(peer)].milestone;
-            let is_newer = kept.is_none_or(|newest| newest.height < milestone.height);
+            let is_newer = kept.is_none_or(|newest| newest.age() < milestone.age());
             is_newer.then(|| *kept = Some(milestone)).is_some()
         });
     }
@@ -85,9 +85,9 @@ impl LastSigned {
 
 impl Signed {
     /// None of these ever falls, so they tell which of two states is the later.
-    fn age(&self) -> ([Option<u64>; 3], Option<u64>) {
+    fn age(&self) -> ([Option<u64>; 3], Option<(u64, u64)>) {
         let views = self.votes.each_ref().map(|vote| vote.as_ref().map(|(view, _)| *view));
-        (views, self.milestone.map(|milestone| milestone.height))
+        (views, self.milestone.map(|milestone| milestone.age()))
     }
 }
 

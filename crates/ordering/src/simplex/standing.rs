@@ -8,7 +8,8 @@
 //! clients do not depend on any of this: see [`Status::fresh_height`](crate::Status::fresh_height).
 //!
 //! A log that has rotted costs no vote, since the votes are in a journal of their own. It is
-//! fetched again, and until then the peers' proof that it was longer is no news.
+//! fetched again, and until then the peers' proof that it was longer is no news. Their proof that
+//! the journal had a later finalization still is.
 //!
 //! # Why the wait is long enough
 //!
@@ -68,8 +69,9 @@ pub(super) struct Standing<E: Runtime> {
     store: Option<Store<E>>,
     mark: Mark,
     stage: Stage,
-    /// The view of the fresh block, or of the mark's floor. No later mark has a lower floor.
-    recovered_view: u64,
+    /// The view of the last finalization on the disk at boot, or of a recovery's fresh block. Any
+    /// later boot that may vote finds one at least as late.
+    known_view: u64,
 }
 
 type Store<E> = Metadata<Inspected<E>, U64, Vec<u8>>;
@@ -156,8 +158,7 @@ impl<E: Runtime> Standing<E> {
         let journal =
             Journal::read(context.child("journal"), (&scheme, me), quarantine, noted).await;
         let stage = Stage::Recovering(None);
-        let mut standing =
-            Self { disk, scheme, store: Some(store), mark, stage, recovered_view: 0 };
+        let mut standing = Self { disk, scheme, store: Some(store), mark, stage, known_view: 0 };
         let marked = match &standing.mark {
             Mark::Intact { floor } | Mark::Refilling { floor } => {
                 floor.clone().map_or(Some(None), |bytes| standing.decode(bytes).map(Some))
@@ -168,12 +169,12 @@ impl<E: Runtime> Standing<E> {
             marked.iter().flatten().chain(&journal.last).max_by_key(|it| it.view()).cloned()
         };
         let view_of = |floor: &Option<Finalization>| floor.as_ref().map_or(0, |it| it.view().get());
-        standing.recovered_view = marked.as_ref().map_or(0, view_of);
         let journal =
             journal.and_then(|it| it.check(&synced, view_of(&floor_of(&it))).map(|()| it));
         let journal = match journal.map_err(|error| error.judged(quarantine)) {
             Ok(journal) if marked.is_some() => {
                 let floor = floor_of(&journal);
+                standing.known_view = view_of(&floor);
                 standing.stage = Stage::Probing(Box::new(Probe {
                     nonce: context.next_u64(),
                     finalized_view: view_of(&floor),
@@ -238,13 +239,13 @@ impl<E: Runtime> Standing<E> {
         }
     }
 
-    /// What our milestones say of the last recovery, if we may sign any.
+    /// The view that our milestones name, if we may sign any.
     ///
     /// While we probe, a new milestone would be shown back to us as one that we have forgotten. And
     /// one from a recovery that cannot end would condemn the true folder, if this one is a mistake.
-    pub fn milestone_view(&self) -> Option<u64> {
+    pub fn milestone_view(&self, journaled_view: u64) -> Option<u64> {
         matches!(self.stage, Stage::Announcing { .. } | Stage::Voting)
-            .then_some(self.recovered_view)
+            .then_some(self.known_view.max(journaled_view))
     }
 
     /// The nonce to probe `peer` with, if we still wait for its answer.
@@ -335,7 +336,7 @@ impl<E: Runtime> Standing<E> {
                 && latest.view().get() >= view + OPTIMISTIC_VIEWS
                 && delivered_height >= height
             {
-                self.recovered_view = view;
+                self.known_view = view;
                 self.stage = Stage::Announcing { height, heard_by: Vec::new() };
             }
         }

@@ -49,8 +49,24 @@ fn a_folder_that_was_replaced_is_noticed_though_its_log_has_rotted() {
 
 #[test]
 fn so_is_an_old_copy_of_a_guardian_whose_votes_reach_nobody() {
-    harbormint_known_bug::fails(99, "Voting", || {
-        assert_eq!(put_back_with_a_rotten_log(false), Role::Recovering);
+    assert_eq!(put_back_with_a_rotten_log(false), Role::Recovering);
+}
+
+/// The engine reports the peers' finalization that it starts from before its journal holds that.
+#[test]
+fn a_milestone_names_no_finalization_that_a_power_cut_can_take() {
+    simulate(0, 4, async |world| {
+        world.warm_up().await;
+        world.cut_power(0);
+        world.wait(1000).await;
+        world.start(0);
+        world.wait_until(1, "it starts", |world| world.role(0).is_some()).await;
+        world.nodes[0].disk.hang(JOURNAL);
+        assert_eq!(role_after_probe(world, 0).await, Role::Voting);
+        world.wait(500).await;
+        lose_unsynced(world, 0);
+        world.start(0);
+        assert_eq!(role_after_probe(world, 0).await, Role::Voting);
     });
 }
 
