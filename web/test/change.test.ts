@@ -86,6 +86,12 @@ test("choosing notes", () => {
   assert.equal(firstTooLarge(notes([0, 0, 0, 2])), undefined);
 });
 
+test("of its denomination the oldest note is paid last, since the mint is asked about it", () => {
+  const held = notes([0, 0, 0, 3, 3]).map((note, age) => ({ ...note, age }));
+  for (const amount of [1n, 8n, 9n, 17n])
+    assert(!atLeast(held, amount)!.includes(held[0]!), `${amount}`);
+});
+
 test("tidying comes to an end, with few notes that pay any price", () => {
   let held = notes(Array.from({ length: 1000 }, (_, i) => fewest(BigInt(i * 7919))).flat());
   const before = worth(held);

@@ -29,12 +29,13 @@ export function upTo<T extends Coin>(notes: T[], amount: bigint): T[] {
     );
 }
 
-/** A few notes that are worth at least `amount`, if all of them are. */
+/** A few notes that are worth at least `amount`, if all of them are. Of equal ones it takes the last. */
 export function atLeast<T extends Coin>(notes: T[], amount: bigint): T[] | undefined {
   if (worth(notes) < amount) return undefined;
   const [left, chosen] = [ascending(notes), [] as T[]];
   while (amount > 0n) {
-    const note = left.find(({ denomination }) => value(denomination) >= amount) ?? left.pop()!;
+    const enough = left.find(({ denomination }) => value(denomination) >= amount)?.denomination;
+    const note = left.findLast(({ denomination }) => denomination === enough) ?? left.pop()!;
     chosen.push(note);
     amount -= value(note.denomination);
   }
