@@ -3,6 +3,9 @@
 //! Each donor has a window of asks. A prompt, right answer widens it by one, and a late, wrong or
 //! missing answer narrows it by one. So work flows to the good donors, and a bad one soon holds a
 //! single ask, which another donor is given too after a short while.
+//!
+//! An ask that is overdue gives up its place in the window, but its answer is still taken. On a
+//! slow link of our own every answer is late, and asking again would only make the next ones later.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -33,19 +36,28 @@ struct Donor<P> {
     window: Mutex<usize>,
     /// The part of the window that is not in use.
     free: Semaphore,
+    /// How long an ask gets at least. It follows the time that right answers have taken.
+    patience: Mutex<Duration>,
     awaited: Mutex<BTreeMap<Part, oneshot::Sender<Option<Vec<u8>>>>>,
 }
 
 /// One place in a donor's window. Dropping it resizes the window.
 struct Slot<'a, P> {
     donor: &'a Donor<P>,
-    part: Part,
     resize: isize,
+}
+
+/// A part whose answers are taken. Dropping it forgets every ask for the part.
+struct Wanted<'a, P> {
+    donors: &'a [Donor<P>],
+    part: Part,
 }
 
 enum Answer {
     Given(Vec<u8>),
     Lacking,
+    /// The answer to an ask of that time may still come.
+    Overdue(SystemTime, oneshot::Receiver<Option<Vec<u8>>>),
     Nothing,
 }
 
@@ -55,6 +67,7 @@ impl<E: Clock, S: Sender> Donors<E, S> {
             key: key.clone(),
             window: Mutex::new(1),
             free: Semaphore::new(1),
+            patience: Mutex::new(PATIENCE_MIN),
             awaited: Mutex::default(),
         };
         Self { clock, sender, donors: peers.iter().map(donor).collect() }
@@ -70,10 +83,12 @@ impl<E: Clock, S: Sender> Donors<E, S> {
     /// Asks until some donor gives bytes that are right, however long that takes. Only one call
     /// at a time may want the same part.
     pub async fn get(&self, part: Part, is_right: impl Fn(&[u8]) -> bool + Sync) -> Vec<u8> {
+        let _wanted = Wanted { donors: &self.donors, part };
         // A donor that was asked goes to the back, or two liars could pass a part to and fro.
         let mut unasked: Vec<_> = self.donors.iter().collect();
         unasked.sort_by_key(|donor| Reverse(donor.free.available_permits()));
         let (mut asks, mut resting) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let mut overdue = FuturesUnordered::new();
         let mut next_ask = self.clock.current();
         let mut patience = PATIENCE_MIN;
         loop {
@@ -82,6 +97,10 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                     match answer {
                         Answer::Given(bytes) => return bytes,
                         Answer::Lacking => next_ask = self.clock.current(),
+                        Answer::Overdue(asked_at, answer) => {
+                            overdue.push(async move { (donor, asked_at, answer.await) });
+                            patience = PATIENCE_MAX.min(patience * 2);
+                        }
                         Answer::Nothing => patience = PATIENCE_MAX.min(patience * 2),
                     }
                     resting.push(async move {
@@ -89,12 +108,22 @@ impl<E: Clock, S: Sender> Donors<E, S> {
                         donor
                     });
                 },
+                (donor, asked_at, answer) = next_or_never(&mut overdue) => {
+                    if let Ok(Some(bytes)) = answer
+                        && is_right(&bytes)
+                    {
+                        Donor::answered(donor, asked_at, self.clock.current());
+                        return bytes;
+                    }
+                },
                 donor = next_or_never(&mut resting) => unasked.push(donor),
-                slot = self.free_slot(unasked.clone(), part, next_ask) => {
+                slot = self.free_slot(unasked.clone(), next_ask) => {
                     unasked.retain(|donor| donor.key != slot.donor.key);
                     next_ask = self.clock.current() + ASK_ANOTHER_AFTER;
                     let is_right = &is_right;
-                    asks.push(async move { (slot.donor, self.ask(slot, patience, is_right).await) });
+                    asks.push(async move {
+                        (slot.donor, self.ask(slot, part, patience, is_right).await)
+                    });
                 },
             }
         }
@@ -104,7 +133,6 @@ impl<E: Clock, S: Sender> Donors<E, S> {
     async fn free_slot<'a>(
         &self,
         donors: Vec<&'a Donor<S::PublicKey>>,
-        part: Part,
         not_before: SystemTime,
     ) -> Slot<'a, S::PublicKey> {
         if donors.is_empty() {
@@ -113,54 +141,75 @@ impl<E: Clock, S: Sender> Donors<E, S> {
         if self.clock.current() < not_before {
             self.clock.sleep_until(not_before).await;
         }
-        future::select_all(donors.into_iter().map(|donor| Box::pin(donor.slot(part)))).await.0
+        future::select_all(donors.into_iter().map(|donor| Box::pin(donor.slot()))).await.0
     }
 
     async fn ask(
         &self,
         mut slot: Slot<'_, S::PublicKey>,
+        part: Part,
         patience: Duration,
         is_right: impl Fn(&[u8]) -> bool,
     ) -> Answer {
-        let (donor, part) = (slot.donor, slot.part);
-        let (waiter, answer) = oneshot::channel();
+        let donor = slot.donor;
+        let patience = patience.max(*donor.patience.lock());
+        let (waiter, mut answer) = oneshot::channel();
         donor.awaited.lock().insert(part, waiter);
         wire::send(&self.clock, &mut self.sender.clone(), &donor.key, &Message::Ask(part)).await;
 
         let asked_at = self.clock.current();
-        match self.clock.timeout(patience, answer).await {
-            Ok(Ok(Some(bytes))) if is_right(&bytes) => {
+        let answer = select! {
+            answer = &mut answer => answer,
+            () = self.clock.sleep(patience) => return Answer::Overdue(asked_at, answer),
+        };
+        match answer {
+            Ok(Some(bytes)) if is_right(&bytes) => {
+                donor.answered(asked_at, self.clock.current());
                 if self.clock.current() <= asked_at + PROMPT_ANSWER {
                     slot.resize = 1;
                 }
                 Answer::Given(bytes)
             }
-            Ok(Ok(Some(_))) => {
+            Ok(Some(_)) => {
                 let file = hex::encode(part.file);
                 tracing::warn!(donor = %donor.key, file, chunk = part.chunk, "a donor gave wrong bytes");
                 // Treated as silence. With its slot back at once, a fast liar would get most asks.
                 self.clock.sleep_until(asked_at + patience).await;
                 Answer::Nothing
             }
-            Ok(Ok(None)) => {
+            Ok(None) => {
                 slot.resize = 0;
                 Answer::Lacking
             }
-            Ok(Err(_)) | Err(_) => Answer::Nothing,
+            Err(_) => Answer::Nothing,
         }
     }
 }
 
 impl<P: PublicKey> Donor<P> {
-    async fn slot(&self, part: Part) -> Slot<'_, P> {
+    async fn slot(&self) -> Slot<'_, P> {
         self.free.acquire().await.expect("it is never closed").forget();
-        Slot { donor: self, part, resize: -1 }
+        Slot { donor: self, resize: -1 }
+    }
+
+    /// Notes a right answer. A quick one only halves the patience, since it may have been short.
+    fn answered(&self, asked_at: SystemTime, now: SystemTime) {
+        let round_trip = now.duration_since(asked_at).unwrap_or_default();
+        let mut patience = self.patience.lock();
+        *patience = (round_trip * 2).max(*patience / 2).min(PATIENCE_MAX);
+    }
+}
+
+impl<P> Drop for Wanted<'_, P> {
+    fn drop(&mut self) {
+        for donor in self.donors {
+            donor.awaited.lock().remove(&self.part);
+        }
     }
 }
 
 impl<P> Drop for Slot<'_, P> {
     fn drop(&mut self) {
-        self.donor.awaited.lock().remove(&self.part);
         let mut window = self.donor.window.lock();
         let resized = window.saturating_add_signed(self.resize).clamp(1, WINDOW_MAX);
         self.donor.free.add_permits(resized + 1 - *window);

@@ -36,6 +36,7 @@ pub struct Federation {
     pub donated: Files<Context>,
     pub fetcher: Fetcher<Context, simulated::Sender<PublicKey, Context>>,
     given: Arc<Mutex<Vec<Part>>>,
+    oracle: Oracle<PublicKey, Context>,
 }
 
 impl Federation {
@@ -74,7 +75,13 @@ impl Federation {
             link(&oracle, &keys[0], key, 39, success_rate).await;
             link(&oracle, key, service, 1, probability!(1.0)).await;
         }
-        Self { files, donated, fetcher, given }
+        Self { files, donated, fetcher, given, oracle }
+    }
+
+    /// Limits what the fetcher receives. Its donors share that fairly.
+    pub async fn narrow_link(&self, bytes_per_s: usize) {
+        let fetcher = PrivateKey::from_seed(0).public_key();
+        self.oracle.limit_bandwidth(fetcher, None, Some(bytes_per_s)).await.unwrap();
     }
 
     /// The chunks that the donors' services have sent.

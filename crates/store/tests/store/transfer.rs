@@ -83,6 +83,29 @@ fn two_stallers_cannot_keep_a_chunk_from_an_honest_donor() {
     });
 }
 
+/// Bug 101. Every chunk takes longer here than a donor is given at first.
+#[test]
+fn a_fetch_on_a_slow_link_takes_little_more_than_its_bytes_need() {
+    use Conduct::*;
+    let with_cheats = [Silent, FlipsBits, Honest, Honest, Honest, Honest];
+    for (conducts, mbit_per_s) in [([Honest; 6], 3), ([Honest; 6], 1), (with_cheats, 1)] {
+        runner().start(|context| async move {
+            let federation = Federation::start(&context, &conducts, probability!(1.0)).await;
+            let bytes_per_s = mbit_per_s * 125_000;
+            federation.narrow_link(bytes_per_s).await;
+            let files = stock(&federation.donated).await.files();
+            let bytes: u64 = files.iter().map(|file| file.len).sum();
+            let needed = Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
+
+            let start = context.current();
+            let fetched = context.timeout(needed * 2, federation.fetcher.fetch(&files)).await;
+            let took = context.current().duration_since(start).unwrap();
+            println!("{conducts:?} at {mbit_per_s} Mbit/s: {took:?} for {needed:?}");
+            fetched.expect("it took twice as long as the link needs").unwrap();
+        });
+    }
+}
+
 #[test]
 fn lost_messages_are_asked_for_again() {
     fetch_all(&[Conduct::Honest], probability!(0.9));
