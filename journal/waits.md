@@ -51,7 +51,7 @@ A second review added the waits of a guardian that starts or catches up. They ar
 | blocks, while a checkpoint is ahead | It jumps if none has come for 2 s, if f+1 have pruned them, if it is very far behind, or if they do not close a gap of four epochs in 2 s, doubling. | `follow.rs` |
 | a checkpoint's bytes | All peers are asked at once, again and again. After 3 s, doubling, the blocks get as long. | `download.rs` |
 | its files | The same once no byte has come for four times that. Or a later checkpoint has been known for 1 s, doubling. | `catch_up.rs` |
-| one chunk | Another donor is asked after 2 s, or at once if the first lacks it. One that has failed goes to the back. | the store's `donors.rs` |
+| one chunk | Another donor is asked after 2 s, or at once if the first lacks it. One that has failed goes to the back, and its late answer still counts. | the store's `donors.rs` |
 | a damaged segment that is in use | The same, without end. It counts towards f meanwhile. | `catch_up.rs` |
 | f+1 peers to compute its heading, and t to sign it | All repeat both for the oldest 32 open epochs, and their newest endorsement. | `notary.rs` |
 | the shelf | The catch-up that holds it. Neither signatures nor blocks wait for the shelf. | `notary.rs` |

@@ -68,7 +68,8 @@ pub(crate) const PROMPT_ANSWER: Duration = Duration::from_secs(1);
 /// With no answer after this time, one more donor is asked.
 pub(crate) const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(2);
 
-/// An ask is taken for lost after this time, which doubles with each loss.
+/// An ask is overdue after this time, which doubles with each loss, or after twice what its donor
+/// has lately taken.
 pub(crate) const PATIENCE_MIN: Duration = Duration::from_secs(3);
 
 /// The doubling stops here.

@@ -97,13 +97,27 @@ fn a_fetch_on_a_slow_link_takes_little_more_than_its_bytes_need() {
             let bytes: u64 = files.iter().map(|file| file.len).sum();
             let needed = Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
 
-            let start = context.current();
             let fetched = context.timeout(needed * 2, federation.fetcher.fetch(&files)).await;
-            let took = context.current().duration_since(start).unwrap();
-            println!("{conducts:?} at {mbit_per_s} Mbit/s: {took:?} for {needed:?}");
             fetched.expect("it took twice as long as the link needs").unwrap();
         });
     }
+}
+
+/// A real connection ends when no whole message comes in 10 s. The simulated one does not.
+#[test]
+fn a_chunk_comes_before_its_connection_ends_on_a_link_of_1_mbit_per_s() {
+    harbormint_known_bug::fails(101, "no whole chunk came in 10 s", || {
+        runner().start(|context| async move {
+            let federation =
+                Federation::start(&context, &[Conduct::Honest; 6], probability!(1.0)).await;
+            federation.narrow_link(125_000).await;
+            let fetch = federation.fetcher.fetch(&[build(&federation.donated, 0..90_000).await]);
+            let progress = fetch.progress();
+            let _ = context.timeout(Duration::from_secs(10), fetch).await;
+            let done_bytes = progress.borrow().done_bytes;
+            assert!(done_bytes >= CHUNK_BYTES as u64, "no whole chunk came in 10 s");
+        });
+    });
 }
 
 #[test]
