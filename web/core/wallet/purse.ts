@@ -2,7 +2,7 @@
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import type { Transfer } from "../net/reserve.ts";
-import type { Hex } from "../protocol/borsh.ts";
+import { random32, type Hex } from "../protocol/borsh.ts";
 import type { FederationFile } from "../protocol/federation.ts";
 import type { Payee } from "../protocol/locks.ts";
 import { worth, type Note } from "../protocol/notes.ts";
@@ -10,6 +10,8 @@ import type { AttestedDeposit, Payout, Receipt } from "../protocol/statements.ts
 import { drawSeries, startOf, type Counters } from "./counters.ts";
 
 export interface Purse extends Counters {
+  /** Random, to tell it from any that later takes its place, even with the same words. */
+  id: Hex;
   words: string;
   file: FederationFile;
   gateways: string[];
@@ -42,6 +44,8 @@ export interface Held extends Note {
   tweak?: Hex;
   /** Of the request that issued it, if that was this wallet's. */
   position?: bigint;
+  /** It has joined the balance from a token without being reissued, so others can still spend it. */
+  isExposed?: boolean;
 }
 
 export interface Operation {
@@ -58,7 +62,7 @@ export interface Operation {
     | "redeem"
     | "change"
     | "restore"
-    /** Notes were dropped, because another device has spent them. */
+    /** Notes were dropped, because they were spent elsewhere: by another device, unless it `isExposed`. */
     | "overtaken";
   /**
    * `unclaimed` is a payment whose token has not been seen spent. A `send` is `done` once it has been,
@@ -69,6 +73,10 @@ export interface Operation {
   isBacklogged?: boolean;
   /** It was pending when a restore began, so a copy of this purse may know its notes and its draft. */
   isShared?: boolean;
+  /** The notes that it dropped were exposed, so anyone who had their token can have spent them. */
+  isExposed?: boolean;
+  /** Its token was made with no answer to the question whether the wallet is overtaken. */
+  isUnchecked?: boolean;
   /** The shared operation whose notes this restore reissues. */
   sequelOf?: number;
   /** The part of its amount that did not move the balance when a restore began it. */
@@ -132,6 +140,7 @@ export function newPurse(
 ): Purse {
   const counters = isRestoring ? drawSeries(new Set()) : startOf(0);
   return {
+    id: random32(),
     words,
     file,
     gateways,
@@ -177,10 +186,13 @@ export function release(purse: Purse, { isShared, number }: Operation, notes: He
   }
 }
 
-/** Drops own notes that another device has spent, with a line in the history if there are any. */
+/** Drops spent notes of the balance. The exposed ones get one line in the history, and the others the next. */
 export function writeOff(purse: Purse, gone: Held[]): void {
-  if (gone.length > 0)
-    begin(purse, { kind: "overtaken", status: "done", amount: worth(withdraw(purse, gone)) });
+  withdraw(purse, gone);
+  for (const isExposed of [true, false]) {
+    const amount = worth(gone.filter((note) => !!note.isExposed === isExposed));
+    if (amount > 0n) begin(purse, { kind: "overtaken", status: "done", amount, isExposed });
+  }
 }
 
 /** Returns the notes that are new to the wallet, and remembers them. */
