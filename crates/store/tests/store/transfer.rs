@@ -83,7 +83,7 @@ fn two_stallers_cannot_keep_a_chunk_from_an_honest_donor() {
     });
 }
 
-/// Bug 113. Every chunk takes longer here than a donor is given at first.
+/// Bug 105. Every chunk takes longer here than a donor is given at first.
 #[test]
 fn a_fetch_on_a_slow_link_takes_little_more_than_its_bytes_need() {
     use Conduct::*;
@@ -106,7 +106,7 @@ fn a_fetch_on_a_slow_link_takes_little_more_than_its_bytes_need() {
 /// A real connection ends when no whole message comes in 10 s. The simulated one does not.
 #[test]
 fn a_chunk_comes_before_its_connection_ends_on_a_link_of_1_mbit_per_s() {
-    harbormint_known_bug::fails(113, "no whole chunk came in 10 s", || {
+    harbormint_known_bug::fails(105, "no whole chunk came in 10 s", || {
         runner().start(|context| async move {
             let federation =
                 Federation::start(&context, &[Conduct::Honest; 6], probability!(1.0)).await;

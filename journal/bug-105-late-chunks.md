@@ -1,4 +1,4 @@
-# Bug 113: on a slow link a guardian threw away every chunk that it was sent
+# Bug 105: on a slow link a guardian threw away every chunk that it was sent
 
 **Mended at 2 Mbit/s and above. Open at 1 Mbit/s.** Found by a tester, in a separate review of the guardians. It is the twin of bug 93, in the store's transfer.
 
