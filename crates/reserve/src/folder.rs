@@ -181,13 +181,37 @@ mod tests {
         }
     }
 
+    /// A movement's id leaves out its signatures, and an audit takes a bad one for theft.
+    #[test]
+    fn a_movement_with_any_byte_rotten_is_not_shown_and_stops_the_next_start() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, key) = (folder.path(), identity(folder.path()).unwrap());
+        let member = SigningKey::from_seed([1; 32]);
+        let (to, nonce) = (Account(member.public().0), Nonce([0; 32]));
+        let given = Transfer { from: None, to, amount: Amount(5), claim: None, nonce };
+        let (mut book, ..) = open(folder, key.clone()).unwrap();
+        book.transact(|book| book.transfer(given.sign(&key.public(), &member))).unwrap().unwrap();
+
+        let database = Connection::open(folder.join("reserve.sqlite")).unwrap();
+        database.pragma_update(None, "synchronous", "OFF").unwrap();
+        let read = database.query_row("SELECT movement FROM journal", (), |row| row.get(0));
+        let sound: Vec<u8> = read.unwrap();
+        for at in 0..=sound.len() {
+            let mut bytes = sound.clone();
+            bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= 1 << (at % 8));
+            database.execute("UPDATE journal SET movement = ?", [&bytes]).unwrap();
+            assert_eq!(open(folder, key.clone()).is_ok(), bytes == sound, "byte {at}");
+            assert_eq!(book.journal(0).is_ok(), bytes == sound, "byte {at}");
+        }
+    }
+
     #[test]
     fn a_database_of_another_version_is_refused_untouched() {
         let folder = tempfile::tempdir().unwrap();
         let (folder, path) = (folder.path(), folder.path().join("reserve.sqlite"));
         let reopen = || open(folder, identity(folder).unwrap()).map(drop);
         reopen().and_then(|()| reopen()).unwrap();
-        for version in [0, 1, 2, 3, 5] {
+        for version in [0, 1, 2, 3, 4, 6] {
             Connection::open(&path).unwrap().pragma_update(None, "user_version", version).unwrap();
             let before = fs::read(&path).unwrap();
             assert!(reopen().unwrap_err().to_string().contains(&format!("of version {version},")));

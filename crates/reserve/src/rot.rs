@@ -7,9 +7,9 @@ use harbormint_protocol::Account;
 use rusqlite::{Connection, Result};
 
 use crate::{
-    Movement,
+    Movement, Refusal,
     book::payout_id,
-    tables::{MovementId, checksum, decoded},
+    tables::{MovementId, decoded, sound},
 };
 
 /// What is wrong, if anything. It reads every row, and writes nothing.
@@ -20,10 +20,8 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
         return Ok(Some("its pages do not fit together"));
     }
     let mut refusals = connection.prepare("SELECT refusal, id, checksum FROM refusals")?;
-    let is_sound =
-        |row: &rusqlite::Row| Ok(checksum(row.get(1)?, decoded(row)?) == row.get::<_, u32>(2)?);
-    for is_sound in refusals.query_map((), is_sound)? {
-        if !is_sound? {
+    for refusal in refusals.query_map((), sound::<Refusal>)? {
+        if refusal?.is_none() {
             return Ok(Some("a refusal is not the one that was made"));
         }
     }
@@ -32,9 +30,12 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     // By account, what the journal leaves that the tables do not show. `None` is the faucet.
     let mut missing = BTreeMap::<Option<Account>, i128>::new();
     let mut mints = BTreeSet::new();
-    let mut journal = connection.prepare("SELECT movement, id FROM journal")?;
-    for row in journal.query_map((), |row| Ok((decoded(row)?, row.get(1)?)))? {
-        let (movement, id): (Movement, MovementId) = row?;
+    let mut journal = connection.prepare("SELECT movement, id, checksum FROM journal")?;
+    for row in journal.query_map((), |row| Ok((sound(row)?, row.get(1)?)))? {
+        let (movement, id): (Option<Movement>, MovementId) = row?;
+        let Some(movement) = movement else {
+            return Ok(Some("a movement does not match its checksum"));
+        };
         let true_id = match &movement {
             Movement::Transfer(signed) => {
                 mints.extend(signed.transfer.claim.map(|_| signed.transfer.to));

@@ -1,6 +1,6 @@
 //! How the book is kept in SQLite. No rule lives here.
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{
     Account, Amount, Federation, FederationId, Position, Receipt, decode, encode, hash,
@@ -25,7 +25,7 @@ pub(crate) struct Begun(u64);
 pub(crate) type MovementId = [u8; 32];
 
 /// The version of [`SCHEMA`], and of the encodings in it. SQLite keeps it as `user_version`.
-pub(crate) const VERSION: u32 = 4;
+pub(crate) const VERSION: u32 = 5;
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
 /// 128 MiB each, so that no page is written twice for one commit.
@@ -49,7 +49,8 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS journal (
         number INTEGER PRIMARY KEY,
         id BLOB NOT NULL UNIQUE,
-        movement BLOB NOT NULL
+        movement BLOB NOT NULL,
+        checksum INTEGER NOT NULL
     ) STRICT;
     CREATE TABLE IF NOT EXISTS transfers_by_payer (
         payer BLOB,
@@ -179,7 +180,8 @@ impl Tables {
     }
 
     pub fn add_movement(&self, id: MovementId, movement: &Movement) -> Result<()> {
-        self.write("INSERT INTO journal (id, movement) VALUES (?, ?)", (id, encode(movement)))?;
+        let query = "INSERT INTO journal (id, movement, checksum) VALUES (?, ?, ?)";
+        self.write(query, (id, encode(movement), checksum(id, movement)))?;
         if let Movement::Transfer(signed) = movement
             && let Some(payer) = signed.transfer.from
         {
@@ -191,10 +193,15 @@ impl Tables {
         Ok(())
     }
 
+    /// Fails on rot that has come since the start: an audit would take it for theft.
     pub fn movements(&self, after: u64) -> Result<Vec<Movement>> {
-        let query = "SELECT movement FROM journal WHERE number > ? ORDER BY number LIMIT ?";
+        let query =
+            "SELECT movement, id, checksum FROM journal WHERE number > ? ORDER BY number LIMIT ?";
+        let parse = |row: &Row| {
+            Ok(sound(row)?.ok_or_else(|| Damaged::Other("a movement has rotted".into()))?)
+        };
         let after = i64::try_from(after).unwrap_or(i64::MAX);
-        self.0.prepare_cached(query)?.query_map((after, PAGE_MOVEMENTS_MAX), decoded)?.collect()
+        self.0.prepare_cached(query)?.query_map((after, PAGE_MOVEMENTS_MAX), parse)?.collect()
     }
 
     /// Shows `visit` every movement.
@@ -271,7 +278,7 @@ impl Tables {
     pub fn add_refusal(&self, id: MovementId, refusal: Refusal) -> Result<()> {
         self.write(
             "INSERT INTO refusals VALUES (?, ?, ?)",
-            (id, encode(&refusal), checksum(id, refusal)),
+            (id, encode(&refusal), checksum(id, &refusal)),
         )
     }
 
@@ -289,9 +296,15 @@ impl Tables {
     }
 }
 
-/// Nothing else would show rot in a refusal.
-pub(crate) fn checksum(id: MovementId, refusal: Refusal) -> u32 {
-    let [a, b, c, d, ..] = hash("harbormint/1/reserve/refusal", &(id, refusal)).0;
+/// The value in a row of value, id and checksum, unless one of them has rotted.
+pub(crate) fn sound<T: BorshDeserialize + BorshSerialize>(row: &Row) -> Result<Option<T>> {
+    let value = decoded(row)?;
+    Ok((checksum(row.get(1)?, &value) == row.get::<_, u32>(2)?).then_some(value))
+}
+
+/// Nothing else would show rot in a refusal, or in what a movement's id leaves out, such as signatures.
+fn checksum(id: MovementId, value: &impl BorshSerialize) -> u32 {
+    let [a, b, c, d, ..] = hash("harbormint/1/reserve/row", &(id, value)).0;
     u32::from_le_bytes([a, b, c, d])
 }
 
