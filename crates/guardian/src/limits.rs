@@ -81,6 +81,8 @@ pub const HTTP_TIME_PER_SECOND: Duration = Duration::from_millis(100);
 pub const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Work that waits this long with none of it done is stalled. A change of leader takes under 1 s.
 pub const STALL_PATIENCE: Duration = Duration::from_secs(3);
+/// A verdict that is not renewed for this many intervals is withdrawn. By then peers count it as down.
+pub const READINESS_MISSES_MAX: u32 = 40;
 
 // The dashboard.
 

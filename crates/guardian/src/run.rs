@@ -134,7 +134,7 @@ pub async fn run_on<E: Runtime>(
     let files = Files::open_with(context.child("store"), quarantine.clone()).await?;
     let store = Store::open(context.child("salt"), files.clone(), &Manifest::default()).await?;
     let metrics = Arc::new(Metrics::new(&context));
-    let gauges = readiness::Gauges::new(&context);
+    let gauges = Arc::new(readiness::Gauges::new(&context));
     let (shared_batches, staked) = mpsc::channel(SHARED_QUEUE_REQUESTS_MAX);
     let (lane, admitted) = mpsc::channel(LANE_QUEUE_ENTRIES_MAX);
     let (docket, convictions) = mpsc::unbounded_channel();

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use crate::{
     Conviction, Readiness, Totals, lost_history::roll_call::RollCall, metrics::Metrics,
-    state::CreditList,
+    readiness::watchdog::Pulse, state::CreditList,
 };
 
 /// A window on a running guardian.
@@ -33,6 +33,7 @@ pub struct Monitor {
     pub(crate) is_settled: Arc<AtomicBool>,
     /// The guardian puts it to its peers for as long as it is here.
     pub(crate) roll_call: Arc<Mutex<Option<RollCall>>>,
+    pub(crate) pulse: Arc<Pulse>,
     instruments: Arc<Mutex<Option<Instruments>>>,
 }
 
@@ -160,6 +161,7 @@ impl Monitor {
             certified: Arc::default(),
             is_settled: Arc::default(),
             roll_call: Arc::default(),
+            pulse: Arc::default(),
             instruments: Arc::default(),
         }
     }

@@ -28,6 +28,7 @@ pub use config::Config;
 use crate::{
     Certified, Error, Setup, connect, initialize_folder,
     limits::{FOLDER_LOCK_PATIENCE, FOLLOW_INTERVAL},
+    readiness::watchdog,
     run_on,
 };
 
@@ -80,6 +81,8 @@ impl Config {
                 setup.monitor.clone(),
                 dashboard.merge(auditors::pages(&setup)),
             );
+            let monitor = setup.monitor.clone();
+            front.child("watchdog").spawn(|clock| watchdog::run(clock, monitor));
             select! {
                 failure = front.child("pages").spawn(|_| pages) => failure.unwrap_or(Err(Error::Stopped)),
                 failure = run(front.child("harbormint"), context.child("harbormint"), setup) => failure,

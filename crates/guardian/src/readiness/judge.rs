@@ -48,6 +48,8 @@ pub enum Obstacle {
     WindowFull,
     /// Its batches wait, and none is ordered.
     NotOrdered,
+    /// Its tasks stand still, the one that judges among them.
+    Frozen,
 }
 
 /// Why the mint is not known to serve.
@@ -191,6 +193,10 @@ impl Readiness {
             (Some(Obstacle::NotApplying), _) => "This guardian does not apply the blocks that are \
                 final: its disk may be stuck, or a segment under repair. "
                 .into(),
+            (Some(Obstacle::Frozen), _) => {
+                "This guardian's tasks stand still: the disk of its data or its log may be stuck. "
+                    .into()
+            }
             (Some(Obstacle::WindowFull), None) => {
                 "This guardian does not vote: it has not heard of \
                 the checkpoints that the others have certified. "

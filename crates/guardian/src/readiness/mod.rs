@@ -6,8 +6,12 @@
 mod judge;
 #[cfg(test)]
 mod tests;
+pub(crate) mod watchdog;
 
-use std::{convert::Infallible, sync::Arc};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use commonware_runtime::telemetry::metrics::{Gauge, GaugeFamily, MetricsExt};
 use harbormint_ordering::{Handle, Role};
@@ -30,12 +34,14 @@ pub(crate) struct Gauges {
 pub(crate) async fn run<E: Runtime>(
     guardian: Arc<Guardian<E>>,
     ordering: Handle<Checked>,
-    gauges: Gauges,
+    gauges: Arc<Gauges>,
 ) -> Result<Infallible, Error> {
     let Guardian { context, federation, monitor, .. } = &*guardian;
     let mut judge = Judge::new(federation.n(), federation.t(), context.current());
     let (lanes, heard) = (ordering.status(), ordering.heard());
+    *monitor.pulse.gauges.lock() = Arc::downgrade(&gauges);
     loop {
+        monitor.pulse.misses.store(0, Relaxed);
         let (lanes, before) = (lanes.borrow().clone(), monitor.status());
         let observation = Observation {
             is_live: before.phase == Phase::Live,
@@ -83,6 +89,7 @@ impl Gauges {
             (Obstacle::NoQuorum, "no_quorum"),
             (Obstacle::WindowFull, "window_full"),
             (Obstacle::NotOrdered, "not_ordered"),
+            (Obstacle::Frozen, "frozen"),
         ] {
             set(&self.obstacle, reason, readiness.obstacle == Some(obstacle));
         }

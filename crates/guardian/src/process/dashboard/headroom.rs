@@ -1,11 +1,12 @@
 //! How much disk and memory are left. The ledger grows for ever, and alike at every guardian, so
 //! all of them would run out together.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, sync::Arc, thread};
 
+use commonware_utils::sync::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{DISK_FREE_BYTES_MIN, MEMORY_USED_PERCENT_MAX};
+use crate::limits::{DISK_FREE_BYTES_MIN, MEMORY_USED_PERCENT_MAX, SAMPLE_INTERVAL};
 
 /// What the guardian's machine has left. A figure that the system does not give is `None`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -17,6 +18,22 @@ pub struct Headroom {
 }
 
 impl Headroom {
+    /// The newest result of `measure`, which one thread repeats for as long as the result is held.
+    ///
+    /// On a network volume that hangs, so does `statvfs`. In a task it could stop the whole runtime.
+    pub(super) fn follow(measure: impl Fn() -> Self + Send + 'static) -> Arc<Mutex<Self>> {
+        let newest = Arc::<Mutex<Self>>::default();
+        let held = Arc::downgrade(&newest);
+        thread::spawn(move || {
+            while let Some(newest) = held.upgrade() {
+                let measured = measure();
+                *newest.lock() = measured;
+                thread::sleep(SAMPLE_INTERVAL);
+            }
+        });
+        newest
+    }
+
     pub(super) fn measure(data: Option<&Path>) -> Self {
         let disk = data.and_then(|data| rustix::fs::statvfs(data).ok());
         let allowed = [field_bytes("/proc/meminfo", "MemTotal:"), group_bytes_max()];
@@ -53,7 +70,28 @@ fn group_bytes_max() -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
+
     use super::*;
+
+    #[test]
+    fn a_measure_that_hangs_holds_up_no_reader_and_is_not_begun_again() {
+        let ((begin, begun), (answer, answers)) = (mpsc::channel(), mpsc::channel());
+        let reader = thread::current().id();
+        let newest = Headroom::follow(move || {
+            assert_ne!(thread::current().id(), reader);
+            let _ = begin.send(());
+            Headroom { disk_free_bytes: answers.recv().ok(), memory_used_percent: None }
+        });
+        answer.send(7).unwrap();
+        assert_eq!(begun.iter().take(2).count(), 2);
+        assert!(begun.recv_timeout(2 * SAMPLE_INTERVAL).is_err());
+        assert_eq!(newest.try_lock().unwrap().disk_free_bytes, Some(7));
+
+        answer.send(8).unwrap();
+        begun.recv().unwrap();
+        assert_eq!(newest.lock().disk_free_bytes, Some(8));
+    }
 
     #[test]
     fn a_guardian_warns_well_before_disk_or_memory_runs_out() {

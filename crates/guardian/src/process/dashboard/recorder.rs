@@ -24,7 +24,7 @@ use super::{
     reconciliation::{Account, Reconciliation},
 };
 use crate::{
-    Conviction, Folder, Monitor, Phase, Setup, Status,
+    Conviction, Monitor, Phase, Setup, Status,
     limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, INQUIRY_INTERVAL, SAMPLE_INTERVAL, SAMPLES_MAX},
     lost_history::roll_call::RollCall,
     metrics::show,
@@ -38,8 +38,7 @@ pub(super) struct Recorder {
     monitor: Monitor,
     history: Mutex<VecDeque<Sample>>,
     reading: Mutex<Option<Reading>>,
-    folder: Folder,
-    headroom: Mutex<Headroom>,
+    headroom: Arc<Mutex<Headroom>>,
     gauges: Gauges,
 }
 
@@ -91,6 +90,7 @@ impl Recorder {
             memory_used_percent: context.gauge("memory_used_percent", "Of what it may have"),
         };
         show(&gauges.quorum, federation.t());
+        let folder = setup.folder.clone();
         Self {
             context,
             federation: federation.clone(),
@@ -99,8 +99,7 @@ impl Recorder {
             monitor: monitor.clone(),
             history: Mutex::default(),
             reading: Mutex::default(),
-            folder: setup.folder.clone(),
-            headroom: Mutex::default(),
+            headroom: Headroom::follow(move || Headroom::measure(folder.path())),
             gauges,
         }
     }
@@ -142,8 +141,7 @@ impl Recorder {
             show(&self.gauges.ready, ready);
             show(&self.gauges.absent, self.federation.n() - ready);
             show(&self.gauges.unpaid, status.unpaid);
-            let headroom = Headroom::measure(self.folder.path());
-            *self.headroom.lock() = headroom;
+            let headroom = *self.headroom.lock();
             show(&self.gauges.disk_free_bytes, headroom.disk_free_bytes.unwrap_or_default());
             show(
                 &self.gauges.memory_used_percent,

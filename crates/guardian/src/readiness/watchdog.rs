@@ -1,0 +1,81 @@
+//! Withdraws a verdict of readiness that the judge has stopped renewing.
+//!
+//! One call that hangs in a task, such as a write to the log, can stop the judge's whole runtime.
+//! The pages are on another, and would go on showing its last verdict. So this runs beside them.
+
+use std::sync::{
+    Weak,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
+
+use commonware_runtime::Clock;
+use commonware_utils::sync::Mutex;
+
+use super::{Gauges, Obstacle, Outage};
+use crate::{
+    Monitor, Phase,
+    limits::{READINESS_INTERVAL, READINESS_MISSES_MAX},
+};
+
+/// What the judge shares with the watchdog.
+#[derive(Default)]
+pub(crate) struct Pulse {
+    /// The watchdog's turns since the judge's last. Unlike time, they stop when the whole process does.
+    pub(super) misses: AtomicU32,
+    pub(super) gauges: Mutex<Weak<Gauges>>,
+}
+
+pub(crate) async fn run(clock: impl Clock, monitor: Monitor) {
+    let Pulse { misses, gauges } = &*monitor.pulse;
+    loop {
+        clock.sleep(READINESS_INTERVAL).await;
+        if misses.fetch_add(1, Relaxed) < READINESS_MISSES_MAX {
+            continue;
+        }
+        let gauges = gauges.lock().upgrade();
+        monitor.update(|status| {
+            if status.phase == Phase::Live && status.readiness.obstacle.is_none() {
+                status.readiness.obstacle = Some(Obstacle::Frozen);
+                status.readiness.outage = Some(Outage::Unknown);
+                gauges.inspect(|gauges| gauges.show(&status.readiness));
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use commonware_runtime::{Metrics, Runner, Spawner, Supervisor, deterministic};
+
+    use super::*;
+    use crate::{Readiness, fixtures::DEALT};
+
+    #[test]
+    fn a_verdict_is_withdrawn_if_the_judge_has_stopped_and_not_if_it_is_slow() {
+        deterministic::Runner::default().start(|context| async move {
+            let monitor = Monitor::new(&DEALT.federation);
+            let gauges = Arc::new(Gauges::new(&context));
+            *monitor.pulse.gauges.lock() = Arc::downgrade(&gauges);
+            let watched = monitor.clone();
+            context.child("watchdog").spawn(|clock| run(clock, watched));
+            let patience = READINESS_MISSES_MAX * READINESS_INTERVAL;
+            context.sleep(2 * patience).await;
+            assert_eq!(monitor.status().readiness.obstacle, Some(Obstacle::NotLive));
+
+            let ready = Readiness { obstacle: None, outage: None, ..monitor.status().readiness };
+            for _ in 0..3 {
+                monitor.pulse.misses.store(0, Relaxed);
+                monitor.update(|status| (status.phase, status.readiness) = (Phase::Live, ready));
+                gauges.show(&ready);
+                context.sleep(patience * 9 / 10).await;
+                assert!(monitor.status().is_ready());
+            }
+            context.sleep(patience / 2).await;
+            assert_eq!(monitor.status().readiness.obstacle, Some(Obstacle::Frozen));
+            let metrics = context.encode();
+            assert!(metrics.contains("ready 0\n") && metrics.contains("\"frozen\"} 1\n"));
+        });
+    }
+}
