@@ -12,7 +12,7 @@ The pages run on another runtime, and showed its last verdict for ever.
 
 **The fix.** One thread of its own measures disk and memory (`headroom.rs`). A call that hangs holds only that thread, and no second one is made.
 
-Other calls can block a task too: a write to the log, the listing of a folder that holds strangers' files (`runtime/src/disk.rs`), and what `disk/src/folder.rs` does at a start or with a damaged file.
+Other calls can block a task too: the listing of a folder that holds stray files (`runtime/src/disk.rs`), and what `disk/src/folder.rs` does at a start or with a damaged file.
 They stay where they are, and `readiness/watchdog.rs` covers them all. It runs beside the pages, and withdraws a verdict of "no obstacle" that has not been renewed for 40 of its own turns, which is 4 s.
 The obstacle is then `frozen`, for `/ready`, `status`, the gauges and the gateways alike. It counts turns and not time, so a process that is paused or starved as a whole is not taken for frozen.
 

@@ -194,8 +194,7 @@ impl Readiness {
                 final: its disk may be stuck, or a segment under repair. "
                 .into(),
             (Some(Obstacle::Frozen), _) => {
-                "This guardian's tasks stand still: the disk of its data or its log may be stuck. "
-                    .into()
+                "This guardian's tasks stand still: its disk may be stuck. ".into()
             }
             (Some(Obstacle::WindowFull), None) => {
                 "This guardian does not vote: it has not heard of \

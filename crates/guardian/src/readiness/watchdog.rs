@@ -1,6 +1,6 @@
 //! Withdraws a verdict of readiness that the judge has stopped renewing.
 //!
-//! One call that hangs in a task, such as a write to the log, can stop the judge's whole runtime.
+//! One call that hangs in a task, such as moving a damaged file, can stop the judge's whole runtime.
 //! The pages are on another, and would go on showing its last verdict. So this runs beside them.
 
 use std::sync::{
