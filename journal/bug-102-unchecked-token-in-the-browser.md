@@ -13,3 +13,6 @@
 **The test.** `a token whose notes could not be checked comes with a warning` in `web/test/restores.test.ts` failed before.
 
 **What it cost.** Every token that a browser makes offline has the warning too, and a late answer of "not spent" does not take it away. The browser's data gains an optional field.
+
+**A separate review** of the fix found a gap, 5 times of 5. A wallet with no note asked nothing, took that for an answer, and paid with notes that came while it waited.
+It now asks again after waiting, and no question counts as unchecked. `notes that arrive while a token is being made are checked too` failed before.

@@ -15,3 +15,5 @@ The page then opens the new wallet. While there is none, it shows the old backup
 **The tests.** `a wallet leaves alone one with … words that has taken its place`, in `web/test/joining.test.ts`, failed before the fix in both its forms. In Chromium: `a tab that outlives the clearing of the site's data…`.
 
 **What it cost.** One more field in the purse. One from before has none, and still opens.
+
+**Afterwards** the tester's four cases passed, and a separate review could not break the fix. A tab that still runs the old page has the bug until it is closed.

@@ -13,3 +13,5 @@
 **The test.** wallet: `copies::nor_one_that_was_recovered_at_the_present_address` took the token again before the fix.
 
 **What it cost.** Nothing.
+
+**Afterwards** the tester's case got error 718, 3 times of 3. In a separate review the backup was refused 6 times of 6, and after 13 kills of `recover`.

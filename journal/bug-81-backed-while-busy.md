@@ -53,7 +53,7 @@ A reserve forgets only by starting from an older folder, so the answer names its
 The answer is signed over a nonce, and a deposit is on the reserve's disk before it is credited. So the network can only withhold a verdict. It all runs in the dashboard's task, which ordering never waits for.
 
 We did not build a guardian that follows the journal. It would read every payout's receipt, and [every transfer that a stranger makes for free](bug-82-free-transfers.md), and remember each unclaimed deposit.
-As it is, a guardian holds 256 credits at most, and unclaimed deposits cost it nothing.
+As it is, a guardian holds 256 credits and those that the reserve has lost, and unclaimed deposits cost it nothing.
 
 federation: `a_deposit_that_is_never_claimed_does_not_make_up_for_a_loss`, `a_deposit_that_is_never_claimed_is_owed_and_does_not_make_up_for_a_theft` and
 `a_list_of_credits_that_takes_several_calls_is_checked_again_when_the_reserve_restarts` each got "fully backed" before.
@@ -66,6 +66,9 @@ The first case was run again with seven guardians and 3,000 credited deposits. T
 |---|---|---|
 | sound, while some 400 unclaimed deposits a second come in | fully backed at 273 of 273 | the same |
 | 64 lost, and 64 more that nobody claims | fully backed at 347 of 441, and no alarm | fully backed at 0 of 434. All say "short by 64" after 4.4 s, as the audit does |
+
+**That fix had a bug,** which a tester found in a separate review of it. Lost credits stayed in the call, so once 256 were lost no later one was asked about. A larger loss then raised no alarm, and one that fees had made good never ended its own.
+They now take turns in half of a call. One that is not in an answer counts as lost only beyond what has been deposited since it was. guardian: `more_lost_deposits_than_fill_a_call_hide_no_later_ones` failed before.
 
 ### What that cost
 

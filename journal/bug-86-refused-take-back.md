@@ -41,3 +41,6 @@ The third of these, and the web wallet's fourth, hold that a real second device 
 
 **It costs** a format. The command line's files are now of version 5, which earlier programs refuse. `a_wallet_of_version_4…` in `files.rs` holds that the upgrade keeps the address, and does not give it to a copy.
 The browser's data has no version, and gains an optional field that an earlier page ignores. Notes that joined a balance before this change have no mark, except those of the command line's own tokens.
+
+A tester, in a separate review of the last fix, could not have another device blamed. But the opening that upgrades the files to version 5 left an old anchor in place, if the last program had been killed before it removed that.
+A backup could then take a locked token again. It is removed now: `the_opening_that_upgrades_a_wallet_removes_an_old_anchor_too` failed before.

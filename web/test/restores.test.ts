@@ -141,6 +141,13 @@ test("a token whose notes could not be checked comes with a warning", async (t) 
   assert.equal(wordingOf(await world.run(sound.wallet.send(16n))).warning, undefined);
 });
 
+test("notes that arrive while a token is being made are checked too", async (t) => {
+  const world = new Simulation(t);
+  const [phone] = await overtakenInFlight(world);
+  phone.network = SOUND;
+  await assert.rejects(world.run(phone.wallet.send(100n)), { code: 712 });
+});
+
 test("a backup that is restored shares no note with a token that it has forgotten", async (t) => {
   const world = new Simulation(t);
   const [ada, bo] = [await world.member(100n), await world.member()];

@@ -138,7 +138,10 @@ impl Store {
         };
         match store.version()? {
             0 => sync_parents(folder),
-            old @ ..VERSION => store.transact(|| store.upgrade(old))?,
+            old @ ..VERSION => {
+                store.transact(|| store.upgrade(old))?;
+                store.remove_old_anchors();
+            }
             VERSION => store.remove_old_anchors(),
             _ => {}
         }

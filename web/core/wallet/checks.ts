@@ -16,6 +16,8 @@ export async function checkOvertaken(context: Context): Promise<void> {
 
 /** Before a payment. Returns whether the mint answered soon. If not, the payment is made as if offline. */
 export async function checkOvertakenBriefly(context: Context): Promise<boolean> {
+  // With no note to ask about, nothing is known of those that arrive next.
+  if (existing(await context.store.read()).notes.length === 0) return false;
   let timer;
   const late = new Promise((resolve) => (timer = setTimeout(resolve, SENTINEL_WAIT_MS)));
   // The last gateway must have time to answer, whatever the others do.

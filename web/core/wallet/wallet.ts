@@ -182,10 +182,13 @@ export class Wallet {
   /** Makes a token that anyone can claim. It needs a network only if it must make change. */
   async send(amount: bigint, signal?: AbortSignal): Promise<Operation> {
     checkAmount(amount, this.mint.noteFee + 1n);
-    const isUnchecked = !(await checkOvertakenBriefly(this.#context));
+    let isUnchecked = true;
+    const check = async () => void (isUnchecked = !(await checkOvertakenBriefly(this.#context)));
+    await check();
     const pay = (purse: Purse, notes: Held[]) =>
       begin(purse, { kind: "send", amount, isUnchecked, ...handOver(this.mint, notes) });
-    return this.#withNotes({ amount, isExact: true, countMax: TOKEN_NOTES_MAX, signal }, pay);
+    const need = { amount, isExact: true, countMax: TOKEN_NOTES_MAX, signal };
+    return this.#withNotes(need, pay, check);
   }
 
   /** Makes a token that only the payee can claim, and that cannot be taken back. */
@@ -365,6 +368,7 @@ export class Wallet {
   async #withNotes(
     need: Need,
     use: (purse: Purse, notes: Held[]) => Operation,
+    afterWaiting = async () => {},
   ): Promise<Operation> {
     let mayWait = true;
     for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
@@ -393,6 +397,7 @@ export class Wallet {
       }, need.signal);
       if (!change) {
         mayWait &&= await this.#runner.finishAll(isAwaited);
+        await afterWaiting();
         continue;
       }
       const { status, problem } = await this.finish(change);

@@ -1,6 +1,12 @@
 //! Guardian 4 has been away, and fetches what it has missed over a narrow link.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use commonware_runtime::Clock as _;
 
@@ -107,4 +113,31 @@ fn a_guardian_catches_up_after_all_answers_were_lost_for_long() {
         world.network.links().tamper = Box::new(|_| true);
         catch_up(world, ms(5000)).await;
     });
+}
+
+/// Nothing that they lack is final yet. On a real link the votes wait behind these copies.
+#[test]
+fn three_that_return_on_narrow_links_are_not_sent_what_has_waited_again_and_again() {
+    let (count, bytes) = (150, 40 << 10);
+    let answered = Arc::new(AtomicUsize::new(0));
+    simulate(0, 7, async |world| {
+        world.warm_up().await;
+        (RETURNER..7).for_each(|node| world.cut_power(node));
+        let before = world.history().appended;
+        world.history().load = Some(ms(200));
+        world.history().payload_bytes = bytes;
+        world.wait_until(60, "the gap", |world| world.history().appended >= before + count).await;
+        world.history().payload_bytes = 200;
+
+        world.network.links().narrow.extend((RETURNER..7).map(|node| (node, NARROW)));
+        let (answered, height) = (answered.clone(), world.height());
+        world.network.links().tamper = Box::new(move |packet| {
+            answered.fetch_add(if is_answer(packet) { packet.bytes.len() } else { 0 }, Relaxed);
+            true
+        });
+        world.start_all();
+        world.wait_until(60, "ordering", |world| world.height() > height + 10).await;
+    });
+    let copies = answered.load(Relaxed) / (count as usize * bytes);
+    harbormint_known_bug::fails(111, "copies", || assert!(copies < 2, "{copies} copies"));
 }

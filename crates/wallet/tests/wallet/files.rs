@@ -114,6 +114,19 @@ async fn a_wallet_of_version_4_keeps_its_address_and_knows_its_tokens_and_a_copy
     assert_eq!(alice.holds().spendable, Amount(70));
 }
 
+/// A kill can leave one, and a backup would be believed for as long as it is there.
+#[tokio::test(start_paused = true)]
+async fn the_opening_that_upgrades_a_wallet_removes_an_old_anchor_too() {
+    let alice = Member::new(&World::new(1));
+    alice.payee().unwrap();
+    let old = alice.folder.path().join("anchor-0000000000000000");
+    fs::write(&old, "").unwrap();
+    let downgrade = "ALTER TABLE notes DROP COLUMN is_exposed; PRAGMA user_version = 4;";
+    alice.file().execute_batch(downgrade).unwrap();
+    let _reopened = alice.restart();
+    assert!(!old.exists());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_wallet_of_a_later_version_is_refused_untouched() {
     let Member { wallet, folder } = Member::funded(&World::new(1), 9).await;

@@ -2,9 +2,9 @@
 //!
 //! Totals cannot: any deposit that is not claimed yet would stand in for a lost one. So the reserve
 //! is asked about each on the ledger's list, once in each of its runs, and about those that it lacks
-//! at each reading. Transfers that nobody claims are not on the list, and cost nothing.
+//! again and again. Transfers that nobody claims are not on the list, and cost nothing.
 
-use std::ops::Range;
+use std::{collections::VecDeque, mem, ops::Range};
 
 use harbormint_ledger::Credit;
 use harbormint_protocol::{Nonce, TransferId};
@@ -17,8 +17,10 @@ pub(super) struct Reconciliation {
     last: Option<(Nonce, u128)>,
     /// How many credits have been taken from the list.
     taken: u64,
-    /// Those of them that the reserve has not confirmed. A lost transfer can be made again.
-    open: Vec<Credit>,
+    /// Those of them that the reserve has yet to answer for.
+    unasked: Vec<Credit>,
+    /// Those that it lacked, with its deposits then, oldest answer first. They can be made again.
+    lost: VecDeque<(Credit, u128)>,
     /// What the others come to.
     confirmed: u128,
 }
@@ -37,20 +39,20 @@ pub(super) struct Account {
 impl Reconciliation {
     /// The part of a list of `count` credits that the next inquiry has room for.
     pub fn wanted(&self, count: u64) -> Range<u64> {
-        let room = INQUIRY_TRANSFERS_MAX - self.open.len();
-        self.taken..count.min(self.taken + room as u64)
+        self.taken..count.min(self.taken + self.room() as u64)
     }
 
     /// Takes the credits that were [`wanted`](Self::wanted). Returns whether the inquiry is full.
     pub fn take(&mut self, credits: Vec<Credit>) -> bool {
         self.taken += credits.len() as u64;
-        self.open.extend(credits);
-        self.open.len() == INQUIRY_TRANSFERS_MAX
+        self.unasked.extend(credits);
+        self.room() == 0
     }
 
     /// What to ask the reserve about. It made each before it was credited, so a sound one has all.
     pub fn inquiry(&self) -> Vec<TransferId> {
-        self.open.iter().map(|(transfer, _)| *transfer).collect()
+        let credits = self.unasked.iter().chain(self.lost.iter().map(|(credit, _)| credit));
+        credits.take(INQUIRY_TRANSFERS_MAX).map(|(transfer, _)| *transfer).collect()
     }
 
     /// Takes the answer to the [`inquiry`](Self::inquiry).
@@ -61,24 +63,36 @@ impl Reconciliation {
             *self = Self::default();
         }
         self.last = Some((run, turnover.deposited));
-        let mut account = Account { balance: balance.0, turnover, found: self.confirmed, lost: 0 };
-        let mut amounts = amounts.into_iter();
-        self.open.retain(|&(_, credited)| {
-            let found = amounts.next().unwrap_or_default().min(credited);
-            account.found += u128::from(found.0);
-            account.lost += u128::from(credited.0 - found.0);
+
+        let again = self.lost.len().min(INQUIRY_TRANSFERS_MAX - self.unasked.len());
+        let mut asked = mem::take(&mut self.unasked);
+        asked.extend(self.lost.drain(..again).map(|(credit, _)| credit));
+        // Of the rest, as much may have been made again as has been deposited since it was asked about.
+        let since = self.lost.front().map_or(0, |(_, deposited)| turnover.deposited - deposited);
+        let rest: u128 = self.lost.iter().map(|((_, amount), _)| u128::from(amount.0)).sum();
+        let mut lost = rest.saturating_sub(since);
+        for (credit @ (_, credited), found) in asked.into_iter().zip(amounts) {
+            // A transfer's id covers its amount, so the reserve has all of it or none.
             if found == credited {
-                self.confirmed += u128::from(found.0);
+                self.confirmed += u128::from(credited.0);
+            } else {
+                lost += u128::from(credited.0);
+                self.lost.push_back((credit, turnover.deposited));
             }
-            found < credited
-        });
-        account
+        }
+        Account { balance: balance.0, turnover, found: self.confirmed, lost }
+    }
+
+    /// Lost credits leave half of an inquiry to new ones, however many they are.
+    fn room(&self) -> usize {
+        let kept = self.lost.len().min(INQUIRY_TRANSFERS_MAX / 2);
+        INQUIRY_TRANSFERS_MAX - kept - self.unasked.len()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::{collections::BTreeMap, sync::LazyLock};
 
     use harbormint_protocol::{Amount, Dealt, Digest, hash};
     use rand_chacha::ChaCha8Rng;
@@ -119,7 +133,37 @@ mod tests {
         }
     }
 
+    fn is_true(verdict: Verdict, lacking: u128) -> bool {
+        match verdict {
+            Verdict::Backed(_) => lacking == 0,
+            Verdict::Within(gap) => lacking <= gap,
+            Verdict::Short(by) => lacking >= by,
+            Verdict::Doubtful | Verdict::Unknown => false,
+        }
+    }
+
     impl World {
+        fn new(seed: u64) -> Self {
+            static DEALT: LazyLock<Dealt> =
+                LazyLock::new(|| Dealt::new(4, &mut ChaCha8Rng::seed_from_u64(0), |_| ()).unwrap());
+            Self {
+                rng: ChaCha8Rng::seed_from_u64(seed),
+                books: Monitor::new(&DEALT.federation).status(),
+                list: Vec::new(),
+                unclaimed: Vec::new(),
+                folder: Folder::default(),
+                copy: Folder::default(),
+                run: 0,
+            }
+        }
+
+        fn credit(&mut self, count: usize) {
+            for _ in 0..count {
+                self.deposit();
+                self.claim();
+            }
+        }
+
         fn below(&mut self, bound: usize) -> usize {
             self.rng.next_u32() as usize % bound
         }
@@ -196,25 +240,33 @@ mod tests {
     }
 
     #[test]
+    fn more_lost_deposits_than_fill_a_call_hide_no_later_ones() {
+        for seed in 0..20 {
+            let mut world = World::new(seed);
+            world.credit(600);
+            world.folder = Folder::default();
+            world.credit(300);
+            let mut credits = Reconciliation::default();
+            for reading in 0..20 {
+                if (reading, seed % 2) == (12, 1) {
+                    world.folder.deposits.extend(world.list[..500].iter().copied());
+                }
+                world.deposit();
+                let (verdict, lacking) = world.read(&mut credits, 2);
+                assert!(is_true(verdict, lacking), "seed {seed}: {verdict:?}, lacking {lacking}");
+            }
+            let (verdict, lacking) = [(); 5].map(|()| world.read(&mut credits, 0))[4];
+            assert_eq!(verdict, Verdict::Short(lacking), "seed {seed}");
+        }
+    }
+
+    #[test]
     fn no_verdict_is_false_and_a_quiet_mint_gets_an_exact_one() {
-        let Dealt { federation, .. } =
-            Dealt::new(4, &mut ChaCha8Rng::seed_from_u64(0), |_| ()).unwrap();
         let mut short_worlds = 0;
         for seed in 0..2_000 {
-            let mut world = World {
-                rng: ChaCha8Rng::seed_from_u64(seed),
-                books: Monitor::new(&federation).status(),
-                list: Vec::new(),
-                unclaimed: Vec::new(),
-                folder: Folder::default(),
-                copy: Folder::default(),
-                run: 0,
-            };
+            let mut world = World::new(seed);
             // Some lists take several calls.
-            for _ in 0..if seed % 10 < 3 { 600 } else { 2 } {
-                world.deposit();
-                world.claim();
-            }
+            world.credit(if seed % 10 < 3 { 600 } else { 2 });
             world.copy = world.folder.clone();
             world.folder.stolen = u128::from(seed % 4 == 1);
             let mut credits = Reconciliation::default();
@@ -223,13 +275,7 @@ mod tests {
                 (0..world.below(8)).for_each(|_| world.trade());
                 let trades = world.below(3);
                 let (verdict, lacking) = world.read(&mut credits, trades);
-                let is_true = match verdict {
-                    Verdict::Backed(_) => lacking == 0,
-                    Verdict::Within(gap) => lacking <= gap,
-                    Verdict::Short(by) => lacking >= by,
-                    Verdict::Doubtful | Verdict::Unknown => false,
-                };
-                assert!(is_true, "seed {seed}: {verdict:?}, lacking {lacking}");
+                assert!(is_true(verdict, lacking), "seed {seed}: {verdict:?}, lacking {lacking}");
             }
             let (verdict, lacking) = [(); 5].map(|()| world.read(&mut credits, 0))[4];
             short_worlds += usize::from(lacking > 0);
