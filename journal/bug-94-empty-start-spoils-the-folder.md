@@ -22,4 +22,4 @@ the signature of what was shown back. We no longer do: `a_guardian_that_once_sen
 
 **What it cost.** A recovery takes one beat and one round trip more. A folder that is replaced by one that has come so far is still old, as it must be.
 
-The tester also saw that the guide's way back from a lost history can leave the mint closed if just five folders are put back, and one of those guardians has voted from its backup. That folder is rightly old. The guide now says to put back all that there are.
+The tester also saw that the guide's way back from a lost history can leave the mint closed if just five folders are put back, and one of those guardians has voted from its backup. That folder is rightly old. The guide then said to put back all that there are, which caused [bug 107](bug-107-bystanders.md).

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    ops::Range,
     path::PathBuf,
     process::{Command, Stdio},
     sync::Arc,
@@ -107,6 +108,83 @@ fn a_payout_at_the_reserve_halts_all_until_the_right_disks_are_back() {
         assert_eq!(member.are_spent(&notes).await, [true, false]);
         member.reissue(&notes[1..]).await;
     });
+}
+
+/// Step 3 of "Lost history" in `docs/operating.md`.
+#[test]
+fn five_untouched_folders_lead_back_if_those_that_ran_beside_the_restored_are_emptied() {
+    with_federation(7, async |local, member| {
+        let notes = halt_five_beside_two(local, &member).await;
+        put_back(local, 0..5, "right");
+        empty(local, 5..7);
+        assert_the_way_leads_back(local, &member, &notes).await;
+    });
+}
+
+/// Six whole ledgers are left, but two of them lie beside the votes of the false history.
+#[test]
+fn four_untouched_folders_and_two_that_ran_beside_the_restored_lead_back() {
+    harbormint_known_bug::may_fail(107, || {
+        with_federation(7, async |local, member| {
+            let notes = halt_five_beside_two(local, &member).await;
+            put_back(local, 1..5, "right");
+            empty(local, 0..1);
+            assert_the_way_leads_back(local, &member, &notes).await;
+        });
+    });
+}
+
+/// Guardians 0 to 4 go back to backups, halt, and vote on into a later term than the true history's.
+/// Then 5 and 6 run beside them, on their true folders. Leaves all stopped, and returns two notes,
+/// of which the true history has redeemed the first.
+async fn halt_five_beside_two(local: &mut Local, member: &Member) -> Vec<OwnedNote> {
+    let notes = member.deposit(&[3, 4]).await;
+    back_up(local, "old");
+    local.start_all().unwrap();
+    redeem(local, member, &notes[..1]).await;
+    back_up(local, "right");
+    let true_term = latest_term(local);
+
+    put_back(local, 0..5, "old");
+    (0..5).for_each(|number| local.start(guardian(number)).unwrap());
+    wait_until(|| (0..5).all(|number| log(local, guardian(number)).contains("the halt is saved")));
+    let began = Instant::now();
+    while latest_term(local) <= true_term {
+        assert!(began.elapsed() < PATIENCE, "no term has ended");
+        let leader = local.status(guardian(0)).unwrap().leader.filter(|leader| leader.0 < 5);
+        let leader = leader.map_or(guardian(0), Node::Guardian);
+        local.pause(leader).unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        local.resume(leader).unwrap();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+
+    // What the two hear meanwhile must not matter to the way back. Nor must it if any gives up.
+    (5..7).for_each(|number| local.start(guardian(number)).unwrap());
+    while (5..7).any(|number| local.status(guardian(number)).is_err())
+        && local.take_ended().is_empty()
+    {
+        assert!(began.elapsed() < PATIENCE, "the two have not started");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    local.guardians().for_each(|node| _ = local.kill(node));
+    notes
+}
+
+async fn assert_the_way_leads_back(local: &mut Local, member: &Member, notes: &[OwnedNote]) {
+    start_guardians(local);
+    let is_spoiled = || log(local, guardian(1)).contains("this disk is empty or old");
+    wait_until(|| is_spoiled() || local.guardians().all(|node| local.get(node, "/ready").is_ok()));
+    assert!(!is_spoiled(), "a true folder was taken for old");
+    assert_eq!(member.are_spent(notes).await, [true, false]);
+    member.reissue(&notes[1..]).await;
+
+    // Nothing of the false history is left to show at a later start.
+    stop(local);
+    local.start_all().unwrap();
+    assert_eq!(member.are_spent(notes).await, [true, true]);
+    local.settled_status().unwrap();
 }
 
 #[test]
@@ -254,6 +332,50 @@ fn an_operator_shows_a_members_receipt() {
         local.start_all().unwrap();
         shell.refuse(&show);
         wait_until_halted(local, 2);
+    });
+}
+
+/// A member's receipt comes without its summary, so the ledger has no key to look it up by.
+#[test]
+fn a_halt_for_a_members_receipt_ends_with_the_true_history_and_with_no_other() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3, 4]).await;
+        back_up(local, "old");
+        local.start_all().unwrap();
+        let lost = member.replacing(&notes[..1]).spend(&notes[..1]);
+        let receipt = member.accepted(&lost).await.receipt;
+        lose_gateway(local);
+        back_up(local, "right");
+
+        // The other history has the same request, one place later.
+        restore(local, "old");
+        local.start_all().unwrap();
+        member.reissue(&notes[1..]).await;
+        member.accepted(&lost).await;
+        lose_gateway(local);
+        back_up(local, "other");
+
+        restore(local, "old");
+        local.start_all().unwrap();
+        let mut line = member.line(GuardianId(0)).await;
+        line.tell(Query::Show(Box::new(receipt.into()))).await;
+        wait_until(|| log(local, guardian(0)).contains("the halt is saved"));
+        stop(local);
+        let proof = local.layout().root().join("proof");
+        fs::rename(halt_folder(local, guardian(0)), &proof).unwrap();
+
+        restore(local, "other");
+        copy(proof.clone(), halt_folder(local, guardian(0)));
+        start_guardians(local);
+        wait_until(|| log(local, guardian(0)).contains("the halt stays"));
+        assert!(local.get(guardian(0), "/ready").is_err());
+        assert!(!log(local, guardian(0)).contains("the halt is over"));
+
+        restore(local, "right");
+        copy(proof, halt_folder(local, guardian(0)));
+        local.start_all().unwrap();
+        assert!(log(local, guardian(0)).contains("the halt is over"));
+        assert_eq!(member.are_spent(&notes).await, [true, false]);
     });
 }
 
@@ -408,11 +530,25 @@ fn back_up(local: &mut Local, name: &str) {
 
 fn restore(local: &mut Local, name: &str) {
     stop(local);
-    for node in local.guardians() {
-        let data = local.layout().data(node);
-        fs::remove_dir_all(&data).unwrap();
+    put_back(local, 0..local.federation().n() as u8, name);
+}
+
+fn put_back(local: &Local, numbers: Range<u8>, name: &str) {
+    empty(local, numbers.clone());
+    for data in numbers.map(|number| local.layout().data(guardian(number))) {
         copy(data.with_extension(name), data);
     }
+}
+
+fn empty(local: &Local, numbers: Range<u8>) {
+    numbers.for_each(|number| fs::remove_dir_all(local.layout().data(guardian(number))).unwrap());
+}
+
+/// The latest that any guardian has ever begun.
+fn latest_term(local: &Local) -> u64 {
+    let logs: String = local.guardians().map(|node| log(local, node)).collect();
+    let terms = logs.split("a new term begins term=").skip(1);
+    terms.filter_map(|rest| rest.split(' ').next()?.parse().ok()).max().unwrap_or(0)
 }
 
 /// Stops the gateway, and takes the receipt that it has saved.
