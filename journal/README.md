@@ -146,19 +146,19 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [71](bug-71-leader-blamed-for-vouchers.md): once a batch took t vouchers, honest leaders lost their terms.
 - [72](bug-72-files-made-in-vain.md): a slow disk made files in vain, and was of no use for 16 s.
 - [73](bug-73-two-marks.md): a noticed rollback is forgotten, and a torn mark costs the vote.
-- [74](bug-74-rot-at-the-last-true-guardian.md): one flipped bit makes the last true guardian delete its history. **Partly mended.**
+- [74](bug-74-rot-at-the-last-true-guardian.md): one flipped bit makes the last true guardian delete its history.
 - [75](bug-75-late-request-in-a-restore.md): a restore succeeds without the notes of a request that is ordered meanwhile.
 - [76](bug-76-hidden-payout.md): the web wallet's history hides a payout to the member's account.
 - [77](bug-77-small-queries.md): queries of one byte take a guardian to 4 GB.
 - [78](bug-78-new-gateway.md): in a flood from hundreds of addresses, a new gateway at a busy mint is slow. **Open.**
 - [79](bug-79-hashes-in-the-quarantine.md): a power cut during a joint repair leaves the chunk hashes where nobody looks.
 - [80](bug-80-quitter-and-lost-packet.md): while a cheat voted to quit, each lost packet cost a term.
-- [81](bug-81-backed-while-busy.md): the dashboard called a robbed mint "fully backed" for as long as it was busy. **Partly mended.**
+- [81](bug-81-backed-while-busy.md): the dashboard called a robbed mint "fully backed" for as long as it was busy.
 - [82](bug-82-free-transfers.md): anybody can fill the reserve's disk. **Open.**
 - [83](bug-83-behind-a-receipt.md): queries that wait behind a shown receipt take memory that is not counted.
 - [84](bug-84-gateway-holds-most.md): a crowd that fills a guardian's memory throws out a gateway that brings requests.
 - [85](bug-85-leader-that-waited.md): a leader that waited for its open proposals lost its term.
-- [86](bug-86-refused-take-back.md): the history is wrong about a token that an overdrawn mint did not let be taken back. **Partly mended.**
+- [86](bug-86-refused-take-back.md): the history is wrong about a token that an overdrawn mint did not let be taken back.
 - [87](bug-87-reserve-forgets.md): the reserve forgot its answers after one flipped bit, or without one file.
 - [88](bug-88-false-all-clear.md): `proof show` gave an all-clear for a receipt that no guardian had seen.
 - [89](bug-89-ceremony-without-a-fingerprint.md): a ceremony could end with nobody able to finish it.
@@ -171,5 +171,17 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [96](bug-96-closed-storage.md): after a full disk, an open web wallet never worked again, and did not say so.
 - [97](bug-97-silent-gateways-hide-a-restore.md): behind silent gateways, a wallet showed money that was gone, and paid with it.
 - [98](bug-98-panics-at-the-start.md): a guardian panicked at a port that was taken, or a folder that it could not write.
-- [99](bug-99-old-folder-with-a-rotten-log.md): an old folder with a rotten log was not noticed, and voted twice. **Partly mended.**
+- [99](bug-99-old-folder-with-a-rotten-log.md): an old folder with a rotten log was not noticed, and voted twice.
 - [100](bug-100-rotten-marks.md): rot in the marks of three guardians closes the mint for good. **Open.**
+- [101](bug-101-parts-with-a-spent-note.md): a redemption in parts began with a note that the wallet had just found spent.
+- [102](bug-102-unchecked-token-in-the-browser.md): with no answer from the mint, the web wallet said that a worthless token could be claimed.
+- [103](bug-103-tab-outlives-its-wallet.md): a tab that outlived its wallet ran the next one with the old words.
+- [104](bug-104-silent-connection-to-the-reserve.md): one silent connection stopped a guardian's payouts until it was restarted.
+- [105](bug-105-late-chunks.md): on a slow link a guardian threw away every chunk that it was sent.
+- [106](bug-106-recovered-and-taken-again.md): a backup took offline a locked token that had been recovered.
+- [107](bug-107-bystanders.md): the guide's way back from a lost history closed the mint for good. **Partly mended.**
+- [108](bug-108-ready-on-a-hung-volume.md): a guardian whose volume hung went on saying that it was ready.
+- [109](bug-109-a-halt-without-end.md): a halt for a member's receipt never ended.
+- [110](bug-110-rotten-receipt.md): one flipped bit at the reserve made the audit report a shortfall that did not exist.
+- [111](bug-111-copies-after-a-thaw.md): guardians that thaw on slow links drown in copies, and the mint stays closed. **Open.**
+- [112](bug-112-sentinel-paid-first.md): the web wallet paid first with the note that it had asked about.
