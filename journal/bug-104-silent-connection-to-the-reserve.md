@@ -13,3 +13,5 @@
 **The test.** federation: `a_connection_that_falls_silent_is_not_used_again` timed out before the fix.
 
 **What it cost.** Behind such a proxy a guardian has a connection for each call under way, as it has without one. A proxy that speaks only HTTP/2 will not do.
+
+**Afterwards,** in a separate review, the first case was paid after 16 s and 15 s. With 113 connections open when all fell silent, it took 63 s, since each must time out once.
