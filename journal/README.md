@@ -181,7 +181,9 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [106](bug-106-recovered-and-taken-again.md): a backup took offline a locked token that had been recovered.
 - [107](bug-107-bystanders.md): the guide's way back from a lost history closed the mint for good. **Partly mended.**
 - [108](bug-108-ready-on-a-hung-volume.md): a guardian whose volume hung went on saying that it was ready.
-- [109](bug-109-a-halt-without-end.md): a halt for a member's receipt never ended.
+- [109](bug-109-a-halt-without-end.md): a halt for a member's receipt never ends. **Open.**
 - [110](bug-110-rotten-receipt.md): one flipped bit at the reserve made the audit report a shortfall that did not exist.
 - [111](bug-111-copies-after-a-thaw.md): guardians that thaw on slow links drown in copies, and the mint stays closed. **Open.**
 - [112](bug-112-sentinel-paid-first.md): the web wallet paid first with the note that it had asked about.
+- [113](bug-113-stakes-from-free-time.md): requests at a guardian with little free time wait up to a third longer. **Open.**
+- [114](bug-114-rotten-list-of-transfers.md): after one flipped bit at the reserve, a restore missed a deposit.

@@ -49,3 +49,5 @@ while a connection ends when no whole message comes in 10 s. By that sum a fetch
 
 We built a remedy for the second: after 8 s with no answer from anybody, all asks were spaced 4 s apart for two minutes, or until a chunk came promptly.
 In the tester's case at 1 Mbit/s 65 connections ended in 420 s, not 186, but only one chunk was kept. It would also slow a fetch after every outage, so we took it out.
+
+A separate review tried nine fetches on real processes, with lying, slow, silent, paused and killed donors. Each ended with the right bytes.

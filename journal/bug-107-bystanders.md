@@ -34,3 +34,5 @@ A bystander without its vote journal has forgotten its votes, and so cannot be o
 it changes the memory that protects every mint within f from old folders.
 
 federation: `four_untouched_folders_and_two_that_ran_beside_the_restored_lead_back` is expected to fail, and did in 10 runs of 10. It depends on real time.
+
+A separate review followed the new steps five times, with five, six or seven restored. The mint served each time, and refused the double spend. It did not try step 4.

@@ -23,3 +23,5 @@ The tester's case again: none of 36 hung guardians said that it was ready, in 12
 and was ready again once they were let go. Before the fix it still said 200 after 10 s.
 
 **What it cost.** A thread, ten wake-ups a second, and a new value of `obstacle`, which an older `harbormint status` cannot parse. While `statvfs` hangs, the figures for disk and memory stay as they were.
+
+In a separate review no sound guardian was called frozen, and none of 12 on hung volumes said that it was ready.

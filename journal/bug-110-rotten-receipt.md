@@ -15,3 +15,5 @@ The tester's case again: the reserve refused to start after 40 of 40 flips, and 
 
 **What it cost.** Version 5 of the database, which does not read version 4. A few bytes for each movement, and a hash when it is written, shown, or checked at a start. That was not timed.
 A reserve with a rotten signature used to go on paying, and now stops until it is given a sound copy. There is still no tool to mend a row.
+
+In a separate review no sound reserve refused to start after 377 kills, and none of 1,145 flips in the journal gave a wrong answer. It found [bug 114](bug-114-rotten-list-of-transfers.md).

@@ -13,3 +13,5 @@
 **The test.** `of its denomination the oldest note is paid last…`, in `web/test/change.test.ts`, failed before the fix.
 
 **What it cost.** Nothing.
+
+In a separate review the sentinel was redeemed in none of 8 runs.

@@ -41,6 +41,9 @@ whose sessions now sat in them: `connections_that_finish_no_handshake_` passed w
 Both fill the kept seats first now, and fail again. At a real guardian, 9,000 sessions that spoke once and fell silent lost all their seats, the kept ones too, within 70 s, and a newcomer was answered throughout.
 A crowd could still throw out a gateway by filling the memory, which is [bug 84](bug-84-gateway-holds-most.md).
 
+That last test later failed, when [another fix](bug-99-old-folder-with-a-rotten-log.md) shifted its schedule, and also on 1 of 16 other seeds. A session was counted apart only from its next frame, up to 500 ms after its request was accepted, and the crowd threw it out in between.
+It is now counted apart at once. The test is unchanged.
+
 ## What it cost
 
 A connection may take 20 s to greet and 20 s more for the handshake, where it had 20 s for both. The guardian's own greeting, 8 bytes, is sent unpaid.

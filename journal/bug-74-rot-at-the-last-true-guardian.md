@@ -53,3 +53,8 @@ A first version copied the whole log under the one bound. A cheat can make a log
 A second copied it only as far as the quarantine stayed half empty, and deleted the copy when it made room. That lost the blocks.
 
 A guardian could do without the copy if it learned that the others' history passes through its own. Peers do not keep the blocks that would show it. That was not built.
+
+## A review of the last fix
+
+On real processes the last true guardian kept every checkpoint, segment and byte of its log in 25 cases of 25, where it had lost the log in 2 of 2. But the guide and the log let an operator delete them once the guardian was live and an audit passed,
+and both can be so on a false history. They no longer do. The review also found that a changed test of the disk crate had lost two checks, which are back.

@@ -84,3 +84,5 @@ A guardian raises no alarm for a theft that is smaller than 2 s of payouts, unti
 
 As in the audit, a loss takes from the fees first, and a deposit that the reserve loses before it is credited leaves no trace.
 A reserve that is resumed from a snapshot of its memory keeps its run. A guardian starts over then only if it sees the sum of the deposits fall.
+
+In a last review, the three cases with more than 256 lost deposits agreed with the audit at every look. In 38 faults under traffic before that mend, none of 7,600 looks at a sound mint said "short".

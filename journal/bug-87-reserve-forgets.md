@@ -22,5 +22,5 @@ On a busy machine that start took 4.4 s for a million movements, and 19 s for fo
 
 **A separate review** injected 561 kills and errors into first and second starts. No sound reserve refused to start, and none lost an answer.
 
-**What is left.** A whole folder from a backup cannot know that it is old. Rot while it runs is noticed only at the next start. Rot in a signature was noticed only by an audit, which became [bug 110](bug-110-rotten-receipt.md). The lists that point into the journal, and the mints' files, get only SQLite's own check.
+**What is left.** A whole folder from a backup cannot know that it is old. Rot while it runs is noticed only at the next start. Rot in a signature was noticed only by an audit, which became [bug 110](bug-110-rotten-receipt.md). Rot in a payer's list became [bug 114](bug-114-rotten-list-of-transfers.md). The other lists that point into the journal, and the mints' files, get only SQLite's own check.
 No promise covers these, and the reserve is a simulation.

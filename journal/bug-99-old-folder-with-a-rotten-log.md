@@ -32,3 +32,5 @@ A new release of the engine must be checked for this order.
 **What it cost.** No write or fsync of the guardian's own, and no format changed. A milestone is signed again, and saved by the peers, also when only its view has risen.
 
 **What cannot be noticed.** With a rotten log, a milestone shows that a copy is old only if the guardian has journaled a finalization since. Otherwise it is as if no milestone had been heard: see [bug 4](bug-04-missed-rollback.md).
+
+**A review of the last fix** ran its case on real processes. The old copy voted unnoticed 3 times of 3 before, and was noticed 4 times of 4. In 97 rounds of joint kills and storms no sound folder was taken for old.

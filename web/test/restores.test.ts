@@ -148,6 +148,21 @@ test("notes that arrive while a token is being made are checked too", async (t) 
   await assert.rejects(world.run(phone.wallet.send(100n)), { code: 712 });
 });
 
+test("and so are those that arrive while the spent ones are dropped", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = [await world.member(50n), await world.member(1000n)];
+  const { token } = await world.run(payer.wallet.send(100n));
+  phone.network = UNANSWERED;
+  const pending = await world.run(phone.wallet.receive(token!));
+  await world.run((await world.device(await phone.wallet.words())).wallet.resume());
+  let checks = 0;
+  phone.network = async (call) => {
+    if (/check$/.test(call.url) && ++checks === 2) await phone.wallet.finish(pending);
+    return SOUND(call);
+  };
+  await assert.rejects(world.run(phone.wallet.send(100n)), { code: 712 });
+});
+
 test("a backup that is restored shares no note with a token that it has forgotten", async (t) => {
   const world = new Simulation(t);
   const [ada, bo] = [await world.member(100n), await world.member()];

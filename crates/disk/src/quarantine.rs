@@ -373,5 +373,5 @@ fn copy_name(name: &[u8], len: u64, hash: blake3::Hash) -> Vec<u8> {
 }
 
 fn report(file: &str, copy: &str) {
-    tracing::error!(%file, %copy, "moved a file aside: keep it until this guardian is live again");
+    tracing::error!(%file, %copy, "moved a file aside: see the guide before you delete it");
 }

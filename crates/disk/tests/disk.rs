@@ -146,14 +146,19 @@ fn a_full_quarantine_takes_nothing_and_gives_up_only_what_is_replaced() {
 
 #[test]
 fn logs_and_other_files_do_not_take_each_others_room() {
-    for (first, second) in [(LOG, VOTES), (VOTES, LOG)] {
+    let bounds = [Size { files: 1, bytes: 1 << 20 }, Size { files: 100, bytes: 50 }];
+    for (bound, order) in bounds.into_iter().flat_map(|it| [(it, [LOG, VOTES]), (it, [VOTES, LOG])])
+    {
         Runner::default().start(async |disk| {
-            let quarantine = Quarantine::default().with_bound(Size { files: 100, bytes: 50 });
-            for partition in [first, second] {
+            let quarantine = Quarantine::default().with_bound(bound);
+            for partition in order {
                 put_in(&disk, partition, A, &[0; 50]).await;
                 quarantine.take(&disk, partition, A).await.unwrap();
                 put_in(&disk, partition, B, b"last").await;
-                assert!(quarantine.take(&disk, partition, B).await.is_err());
+                let held = Size { files: 1, bytes: 50 };
+                let full = Error::QuarantineFull { file: partition.path(B), held };
+                assert_eq!(quarantine.take(&disk, partition, B).await, Err(full));
+                assert_eq!(contents(&disk, partition).await, [b"last"]);
             }
         });
     }

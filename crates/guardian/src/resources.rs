@@ -19,6 +19,7 @@ use harbormint_transport::{
     fair::{Allowance, Budget, Size},
     price,
 };
+use tokio::sync::Notify;
 
 use crate::{
     Runtime,
@@ -51,6 +52,7 @@ pub(crate) struct Resources {
     pub guest: Guest,
     memory: [Room; 2],
     has_earned: AtomicBool,
+    first_earning: Notify,
 }
 
 /// Has a frame paid for when it is announced, and counts its bytes until the next is asked for.
@@ -83,6 +85,7 @@ impl Commons {
             guest: Guest::new(address),
             memory,
             has_earned: AtomicBool::new(false),
+            first_earning: Notify::new(),
         })
     }
 }
@@ -93,7 +96,14 @@ impl Resources {
         for allowance in [&self.frames, &self.requests, &self.answers, &self.deposits] {
             allowance.earn(reward);
         }
-        self.has_earned.store(true, Relaxed);
+        if !self.has_earned.swap(true, Relaxed) {
+            self.first_earning.notify_one();
+        }
+    }
+
+    /// Returns once in a session's life, when it has brought its first accepted request.
+    pub async fn first_earning(&self) {
+        self.first_earning.notified().await;
     }
 
     /// Whether it has ever brought an accepted request. Its earnings may have faded to nothing.

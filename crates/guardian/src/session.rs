@@ -1,6 +1,6 @@
 //! Clients' connections. Each is one task, and takes its queued work with it when it ends.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use commonware_macros::select;
 use commonware_runtime::{Handle, Listener, SinkOf, StreamOf};
@@ -185,7 +185,16 @@ async fn read_frames<E: Runtime>(
 ) {
     let (resources, mut has_shown) = (outbox.resources(), false);
     let error = loop {
-        let frame = match receiver.recv().await {
+        let mut next = pin!(receiver.recv());
+        let next = select! {
+            next = &mut next => next,
+            // Its next frame may be a long way off, and a crowd could throw it out meanwhile.
+            () = resources.first_earning() => {
+                seat.renew(true);
+                next.await
+            },
+        };
+        let frame = match next {
             Ok(frame) => frame,
             Err(error) => break error,
         };

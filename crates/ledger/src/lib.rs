@@ -21,4 +21,4 @@ pub use books::{Books, Imbalance};
 pub use credited::{Credit, Credited};
 pub use supply::Supply;
 pub use unpaid::{Settled, Unpaid};
-pub use view::{Standing, View, is_record_of, receipt_key};
+pub use view::{Standing, View, receipt_key};

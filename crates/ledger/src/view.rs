@@ -35,12 +35,6 @@ pub fn receipt_key(ShownReceipt { receipt, summary }: &ShownReceipt) -> Option<L
     }
 }
 
-/// Whether a value in the store is the record of `fact`. Without a [`receipt_key`], only a search
-/// of all values can find that.
-pub fn is_record_of(value: &[u8], fact: Acceptance) -> bool {
-    !value.is_empty() && decode::<Record>(value).is_ok_and(|record| record.acceptance == fact)
-}
-
 impl View {
     /// Pairs each key with what the store holds under it.
     pub fn new(keys: Vec<LedgerKey>, values: Vec<Option<Bytes>>) -> Self {

@@ -181,6 +181,28 @@ mod tests {
         }
     }
 
+    /// A restore finds unclaimed deposits by this list.
+    #[test]
+    fn a_database_with_rot_in_a_payers_list_is_refused() {
+        let member = SigningKey::from_seed([1; 32]);
+        for rot in ["number = number", "number = 1", "ordinal = 5", "payer = zeroblob(32)"] {
+            let folder = tempfile::tempdir().unwrap();
+            let (folder, key) = (folder.path(), identity(folder.path()).unwrap());
+            let (mut book, ..) = open(folder, key.clone()).unwrap();
+            let given = Transfer::faucet(member.public(), Amount(5), Nonce([0; 32]));
+            let paid = Transfer { from: Some(given.to), to: Account([9; 32]), ..given };
+            for signed in [given, paid].map(|it| it.sign(&key.public(), &member)) {
+                book.transact(|book| book.transfer(signed)).unwrap().unwrap();
+            }
+            drop(book);
+            let database = Connection::open(folder.join("reserve.sqlite")).unwrap();
+            let changed = database.execute(&format!("UPDATE transfers_by_payer SET {rot}"), ());
+            assert_eq!(changed.unwrap(), 1);
+            drop(database);
+            assert_eq!(open(folder, key).is_ok(), rot == "number = number", "{rot}");
+        }
+    }
+
     /// A movement's id leaves out its signatures, and an audit takes a bad one for theft.
     #[test]
     fn a_movement_with_any_byte_rotten_is_not_shown_and_stops_the_next_start() {

@@ -30,15 +30,26 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     // By account, what the journal leaves that the tables do not show. `None` is the faucet.
     let mut missing = BTreeMap::<Option<Account>, i128>::new();
     let mut mints = BTreeSet::new();
-    let mut journal = connection.prepare("SELECT movement, id, checksum FROM journal")?;
-    for row in journal.query_map((), |row| Ok((sound(row)?, row.get(1)?)))? {
-        let (movement, id): (Option<Movement>, MovementId) = row?;
+    let mut transfers_by = BTreeMap::<Account, u64>::new();
+    let query = "SELECT 1 FROM transfers_by_payer WHERE payer = ? AND ordinal = ? AND number = ?";
+    let mut listed = connection.prepare(query)?;
+    let query = "SELECT movement, id, checksum, number FROM journal ORDER BY number";
+    let mut journal = connection.prepare(query)?;
+    for row in journal.query_map((), |row| Ok((sound(row)?, row.get(1)?, row.get(3)?)))? {
+        let (movement, id, number): (Option<Movement>, MovementId, i64) = row?;
         let Some(movement) = movement else {
             return Ok(Some("a movement does not match its checksum"));
         };
         let true_id = match &movement {
             Movement::Transfer(signed) => {
                 mints.extend(signed.transfer.claim.map(|_| signed.transfer.to));
+                if let Some(payer) = signed.transfer.from {
+                    let ordinal = transfers_by.entry(payer).or_default();
+                    *ordinal += 1;
+                    if !listed.exists((payer.0, *ordinal, number))? {
+                        return Ok(Some("a transfer is not in its payer's list"));
+                    }
+                }
                 signed.transfer.id(&identity).0
             }
             Movement::Payout { mint, receipt } => payout_id(*mint, receipt.fact.id),

@@ -83,12 +83,6 @@ impl Tail {
         Frozen(self.closed_blocks.clone())
     }
 
-    /// Like [`Self::freeze`], but it copies the open block.
-    pub fn copy(&self) -> Frozen {
-        let open_block = Bytes::copy_from_slice(&self.open_block);
-        Frozen(self.closed_blocks.iter().cloned().chain([open_block]).collect())
-    }
-
     fn close_block(&mut self) {
         self.closed_blocks.push(mem::take(&mut self.open_block).into_boxed_slice().into());
     }

@@ -27,7 +27,8 @@ export async function checkOvertakenBriefly(context: Context): Promise<boolean> 
   const answer = isSentinelSpent({ ...context, otherGateways }).catch(() => undefined);
   const isSpent = await Promise.race([answer, late]);
   clearTimeout(timer);
-  if (isSpent) await catchUp(context);
+  // Other notes may arrive while the spent ones are dropped.
+  if (isSpent) return catchUp(context).then(() => checkOvertakenBriefly(context));
   if (isSpent !== undefined) return true;
   // An answer that is too late to stop the payment can still show that its token is worthless.
   answer.then((isSpent) => (isSpent ? catchUp(context) : undefined)).catch(() => {});

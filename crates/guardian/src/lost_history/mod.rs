@@ -20,7 +20,6 @@ use std::sync::Arc;
 
 use commonware_utils::sync::Mutex;
 use harbormint_disk::{Partition, Quarantine, whole};
-use harbormint_ledger::{is_record_of, receipt_key};
 use harbormint_protocol::{Position, ShownReceipt, decode, encode};
 
 use crate::{
@@ -134,20 +133,8 @@ impl<E: Runtime> Guardian<E> {
 
     /// `None` if the ledger cannot tell.
     async fn holds(&self, shown: &ShownReceipt) -> Option<bool> {
-        let (view, _) = self.view(vec![receipt_key(shown)?]).await.ok()?;
+        let (view, _) = self.view(vec![harbormint_ledger::receipt_key(shown)?]).await.ok()?;
         view.holds_receipt(shown)
-    }
-
-    /// For a receipt that cannot be looked up. It may read the whole ledger, so no stranger may
-    /// cause it. `None` if the ledger is short of the receipt, or a segment awaits its repair.
-    async fn search(&self, shown: &ShownReceipt) -> Option<bool> {
-        let fact = shown.receipt.fact;
-        let search = {
-            let state = self.state.read().await;
-            (state.books.mark().position >= fact.position)
-                .then(|| state.store.search(move |value| is_record_of(value, fact)))
-        };
-        search?.await.ok()
     }
 
     fn halt(&self, proof: Arc<ShownReceipt>) {

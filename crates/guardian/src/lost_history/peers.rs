@@ -10,7 +10,6 @@ use commonware_macros::select;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::Quota;
 use commonware_utils::NZU32;
-use harbormint_ledger::receipt_key;
 use harbormint_protocol::{Nonce, Position, ShownReceipt, decode, encode};
 use harbormint_transport::{keys::PeerKey, policer::Tariff};
 use rand_core::Rng;
@@ -48,8 +47,6 @@ struct Inquirer<E: Runtime, S> {
     /// It runs to its end. If each later receipt began it anew, a stream of them would stall it.
     inquiry: Option<(Arc<ShownReceipt>, Inquiry)>,
     is_saved: bool,
-    /// A search has shown that the ledger passed the halt's receipt without it. That is final.
-    has_searched_in_vain: bool,
 }
 
 pub(crate) async fn run<E: Runtime>(
@@ -59,14 +56,8 @@ pub(crate) async fn run<E: Runtime>(
     (sender, mut receiver): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
 ) -> Result<Infallible, Error> {
     let is_saved = guardian.lost_history.proof().is_some();
-    let mut inquirer = Inquirer {
-        guardian: guardian.clone(),
-        roster,
-        sender,
-        inquiry: None,
-        is_saved,
-        has_searched_in_vain: false,
-    };
+    let mut inquirer =
+        Inquirer { guardian: guardian.clone(), roster, sender, inquiry: None, is_saved };
     let mut tick = pin!(guardian.context.sleep(NEWS_INTERVAL));
     loop {
         select! {
@@ -96,27 +87,12 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
     /// Only finding the request ends a halt. A ledger that has merely passed its position may have
     /// done so with another history.
     async fn uphold(&mut self, proof: Arc<ShownReceipt>) -> Result<(), Error> {
-        if self.finds(&proof).await {
+        if self.guardian.holds(&proof).await == Some(true) {
             self.is_saved = false;
             return self.guardian.end_halt().await;
         }
         self.send(Recipients::All, &Message::Proof(proof));
         Ok(())
-    }
-
-    async fn finds(&mut self, proof: &ShownReceipt) -> bool {
-        if receipt_key(proof).is_some() {
-            return self.guardian.holds(proof).await == Some(true);
-        }
-        if self.has_searched_in_vain {
-            return false;
-        }
-        let found = self.guardian.search(proof).await;
-        if found == Some(false) {
-            tracing::error!("the halt stays: the ledger has passed the receipt by another history");
-            self.has_searched_in_vain = true;
-        }
-        found == Some(true)
     }
 
     async fn inquire(&mut self, rng: &mut impl Rng) {

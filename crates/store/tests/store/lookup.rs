@@ -4,7 +4,7 @@ use commonware_runtime::{Runner as _, Supervisor, deterministic::Runner};
 use commonware_utils::probability;
 use harbormint_store::{Files, Manifest};
 
-use crate::{assert_holds, build, insert, key, open, value};
+use crate::{assert_holds, build, insert, key, open};
 
 /// Two keys share a fingerprint once in a million times. A failed advance leaves false hints at will.
 #[test]
@@ -40,28 +40,5 @@ fn an_absent_key_costs_no_read() {
         context.storage_fault_config().write().read_rate = Some(probability!(1.0));
         let absent: Vec<_> = (1000..2000).map(key).collect();
         assert_eq!(store.lookup(&absent).await.unwrap(), vec![None; 1000]);
-    });
-}
-
-#[test]
-fn a_search_sees_every_value_wherever_it_lies_and_takes_no_failed_read_for_an_answer() {
-    Runner::default().start(|context| async move {
-        let files = Files::open(context.child("files")).await.unwrap();
-        let segments = vec![build(&files, 0..6000).await, build(&files, 6000..6100).await];
-        let mut store = open(&context, &files, &Manifest { segments, tail: None }).await.unwrap();
-        insert(&mut store, 6100..6200);
-        let _sealing = store.snapshot(true);
-        insert(&mut store, 6200..6300);
-
-        let search = |number| {
-            let wanted = value(number);
-            store.search(move |value| value == wanted)
-        };
-        let searches: Vec<_> = (0..6400).step_by(30).map(|n| (n, search(n))).collect();
-        for (number, search) in searches {
-            assert_eq!(search.await.unwrap(), number < 6300, "{number}");
-        }
-        context.storage_fault_config().write().read_rate = Some(probability!(1.0));
-        assert!(search(6300).await.is_err());
     });
 }

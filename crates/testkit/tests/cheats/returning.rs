@@ -23,6 +23,16 @@ const SECONDS: u32 = 9;
 
 #[test]
 fn a_guardian_that_goes_live_slows_no_request() {
+    come_back_under_load(SECONDS);
+}
+
+/// Its own requests wait for its free time, as they would if it had never been away.
+#[test]
+fn a_guardian_with_little_free_time_slows_no_request_later_on_either() {
+    harbormint_known_bug::fails(113, "ms]", || come_back_under_load(SECONDS + 5));
+}
+
+fn come_back_under_load(seconds: u32) {
     simulate_one_epoch(4, async |world| {
         world.machines.iter().for_each(|it| it.disk.set_sync_time(Duration::from_millis(1)));
         let away = (world.leader() + 3) % 4;
@@ -31,7 +41,7 @@ fn a_guardian_that_goes_live_slows_no_request() {
         deposit(world).await;
         world.sleep(Duration::from_secs(3)).await;
 
-        let requests: Vec<_> = (0..RATE * SECONDS).map(|_| reissue(world)).collect();
+        let requests: Vec<_> = (0..RATE * seconds).map(|_| reissue(world)).collect();
         let (clock, client) = (world.runtime.child("members"), world.client.clone());
         let pay = async |(number, request)| {
             clock.sleep(Duration::from_secs(1) * number / RATE).await;

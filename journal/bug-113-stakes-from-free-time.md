@@ -1,0 +1,19 @@
+# Bug 113: requests at a guardian with little free time wait up to a third longer
+
+**Open.** It costs time alone.
+
+**Who found it.** We did, when the last fix for [bug 99](bug-99-old-folder-with-a-rotten-log.md) shifted the schedule of a seeded test, and that failed.
+
+**How it showed.** `a_guardian_that_goes_live_slows_no_request`, the test of [bug 63](bug-63-slow-return.md), allows the slowest request of each second a fifth more than before the return. That is 356 ms, and it saw 363.
+It fails on 3 of 12 other seeds, and on 4 of 12 without that fix. So it had passed by the luck of its seed. It is unchanged, and passes again since the last fix for [bug 69](bug-69-idle-connections.md) shifted the schedule once more.
+
+**The cause** is not the return. All the slow requests are at the one guardian that has a fiftieth of the usual free time. By our reading, its gateway's earnings do not cover the [stakes](fair-shares.md) that are under way, and the rest waits for free time.
+
+| slowest request, in 14 s | with little free time | with the usual |
+|---|---:|---:|
+| it returns after 2 s | 400 ms | 300 ms |
+| it is live before the load begins | 387 ms | 294 ms |
+
+**The test.** cheats: `a_guardian_with_little_free_time_slows_no_request_later_on_either` is the same, 5 s longer, and is expected to fail.
+
+**What is left.** Larger rewards, or a larger burst of free time, should cure it. Both also give floods more, and we have tried neither. Whether it shows at peak, where that guardian's part of the load is about half as much for its free time, has not been measured.
