@@ -17,3 +17,6 @@
 **A separate review** of the fix found a gap, 5 times of 5. A wallet with no note asked nothing, took that for an answer, and paid with notes that came while it waited.
 It now asks again after waiting, and no question counts as unchecked. `notes that arrive while a token is being made are checked too` failed before.
 Another found the same for notes that came while spent ones were being dropped. It asks again then too: `and so are those that arrive while the spent ones are dropped` failed before.
+
+A third found two more ways: the answer was about a newer note than those that arrived, or about one that had been dropped meanwhile. So the check now returns the note that was called unspent, and that covers only notes that are no older.
+`a check of a newer note does not cover older ones…` and `a spent sentinel that is dropped meanwhile…` failed before.

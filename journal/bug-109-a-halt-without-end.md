@@ -9,11 +9,11 @@ The one followed it past the receipt and stayed halted, in 3 runs of 3. This is 
 
 **The cause.** Only finding the request ends a halt. Records are filed by tag, and a member's receipt comes without the summary that has the tag. So unless it was a redemption's, the ledger could never tell.
 
-**The test.** federation: `a_halt_for_a_members_receipt_ends_with_the_true_history` is expected to fail.
+**The test.** federation: `a_halt_for_a_members_receipt_ends_with_the_true_history` is expected to fail. `a_halt_for_a_members_receipt_stays_on_another_history` guards the other side.
 
 **What was tried.** A halted guardian searched its whole ledger for a record with the receipt's id and position. In the tester's case it then went live unaided, and a halt stayed on a ledger that had the request one place later.
 
 But a tester, in a separate review of that fix, replayed the receipt's own request just as the receipt was shown, to a restored mint that was one request short. It landed at the same position on the false history.
 Every halt ended, in 4 runs of 4 in which guardians had halted, and a note was spent twice. Without the fix no halt ended. That is worse than one guardian that needs an empty folder, so we took it out.
 
-The heads in the receipt's attestations would tell the two histories apart, but a ledger keeps only its newest. Receipts that can be looked up have [the same limit](../docs/security.md#what-is-not-promised), as before.
+The heads in the receipt's attestations would tell the two histories apart, but a ledger keeps only its newest. A separate review then saw no halt end, in six such runs. Receipts that can be looked up have [the same limit](../docs/security.md#what-is-not-promised), as before.

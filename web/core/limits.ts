@@ -34,6 +34,7 @@ export const RETRY_MS_MAX = 5000;
 export const PATIENCE_MS = 30_000;
 /** How long a payment waits to hear whether its notes are spent, before it is made as if offline. */
 export const SENTINEL_WAIT_MS = 5000;
+export const SENTINEL_ROUNDS_MAX = 3;
 export const STORAGE_OPEN_MS_MAX = 10_000;
 export const READS_AT_ONCE_MAX = 12;
 export const COLLECTIONS_AT_ONCE_MAX = 32;

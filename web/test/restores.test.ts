@@ -163,6 +163,36 @@ test("and so are those that arrive while the spent ones are dropped", async (t) 
   await assert.rejects(world.run(phone.wallet.send(100n)), { code: 712 });
 });
 
+test("a check of a newer note does not cover older ones that arrive meanwhile", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = await overtakenInFlight(world);
+  const [pending] = (await phone.wallet.overview()).operations;
+  phone.network = SOUND;
+  await world.run(phone.wallet.receive((await world.run(payer.wallet.send(1n))).token!));
+  phone.network = async (call) => {
+    if (/check$/.test(call.url)) await phone.wallet.finish(pending!);
+    return SOUND(call);
+  };
+  const payment = await world.run(phone.wallet.send(100n));
+  assert.match(wordingOf(payment).warning ?? "", /not checked/);
+});
+
+test("a spent sentinel that is dropped meanwhile is not taken for unspent", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = [await world.member(50n), await world.member(1000n)];
+  const { token } = await world.run(payer.wallet.send(100n));
+  phone.network = UNANSWERED;
+  const pending = await world.run(phone.wallet.receive(token!));
+  await world.run((await world.device(await phone.wallet.words())).wallet.resume());
+  phone.network = async (call) => {
+    phone.network = SOUND;
+    await phone.wallet.checkOvertaken();
+    await phone.wallet.finish(pending);
+    return SOUND(call);
+  };
+  await assert.rejects(world.run(phone.wallet.send(100n)), { code: 712 });
+});
+
 test("a backup that is restored shares no note with a token that it has forgotten", async (t) => {
   const world = new Simulation(t);
   const [ada, bo] = [await world.member(100n), await world.member()];

@@ -108,7 +108,8 @@ fn a_bare_quorum_serves_after_messages_were_lost_by_their_kind() {
 
 #[test]
 fn hoarded_endorsements_strand_nobody_while_guardians_come_and_go() {
-    endure(Ordeal::Hoarded, 0..3, "attack: BadCheckpoints late_endorsement");
+    // About one seed in five has a guardian return while the cheat holds an endorsement.
+    endure(Ordeal::Hoarded, 0..12, "attack: BadCheckpoints late_endorsement");
 }
 
 #[test]

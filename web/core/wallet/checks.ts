@@ -1,6 +1,6 @@
 // Asking the mint which notes are spent. It learns that the notes in one question belong together.
 
-import { NEXT_GATEWAY_AFTER_MS, SENTINEL_WAIT_MS } from "../limits.ts";
+import { NEXT_GATEWAY_AFTER_MS, SENTINEL_ROUNDS_MAX, SENTINEL_WAIT_MS } from "../limits.ts";
 import { Gateways } from "../net/gateways.ts";
 import { worth } from "../protocol/notes.ts";
 import { writeOff, type Held, type Operation } from "./purse.ts";
@@ -14,25 +14,36 @@ export async function checkOvertaken(context: Context): Promise<void> {
   if (mayBeOvertaken) await update(context.store, (purse) => delete purse.mayBeOvertaken);
 }
 
-/** Before a payment. Returns whether the mint answered soon. If not, the payment is made as if offline. */
-export async function checkOvertakenBriefly(context: Context): Promise<boolean> {
-  // With no note to ask about, nothing is known of those that arrive next.
-  if (existing(await context.store.read()).notes.length === 0) return false;
-  let timer;
-  const late = new Promise((resolve) => (timer = setTimeout(resolve, SENTINEL_WAIT_MS)));
+/**
+ * Before a payment. Returns a sentinel that the mint has called unspent, which vouches for all notes that
+ * are no older. If there is none soon, the payment is made as if offline.
+ */
+export async function checkOvertakenBriefly(context: Context): Promise<Held | undefined> {
   // The last gateway must have time to answer, whatever the others do.
   const { connection, mint, urls, crew } = context.otherGateways;
   const allAskedWithinMs = SENTINEL_WAIT_MS - NEXT_GATEWAY_AFTER_MS;
-  const otherGateways = new Gateways({ ...connection, allAskedWithinMs }, mint, urls, crew);
-  const answer = isSentinelSpent({ ...context, otherGateways }).catch(() => undefined);
-  const isSpent = await Promise.race([answer, late]);
-  clearTimeout(timer);
+  const gateways = new Gateways({ ...connection, allAskedWithinMs }, mint, urls, crew);
   // Other notes may arrive while the spent ones are dropped.
-  if (isSpent) return catchUp(context).then(() => checkOvertakenBriefly(context));
-  if (isSpent !== undefined) return true;
-  // An answer that is too late to stop the payment can still show that its token is worthless.
-  answer.then((isSpent) => (isSpent ? catchUp(context) : undefined)).catch(() => {});
-  return false;
+  for (let round = 0; round < SENTINEL_ROUNDS_MAX; round++) {
+    const [sentinel] = existing(await context.store.read()).notes;
+    if (!sentinel) return;
+    let timer;
+    const late = new Promise<void>((resolve) => (timer = setTimeout(resolve, SENTINEL_WAIT_MS)));
+    const answer = gateways.spent([sentinel.serial]).catch(() => {});
+    const spent = await Promise.race([answer, late]);
+    clearTimeout(timer);
+    if (spent?.size === 0) return sentinel;
+    const dropAll = async () => {
+      if (await holds(context, sentinel)) await catchUp(context);
+    };
+    if (!spent) {
+      // An answer that is too late to stop the payment can still show that its token is worthless.
+      answer.then((spent) => (spent?.size ? dropAll() : undefined)).catch(() => {});
+      return;
+    }
+    await dropAll();
+  }
+  return undefined;
 }
 
 /** Drops those of the spendable `notes` that are spent, and says so in the history. */
@@ -66,12 +77,15 @@ export function closePayment(payment: Operation, status: "done" | "returned"): O
 }
 
 /** The sentinel is the oldest note. A restore that found any of the wallet's notes found this one. */
-async function isSentinelSpent({ store, otherGateways }: Context): Promise<boolean> {
-  const held = async () => existing(await store.read()).notes;
-  const serial = (await held())[0]?.serial;
-  if (!serial || (await otherGateways.spent([serial])).size === 0) return false;
-  // Another tab may have spent it since.
-  return (await held()).some((note) => note.serial === serial);
+async function isSentinelSpent(context: Context): Promise<boolean> {
+  const [sentinel] = existing(await context.store.read()).notes;
+  if (!sentinel || (await context.otherGateways.spent([sentinel.serial])).size === 0) return false;
+  return holds(context, sentinel);
+}
+
+/** Another tab may have spent a note while the mint was asked about it. */
+async function holds({ store }: Context, { serial }: Held): Promise<boolean> {
+  return existing(await store.read()).notes.some((note) => note.serial === serial);
 }
 
 /** A restore has shown the mint all of these notes already, so asking about them reveals no more. */

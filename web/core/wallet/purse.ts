@@ -181,10 +181,11 @@ export function release(purse: Purse, { isShared, number }: Operation, notes: He
   if (isShared) begin(purse, { kind: "restore", amount, known: amount, notes, sequelOf: number });
   else {
     // An answer may come late, so the order of arrival would not do for the sentinel.
-    const age = ({ position }: Held) => Number(position ?? Number.MAX_SAFE_INTEGER);
-    purse.notes = [...purse.notes, ...notes].sort((a, b) => age(a) - age(b));
+    purse.notes = [...purse.notes, ...notes].sort((a, b) => issuedAt(a) - issuedAt(b));
   }
 }
+
+export const issuedAt = ({ position }: Held) => Number(position ?? Number.MAX_SAFE_INTEGER);
 
 /** Drops spent notes of the balance. The exposed ones get one line in the history, and the others the next. */
 export function writeOff(purse: Purse, gone: Held[]): void {

@@ -36,7 +36,7 @@ import {
   type Need,
 } from "./needs.ts";
 import { toTidy } from "./plan.ts";
-import { admit, balanceOf, begin, newPurse, withdraw } from "./purse.ts";
+import { admit, balanceOf, begin, issuedAt, newPurse, withdraw } from "./purse.ts";
 import type { Balance, Held, Operation, Purse } from "./purse.ts";
 import { refuseRepeat, Repeated, tokenId } from "./repeats.ts";
 import { beginRestore } from "./restore.ts";
@@ -182,11 +182,13 @@ export class Wallet {
   /** Makes a token that anyone can claim. It needs a network only if it must make change. */
   async send(amount: bigint, signal?: AbortSignal): Promise<Operation> {
     checkAmount(amount, this.mint.noteFee + 1n);
-    let isUnchecked = true;
-    const check = async () => void (isUnchecked = !(await checkOvertakenBriefly(this.#context)));
+    let unspent: Held | undefined;
+    const check = async () => void (unspent = await checkOvertakenBriefly(this.#context));
     await check();
-    const pay = (purse: Purse, notes: Held[]) =>
-      begin(purse, { kind: "send", amount, isUnchecked, ...handOver(this.mint, notes) });
+    const pay = (purse: Purse, notes: Held[]) => {
+      const isUnchecked = notes.some((note) => !unspent || issuedAt(note) < issuedAt(unspent));
+      return begin(purse, { kind: "send", amount, isUnchecked, ...handOver(this.mint, notes) });
+    };
     const need = { amount, isExact: true, countMax: TOKEN_NOTES_MAX, signal };
     return this.#withNotes(need, pay, check);
   }

@@ -335,36 +335,58 @@ fn an_operator_shows_a_members_receipt() {
     });
 }
 
+#[test]
+fn a_halt_for_a_members_receipt_stays_on_another_history() {
+    with_federation(4, async |local, member| {
+        halt_one_and_start_on(local, &member, "other").await;
+        assert!(local.get(guardian(0), "/ready").is_err());
+        assert!(!log(local, guardian(0)).contains("the halt is over"));
+    });
+}
+
 /// A member's receipt comes without its summary, so the ledger has no key to look it up by.
 #[test]
 fn a_halt_for_a_members_receipt_ends_with_the_true_history() {
     harbormint_known_bug::may_fail(109, || {
         with_federation(4, async |local, member| {
-            let notes = member.deposit(&[3, 4]).await;
-            back_up(local, "old");
-            local.start_all().unwrap();
-            let lost = member.replacing(&notes[..1]).spend(&notes[..1]);
-            let receipt = member.accepted(&lost).await.receipt;
-            lose_gateway(local);
-            back_up(local, "right");
-
-            restore(local, "old");
-            local.start_all().unwrap();
-            let mut line = member.line(GuardianId(0)).await;
-            line.tell(Query::Show(Box::new(receipt.into()))).await;
-            wait_until(|| log(local, guardian(0)).contains("the halt is saved"));
-            stop(local);
-            let proof = local.layout().root().join("proof");
-            fs::rename(halt_folder(local, guardian(0)), &proof).unwrap();
-
-            restore(local, "right");
-            copy(proof, halt_folder(local, guardian(0)));
-            start_guardians(local);
-            wait_until(|| local.get(guardian(1), "/ready").is_ok());
-            tokio::time::sleep(Duration::from_secs(5)).await;
+            halt_one_and_start_on(local, &member, "right").await;
             assert!(log(local, guardian(0)).contains("the halt is over"), "it stays halted");
         });
     });
+}
+
+/// Guardian 0 keeps a halt for a receipt of the "right" history, and has had time to think again.
+/// The "other" history has the same request, one place later.
+async fn halt_one_and_start_on(local: &mut Local, member: &Member, history: &str) {
+    let notes = member.deposit(&[3, 4]).await;
+    back_up(local, "old");
+    local.start_all().unwrap();
+    let lost = member.replacing(&notes[..1]).spend(&notes[..1]);
+    let receipt = member.accepted(&lost).await.receipt;
+    lose_gateway(local);
+    back_up(local, "right");
+
+    restore(local, "old");
+    local.start_all().unwrap();
+    member.reissue(&notes[1..]).await;
+    member.accepted(&lost).await;
+    lose_gateway(local);
+    back_up(local, "other");
+
+    restore(local, "old");
+    local.start_all().unwrap();
+    let mut line = member.line(GuardianId(0)).await;
+    line.tell(Query::Show(Box::new(receipt.into()))).await;
+    wait_until(|| log(local, guardian(0)).contains("the halt is saved"));
+    stop(local);
+    let proof = local.layout().root().join("proof");
+    fs::rename(halt_folder(local, guardian(0)), &proof).unwrap();
+
+    restore(local, history);
+    copy(proof, halt_folder(local, guardian(0)));
+    start_guardians(local);
+    wait_until(|| local.status(guardian(0)).is_ok() && local.get(guardian(1), "/ready").is_ok());
+    tokio::time::sleep(Duration::from_secs(5)).await;
 }
 
 #[test]
