@@ -20,3 +20,6 @@ Another found the same for notes that came while spent ones were being dropped. 
 
 A third found two more ways: the answer was about a newer note than those that arrived, or about one that had been dropped meanwhile. So the check now returns the note that was called unspent, and that covers only notes that are no older.
 `a check of a newer note does not cover older ones…` and `a spent sentinel that is dropped meanwhile…` failed before.
+
+A fourth reran all those cases, which held. It found that notes from before positions were kept counted as the newest, so that a later note vouched for them. They now count as the oldest, as on the command line: `notes of an earlier version…` failed before.
+And a sound wallet warned if older notes came during its question. It now asks again.

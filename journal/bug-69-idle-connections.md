@@ -43,7 +43,7 @@ A crowd could still throw out a gateway by filling the memory, which is [bug 84]
 
 That last test later failed, when [another fix](bug-99-old-folder-with-a-rotten-log.md) shifted its schedule, and also on 1 of 16 other seeds. A session was counted apart only from its next frame, up to 500 ms after its request was accepted, and the crowd threw it out in between.
 It is now counted apart at once. The test is unchanged, and passes on 32 other seeds. In a separate review at a real guardian, silent sessions that had earned kept their seats 5 times of 5, and none did before.
-That fix shifted the simulator's schedules in its turn. `hoarded_endorsements_strand_nobody_…` then met its attack in none of its three seeds, and said so. It now runs those and nine more, all of which must pass.
+That fix shifted the simulator's schedules in its turn. `hoarded_endorsements_strand_nobody_…` then met its attack in none of its three seeds, and said so. It now runs those and nine more, all of which must pass. A separate review found that as strict.
 
 ## What it cost
 

@@ -173,8 +173,15 @@ test("a check of a newer note does not cover older ones that arrive meanwhile", 
     if (/check$/.test(call.url)) await phone.wallet.finish(pending!);
     return SOUND(call);
   };
-  const payment = await world.run(phone.wallet.send(100n));
-  assert.match(wordingOf(payment).warning ?? "", /not checked/);
+  await assert.rejects(world.run(phone.wallet.send(100n)), { code: 712 });
+});
+
+test("notes of an earlier version, which kept no position, count as the oldest", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = [await overtaken(world), await world.member(100n)];
+  await phone.disk.write((purse) => (purse!.notes.forEach((it) => delete it.position), purse!));
+  await world.run(phone.wallet.receive((await world.run(payer.wallet.send(1n))).token!));
+  await assert.rejects(world.run(phone.wallet.send(64n)), { code: 712 });
 });
 
 test("a spent sentinel that is dropped meanwhile is not taken for unspent", async (t) => {

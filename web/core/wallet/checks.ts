@@ -3,7 +3,7 @@
 import { NEXT_GATEWAY_AFTER_MS, SENTINEL_ROUNDS_MAX, SENTINEL_WAIT_MS } from "../limits.ts";
 import { Gateways } from "../net/gateways.ts";
 import { worth } from "../protocol/notes.ts";
-import { writeOff, type Held, type Operation } from "./purse.ts";
+import { issuedAt, writeOff, type Held, type Operation } from "./purse.ts";
 import type { Context } from "./steps.ts";
 import { existing, update } from "./store.ts";
 
@@ -23,7 +23,7 @@ export async function checkOvertakenBriefly(context: Context): Promise<Held | un
   const { connection, mint, urls, crew } = context.otherGateways;
   const allAskedWithinMs = SENTINEL_WAIT_MS - NEXT_GATEWAY_AFTER_MS;
   const gateways = new Gateways({ ...connection, allAskedWithinMs }, mint, urls, crew);
-  // Other notes may arrive while the spent ones are dropped.
+  // Older notes may arrive while the mint is asked, or while the spent ones are dropped.
   for (let round = 0; round < SENTINEL_ROUNDS_MAX; round++) {
     const [sentinel] = existing(await context.store.read()).notes;
     if (!sentinel) return;
@@ -32,7 +32,11 @@ export async function checkOvertakenBriefly(context: Context): Promise<Held | un
     const answer = gateways.spent([sentinel.serial]).catch(() => {});
     const spent = await Promise.race([answer, late]);
     clearTimeout(timer);
-    if (spent?.size === 0) return sentinel;
+    if (spent?.size === 0) {
+      const [oldest = sentinel] = existing(await context.store.read()).notes;
+      if (issuedAt(oldest) >= issuedAt(sentinel)) return sentinel;
+      continue;
+    }
     const dropAll = async () => {
       if (await holds(context, sentinel)) await catchUp(context);
     };

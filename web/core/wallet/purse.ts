@@ -185,7 +185,9 @@ export function release(purse: Purse, { isShared, number }: Operation, notes: He
   }
 }
 
-export const issuedAt = ({ position }: Held) => Number(position ?? Number.MAX_SAFE_INTEGER);
+/** No restore finds a token's notes, so they come last. Earlier versions kept no position for any. */
+export const issuedAt = ({ position, isExposed }: Held) =>
+  Number(position ?? (isExposed ? Number.MAX_SAFE_INTEGER : 0));
 
 /** Drops spent notes of the balance. The exposed ones get one line in the history, and the others the next. */
 export function writeOff(purse: Purse, gone: Held[]): void {

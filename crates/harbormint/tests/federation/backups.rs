@@ -339,6 +339,8 @@ fn an_operator_shows_a_members_receipt() {
 fn a_halt_for_a_members_receipt_stays_on_another_history() {
     with_federation(4, async |local, member| {
         halt_one_and_start_on(local, &member, "other").await;
+        let phase = local.status(guardian(0)).unwrap().phase;
+        assert_eq!(phase, Phase::Halted { receipt_position: Position(2) });
         assert!(local.get(guardian(0), "/ready").is_err());
         assert!(!log(local, guardian(0)).contains("the halt is over"));
     });
@@ -349,15 +351,20 @@ fn a_halt_for_a_members_receipt_stays_on_another_history() {
 fn a_halt_for_a_members_receipt_ends_with_the_true_history() {
     harbormint_known_bug::may_fail(109, || {
         with_federation(4, async |local, member| {
-            halt_one_and_start_on(local, &member, "right").await;
+            let notes = halt_one_and_start_on(local, &member, "right").await;
             assert!(log(local, guardian(0)).contains("the halt is over"), "it stays halted");
+            assert_eq!(member.are_spent(&notes).await, [true, false]);
         });
     });
 }
 
 /// Guardian 0 keeps a halt for a receipt of the "right" history, and has had time to think again.
 /// The "other" history has the same request, one place later.
-async fn halt_one_and_start_on(local: &mut Local, member: &Member, history: &str) {
+async fn halt_one_and_start_on(
+    local: &mut Local,
+    member: &Member,
+    history: &str,
+) -> Vec<OwnedNote> {
     let notes = member.deposit(&[3, 4]).await;
     back_up(local, "old");
     local.start_all().unwrap();
@@ -385,8 +392,11 @@ async fn halt_one_and_start_on(local: &mut Local, member: &Member, history: &str
     restore(local, history);
     copy(proof, halt_folder(local, guardian(0)));
     start_guardians(local);
-    wait_until(|| local.status(guardian(0)).is_ok() && local.get(guardian(1), "/ready").is_ok());
+    let end = Position(if history == "other" { 3 } else { 2 });
+    wait_until(|| local.status(guardian(0)).is_ok_and(|status| status.mark.position >= end));
+    wait_until(|| local.get(guardian(1), "/ready").is_ok());
     tokio::time::sleep(Duration::from_secs(5)).await;
+    notes
 }
 
 #[test]
