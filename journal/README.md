@@ -187,3 +187,4 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [112](bug-112-sentinel-paid-first.md): the web wallet paid first with the note that it had asked about.
 - [113](bug-113-stakes-from-free-time.md): requests at a guardian with little free time wait up to a third longer. **Open.**
 - [114](bug-114-rotten-list-of-transfers.md): after one flipped bit at the reserve, a restore missed a deposit.
+- [115](bug-115-draft-without-a-salt.md): after an upgrade, the web wallet never finished a pending request.

@@ -23,3 +23,5 @@ A third found two more ways: the answer was about a newer note than those that a
 
 A fourth reran all those cases, which held. It found that notes from before positions were kept counted as the newest, so that a later note vouched for them. They now count as the oldest, as on the command line: `notes of an earlier version…` failed before.
 And a sound wallet warned if older notes came during its question. It now asks again.
+A fifth found that such a note then vouched for others that were really older. One of unknown age now vouches for none, so such a wallet warns for as long as it holds one: `but they vouch for no other…` failed before.
+Its cases were run again, but that last change had no review of its own.

@@ -184,6 +184,29 @@ test("notes of an earlier version, which kept no position, count as the oldest",
   await assert.rejects(world.run(phone.wallet.send(64n)), { code: 712 });
 });
 
+test("but they vouch for no other, since they may be newer", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = await overtakenInFlight(world);
+  const [pending] = (await phone.wallet.overview()).operations;
+  phone.network = SOUND;
+  await world.run(phone.wallet.receive((await world.run(payer.wallet.send(1n))).token!));
+  await phone.disk.write((purse) => (purse!.notes.forEach((it) => delete it.position), purse!));
+  await world.run(phone.wallet.finish(pending!));
+  assert.match(wordingOf(await world.run(phone.wallet.send(100n))).warning ?? "", /not checked/);
+});
+
+test("a request that an earlier version drafted without a salt is finished", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = [await world.member(), await world.member(1000n)];
+  const { token } = await world.run(payer.wallet.send(100n));
+  phone.network = without(/submit/);
+  await world.run(phone.wallet.receive(token!));
+  await phone.disk.write((purse) => (delete purse!.operations[0]!.draft!.salt, purse!));
+  phone.network = SOUND;
+  await world.run(phone.wallet.resume());
+  assert.equal(await phone.spendable(), 100n);
+});
+
 test("a spent sentinel that is dropped meanwhile is not taken for unspent", async (t) => {
   const world = new Simulation(t);
   const [phone, payer] = [await world.member(50n), await world.member(1000n)];

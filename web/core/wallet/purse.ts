@@ -110,8 +110,8 @@ export interface Operation {
 /** With the operation and the 12 words, this fixes every byte of a request. */
 export interface Draft {
   counter: number;
-  /** It is random, so no other device makes this request, even with the same notes and counter. */
-  salt: Hex;
+  /** It is random, so no other device makes this request, even with the same notes and counter. Earlier versions had none. */
+  salt?: Hex;
   keyset: Hex;
   /** Either the deposit, or this many of the operation's first notes, with its padding. */
   inputs: AttestedDeposit | number;

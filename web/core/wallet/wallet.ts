@@ -186,7 +186,9 @@ export class Wallet {
     const check = async () => void (unspent = await checkOvertakenBriefly(this.#context));
     await check();
     const pay = (purse: Purse, notes: Held[]) => {
-      const isUnchecked = notes.some((note) => !unspent || issuedAt(note) < issuedAt(unspent));
+      // A note of unknown age vouches for no other.
+      const since = unspent?.position ?? Infinity;
+      const isUnchecked = notes.some((it) => it.serial !== unspent?.serial && issuedAt(it) < since);
       return begin(purse, { kind: "send", amount, isUnchecked, ...handOver(this.mint, notes) });
     };
     const need = { amount, isExact: true, countMax: TOKEN_NOTES_MAX, signal };
