@@ -1,6 +1,6 @@
 # What the attackers found
 
-The attackers in `crates/testkit/src/attackers` were written apart from the code
+The attackers in `lab/testkit/src/attackers` were written apart from the code
 that they attack. This is what each did to the system as it then was.
 
 ## How they are built

@@ -5,7 +5,7 @@
 Blocks are deleted only behind a checkpoint with t signatures. Let f cheats vote but sign none, and one honest guardian be down.
 The mint then runs, and nothing is ever deleted: the log, the tails, the log's index in memory and the time to restart all grow.
 At 15,000 requests a second the log alone would gain 100 GB an hour. It takes no members either, since cheats can fill their
-own lanes with copies of old requests. In [the test](../crates/testkit/tests/cheats/window.rs), with small copies, each honest disk
+own lanes with copies of old requests. In [the test](../lab/testkit/tests/cheats/window.rs), with small copies, each honest disk
 gained 105 blocks and 640 KB in ten seconds with no member at work.
 
 ## The options

@@ -36,7 +36,7 @@ We did not find out why the larger took twice as long for each request.
 
 ## That it can fail
 
-`crates/testkit/tests/history/doctored.rs` adds one wrong at a time to a sound record, and asserts
+`lab/testkit/tests/history/doctored.rs` adds one wrong at a time to a sound record, and asserts
 exactly which promises break. The bugs planted in `simulator.md` do the same with real guardians.
 
 At first the checker took f and t from the federation's own code. Planning to plant a quorum of four

@@ -63,7 +63,7 @@ A gateway verifies suspects' requests itself, or the guardians would take the ga
 
 ## Hostile bytes
 
-A fuzzer that follows coverage needs the nightly compiler. [Ours](../crates/fuzz/src/lib.rs) starts
+A fuzzer that follows coverage needs the nightly compiler. [Ours](../lab/fuzz/src/lib.rs) starts
 from valid messages, changes lengths, lists, numbers and words, repairs checksums, and keeps mutants
 that still decode. A decoder may hold 64 times its input and 32 KiB more, by a counting allocator.
 Where it can, a target also insists that a value has one encoding, and that no mutant verifies as

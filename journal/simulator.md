@@ -88,7 +88,7 @@ fails on any link that is slower than that time allows.
 
 Without the cheats' signatures, a checkpoint needs that of every honest guardian. No attacker withheld its own, and a run asked
 for a certified checkpoint only after the attacks had ended. Now one does, and a run asks while they go on. That found the first
-of these. The second was found by reading, and then shown in [a test](../crates/testkit/tests/cheats/checkpoints.rs).
+of these. The second was found by reading, and then shown in [a test](../lab/testkit/tests/cheats/checkpoints.rs).
 
 | what happened | now |
 |---|---|

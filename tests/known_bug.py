@@ -1,6 +1,6 @@
 """Marks a test as expected to fail, because it shows a bug that is still open.
 
-`crates/known-bug` says how such tests are counted.
+`lab/known-bug` says how such tests are counted.
 """
 
 import functools
