@@ -13,7 +13,7 @@ use crate::{
     guardian::Guardian,
     limits::{APPLY_ENTRIES_TARGET, FOLLOW_INTERVAL},
     metrics::Stage,
-    sign::{self, Awaited, Drafts},
+    serve::sign::{self, Awaited, Drafts},
 };
 
 /// Batches that are applied at one go.

@@ -14,7 +14,7 @@ use crate::{
     Runtime,
     guardian::Guardian,
     metrics::{Queued, Stage},
-    sign::Drafts,
+    serve::sign::Drafts,
 };
 
 #[derive(Clone)]

@@ -10,9 +10,16 @@ use harbormint_transport::fair::Rewarded;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::{
-    Conviction, Monitor, Runtime, admit::Staked, lag::Lag, lock::WriterFirst,
-    lost_history::LostHistory, metrics::Metrics, payouts::PayoutRoom, pool::Pool, reply::Outbox,
-    sign::DraftBudget, spread::Admitted, state::State, watches::Watches,
+    Conviction, Monitor, Runtime,
+    lag::Lag,
+    lock::WriterFirst,
+    lost_history::LostHistory,
+    metrics::Metrics,
+    payouts::PayoutRoom,
+    pool::Pool,
+    serve::{admit::Staked, reply::Outbox, sign::DraftBudget, watches::Watches},
+    spread::Admitted,
+    state::State,
 };
 
 pub(crate) struct Guardian<E: Runtime> {

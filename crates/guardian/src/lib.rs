@@ -4,16 +4,16 @@
 //!
 //! | file | step |
 //! |---|---|
-//! | `session.rs` | A client's frames arrive. |
-//! | `intake.rs` | Requests that the ledger has already decided are answered. |
-//! | `admit.rs` | The rest are verified. Garbage stops here. |
+//! | `serve/session.rs` | A client's frames arrive. |
+//! | `serve/intake.rs` | Requests that the ledger has already decided are answered. |
+//! | `serve/admit.rs` | The rest are verified. Garbage stops here. |
 //! | `spread.rs` | They go into this guardian's lane. |
 //! | `validate.rs` | Other guardians verify them, and nobody votes for them before that. |
 //! | `apply.rs` | Finalized blocks go through the ledger. |
-//! | `sign.rs` | Accepted requests get their shares. |
-//! | `reply.rs` | Statements go out, many under one signature. |
+//! | `serve/sign.rs` | Accepted requests get their shares. |
+//! | `serve/reply.rs` | Statements go out, many under one signature. |
 //!
-//! A session pays for each of the first three steps, as `resources.rs` says.
+//! A session pays for each of the first three steps, as `serve/resources.rs` says.
 //! `run.rs` starts these steps and joins their queues, and `guardian.rs` holds what they share.
 //! `follow.rs` takes the blocks from ordering and decides when the guardian may answer, and
 //! [`checkpoint`] lets it catch up. `lost_history` halts it if the ledger lacks a receipt.
@@ -24,12 +24,10 @@
 //! runtime, so the simulator runs the same code. Nothing here knows how to cheat, or what a
 //! gateway or a wallet does.
 
-mod admit;
 mod apply;
 mod channels;
 mod checked;
 pub mod checkpoint;
-mod chores;
 mod docket;
 mod entries;
 mod error;
@@ -38,7 +36,6 @@ mod fixtures;
 mod folder;
 mod follow;
 mod guardian;
-mod intake;
 mod lag;
 mod limits;
 mod lock;
@@ -49,20 +46,14 @@ mod payouts;
 mod pool;
 mod process;
 mod quarantine;
-mod read;
 mod readiness;
-mod reply;
 mod report;
-mod resources;
 mod run;
-mod seat;
-mod session;
-mod sign;
+mod serve;
 mod spread;
 mod state;
 mod status;
 mod validate;
-mod watches;
 
 pub use channels::{Channels, connect};
 pub use checkpoint::{Certified, Checkpoint};

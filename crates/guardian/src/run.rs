@@ -26,7 +26,7 @@ use rand_core::CryptoRng;
 use tokio::sync::{Mutex as AsyncMutex, Semaphore, mpsc, watch};
 
 use crate::{
-    Channels, Checkpoint, Error, Monitor, admit,
+    Channels, Checkpoint, Error, Monitor,
     checkpoint::{
         self,
         catch_up::{self, CatchUp},
@@ -48,14 +48,11 @@ use crate::{
     payouts::{self, PayoutRoom},
     pool::Pool,
     quarantine, readiness,
-    resources::Commons,
-    session,
-    sign::DraftBudget,
+    serve::{admit, resources::Commons, session, sign::DraftBudget, watches::Watches},
     spread,
     state::State,
     status::Instruments,
     validate::{self, Validator},
-    watches::Watches,
 };
 
 /// What a guardian needs from a commonware runtime.

@@ -10,6 +10,7 @@ use harbormint_protocol::{
 use harbormint_transport::{Place, price, session::Sender};
 use tokio::sync::Notify;
 
+use super::resources::Resources;
 use crate::{
     Runtime,
     guardian::Guardian,
@@ -18,7 +19,6 @@ use crate::{
         OUTBOX_BYTES_PAUSE, RETRY_AFTER_MS,
     },
     metrics::Stage,
-    resources::Resources,
 };
 
 /// Takes replies for one session. It never waits: a client that falls too far behind is dropped.

@@ -8,7 +8,8 @@ use harbormint_protocol::{
     Tag,
 };
 
-use crate::{Runtime, chores::Chore, guardian::Guardian, metrics::Stage, session::Session, sign};
+use super::{chores::Chore, session::Session, sign};
+use crate::{Runtime, guardian::Guardian, metrics::Stage};
 
 /// The queries that are about one request. See [`Query`](harbormint_protocol::Query).
 pub(crate) enum Question {

@@ -17,13 +17,13 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::Rng;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use super::reply::Outbox;
 use crate::{
     Runtime,
     guardian::Guardian,
     limits::{DRAFT_JOB_OUTPUTS_MIN, DRAFT_OUTPUTS_PER_CORE, SIGN_OUTPUTS_TARGET},
     metrics::{Metrics, Stage},
     pool::holding,
-    reply::Outbox,
 };
 
 /// The shares of some requests, made or in the making. Dropping them cancels the work.

@@ -16,6 +16,7 @@ use harbormint_protocol::{Notice, Request, RequestId, price, verify_all};
 use harbormint_transport::{Place, batches::batches, fair::Stake};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::reply::Outbox;
 use crate::{
     Error, Runtime,
     entries::notes_in_and_out,
@@ -26,7 +27,6 @@ use crate::{
         VERIFY_NOTES_TARGET,
     },
     metrics::Stage,
-    reply::Outbox,
     spread::Admitted,
 };
 

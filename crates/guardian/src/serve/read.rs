@@ -9,7 +9,8 @@ use harbormint_protocol::{
     limits::READ_ITEMS_MAX,
 };
 
-use crate::{Runtime, chores::Chore, guardian::Guardian, reply::Outbox, session::Session};
+use super::{chores::Chore, reply::Outbox, session::Session};
+use crate::{Runtime, guardian::Guardian};
 
 /// See [`Query`](harbormint_protocol::Query).
 pub(crate) enum Read {

@@ -12,17 +12,19 @@ use harbormint_reserve::Reserve;
 use harbormint_transport::Place;
 use tokio::sync::mpsc;
 
-use crate::{
-    Runtime,
-    guardian::Guardian,
+use super::{
     intake::{self, Keyed},
-    limits::{CHORES_QUEUED_MAX, CHORES_RUNNING_MAX, DEPOSIT_WAIT_MAX, RESERVE_TIMEOUT},
-    metrics::Stage,
     read::{self, Read},
     reply::Outbox,
     resources::Resources,
     session::Session,
     sign,
+};
+use crate::{
+    Runtime,
+    guardian::Guardian,
+    limits::{CHORES_QUEUED_MAX, CHORES_RUNNING_MAX, DEPOSIT_WAIT_MAX, RESERVE_TIMEOUT},
+    metrics::Stage,
 };
 
 pub(crate) enum Chore {

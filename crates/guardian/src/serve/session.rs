@@ -21,20 +21,23 @@ use harbormint_transport::{
 };
 use tokio::sync::{mpsc, watch};
 
-use crate::{
-    Error, Runtime, admit,
+use super::{
+    admit,
     chores::{self, Chore},
-    guardian::Guardian,
     intake::{self, Question},
+    read::{self, Read},
+    reply::{self, Outbox},
+    resources::{Commons, Metered, Resources},
+    seat::{Seat, Seats, Stage},
+};
+use crate::{
+    Error, Runtime,
+    guardian::Guardian,
     limits::{
         ESTABLISHED_BALANCE_MIN, FAREWELL, FRAME_WEIGHT, LAPSED_BALANCE_MAX, SAMPLE_INTERVAL,
         SESSIONS_CLOSING_MAX,
     },
     metrics::show,
-    read::{self, Read},
-    reply::{self, Outbox},
-    resources::{Commons, Metered, Resources},
-    seat::{Seat, Seats, Stage},
 };
 
 /// Where one client's work goes.

@@ -9,10 +9,8 @@ use std::{
 use harbormint_protocol::{RequestId, Topic, limits::WATCH_LIFE_MS};
 use harbormint_transport::fair::Stake;
 
-use crate::{
-    limits::{WATCHERS_MAX, WATCHES_MAX},
-    reply::Outbox,
-};
+use super::reply::Outbox;
+use crate::limits::{WATCHERS_MAX, WATCHES_MAX};
 
 /// Two generations, so that forgetting costs nothing. Their order shows only in notices that a flood causes.
 pub(crate) struct Watches {
@@ -133,7 +131,7 @@ impl Drop for Expired {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::resources::Resources;
+    use crate::serve::resources::Resources;
 
     const START: SystemTime = SystemTime::UNIX_EPOCH;
 
