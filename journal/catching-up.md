@@ -16,7 +16,7 @@ epoch. We departed from it. **One engine runs for ever, and epochs are the ledge
 writing and signing go on beside the next blocks. No engine starts, no leader changes, and no request waits for a signature
 unless [three epochs](checkpoint-window.md) go by without one.
 The price is that a lost disk cannot wait for "the next epoch". It waits until a batch that it made after this boot is final, and twelve
-views more. The argument is in [`standing.rs`](../crates/ordering/src/simplex/standing.rs).
+views more. The argument is in [`standing.rs`](../crates/ordering/src/simplex/recovery/standing.rs).
 
 ## What was wrong
 

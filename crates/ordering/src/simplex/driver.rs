@@ -19,16 +19,22 @@ use tracing::{info, warn};
 
 use super::{
     GENESIS,
-    backlog::Backlog,
-    bridge::{Absentees, Progress, Question},
-    clock::Dial,
-    complaints::{Complaints, Patience},
-    last_signed::LastSigned,
-    questions::Questions,
-    reminder::Reminder,
-    standing::{Answer, Fresh, Permit, Standing},
-    timeouts::Timeouts,
-    vigil::Vigil,
+    engine::{
+        bridge::{Absentees, Progress, Question},
+        clock::Dial,
+        questions::Questions,
+        reminder::Reminder,
+    },
+    pacemaker::{
+        backlog::Backlog,
+        complaints::{Complaints, Patience},
+        timeouts::Timeouts,
+        vigil::Vigil,
+    },
+    recovery::{
+        last_signed::LastSigned,
+        standing::{Answer, Fresh, Permit, Standing},
+    },
     votes::{Finalization, leader_of, term_of},
     witness::Witness,
 };

@@ -13,7 +13,7 @@ use commonware_p2p::{Message, Receiver};
 use commonware_utils::sync::Mutex;
 
 use super::{
-    last_signed::LastSigned,
+    recovery::last_signed::LastSigned,
     votes::{Vote, leader_of, term_of},
 };
 use crate::{Digest, Evidence, limits::LOOSE_BLOCKS_MAX, network::Federation};

@@ -10,7 +10,7 @@ use rand::{RngExt as _, SeedableRng as _, rngs::StdRng};
 
 use super::*;
 use crate::{
-    simplex::{
+    simplex::vote_log::{
         journal::{BUFFER_BYTES, page_cache},
         mirror::MirroredDisk,
     },

@@ -8,10 +8,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use super::votes::term_of;
 use crate::{
     elapsed,
     limits::{MAILBOX_MESSAGES_MAX, TIMEOUT_DOUBLINGS_MAX, VIEW_TIMEOUTS},
+    simplex::votes::term_of,
 };
 
 /// Timeouts double after this many have passed with no finalization: enough for two dead leaders.
@@ -22,7 +22,7 @@ const CALM_FINALIZATIONS: u32 = 8;
 /// How far slow disks alone may raise the timeouts.
 const LAG_DOUBLINGS_MAX: u32 = 2;
 
-pub(super) struct Timeouts {
+pub(crate) struct Timeouts {
     base: Duration,
     doublings: u32,
     /// Those of them that are not due to a slow disk.

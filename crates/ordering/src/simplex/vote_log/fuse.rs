@@ -15,11 +15,11 @@ use super::{
 
 /// Reports the first failure.
 #[derive(Clone)]
-pub(super) struct Fuse(mpsc::Sender<Error>);
+pub(crate) struct Fuse(mpsc::Sender<Error>);
 
 /// A section of the journal whose reads and changes succeed or never return. Its fsyncs are noted
 /// in the watermark.
-pub(super) struct Fused<B> {
+pub(crate) struct Fused<B> {
     pub blob: Mirrored<B>,
     pub fuse: Fuse,
     pub view: u64,

@@ -34,7 +34,7 @@ const OVERDUE_ONE_IN: u32 = 10;
 
 /// What a leader is measured against.
 #[derive(Clone, Copy)]
-pub(super) struct Patience {
+pub(crate) struct Patience {
     /// The leader timeout now in force.
     pub timeout: Duration,
     /// What a view costs at our disk's speed, or a quorum's. We ask no more of the leader.
@@ -42,7 +42,7 @@ pub(super) struct Patience {
 }
 
 /// Our view of one term's leader.
-pub(super) struct Complaints {
+pub(crate) struct Complaints {
     lanes: Vec<Waits>,
     /// For how long we have had no proposal to work on.
     silence: Duration,

@@ -10,29 +10,31 @@ use commonware_runtime::{BlobVersion, Clock, Error, Storage};
 use harbormint_disk::Partition;
 use harbormint_runtime::Overlay;
 
-use super::{
-    clock::Dial,
-    fuse::{Fuse, Fused},
-    stock::Stock,
-    vote_watermark::{VoteWatermark, view_of},
+use super::clock::Dial;
+use crate::{
+    Runtime,
+    simplex::vote_log::{
+        fuse::{Fuse, Fused},
+        stock::Stock,
+        vote_watermark::{VoteWatermark, view_of},
+    },
 };
-use crate::Runtime;
 
 /// The runtime `E`, but for its clock, and with a fuse on its disk.
-pub(super) type Slowed<E> = Overlay<E, DialledClock<E>, FusedDisk<E>>;
+pub(crate) type Slowed<E> = Overlay<E, DialledClock<E>, FusedDisk<E>>;
 
-pub(super) struct DialledClock<E> {
+pub(crate) struct DialledClock<E> {
     pub dial: Arc<Dial<E>>,
 }
 
-pub(super) struct FusedDisk<E: Runtime> {
+pub(crate) struct FusedDisk<E: Runtime> {
     inner: E,
     stock: Stock<E>,
     fuse: Fuse,
     watermark: VoteWatermark<E::Blob>,
 }
 
-pub(super) fn slowed<E: Runtime>(
+pub(crate) fn slowed<E: Runtime>(
     context: E,
     dial: Arc<Dial<E>>,
     fuse: Fuse,

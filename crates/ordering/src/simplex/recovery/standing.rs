@@ -35,23 +35,25 @@ use commonware_utils::sequence::U64;
 use harbormint_disk::{Partition, Quarantine};
 use tracing::{info, warn};
 
-use super::{
-    inspected::{Inspected, inspected},
-    journal::Journal,
-    vote_watermark::VoteWatermark,
-    votes::{Finalization, Vote, voter},
-};
 use crate::{
     Error, Milestone, Role, Runtime,
     limits::{OPTIMISTIC_VIEWS, quorum},
     network::Federation,
+    simplex::{
+        vote_log::{
+            inspected::{Inspected, inspected},
+            journal::Journal,
+            vote_watermark::VoteWatermark,
+        },
+        votes::{Finalization, Vote, voter},
+    },
     wire::encode,
 };
 
 const KEY: U64 = U64::new(0);
 
 /// Marks the disk as whole once `prepare` has made it so, unless it has a mark already.
-pub(super) async fn initialize(
+pub(crate) async fn initialize(
     context: impl Runtime,
     prepare: impl Future<Output = Result<(), Error>>,
 ) -> Result<(), Error> {
@@ -63,7 +65,7 @@ pub(super) async fn initialize(
     Ok(())
 }
 
-pub(super) struct Standing<E: Runtime> {
+pub(crate) struct Standing<E: Runtime> {
     disk: E,
     scheme: Scheme,
     store: Option<Store<E>>,
@@ -116,7 +118,7 @@ struct Probe {
 }
 
 /// A peer's answer to our probe. See [`Control::Signed`](crate::wire::Control::Signed).
-pub(super) struct Answer {
+pub(crate) struct Answer {
     pub peer: u8,
     pub nonce: u64,
     pub votes: Vec<Vec<u8>>,
@@ -126,13 +128,13 @@ pub(super) struct Answer {
 
 /// A finalization of a block that was made after this boot began.
 #[derive(Clone, Copy)]
-pub(super) struct Fresh {
+pub(crate) struct Fresh {
     pub view: u64,
     pub height: u64,
 }
 
 /// Leave to vote, in the views above this finalization.
-pub(super) struct Permit(pub Option<Finalization>);
+pub(crate) struct Permit(pub Option<Finalization>);
 
 impl<E: Runtime> Standing<E> {
     /// Also returns the last finalization on the disk, and the watermark for the engine to keep.

@@ -18,13 +18,13 @@ use harbormint_transport::policer::Inbox;
 use rand_chacha::ChaCha20Rng;
 use tokio::sync::watch;
 
-use super::{bridge::Progress, votes::Finalization};
-use crate::limits::ENGINE_LAG_VIEWS_MAX;
+use super::bridge::Progress;
+use crate::{limits::ENGINE_LAG_VIEWS_MAX, simplex::votes::Finalization};
 
-pub(super) const FALSE_FINALIZATION: &str = "a finalization that no quorum signed";
+pub(crate) const FALSE_FINALIZATION: &str = "a finalization that no quorum signed";
 
 /// The certificate channel, with a lookout on it.
-pub(super) struct Lookout {
+pub(crate) struct Lookout {
     pub receiver: Inbox,
     pub scheme: Scheme,
     pub progress: watch::Sender<Progress>,

@@ -9,20 +9,20 @@ use std::time::{Duration, SystemTime};
 use commonware_cryptography::{blake3, ed25519::PublicKey};
 use commonware_p2p::Sender;
 
-use super::{
-    GENESIS,
-    bridge::{Certify, Progress, Propose, Question, Verify},
-    lag::Lag,
-    votes::{leader_of, term_of},
-};
+use super::bridge::{Certify, Progress, Propose, Question, Verify};
 use crate::{
     Digest, Timing, Validator, elapsed,
     limits::VIEWS_UNDER_WAY,
     replica::{Awaited, Replica},
+    simplex::{
+        GENESIS,
+        pacemaker::lag::Lag,
+        votes::{leader_of, term_of},
+    },
 };
 
 /// The engine asks for one proposal and one verdict at a time.
-pub(super) struct Questions {
+pub(crate) struct Questions {
     timing: Timing,
     propose: Option<Propose>,
     verify: Option<Verify>,

@@ -25,7 +25,7 @@ const PARTITION: Partition = Partition::VOTES;
 const ROOM_BYTES: usize = JOURNAL_PAGE_BYTES - FOOTER_BYTES;
 
 /// The views whose sections are in a state that no torn write leaves. Nobody knows how much they held.
-pub(super) async fn rotten(storage: &impl Storage) -> Result<Vec<u64>, Error> {
+pub(crate) async fn rotten(storage: &impl Storage) -> Result<Vec<u64>, Error> {
     let mut views = Vec::new();
     for name in PARTITION.names(storage).await? {
         let (file, len) = PARTITION.open(storage, &name).await?;
@@ -60,7 +60,7 @@ fn best_length(pair: &[u8]) -> u64 {
 
 /// Mends every section. A page that has lost what was `synced` for certain has rotted, and is left
 /// to be judged.
-pub(super) async fn mend(storage: &impl Storage, synced: &Lengths) -> Result<(), Error> {
+pub(crate) async fn mend(storage: &impl Storage, synced: &Lengths) -> Result<(), Error> {
     for name in PARTITION.names(storage).await? {
         let (file, len) = PARTITION.open(storage, &name).await?;
         let Some(view) = view_of(&name).filter(|_| len > COPY_BYTES as u64) else { continue };

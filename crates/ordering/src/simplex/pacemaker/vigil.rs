@@ -10,18 +10,18 @@
 
 use std::time::{Duration, SystemTime};
 
-use super::{
-    bridge::Progress,
-    votes::{leader_of, term_of},
-};
 use crate::{
     limits::{VIEW_TIMEOUTS, faults, quorum},
     network::Federation,
     replica::Peers,
+    simplex::{
+        engine::bridge::Progress,
+        votes::{leader_of, term_of},
+    },
 };
 
 #[derive(Default)]
-pub(super) struct Vigil {
+pub(crate) struct Vigil {
     /// The term, and the last view that we had left, when we last gave up.
     given_up: (u64, u64),
 }

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 const NAP_MAX: Duration = Duration::from_secs(3600);
 
 /// Sets the pace of the engine's time.
-pub(super) struct Dial<E> {
+pub(crate) struct Dial<E> {
     real: E,
     pace: Mutex<Pace>,
     turned: Notify,
@@ -83,7 +83,7 @@ impl<E: Clock> Dial<E> {
 ///
 /// The two drift apart without bound. An engine that is ahead would try again in a loop that never
 /// yields, and one that is behind would wait for as long as it is behind.
-pub(super) struct Retimed<S, E>(pub S, pub Arc<Dial<E>>);
+pub(crate) struct Retimed<S, E>(pub S, pub Arc<Dial<E>>);
 
 impl<S: Clone, E> Clone for Retimed<S, E> {
     fn clone(&self) -> Self {

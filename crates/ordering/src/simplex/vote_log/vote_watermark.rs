@@ -23,9 +23,9 @@ const PARTITION: Partition = Partition::WATERMARK;
 const NAME: &[u8] = b"votes";
 
 /// For each view, how many bytes of entries its section holds.
-pub(super) type Lengths = BTreeMap<u64, u64>;
+pub(crate) type Lengths = BTreeMap<u64, u64>;
 
-pub(super) struct VoteWatermark<B>(Arc<Mutex<(B, Lengths)>>);
+pub(crate) struct VoteWatermark<B>(Arc<Mutex<(B, Lengths)>>);
 
 impl<B: Blob> VoteWatermark<B> {
     /// Also returns what has been fsynced for certain, which is nothing if the note is illegible.
@@ -77,14 +77,14 @@ impl<B> Clone for VoteWatermark<B> {
 }
 
 /// The view whose section has this name.
-pub(super) fn view_of(name: &[u8]) -> Option<u64> {
+pub(crate) fn view_of(name: &[u8]) -> Option<u64> {
     name.try_into().ok().map(u64::from_be_bytes)
 }
 
 /// How many bytes of entries a section holds whose last `pages` are written at `offset`.
 ///
 /// A page ends with two checksums, each after the length that it covers. The longer is the newer.
-pub(super) fn length_after(offset: u64, pages: &[u8]) -> Option<u64> {
+pub(crate) fn length_after(offset: u64, pages: &[u8]) -> Option<u64> {
     let end = offset + pages.len() as u64;
     let footer = pages.last_chunk::<JOURNAL_PAGE_FOOTER_BYTES>()?;
     let page_bytes = JOURNAL_PAGE_BYTES as u64;

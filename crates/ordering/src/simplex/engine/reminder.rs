@@ -10,9 +10,9 @@ use commonware_codec::Encode as _;
 use commonware_consensus::simplex::types::Certificate;
 use commonware_p2p::{Recipients, Sender};
 
-use super::votes::Finalization;
+use crate::simplex::votes::Finalization;
 
-pub(super) struct Reminder<S> {
+pub(crate) struct Reminder<S> {
     /// The engine's channel, where a known certificate costs nothing and a false one mutes.
     certificates: S,
     gap: Duration,

@@ -21,15 +21,15 @@ use commonware_runtime::{
 
 use crate::limits::{JOURNAL_COPY_BYTES as COPY_BYTES, JOURNAL_PAGE_BYTES};
 
-pub(super) const STAMP: &[u8; COPY_BYTES - JOURNAL_PAGE_BYTES] = b"HM votes";
+pub(crate) const STAMP: &[u8; COPY_BYTES - JOURNAL_PAGE_BYTES] = b"HM votes";
 /// What the two copies of a page take in the file.
-pub(super) const PAIR_BYTES: usize = 2 * COPY_BYTES;
+pub(crate) const PAIR_BYTES: usize = 2 * COPY_BYTES;
 
 /// The disk `S`, on which every file is a section of the journal.
-pub(super) struct MirroredDisk<S>(pub S);
+pub(crate) struct MirroredDisk<S>(pub S);
 
 /// A section as the library sees it: each page once, and no stamps.
-pub(super) struct Mirrored<B> {
+pub(crate) struct Mirrored<B> {
     file: B,
     /// How many pairs have a stamp that is fsynced.
     stamped: AtomicU64,
@@ -48,7 +48,7 @@ impl<B: Blob> Mirrored<B> {
 }
 
 /// How many pairs have been stamped for certain in a file of `len` bytes.
-pub(super) fn stamped_pairs(len: u64) -> u64 {
+pub(crate) fn stamped_pairs(len: u64) -> u64 {
     len.saturating_sub(COPY_BYTES as u64).div_ceil(PAIR_BYTES as u64)
 }
 
@@ -119,7 +119,7 @@ impl<B: Blob> Blob for Mirrored<B> {
 }
 
 /// Takes a file of `len` bytes for a section, and returns the length that the library sees.
-pub(super) fn mirrored<B>(file: B, len: u64) -> (Mirrored<B>, u64) {
+pub(crate) fn mirrored<B>(file: B, len: u64) -> (Mirrored<B>, u64) {
     let stamped = stamped_pairs(len).into();
     (Mirrored { file, stamped }, len / PAIR_BYTES as u64 * JOURNAL_PAGE_BYTES as u64)
 }

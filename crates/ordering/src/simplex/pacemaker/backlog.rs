@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::{Tip, anchor::Place};
 
-pub(super) struct Backlog {
+pub(crate) struct Backlog {
     /// We time one batch of a lane at a time.
     waits: Vec<Option<(Place, Duration)>>,
     /// The time that has counted in this term.
@@ -55,7 +55,7 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::simplex::complaints::{Complaints, Patience};
+    use crate::simplex::pacemaker::complaints::{Complaints, Patience};
 
     const SECOND: Duration = Duration::from_secs(1);
 

@@ -15,20 +15,20 @@ use super::{
     mirror::MirroredDisk,
     spare,
     vote_watermark::{Lengths, VoteWatermark},
-    votes::{Finalization, Vote, voter},
 };
 use crate::{
     Error, Runtime,
     limits::{JOURNAL_PAGE_BYTES, JOURNAL_PAGE_FOOTER_BYTES},
+    simplex::votes::{Finalization, Vote, voter},
 };
 
-pub(super) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
+pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
 const PARTITION: Partition = Partition::VOTES;
 const NAME: &str = "the vote journal";
 
 /// What the journal holds, all of it fsynced.
 #[derive(Default)]
-pub(super) struct Journal {
+pub(crate) struct Journal {
     /// Our recent votes.
     pub votes: Vec<Vote>,
     /// The last finalization.
@@ -107,7 +107,7 @@ impl Journal {
     }
 }
 
-pub(super) fn page_cache() -> CacheRef {
+pub(crate) fn page_cache() -> CacheRef {
     CacheRef::new(NZU16!((JOURNAL_PAGE_BYTES - JOURNAL_PAGE_FOOTER_BYTES) as u16), NZUsize!(64))
 }
 

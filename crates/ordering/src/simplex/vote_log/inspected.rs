@@ -26,9 +26,9 @@ use crate::limits::JOURNAL_COPY_BYTES as PAGE_BYTES;
 const SECTOR_BYTES: usize = 512;
 
 /// The runtime `E`, for the files of one partition.
-pub(super) type Inspected<E> = Overlay<E, E, InspectedDisk<E>>;
+pub(crate) type Inspected<E> = Overlay<E, E, InspectedDisk<E>>;
 
-pub(super) struct InspectedDisk<E>(Arc<Rules<E>>);
+pub(crate) struct InspectedDisk<E>(Arc<Rules<E>>);
 
 struct Rules<E> {
     disk: E,
@@ -36,7 +36,7 @@ struct Rules<E> {
     quarantine: Quarantine,
 }
 
-pub(super) struct InspectedBlob<E: Storage> {
+pub(crate) struct InspectedBlob<E: Storage> {
     inner: E::Blob,
     name: Vec<u8>,
     /// How much is left of what the file held when it was opened.
@@ -44,7 +44,7 @@ pub(super) struct InspectedBlob<E: Storage> {
     rules: Arc<Rules<E>>,
 }
 
-pub(super) fn inspected<E: Supervisor + Storage>(
+pub(crate) fn inspected<E: Supervisor + Storage>(
     context: E,
     partition: Partition<'static>,
     quarantine: Quarantine,

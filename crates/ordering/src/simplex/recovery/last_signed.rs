@@ -13,14 +13,13 @@ use commonware_runtime::{Blob, Clock, Storage, WriteOptions};
 use harbormint_disk::{Partition, Quarantine};
 use tokio::sync::watch;
 
-use super::votes::Vote;
-use crate::{Digest, Error, Milestone, Timing, anchor::hash, wire::encode};
+use crate::{Digest, Error, Milestone, Timing, anchor::hash, simplex::votes::Vote, wire::encode};
 
 const PARTITION: Partition = Partition::PEERS;
 
 /// For each guardian in the roster.
 #[derive(Clone)]
-pub(super) struct LastSigned(watch::Sender<Vec<Signed>>);
+pub(crate) struct LastSigned(watch::Sender<Vec<Signed>>);
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Signed {
@@ -30,7 +29,7 @@ struct Signed {
 }
 
 /// The two files.
-pub(super) struct Saver<B> {
+pub(crate) struct Saver<B> {
     /// The first is written next. The second holds the last fsynced state.
     files: [B; 2],
     state: watch::Receiver<Vec<Signed>>,

@@ -19,30 +19,32 @@ use commonware_utils::{NZUsize, channel::ring, ordered::Set, sync::Mutex};
 use harbormint_transport::policer::Muter;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::votes::{Finalization, Vote, term_of};
-use crate::{Digest, Evidence};
+use crate::{
+    Digest, Evidence,
+    simplex::votes::{Finalization, Vote, term_of},
+};
 
 /// What the engine wants to know. It drops its end of `reply` when it no longer does.
-pub(super) enum Question {
+pub(crate) enum Question {
     Propose(Propose),
     Verify(Verify),
     Certify(Certify),
 }
 
-pub(super) struct Propose {
+pub(crate) struct Propose {
     pub view: u64,
     pub parent: Digest,
     pub reply: oneshot::Sender<blake3::Digest>,
 }
 
-pub(super) struct Verify {
+pub(crate) struct Verify {
     pub view: u64,
     pub parent: Digest,
     pub digest: Digest,
     pub reply: oneshot::Sender<bool>,
 }
 
-pub(super) struct Certify {
+pub(crate) struct Certify {
     pub view: u64,
     pub digest: Digest,
     pub reply: oneshot::Sender<bool>,
@@ -50,7 +52,7 @@ pub(super) struct Certify {
 
 /// How far the engine has come. Only the latest matters.
 #[derive(Clone)]
-pub(super) struct Progress {
+pub(crate) struct Progress {
     pub term: u64,
     /// The last view whose certification the engine has fsynced.
     pub certified_view: u64,
@@ -80,7 +82,7 @@ impl Progress {
 }
 
 #[derive(Clone)]
-pub(super) struct Bridge {
+pub(crate) struct Bridge {
     pub questions: mpsc::Sender<Question>,
     pub progress: watch::Sender<Progress>,
     /// Not yet verified.
@@ -202,7 +204,7 @@ impl Reporter for Bridge {
 /// The list is of the peers that are down instead. The engine asks a random unlisted peer for each
 /// certificate that it lacks, and would otherwise wait out a timeout for every dead one that it picks.
 #[derive(Clone)]
-pub(super) struct Absentees {
+pub(crate) struct Absentees {
     /// For the engine's three channels. It does not say on which a peer has offended.
     muters: [Muter; 3],
     roll: Arc<Mutex<Roll>>,

@@ -6,18 +6,15 @@ use commonware_runtime::{Error, Handle};
 use commonware_utils::sync::Mutex;
 use harbormint_disk::Partition;
 
-use super::{
-    mirror::{Mirrored, mirrored},
-    votes::term_of,
-};
-use crate::{Runtime, limits::JOURNAL_SECTIONS_AHEAD};
+use super::mirror::{Mirrored, mirrored};
+use crate::{Runtime, limits::JOURNAL_SECTIONS_AHEAD, simplex::votes::term_of};
 
 const PARTITION: Partition = Partition::VOTES;
 
 /// A section, its length, and whether its file was empty.
 type Opened<B> = Result<(Mirrored<B>, u64, bool), Error>;
 
-pub(super) struct Stock<E: Runtime> {
+pub(crate) struct Stock<E: Runtime> {
     context: E,
     state: Mutex<State<E::Blob>>,
 }

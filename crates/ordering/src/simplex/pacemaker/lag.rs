@@ -9,7 +9,7 @@ use crate::elapsed;
 
 /// The time from our answer to a certification until the engine has fsynced it.
 #[derive(Default)]
-pub(super) struct Lag {
+pub(crate) struct Lag {
     timed: Option<(u64, SystemTime)>,
     mean: Duration,
     peak: Duration,

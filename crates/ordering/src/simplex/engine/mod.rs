@@ -1,5 +1,12 @@
 //! Runs Simplex, once this guardian may vote. Until then, only watches for finalizations.
 
+pub(super) mod bridge;
+pub(super) mod clock;
+pub(super) mod lookout;
+pub(super) mod questions;
+pub(super) mod reminder;
+pub(super) mod slowed;
+
 use std::time::Duration;
 
 use commonware_codec::Decode as _;
@@ -22,19 +29,21 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng as _;
 use tokio::sync::oneshot;
 
-use super::{
-    GENESIS,
+use self::{
     bridge::{Absentees, Bridge},
     clock::Retimed,
-    journal::{BUFFER_BYTES, page_cache},
     lookout::{FALSE_FINALIZATION, Lookout},
     slowed::Slowed,
-    votes::Finalization,
-    witness::Witnessed,
 };
 use crate::{
     Error, Runtime,
     limits::{ENGINE_BACKLOG_MESSAGES_MAX, OPTIMISTIC_VIEWS, TERM_VIEWS, VIEW_TIMEOUTS},
+    simplex::{
+        GENESIS,
+        vote_log::journal::{BUFFER_BYTES, page_cache},
+        votes::Finalization,
+        witness::Witnessed,
+    },
 };
 
 pub(super) struct Engine<S> {

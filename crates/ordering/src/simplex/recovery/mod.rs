@@ -1,0 +1,4 @@
+//! Decides when a guardian that may have forgotten its votes can safely vote again.
+
+pub(super) mod last_signed;
+pub(super) mod standing;
