@@ -19,7 +19,7 @@ load, and catching up took as long as the absence had. A killed guardian has new
 
 ## What was changed
 
-- **A ping that follows data never reaches commonware.** [`watchdog.rs`](../crates/transport/src/watchdog.rs) drops
+- **A ping that follows data never reaches commonware.** [`watchdog.rs`](../crates/transport/src/peer/watchdog.rs) drops
   it. A second in a row is passed on, so a flood is still slowed. In the simulator, after 5 s apart, level took 2.6 s. After
   8 s apart it now takes under 1.
 - **No shares unasked for a block that is 32 below what is final.** Watchers are told `Known`, and collect the shares

@@ -8,32 +8,26 @@
 //! sockets come from a commonware runtime, so the same code runs in the simulator.
 
 pub mod address;
+mod admission;
 pub mod batches;
 mod body;
 mod descriptors;
 mod error;
-pub mod fair;
-mod gate;
 mod handshake;
 pub mod http;
 pub mod keys;
-mod knock;
 mod limits;
-mod memory;
-mod metered;
-mod pages;
-pub mod peers;
-pub mod policer;
-pub mod price;
-mod room;
+mod peer;
 pub mod session;
-mod source;
 pub mod tls;
 pub mod version;
-mod watchdog;
 
+pub use admission::{
+    fair, price,
+    room::{Guest, Place, Room},
+    source::Source,
+};
 pub use body::read_body;
 pub use descriptors::descriptors_max;
 pub use error::Error;
-pub use room::{Guest, Place, Room};
-pub use source::Source;
+pub use peer::{peers, policer};

@@ -10,7 +10,7 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use crate::{limits::TLS_UNSENT_BYTES_MAX, metered::Metered};
+use crate::{http::metered::Metered, limits::TLS_UNSENT_BYTES_MAX};
 
 /// A server's certificate and key.
 #[derive(Clone)]

@@ -1,6 +1,9 @@
 //! An HTTP/1.1 and HTTP/2 server that strangers cannot fill or hold up. It needs a Tokio runtime.
 
 mod calls;
+mod memory;
+pub(crate) mod metered;
+mod pages;
 mod toll;
 
 use std::{
@@ -49,15 +52,19 @@ use tracing::{debug, warn};
 
 use crate::{
     Guest, Place, Room,
-    fair::{Allowance, Budget, Size},
+    admission::{
+        fair::{Allowance, Budget, Size},
+        price,
+    },
+    http::{
+        memory::{Memory, Rooms},
+        metered::Metered,
+        pages::Pages,
+    },
     limits::{
         ACCEPT_RETRY_DELAY, CLOSING_MAX, HEAD_BYTES_MAX, HTTP_RUNNING_PARTS, LISTEN_BACKLOG,
         PIECE_BYTES, STREAMS_MAX, TLS_BYTES, TLS_HANDSHAKE_BYTES, WINDOW_BYTES,
     },
-    memory::{Memory, Rooms},
-    metered::Metered,
-    pages::Pages,
-    price,
     tls::Tls,
 };
 use calls::Calls;
@@ -72,7 +79,7 @@ pub struct Capacity {
     /// Calls that are not yet answered, and answers that have not been read. The connections' own
     /// buffers get as much again.
     pub bytes: usize,
-    /// The time that they may take each second, beyond what they have earned. See [`fair`](crate::fair).
+    /// The time that they may take each second, beyond what they have earned. See [`fair`](crate::admission::fair).
     pub time_per_second: Duration,
 }
 

@@ -18,7 +18,10 @@ use tokio::{
     task::{JoinSet, yield_now},
 };
 
-use crate::{fair::Allowance, memory::Memory, price};
+use crate::{
+    admission::{fair::Allowance, price},
+    http::memory::Memory,
+};
 
 /// A connection, after TLS, whose reading stops in the frame that begins a call until that has paid.
 pub(super) struct Toll<S> {
@@ -28,7 +31,7 @@ pub(super) struct Toll<S> {
     next: Next,
     /// What was read beyond that point.
     held_back: Bytes,
-    /// A task of its own, for the same reason as in [`Metered`](crate::metered::Metered).
+    /// A task of its own, for the same reason as in [`Metered`](crate::http::metered::Metered).
     waiting: JoinSet<()>,
 }
 

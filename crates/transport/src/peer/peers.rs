@@ -18,11 +18,11 @@ use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_runtime::Overlay;
 use rand_core::CryptoRng;
 
-use crate::gate::Gate;
+use super::gate::Gate;
+use super::knock::Knocks;
+use super::watchdog::Watchdog;
 use crate::handshake::handshake;
 use crate::keys::{self, PeerKey};
-use crate::knock::Knocks;
-use crate::watchdog::Watchdog;
 use crate::{Error, address, limits, version};
 
 /// One guardian's view of the network.

@@ -19,7 +19,7 @@ use std::{
 };
 
 use super::nanoseconds;
-use crate::source::Source;
+use crate::admission::source::Source;
 
 /// Items that wait, each with its price.
 pub(super) struct Queue<T> {

@@ -33,10 +33,8 @@ use commonware_runtime::{Clock, Spawner};
 use commonware_utils::sync::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use crate::{
-    limits::{EARNINGS_LIFE, RUNNING_PARTS},
-    source::Source,
-};
+use super::source::Source;
+use crate::limits::{EARNINGS_LIFE, RUNNING_PARTS};
 use merit::Merits;
 use queue::{Flow, Queue, Ticket};
 pub use rewarded::Rewarded;

@@ -14,10 +14,10 @@ use commonware_runtime::{Clock, IoBufs, Sink, Stream};
 use commonware_stream::{Upgrader, cups, sake};
 use rand_core::CryptoRng;
 
+use super::knock::Knocks;
 use crate::Error;
 use crate::handshake::{Cipher, Handshake, before};
 use crate::keys::PeerKey;
-use crate::knock::Knocks;
 use crate::limits::{HANDSHAKE_TIMEOUT, PEER_READ_BURST, PEER_READ_BYTES_PER_S, SILENCE_TIMEOUT};
 use crate::version::{self, Complaints, Greeted};
 
@@ -26,7 +26,7 @@ const PING_BYTES: usize = 1;
 
 /// The usual handshake, with a knock before it and a deadline on every message that follows it.
 ///
-/// It listens only behind a [`Gate`](crate::gate::Gate), which has read the greeting and the knock.
+/// It listens only behind a [`Gate`](crate::peer::gate::Gate), which has read the greeting and the knock.
 pub struct Watchdog<E> {
     pub(crate) clock: Arc<E>,
     pub(crate) handshake: Handshake,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{limits::MERITS_MAX, source::Source};
+use crate::{admission::source::Source, limits::MERITS_MAX};
 
 /// Counts deeds by source. The counts age with further deeds and not with time, so a quiet night
 /// costs a gateway nothing.

@@ -20,10 +20,8 @@ use std::{
 use commonware_utils::sync::Mutex;
 use tokio::sync::Notify;
 
-use crate::{
-    limits::{EXCUSED_PARTS, EXCUSED_WEAR_PARTS, LEAVING_PARTS},
-    source::Source,
-};
+use super::source::Source;
+use crate::limits::{EXCUSED_PARTS, EXCUSED_WEAR_PARTS, LEAVING_PARTS};
 
 /// A budget. Clones share it.
 #[derive(Clone)]

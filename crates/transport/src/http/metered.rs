@@ -17,11 +17,10 @@ use tokio::{
     task::{JoinSet, yield_now},
 };
 
+use super::memory::Memory;
 use crate::{
-    fair::Allowance,
+    admission::{fair::Allowance, price},
     limits::{READ_BYTES_DENSE, READ_BYTES_MIN, READ_BYTES_PREPAID},
-    memory::Memory,
-    price,
 };
 
 pub(crate) struct Metered {

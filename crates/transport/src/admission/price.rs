@@ -1,4 +1,4 @@
-//! What a connection costs its server, in time on one core. See [`fair`](crate::fair).
+//! What a connection costs its server, in time on one core. See [`fair`](crate::admission::fair).
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! The peers' port, at which only a guardian that has [knocked](crate::knock) gets a handshake.
+//! The peers' port, at which only a guardian that has [knocked](crate::peer::knock) gets a handshake.
 //!
 //! commonware limits handshakes by address and in all, and refuses newcomers when a limit is
 //! reached. Strangers can reach any such limit, also from the address of the peers' own proxy.
@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use crate::knock::{KNOCK_BYTES, Knocks};
+use super::knock::{KNOCK_BYTES, Knocks};
 use crate::limits::{HANDSHAKE_TIMEOUT, UNKNOWN_CALLERS_MAX};
 use crate::version::{self, Complaints};
 use crate::{Guest, Room, descriptors_max};

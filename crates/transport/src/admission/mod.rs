@@ -1,0 +1,6 @@
+//! Bounds on what clients may have done (`fair`) and may hold (`room`), counted for each `source`.
+
+pub mod fair;
+pub mod price;
+pub(crate) mod room;
+pub(crate) mod source;

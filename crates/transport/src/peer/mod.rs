@@ -1,0 +1,7 @@
+//! The links among guardians: who may connect, and what each peer may cost.
+
+pub(crate) mod gate;
+pub(crate) mod knock;
+pub mod peers;
+pub mod policer;
+pub(crate) mod watchdog;
