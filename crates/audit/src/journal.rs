@@ -152,7 +152,8 @@ mod fuzz {
     use harbormint_fuzz::Target;
     use harbormint_guardian::Totals;
     use harbormint_protocol::{
-        Account, Bulletin, Dealt, Digest, Fact, GuardianId, Header, Mark, Receipt, decode, encode,
+        Account, Bulletin, Dealt, Digest, Fact, GuardianId, Header, LedgerHead, Receipt, decode,
+        encode,
     };
     use harbormint_reserve::Transfer;
     use rand::{SeedableRng, rngs::StdRng};
@@ -172,7 +173,7 @@ mod fuzz {
         let payout = Some(Payout { account: Account([3; 32]), amount: Amount(4) });
         let fact = Acceptance { id: RequestId([4; 32]), position, payout };
         let attest = |guardian: GuardianId| {
-            let header = Header { guardian, mark: Mark { position, head: Digest([5; 32]) } };
+            let header = Header { guardian, mark: LedgerHead { position, head: Digest([5; 32]) } };
             let identity = &guardians[guardian.index()].identity;
             Bulletin::sign(identity, mint, header, vec![fact.statement()]).attestation(0)
         };

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::SystemTime};
 
-use harbormint_protocol::{Attested, Mark, Proof};
+use harbormint_protocol::{Attested, LedgerHead, Proof};
 
 use crate::{
     evidence::{Said, outvoted},
@@ -42,6 +42,6 @@ impl Heads {
     }
 }
 
-fn mark(said: &Said) -> Mark {
+fn mark(said: &Said) -> LedgerHead {
     said.attested.attestation.header.mark
 }

@@ -60,7 +60,8 @@ mod tests {
         let payout = Some(Payout { account: Account([0; 32]), amount: Amount(1) });
         let (acceptance, point) = (Acceptance { id, position, payout }, EncodedPoint([0; 96]));
         let price = |statements| {
-            let header = Header { guardian: GuardianId(0), mark: Mark { position, head: digest } };
+            let header =
+                Header { guardian: GuardianId(0), mark: LedgerHead { position, head: digest } };
             let signature = Signature([0; 64]);
             let bulletin = Reply::Bulletin(Bulletin { header, statements, signature });
             reply(&bulletin, encode(&bulletin).len())

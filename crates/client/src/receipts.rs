@@ -121,7 +121,7 @@ mod tests {
     #[test]
     fn padded_copies_of_an_old_request_are_kept_only_up_to_a_size() {
         let (position, signature) = (Position(1), Signature([0; 64]));
-        let mark = Mark { position, head: Digest([0; 32]) };
+        let mark = LedgerHead { position, head: Digest([0; 32]) };
         let header = Header { guardian: GuardianId(0), mark };
         let junk = vec![Attestation { header, path: Vec::new(), signature }; 880];
         let (transfer, claim) = (TransferId([0; 32]), PublicKey([0; 32]));

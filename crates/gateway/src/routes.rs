@@ -32,7 +32,7 @@ use harbormint_protocol::{
 };
 use harbormint_transport::{
     fair::Rewarded,
-    http::{Effect, Site},
+    http::{CallProgress, Site},
     version::VERSION,
 };
 use tokio::time::timeout;
@@ -113,10 +113,10 @@ pub fn site(
     Ok(Site { router, turned_out })
 }
 
-fn turned_out(effect: Effect) -> Response {
+fn turned_out(effect: CallProgress) -> Response {
     let error = match effect {
-        Effect::None => limits::BUSY,
-        Effect::Unknown => Error::Unknown("the gateway is full, and gave up the call".into()),
+        CallProgress::None => limits::BUSY,
+        CallProgress::Unknown => Error::Unknown("the gateway is full, and gave up the call".into()),
     };
     ([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], problem(&error)).into_response()
 }

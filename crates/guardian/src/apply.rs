@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use harbormint_ledger::{Decision, Ordered, View, keys};
+use harbormint_ledger::{Decision, Ordered, ReadSet, keys};
 use harbormint_ordering::{Batch, Block};
 use harbormint_protocol::{GuardianId, Notice, Statement, price};
 
@@ -72,11 +72,11 @@ async fn decide<E: Runtime>(
     guardian: &Guardian<E>,
     entries: &[Ordered],
 ) -> Result<Vec<Decision>, Error> {
-    // Only this task writes to the state, so the view is still true when the lock is taken.
-    let view = view(guardian, entries).await?;
+    // Only this task writes to the state, so the read set is still true when the lock is taken.
+    let read_set = read_set(guardian, entries).await?;
     let mut state = guardian.state.write().await;
     guardian.metrics.charge(Stage::Apply, || {
-        let applied = state.books.apply(&guardian.federation, view, entries)?;
+        let applied = state.books.apply(&guardian.federation, read_set, entries)?;
         for (key, value) in &applied.inserts {
             state.store.insert(*key, value);
         }
@@ -86,10 +86,13 @@ async fn decide<E: Runtime>(
 }
 
 /// Waits for the repair of a damaged segment, since no block can be skipped.
-async fn view<E: Runtime>(guardian: &Guardian<E>, entries: &[Ordered]) -> Result<View, Error> {
+async fn read_set<E: Runtime>(
+    guardian: &Guardian<E>,
+    entries: &[Ordered],
+) -> Result<ReadSet, Error> {
     loop {
-        match guardian.view(keys(entries)).await {
-            Ok((view, _)) => return Ok(view),
+        match guardian.read_set(keys(entries)).await {
+            Ok((read_set, _)) => return Ok(read_set),
             Err(harbormint_store::Error::Damaged(_)) => {
                 guardian.context.sleep(FOLLOW_INTERVAL).await
             }

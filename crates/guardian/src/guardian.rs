@@ -11,12 +11,12 @@ use tokio::sync::{Semaphore, mpsc};
 
 use crate::{
     Conviction, Monitor, Runtime,
+    cpu_pool::CpuPool,
     lag::Lag,
     lock::WriterFirst,
     lost_history::LostHistory,
     metrics::Metrics,
     payouts::PayoutRoom,
-    pool::Pool,
     serve::{admit::Staked, reply::Outbox, sign::DraftBudget, watches::Watches},
     spread::Admitted,
     state::State,
@@ -34,7 +34,7 @@ pub(crate) struct Guardian<E: Runtime> {
     pub rewarded: Rewarded,
     pub lag: Lag,
     pub lost_history: LostHistory,
-    pub pool: Pool<E>,
+    pub pool: CpuPool<E>,
     /// Calls to the reserve on behalf of clients, each of which takes a connection.
     pub reserve_calls: Semaphore,
     pub shared_batches: mpsc::Sender<Staked>,

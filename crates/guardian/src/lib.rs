@@ -18,7 +18,7 @@
 //! `follow.rs` takes the blocks from ordering and decides when the guardian may answer, and
 //! [`checkpoint`] lets it catch up. `lost_history` halts it if the ledger lacks a receipt.
 //! The double-spend check is not here but in the ledger:
-//! [`View::judge`](harbormint_ledger::View::judge).
+//! [`ReadSet::judge`](harbormint_ledger::ReadSet::judge).
 //!
 //! All but the `process` module takes its clock, randomness, disk and network from a commonware
 //! runtime, so the simulator runs the same code. Nothing here knows how to cheat, or what a
@@ -28,6 +28,7 @@ mod apply;
 mod channels;
 mod checked;
 pub mod checkpoint;
+mod cpu_pool;
 mod docket;
 mod entries;
 mod error;
@@ -43,7 +44,6 @@ mod lost_history;
 mod metrics;
 mod misconduct;
 mod payouts;
-mod pool;
 mod process;
 mod quarantine;
 mod readiness;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use futures::future::BoxFuture;
-use harbormint_ledger::{Books, Credit, Credited, View};
+use harbormint_ledger::{Books, Credit, Credited, ReadSet};
 use harbormint_protocol::{LedgerKey, Position};
 use harbormint_store::{Error, Store};
 
@@ -17,7 +17,7 @@ pub(crate) struct State<E: Runtime> {
 /// What memory alone says about some keys.
 pub(crate) struct Glance<T> {
     /// It lacks the keys that need the disk.
-    pub view: View,
+    pub read_set: ReadSet,
     /// What was read of the books, at the same position.
     pub books: T,
     /// How many pages each of those keys needs.
@@ -25,7 +25,7 @@ pub(crate) struct Glance<T> {
 }
 
 impl<T> Glance<T> {
-    /// How many pages a look-up of `keys` would read. If none, the view has them all.
+    /// How many pages a look-up of `keys` would read. If none, the read set has them all.
     pub fn pages(&self, keys: impl IntoIterator<Item = LedgerKey>) -> u32 {
         keys.into_iter().filter_map(|key| self.cold.get(&key)).sum()
     }
@@ -44,25 +44,25 @@ impl<E: Runtime> Guardian<E> {
         }
         let known = keys.iter().copied().zip(values).filter(|(key, _)| !cold.contains_key(key));
         let (keys, values) = known.unzip();
-        Glance { view: View::new(keys, values), books, cold }
+        Glance { read_set: ReadSet::new(keys, values), books, cold }
     }
 
     /// Looks up all of `keys` at one position, and says which. No lock is held while the disk works.
-    pub async fn view(&self, keys: Vec<LedgerKey>) -> Result<(View, Position), Error> {
-        self.view_with(keys, |books| books.mark().position).await
+    pub async fn read_set(&self, keys: Vec<LedgerKey>) -> Result<(ReadSet, Position), Error> {
+        self.read_set_with(keys, |books| books.mark().position).await
     }
 
     /// Looks up all of `keys`, and reads the books at the same position.
-    pub async fn view_with<T>(
+    pub async fn read_set_with<T>(
         &self,
         keys: Vec<LedgerKey>,
         read: impl FnOnce(&Books) -> T,
-    ) -> Result<(View, T), Error> {
+    ) -> Result<(ReadSet, T), Error> {
         let (values, read) = {
             let state = self.state.read().await;
             (state.store.lookup(&keys), read(&state.books))
         };
-        Ok((View::new(keys, values.await?), read))
+        Ok((ReadSet::new(keys, values.await?), read))
     }
 
     /// Tells operators what the books now say. A closed keyset is logged once in each run.
@@ -92,8 +92,9 @@ impl<E: Runtime> CreditList for Guardian<E> {
     fn read(&self, range: Range<u64>) -> BoxFuture<'_, Option<Vec<Credit>>> {
         Box::pin(async move {
             let keys = Credited::keys(range.clone());
-            let (view, list) = self.view_with(keys, |books| books.credited().clone()).await.ok()?;
-            list.read(&view, range)
+            let (read_set, list) =
+                self.read_set_with(keys, |books| books.credited().clone()).await.ok()?;
+            list.read(&read_set, range)
         })
     }
 }

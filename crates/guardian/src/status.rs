@@ -12,7 +12,7 @@ use commonware_utils::sync::Mutex;
 use harbormint_ledger::{Books, Settled};
 use harbormint_ordering::Heard;
 use harbormint_protocol::{
-    Digest, Federation, GuardianId, KeysetId, Mark, Payout, Position, RequestId,
+    Digest, Federation, GuardianId, KeysetId, LedgerHead, Payout, Position, RequestId,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -56,7 +56,7 @@ pub struct Status {
     /// Whether it and the mint make progress.
     pub readiness: Readiness,
     /// How far its ledger goes.
-    pub mark: Mark,
+    pub mark: LedgerHead,
     /// The last block that it applied.
     pub height: u64,
     /// How many epochs have ended.

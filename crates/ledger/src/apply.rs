@@ -8,7 +8,7 @@ use harbormint_protocol::{
     VerifiedEntry,
 };
 
-use crate::{Accepted, Books, Imbalance, Standing, View};
+use crate::{Accepted, Books, Imbalance, ReadSet, RequestStatus};
 
 /// An entry, after the guardian in whose lane it was ordered.
 pub type Ordered = (GuardianId, VerifiedEntry);
@@ -39,7 +39,7 @@ pub enum Decision {
     },
 }
 
-/// The keys that the [`View`] for `entries` must hold.
+/// The keys that the [`ReadSet`] for `entries` must hold.
 pub fn keys(entries: &[Ordered]) -> Vec<LedgerKey> {
     let mut keys = Vec::new();
     for (_, entry) in entries {
@@ -53,14 +53,14 @@ pub fn keys(entries: &[Ordered]) -> Vec<LedgerKey> {
 }
 
 impl Books {
-    /// Applies `entries`. `view` holds their [`keys`] at the books' position.
+    /// Applies `entries`. `read_set` holds their [`keys`] at the books' position.
     ///
     /// Every entry has an outcome. A guardian replays its blocks at each start, so one entry that
     /// failed here would stop the mint for ever.
     pub fn apply(
         &mut self,
         federation: &Federation,
-        mut view: View,
+        mut read_set: ReadSet,
         entries: &[Ordered],
     ) -> Result<Applied, Imbalance> {
         let mut applied = Applied::default();
@@ -69,7 +69,7 @@ impl Books {
             match entry {
                 VerifiedEntry::Request(verified) => {
                     let decision =
-                        self.decide(&mut view, verified, *lane, room, &mut applied.inserts)?;
+                        self.decide(&mut read_set, verified, *lane, room, &mut applied.inserts)?;
                     applied.decisions.push(decision);
                 }
                 VerifiedEntry::Paid(ids) => ids.iter().for_each(|id| self.settle(*id)),
@@ -81,35 +81,35 @@ impl Books {
 
     fn decide(
         &mut self,
-        view: &mut View,
+        read_set: &mut ReadSet,
         verified: &Arc<Verified>,
         lane: GuardianId,
         room: usize,
         inserts: &mut Vec<(LedgerKey, Bytes)>,
     ) -> Result<Decision, Imbalance> {
         let (id, request) = (verified.id(), verified.request());
-        let standing = view.judge(id, &request.terms.tag, verified.input_keys());
-        let mut standing = self.supply().judge(standing, id, request);
+        let status = read_set.judge(id, &request.terms.tag, verified.input_keys());
+        let mut status = self.supply().judge(status, id, request);
         // Promise 4: no keyset pays out more than it took in. Closing it makes the refusal final.
-        if standing == Standing::Open && self.close_overdrawn(request) {
-            standing = self.supply().judge(standing, id, request);
+        if status == RequestStatus::Open && self.close_overdrawn(request) {
+            status = self.supply().judge(status, id, request);
         }
-        let acceptance = match standing {
-            Standing::Refused(refusal) => return Ok(Decision::Refused(refusal)),
-            Standing::Accepted(acceptance) => acceptance,
+        let acceptance = match status {
+            RequestStatus::Refused(refusal) => return Ok(Decision::Refused(refusal)),
+            RequestStatus::Accepted(acceptance) => acceptance,
             // Promise 7: no guardian can use up another's room for payouts.
-            Standing::Open
+            RequestStatus::Open
                 if request.terms.payout.is_some() && self.unpaid().count_in(lane) >= room =>
             {
                 return Ok(Decision::Deferred { id, lane });
             }
-            Standing::Open => {
+            RequestStatus::Open => {
                 let acceptance = self.accept(id, request, lane, inserts)?;
-                // Through the view, so that the very next entry sees these notes as spent.
-                inserts.extend(verified.input_keys().iter().map(|key| view.spend(*key)));
-                inserts.push(view.file(&request.terms.tag, &record(acceptance, verified)));
-                let unfiled = redemption_key(verified).filter(|key| !view.holds(key));
-                inserts.extend(unfiled.map(|key| view.file_redemption(key, acceptance)));
+                // Through the read set, so that the very next entry sees these notes as spent.
+                inserts.extend(verified.input_keys().iter().map(|key| read_set.spend(*key)));
+                inserts.push(read_set.file(&request.terms.tag, &record(acceptance, verified)));
+                let unfiled = redemption_key(verified).filter(|key| !read_set.holds(key));
+                inserts.extend(unfiled.map(|key| read_set.file_redemption(key, acceptance)));
                 acceptance
             }
         };

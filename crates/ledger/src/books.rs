@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use harbormint_protocol::{
-    Acceptance, Amount, FederationId, GuardianId, Inputs, KeysetId, LedgerKey, Mark, Position,
-    Request, RequestId, hash,
+    Acceptance, Amount, FederationId, GuardianId, Inputs, KeysetId, LedgerHead, LedgerKey,
+    Position, Request, RequestId, hash,
 };
 
 use crate::{Credited, Supply, Unpaid};
@@ -12,7 +12,7 @@ use crate::{Credited, Supply, Unpaid};
 /// What the mint owes, and how it came to. A checkpoint holds a copy.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Books {
-    mark: Mark,
+    mark: LedgerHead,
     /// These three only grow, so they are wider than an [`Amount`].
     deposited: u128,
     redeemed: u128,
@@ -40,7 +40,7 @@ impl Books {
     pub fn new(federation: FederationId) -> Self {
         let head = hash("harbormint/1/genesis", &federation);
         Self {
-            mark: Mark { position: Position(0), head },
+            mark: LedgerHead { position: Position(0), head },
             deposited: 0,
             redeemed: 0,
             fees: 0,
@@ -59,7 +59,7 @@ impl Books {
     ) -> Self {
         let head = hash("harbormint/1/opening", &(federation, position, keyset, outstanding));
         Self {
-            mark: Mark { position, head },
+            mark: LedgerHead { position, head },
             deposited: outstanding.0.into(),
             supply: Supply::opening(keyset, outstanding),
             ..Self::new(federation)
@@ -67,7 +67,7 @@ impl Books {
     }
 
     /// How far the history goes.
-    pub fn mark(&self) -> Mark {
+    pub fn mark(&self) -> LedgerHead {
         self.mark
     }
 
@@ -161,9 +161,9 @@ impl Books {
     }
 
     fn advance(&mut self, change: Change) -> Position {
-        let Mark { position, head } = self.mark;
+        let LedgerHead { position, head } = self.mark;
         let head = hash("harbormint/1/head", &(head, change));
-        self.mark = Mark { position: Position(position.0 + 1), head };
+        self.mark = LedgerHead { position: Position(position.0 + 1), head };
         self.mark.position
     }
 }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use harbormint_protocol::{Amount, LedgerKey, TransferId, decode, encode, hash};
 
-use crate::View;
+use crate::ReadSet;
 
 /// A deposit that has been credited.
 pub type Credit = (TransferId, Amount);
@@ -37,15 +37,15 @@ impl Credited {
         groups(&range).map(key).collect()
     }
 
-    /// A part of the list, unless it is not yet so long. `view` is at the position of these books.
-    pub fn read(&self, view: &View, range: Range<u64>) -> Option<Vec<Credit>> {
+    /// A part of the list, unless it is not yet so long. `read_set` is at the position of these books.
+    pub fn read(&self, read_set: &ReadSet, range: Range<u64>) -> Option<Vec<Credit>> {
         if range.start > range.end || range.end > self.count() {
             return None;
         }
         let mut credits = Vec::new();
         for group in groups(&range) {
             match group < self.groups {
-                true => credits.extend(decode::<Vec<Credit>>(view.get(&key(group))?).ok()?),
+                true => credits.extend(decode::<Vec<Credit>>(read_set.get(&key(group))?).ok()?),
                 false => credits.extend(&self.newest),
             }
         }
@@ -93,7 +93,7 @@ mod tests {
                 let keys = Credited::keys(range.clone());
                 let values = keys.iter().map(|key| store.get(key).cloned()).collect();
                 let expected = (range.end <= count).then(|| range.clone().map(credit).collect());
-                assert_eq!(credited.read(&View::new(keys, values), range), expected);
+                assert_eq!(credited.read(&ReadSet::new(keys, values), range), expected);
             }
         }
     }

@@ -2,23 +2,23 @@
 //!
 //! Every guardian must reach the same state from the same blocks. So this crate knows no clock,
 //! randomness, disk or curve arithmetic. The spent set and the records are too large to hold here:
-//! the caller looks up the [`keys`] that some entries touch, passes them in as a [`View`], and
+//! the caller looks up the [`keys`] that some entries touch, passes them in as a [`ReadSet`], and
 //! stores what comes back.
 //!
-//! The double-spend check is [`View::judge`], and the rule against overdrafts [`Supply::judge`].
+//! The double-spend check is [`ReadSet::judge`], and the rule against overdrafts [`Supply::judge`].
 
 mod accepted;
 mod apply;
 mod books;
 mod credited;
+mod read_set;
 mod supply;
 mod unpaid;
-mod view;
 
 pub use accepted::Accepted;
 pub use apply::{Applied, Decision, Ordered, keys};
 pub use books::{Books, Imbalance};
 pub use credited::{Credit, Credited};
+pub use read_set::{ReadSet, RequestStatus, receipt_key};
 pub use supply::Supply;
 pub use unpaid::{Settled, Unpaid};
-pub use view::{Standing, View, receipt_key};

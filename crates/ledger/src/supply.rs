@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{Amount, Conflict, KeysetId, Refusal, Request, RequestId};
 
-use crate::Standing;
+use crate::RequestStatus;
 
 /// The notes outstanding, by keyset.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,23 +30,23 @@ impl Supply {
         &self.closed
     }
 
-    /// Adds the rules of closed keysets to what [`View::judge`](crate::View::judge) says.
+    /// Adds the rules of closed keysets to what [`ReadSet::judge`](crate::ReadSet::judge) says.
     ///
-    /// `standing` must be of the same position, or a request that was accepted just before its
+    /// `status` must be of the same position, or a request that was accepted just before its
     /// keyset closed would be refused. Both refusals are final, since a closed keyset never opens
     /// and never gains. An open one may yet gain, so to overdraw it is no ground for a refusal.
-    pub fn judge(&self, standing: Standing, id: RequestId, request: &Request) -> Standing {
-        if standing != Standing::Open || self.closed.is_empty() {
-            return standing;
+    pub fn judge(&self, status: RequestStatus, id: RequestId, request: &Request) -> RequestStatus {
+        if status != RequestStatus::Open || self.closed.is_empty() {
+            return status;
         }
         let terms = &request.terms;
         if !terms.outputs.is_empty() && self.closed.contains(&terms.keyset) {
-            return Standing::Refused(Refusal { id, conflict: Conflict::KeysetClosed });
+            return RequestStatus::Refused(Refusal { id, conflict: Conflict::KeysetClosed });
         }
         if self.overdrawn_by(request).any(|keyset| self.closed.contains(&keyset)) {
-            return Standing::Refused(Refusal { id, conflict: Conflict::Overdraft });
+            return RequestStatus::Refused(Refusal { id, conflict: Conflict::Overdraft });
         }
-        Standing::Open
+        RequestStatus::Open
     }
 
     pub(crate) fn opening(keyset: KeysetId, outstanding: Amount) -> Self {

@@ -13,7 +13,7 @@ use harbormint_crypto::{
     ed25519::{Signature, SigningKey},
 };
 use harbormint_ledger::{
-    Books, Decision, Imbalance, Ordered, Settled, Standing, View, keys, receipt_key,
+    Books, Decision, Imbalance, Ordered, ReadSet, RequestStatus, Settled, keys, receipt_key,
 };
 use harbormint_protocol::{
     Acceptance, Account, Amount, Certificate, Conflict, Dealt, Denomination, Deposit, GuardianId,
@@ -42,9 +42,9 @@ impl Ledger {
         Self { books: Books::opening(id, Position(0), keyset, Amount(amount)), store: [].into() }
     }
 
-    fn view(&self, keys: Vec<LedgerKey>) -> View {
+    fn read_set(&self, keys: Vec<LedgerKey>) -> ReadSet {
         let values = keys.iter().map(|key| self.store.get(key).cloned()).collect();
-        View::new(keys, values)
+        ReadSet::new(keys, values)
     }
 
     /// Each request's position, or what it lost on.
@@ -62,7 +62,8 @@ impl Ledger {
 
     fn decide(&mut self, lane: u8, entries: &[VerifiedEntry]) -> Result<Vec<Decision>, Imbalance> {
         let entries: Vec<Ordered> = entries.iter().map(|e| (GuardianId(lane), e.clone())).collect();
-        let applied = self.books.apply(&DEALT.federation, self.view(keys(&entries)), &entries)?;
+        let applied =
+            self.books.apply(&DEALT.federation, self.read_set(keys(&entries)), &entries)?;
         self.store.extend(applied.inserts);
         Ok(applied.decisions)
     }
@@ -122,8 +123,8 @@ fn of_a_triangle_one_wins_and_the_third_note_stays_spendable() {
 fn only_the_accepted_outputs_can_be_signed() {
     let (mut ledger, sent) = (Ledger::owing(1), request(1, &[1]));
     let collect = |ledger: &Ledger, request: &Request| {
-        let view = ledger.view(vec![request.terms.tag.ledger_key()]);
-        view.accepted(DEALT.federation.id(), request.summary()).is_some()
+        let read_set = ledger.read_set(vec![request.terms.tag.ledger_key()]);
+        read_set.accepted(DEALT.federation.id(), request.summary()).is_some()
     };
     assert!(!collect(&ledger, &sent));
     ledger.apply(&[entry(sent.clone())]).unwrap();
@@ -277,7 +278,7 @@ fn an_overdraft_closes_the_keyset_which_then_pays_out_what_is_left() {
 fn an_overdraft_is_not_refused_before_it_is_ordered() {
     let (mut ledger, large) = (Ledger::owing(1), request(1, &[1, 2]));
     let id = large.id(DEALT.federation.id());
-    assert_eq!(ledger.books.supply().judge(Standing::Open, id, &large), Standing::Open);
+    assert_eq!(ledger.books.supply().judge(RequestStatus::Open, id, &large), RequestStatus::Open);
 
     let mut paid_in = request(2, &[9]);
     paid_in.inputs = deposit([1; 32], Amount(1));
@@ -293,7 +294,7 @@ fn a_receipt_is_found_by_its_summary_and_a_redemption_by_its_id() {
         let fact = Acceptance { id, position: Position(position), payout };
         let summary = has_summary.then(|| request.summary());
         let shown = ShownReceipt { receipt: Certificate::new(fact, vec![]), summary };
-        ledger.view(Vec::from_iter(receipt_key(&shown))).holds_receipt(&shown)
+        ledger.read_set(Vec::from_iter(receipt_key(&shown))).holds_receipt(&shown)
     };
     assert_eq!(holds(request(1, &[1]), 1, true), Some(true));
     assert_eq!(holds(request(1, &[1]), 2, true), Some(false));
@@ -315,7 +316,7 @@ fn deposits_may_add_up_to_more_than_an_amount() {
 #[test]
 #[should_panic(expected = "looks up every key")]
 fn a_key_that_was_not_looked_up_is_not_taken_for_unspent() {
-    View::new(vec![], vec![]).holds(&[0; 16]);
+    ReadSet::new(vec![], vec![]).holds(&[0; 16]);
 }
 
 /// Any request at all, from so few names that they meet. Most are made to balance by their payout.

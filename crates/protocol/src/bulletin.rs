@@ -34,14 +34,14 @@ pub struct Header {
     /// The signer.
     pub guardian: GuardianId,
     /// Promise 3 in the open: honest guardians never sign two heads for one position.
-    pub mark: Mark,
+    pub mark: LedgerHead,
 }
 
 /// A point in the ledger's history.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
-pub struct Mark {
+pub struct LedgerHead {
     /// How many changes have been applied.
     pub position: Position,
     /// The end of a hash chain through all of them.

@@ -22,7 +22,7 @@ use harbormint_protocol::{
 use harbormint_transport::{
     Source, descriptors_max,
     fair::{Allowance, Budget, Payment, Size},
-    http::{self, Effect, Site},
+    http::{self, CallProgress, Site},
 };
 use serde::Deserialize;
 use tokio::{
@@ -324,10 +324,10 @@ async fn journal(
     Ok(Json(desk.sign(desk.call(payment, move |book| book.journal(after)).await?)))
 }
 
-fn turned_out(effect: Effect) -> Response {
+fn turned_out(effect: CallProgress) -> Response {
     let error = match effect {
-        Effect::None => Rejection::Busy.into(),
-        Effect::Unknown => Error::Unknown("it is full, and gave up the call".into()),
+        CallProgress::None => Rejection::Busy.into(),
+        CallProgress::Unknown => Error::Unknown("it is full, and gave up the call".into()),
     };
     ([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], error).into_response()
 }

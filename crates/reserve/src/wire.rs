@@ -121,7 +121,7 @@ pub(crate) mod hex_borsh {
 mod fuzz {
     use harbormint_fuzz::Target;
     use harbormint_protocol::{
-        Acceptance, Bulletin, Digest, Fact, GuardianId, Header, Mark, Nonce, Paid, Payout,
+        Acceptance, Bulletin, Digest, Fact, GuardianId, Header, LedgerHead, Nonce, Paid, Payout,
         Position, Receipt, RequestId, encode,
     };
     use serde::de::DeserializeOwned;
@@ -187,7 +187,7 @@ mod fuzz {
     fn receipt() -> Receipt {
         let payout = Some(Payout { account: Account([3; 32]), amount: Amount(5) });
         let fact = Acceptance { id: RequestId([4; 32]), position: Position(1), payout };
-        let mark = Mark { position: Position(1), head: Digest([5; 32]) };
+        let mark = LedgerHead { position: Position(1), head: Digest([5; 32]) };
         let header = Header { guardian: GuardianId(0), mark };
         let bulletin = Bulletin::sign(&key(), MINT, header, vec![fact.statement()]);
         Receipt::new(fact, vec![bulletin.attestation(0)])

@@ -16,7 +16,7 @@ use axum::{Extension, Router, body::Bytes, response::IntoResponse, routing::get}
 use futures::{FutureExt, future::select_all};
 use harbormint_transport::{
     fair::Allowance,
-    http::{self, Capacity, Effect, Site},
+    http::{self, CallProgress, Capacity, Site},
     price,
 };
 use tokio::{
@@ -227,7 +227,7 @@ fn start_with_excuses(connections: usize) -> SocketAddr {
     let earn = async |Extension(it): Extension<Allowance>| it.earn(Duration::from_secs(100));
     let router =
         Router::new().route("/", get(earn)).fallback(async |_: Bytes| pending::<()>().await);
-    let turned_out = |effect: Effect| format!("turned out: {effect:?}.").into_response();
+    let turned_out = |effect: CallProgress| format!("turned out: {effect:?}.").into_response();
     let capacity = Capacity { connections, bytes: 1 << 20, time_per_second };
     tokio::spawn(http::serve(listener, Site { router, turned_out }, capacity, |_, it| it.clone()));
     address

@@ -339,7 +339,7 @@ impl State {
         let (position, conduct) = (self.position(), self.conduct[me]);
         let Some(session) = &mut self.sessions[me] else { return };
         let head = hash("head", &(position, conduct == Conduct::FalseHead));
-        let header = Header { guardian: GuardianId(me as u8), mark: Mark { position, head } };
+        let header = Header { guardian: GuardianId(me as u8), mark: LedgerHead { position, head } };
         let sign = |statements: &[Statement]| {
             let identity = &DEALT.guardians[me].identity;
             let open = Bulletin::sign(identity, FEDERATION.id(), header, statements.to_vec());

@@ -133,8 +133,9 @@ impl<E: Runtime> Guardian<E> {
 
     /// `None` if the ledger cannot tell.
     async fn holds(&self, shown: &ShownReceipt) -> Option<bool> {
-        let (view, _) = self.view(vec![harbormint_ledger::receipt_key(shown)?]).await.ok()?;
-        view.holds_receipt(shown)
+        let (read_set, _) =
+            self.read_set(vec![harbormint_ledger::receipt_key(shown)?]).await.ok()?;
+        read_set.holds_receipt(shown)
     }
 
     fn halt(&self, proof: Arc<ShownReceipt>) {

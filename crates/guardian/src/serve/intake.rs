@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use harbormint_ledger::{Accepted, Standing, Supply, View};
+use harbormint_ledger::{Accepted, ReadSet, RequestStatus, Supply};
 use harbormint_protocol::{
     Federation, FederationId, LedgerKey, Notice, Refusal, Request, RequestId, Statement, Summary,
     Tag,
@@ -70,7 +70,7 @@ pub(crate) async fn answer<E: Runtime>(
                 (id, pages) => put_off(session, Chore::Question(keyed, pages), [id]),
             }
         }
-        respond_to_all(guardian, session, &(glance.view, glance.books), known);
+        respond_to_all(guardian, session, &(glance.read_set, glance.books), known);
     });
     guardian.metrics.observe(Stage::Intake, since, guardian.context.current());
 }
@@ -81,7 +81,10 @@ pub(crate) async fn answer_from_disk<E: Runtime>(
     session: &Session,
     keyed: Keyed,
 ) {
-    match guardian.view_with(keyed.ledger_keys().collect(), |books| books.supply().clone()).await {
+    match guardian
+        .read_set_with(keyed.ledger_keys().collect(), |books| books.supply().clone())
+        .await
+    {
         Ok(ledger) => respond_to_all(guardian, session, &ledger, vec![keyed]),
         // A damaged segment is never answered from. It is being fetched again.
         Err(_) => session.outbox.busy(keyed.id),
@@ -91,7 +94,7 @@ pub(crate) async fn answer_from_disk<E: Runtime>(
 fn respond_to_all<E: Runtime>(
     guardian: &Guardian<E>,
     session: &Session,
-    ledger: &(View, Supply),
+    ledger: &(ReadSet, Supply),
     questions: Vec<Keyed>,
 ) {
     let accepted = questions.into_iter().filter_map(|q| respond(guardian, session, ledger, q));
@@ -121,7 +124,7 @@ fn key<E: Runtime>(guardian: &Guardian<E>, session: &Session, question: Question
 fn respond<E: Runtime>(
     guardian: &Guardian<E>,
     Session { outbox, admit, .. }: &Session,
-    ledger: &(View, Supply),
+    ledger: &(ReadSet, Supply),
     keyed: Keyed,
 ) -> Option<Accepted> {
     let id = keyed.id;
@@ -149,25 +152,29 @@ fn respond<E: Runtime>(
     accepted
 }
 
-fn decide(federation: FederationId, (view, supply): &(View, Supply), keyed: Keyed) -> Answer {
+fn decide(
+    federation: FederationId,
+    (read_set, supply): &(ReadSet, Supply),
+    keyed: Keyed,
+) -> Answer {
     let Keyed { question, id, tag, inputs } = keyed;
-    let sign = |summary| view.accepted(federation, summary).map_or(Answer::Wait, Answer::Sign);
-    let mut standing = view.judge(id, &tag, &inputs);
+    let sign = |summary| read_set.accepted(federation, summary).map_or(Answer::Wait, Answer::Sign);
+    let mut status = read_set.judge(id, &tag, &inputs);
     if let Question::Submit(request) | Question::Inquire(request) = &question {
-        standing = supply.judge(standing, id, request);
+        status = supply.judge(status, id, request);
     }
-    match (standing, question) {
-        (Standing::Open, Question::Submit(request)) => Answer::Admit(request),
-        (Standing::Open, _) => Answer::Wait,
+    match (status, question) {
+        (RequestStatus::Open, Question::Submit(request)) => Answer::Admit(request),
+        (RequestStatus::Open, _) => Answer::Wait,
         // Without the inputs we do not know the reason, and a watch's id may not even be of its
         // tag. To sign a refusal here would let anyone frame us.
-        (Standing::Refused(_), Question::Watch(..) | Question::Collect(_)) => Answer::Wait,
-        (Standing::Refused(refusal), Question::Submit(_) | Question::Inquire(_)) => {
+        (RequestStatus::Refused(_), Question::Watch(..) | Question::Collect(_)) => Answer::Wait,
+        (RequestStatus::Refused(refusal), Question::Submit(_) | Question::Inquire(_)) => {
             Answer::Refuse(refusal)
         }
-        (Standing::Accepted(_), Question::Watch(..)) => Answer::Known,
-        (Standing::Accepted(_), Question::Collect(summary)) => sign(summary),
-        (Standing::Accepted(_), Question::Submit(request) | Question::Inquire(request)) => {
+        (RequestStatus::Accepted(_), Question::Watch(..)) => Answer::Known,
+        (RequestStatus::Accepted(_), Question::Collect(summary)) => sign(summary),
+        (RequestStatus::Accepted(_), Question::Submit(request) | Question::Inquire(request)) => {
             sign(request.summary())
         }
     }
@@ -228,14 +235,14 @@ mod tests {
                 Verified::by_vouchers(federation, reissue(1, 1)).expect("it is valid").into(),
             ),
         )];
-        let empty = View::new(keys(&spend), vec![None; 2]);
+        let empty = ReadSet::new(keys(&spend), vec![None; 2]);
         let store = BTreeMap::from_iter(
             books.apply(federation, empty, &spend).expect("it balances").inserts,
         );
 
         let keyed = Keyed::new(federation, question).expect("it is well formed");
         let (keys, values) = keyed.ledger_keys().map(|key| (key, store.get(&key).cloned())).unzip();
-        decide(federation.id(), &(View::new(keys, values), books.supply().clone()), keyed)
+        decide(federation.id(), &(ReadSet::new(keys, values), books.supply().clone()), keyed)
     }
 
     /// The answers to `Submit`, `Inquire`, `Watch` and `Collect`.

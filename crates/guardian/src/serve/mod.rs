@@ -6,11 +6,11 @@
 
 pub(crate) mod admit;
 pub(crate) mod chores;
+pub(crate) mod connection_slot;
 pub(crate) mod intake;
 pub(crate) mod read;
 pub(crate) mod reply;
 pub(crate) mod resources;
-pub(crate) mod seat;
 pub(crate) mod session;
 pub(crate) mod sign;
 pub(crate) mod watches;

@@ -3,7 +3,7 @@
 //! Promise 3: a read sees all that this guardian has ever attested, because statements are made
 //! from the same state, and a restarted guardian serves no session until it is past them.
 
-use harbormint_ledger::View;
+use harbormint_ledger::ReadSet;
 use harbormint_protocol::{
     LedgerKey, Nonce, Notice, Position, Reading, Rejection, Serial, Statement, Tag, Topic,
     limits::READ_ITEMS_MAX,
@@ -28,7 +28,7 @@ pub(crate) async fn answer<E: Runtime>(guardian: &Guardian<E>, session: &Session
     let keys = read.keys();
     let glance = guardian.glance(&keys, |books| books.mark().position).await;
     match glance.pages(keys) {
-        0 => outbox.state(vec![read.statement(&glance.view, glance.books)]),
+        0 => outbox.state(vec![read.statement(&glance.read_set, glance.books)]),
         pages => {
             let topic = read.topic();
             if !session.chores.offer(Chore::Read(read, pages)) {
@@ -44,8 +44,8 @@ pub(crate) async fn answer_from_disk<E: Runtime>(
     outbox: &Outbox,
     read: Read,
 ) {
-    if let Ok((view, position)) = guardian.view(read.keys()).await {
-        outbox.state(vec![read.statement(&view, position)]);
+    if let Ok((read_set, position)) = guardian.read_set(read.keys()).await {
+        outbox.state(vec![read.statement(&read_set, position)]);
     }
 }
 
@@ -74,14 +74,14 @@ impl Read {
         }
     }
 
-    fn statement(self, view: &View, position: Position) -> Statement {
+    fn statement(self, read_set: &ReadSet, position: Position) -> Statement {
         match self {
             Self::Check(nonce, serials) => {
-                let items = serials.into_iter().map(|it| (it, view.holds(&it.ledger_key())));
+                let items = serials.into_iter().map(|it| (it, read_set.holds(&it.ledger_key())));
                 Statement::Checked(Reading { nonce, position, items: items.collect() })
             }
             Self::Find(nonce, tags) => {
-                let items = tags.into_iter().map(|tag| (tag, view.record(&tag)));
+                let items = tags.into_iter().map(|tag| (tag, read_set.record(&tag)));
                 Statement::Found(Reading { nonce, position, items: items.collect() })
             }
         }

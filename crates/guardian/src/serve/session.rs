@@ -24,11 +24,11 @@ use tokio::sync::{mpsc, watch};
 use super::{
     admit,
     chores::{self, Chore},
+    connection_slot::{ConnectionSlot, Seats, Stage},
     intake::{self, Question},
     read::{self, Read},
     reply::{self, Outbox},
     resources::{Commons, Metered, Resources},
-    seat::{Seat, Seats, Stage},
 };
 use crate::{
     Error, Runtime,
@@ -91,13 +91,13 @@ pub(crate) async fn listen<E: Runtime>(
             accepted = accept => match accepted {
                 Ok((address, sink, stream)) if *live.borrow() => {
                     let resources = commons.enter(address.ip());
-                    let seat = seats.take(resources.guest.clone());
+                    let slot = seats.take(resources.guest.clone());
                     let work = serve(
                         context.child("handshake"),
                         guardian.clone(),
                         reserve.clone(),
                         resources.clone(),
-                        seat,
+                        slot,
                         (sink, stream),
                     );
                     let task = Task { work: work.boxed(), resources, is_established: false };
@@ -145,23 +145,23 @@ impl Task {
     }
 }
 
-/// Each frame renews the client's `seat`.
+/// Each frame renews the client's `slot`.
 async fn serve<E: Runtime>(
     context: E,
     guardian: Arc<Guardian<E>>,
     reserve: impl Reserve,
     resources: Arc<Resources>,
-    mut seat: Seat,
+    mut slot: ConnectionSlot,
     (sink, stream): (SinkOf<E>, StreamOf<E>),
 ) {
     let Ok(call) = Call::hear(&context, sink, resources.meter(stream)).await else { return };
-    seat.advance(Stage::Handshake);
+    slot.advance(Stage::Handshake);
     drop(resources.frames.pay(wire::HANDSHAKE).await);
     let (namespace, identity) = (guardian.federation.id().0, &guardian.keys.identity);
     let handshake = call.accept(context, &namespace, identity, FRAME_BYTES_MAX as u32);
     let Ok((sender, receiver)) = handshake.await else { return };
     // It is kept after the client has hung up, or what that has asked could not be thrown out.
-    seat.advance(Stage::Session);
+    slot.advance(Stage::Session);
 
     let (outbox, replies) = Outbox::new(resources.clone());
     let (admit, candidates) = admit::Queue::new(outbox.clone());
@@ -169,7 +169,7 @@ async fn serve<E: Runtime>(
     let (deposits, transfers) = chores::Queue::new(resources);
     let session = Session { outbox, admit, chores, deposits };
     let (received, queries) = mpsc::channel(FRAME_QUERIES_MAX);
-    let read = read_frames(&guardian, &session.outbox, &mut seat, receiver, received);
+    let read = read_frames(&guardian, &session.outbox, &mut slot, receiver, received);
     select! {
         () = join(read, answer_queries(&guardian, &session, queries)).map(drop) => {},
         () = reply::write(&guardian, replies, sender) => {},
@@ -182,7 +182,7 @@ async fn serve<E: Runtime>(
 async fn read_frames<E: Runtime>(
     guardian: &Arc<Guardian<E>>,
     outbox: &Outbox,
-    seat: &mut Seat,
+    slot: &mut ConnectionSlot,
     mut receiver: Receiver<Metered<StreamOf<E>>>,
     received: mpsc::Sender<Received>,
 ) {
@@ -193,7 +193,7 @@ async fn read_frames<E: Runtime>(
             next = &mut next => next,
             // Its next frame may be a long way off, and a crowd could throw it out meanwhile.
             () = resources.first_earning() => {
-                seat.renew(true);
+                slot.renew(true);
                 next.await
             },
         };
@@ -201,7 +201,7 @@ async fn read_frames<E: Runtime>(
             Ok(frame) => frame,
             Err(error) => break error,
         };
-        seat.renew(resources.has_earned());
+        slot.renew(resources.has_earned());
         let count = count_queries(&frame);
         drop(resources.frames.pay(wire::MESSAGE + price::QUERY * count.unwrap_or(0)).await);
         match count.and_then(|_| decode::<Vec<Query>>(&frame)) {

@@ -20,10 +20,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use super::reply::Outbox;
 use crate::{
     Runtime,
+    cpu_pool::holding,
     guardian::Guardian,
     limits::{DRAFT_JOB_OUTPUTS_MIN, DRAFT_OUTPUTS_PER_CORE, SIGN_OUTPUTS_TARGET},
     metrics::{Metrics, Stage},
-    pool::holding,
 };
 
 /// The shares of some requests, made or in the making. Dropping them cancels the work.

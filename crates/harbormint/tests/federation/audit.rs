@@ -78,7 +78,7 @@ async fn forge(local: &Local, member: &Member, fact: Acceptance) {
     let position = fact.position;
     let attest = |number| {
         let (_, keys) = read_keys(&local.layout().keys(guardian(number)), None).unwrap();
-        let mark = Mark { position, head: Digest([0; 32]) };
+        let mark = LedgerHead { position, head: Digest([0; 32]) };
         let (id, header) = (member.federation.id(), Header { guardian: GuardianId(number), mark });
         Bulletin::sign(&keys.identity, id, header, vec![fact.statement()]).attestation(0)
     };

@@ -186,7 +186,12 @@ async fn assert_problem(member: &Member, endpoint: Endpoint, body: Vec<u8>, reje
 }
 
 /// `notes` can still be spent, and spending them is the ledger's first change since `before`.
-async fn assert_unchanged(local: &mut Local, member: &Member, before: Mark, notes: &[OwnedNote]) {
+async fn assert_unchanged(
+    local: &mut Local,
+    member: &Member,
+    before: LedgerHead,
+    notes: &[OwnedNote],
+) {
     assert_eq!(local.settled_status().unwrap().mark, before);
     member.reissue(notes).await;
     assert_eq!(local.settled_status().unwrap().mark.position.0, before.position.0 + 1);

@@ -64,7 +64,12 @@ impl Mint {
         self.verify_all(std::slice::from_ref(request))[0]
     }
 
-    pub fn bulletin(&self, guardian: u8, mark: Mark, statements: Vec<Statement>) -> OpenBulletin {
+    pub fn bulletin(
+        &self,
+        guardian: u8,
+        mark: LedgerHead,
+        statements: Vec<Statement>,
+    ) -> OpenBulletin {
         let identity = &self.0.guardians[usize::from(guardian)].identity;
         let header = Header { guardian: GuardianId(guardian), mark };
         Bulletin::sign(identity, self.federation().id(), header, statements)
@@ -75,7 +80,7 @@ impl Mint {
         self.say_at(guardian, mark(100, "true"), statement)
     }
 
-    pub fn say_at(&self, guardian: u8, mark: Mark, statement: Statement) -> Attested {
+    pub fn say_at(&self, guardian: u8, mark: LedgerHead, statement: Statement) -> Attested {
         let other = acceptance(RequestId([guardian; 32]), 1).statement();
         self.bulletin(guardian, mark, vec![other, statement]).attested(1)
     }
@@ -104,8 +109,8 @@ pub fn denomination(exponent: u8) -> Denomination {
     Denomination::new(exponent).unwrap()
 }
 
-pub fn mark(position: u64, history: &str) -> Mark {
-    Mark { position: Position(position), head: hash(history, &position) }
+pub fn mark(position: u64, history: &str) -> LedgerHead {
+    LedgerHead { position: Position(position), head: hash(history, &position) }
 }
 
 pub fn acceptance(id: RequestId, position: u64) -> Acceptance {

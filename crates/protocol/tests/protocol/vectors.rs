@@ -252,7 +252,7 @@ fn locked(mint: &Mint, out: &mut Vectors) {
     out.text("text.locked", LockedToken { payee, notes: vec![locked] });
 }
 
-const MARK: Mark = Mark { position: Position(3), head: Digest([0x41; 32]) };
+const MARK: LedgerHead = LedgerHead { position: Position(3), head: Digest([0x41; 32]) };
 const NONCE: Nonce = Nonce([0x42; 32]);
 const REFUSAL: Refusal = Refusal { id: RequestId([0x44; 32]), conflict: Conflict::InputSpent };
 

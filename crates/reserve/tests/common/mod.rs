@@ -4,8 +4,8 @@
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Bulletin, Dealt, Digest, Fact, GuardianId, Header, Mark, Nonce,
-    OpenBulletin, Payout, Position, Receipt, RequestId, hash,
+    Acceptance, Account, Amount, Bulletin, Dealt, Digest, Fact, GuardianId, Header, LedgerHead,
+    Nonce, OpenBulletin, Payout, Position, Receipt, RequestId, hash,
 };
 use harbormint_reserve::{
     SignedTransfer, Transfer,
@@ -59,7 +59,7 @@ impl Cast {
     }
 
     pub fn bulletin(&self, guardian: u8, facts: &[Acceptance]) -> OpenBulletin {
-        let mark = Mark { position: Position(0), head: Digest([0; 32]) };
+        let mark = LedgerHead { position: Position(0), head: Digest([0; 32]) };
         let header = Header { guardian: GuardianId(guardian), mark };
         let identity = &self.dealt.guardians[usize::from(guardian)].identity;
         let statements = facts.iter().map(|fact| fact.statement()).collect();

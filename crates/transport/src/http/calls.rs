@@ -20,12 +20,12 @@ pub struct Site {
     /// Answers the calls,
     pub router: Router,
     /// except those that have had to make way in a full server.
-    pub turned_out: fn(Effect) -> Response,
+    pub turned_out: fn(CallProgress) -> Response,
 }
 
 /// What a call that is turned out may have done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Effect {
+pub enum CallProgress {
     /// It only reads, or its body had not all come.
     None,
     /// Its handler may have begun.

@@ -68,7 +68,7 @@ use crate::{
     tls::Tls,
 };
 use calls::Calls;
-pub use calls::{Effect, Site};
+pub use calls::{CallProgress, Site};
 use toll::Toll;
 
 /// What all of a server's clients may hold between them. See [`Room`].
@@ -240,7 +240,7 @@ impl Connection {
         &self,
         request: Request<Incoming>,
         router: &TowerToHyperService<Router>,
-        turned_out: fn(Effect) -> Response,
+        turned_out: fn(CallProgress) -> Response,
     ) -> impl Future<Output = Result<Response, axum::Error>> + use<> {
         let (is_multiplexed, is_safe) =
             (request.version() == Version::HTTP_2, request.method().is_safe());
@@ -279,7 +279,8 @@ impl Connection {
                 answer = answer => return answer,
             }
             let has_begun = !is_safe && is_whole.load(Relaxed);
-            let mut response = turned_out(if has_begun { Effect::Unknown } else { Effect::None });
+            let mut response =
+                turned_out(if has_begun { CallProgress::Unknown } else { CallProgress::None });
             if !is_multiplexed {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }

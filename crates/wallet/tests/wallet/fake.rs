@@ -11,9 +11,9 @@ use harbormint_client::{Answer, Error, Issued, Mint, Readings};
 use harbormint_crypto::bls;
 use harbormint_protocol::{
     Acceptance, Account, Amount, Attested, Bulletin, Certificate, Conflict, Dealt, Deposit, Digest,
-    Fact, GuardianId, Header, LedgerKey, Mark, Nonce, Note, Output, Paid, Position, Proof, Reading,
-    Receipt, Record, Refusal, Rejection, Request, Serial, Statement, Summary, Tag, TransferId,
-    Verified, verify_all,
+    Fact, GuardianId, Header, LedgerHead, LedgerKey, Nonce, Note, Output, Paid, Position, Proof,
+    Reading, Receipt, Record, Refusal, Rejection, Request, Serial, Statement, Summary, Tag,
+    TransferId, Verified, verify_all,
 };
 use harbormint_reserve::{
     self as reserve, Accounts, LocalReserve, Page, Reserve, SignedTransfer, Transfer,
@@ -177,7 +177,7 @@ impl World {
 
     fn attest(&self, statement: Statement, signers: u8) -> Vec<Attested> {
         let attest = |guardian: u8| {
-            let mark = Mark { position: Position(0), head: Digest([0; 32]) };
+            let mark = LedgerHead { position: Position(0), head: Digest([0; 32]) };
             let header = Header { guardian: GuardianId(guardian), mark };
             let key = &self.dealt.guardians[usize::from(guardian)].identity;
             Bulletin::sign(key, self.dealt.federation.id(), header, vec![statement.clone()])

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_client::{Answer, Issued};
 use harbormint_crypto::bls::EncodedPoint;
 use harbormint_protocol::{
-    Amount, Attested, Deposit, Federation, GuardianId, Mark, Outcome, Payout, Position, Proof,
-    RequestId, Serial,
+    Amount, Attested, Deposit, Federation, GuardianId, LedgerHead, Outcome, Payout, Position,
+    Proof, RequestId, Serial,
 };
 use harbormint_reserve::Movement;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ pub struct Opening {
     /// How many there are.
     pub parts: u16,
     /// Where the ledger stood.
-    pub mark: Mark,
+    pub mark: LedgerHead,
     /// What all unspent notes were worth. This much is taken to be backed.
     pub outstanding: Amount,
 }

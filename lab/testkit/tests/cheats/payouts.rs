@@ -18,8 +18,8 @@ use harbormint_guardian::Phase;
 use harbormint_ordering::{Header, LaneName, SignedBatch, wire::Bulk};
 use harbormint_protocol::{
     Acceptance, Account, Amount, Bulletin, Denomination, Deposit, Digest, Entry, Fact, GuardianId,
-    Mark, Nonce, Note, OpenBulletin, OutputSecret, OwnedNote, Paid, Payout, Position, Receipt,
-    Request, RequestId, Serial, Tag, Terms, TransferId, encode,
+    LedgerHead, Nonce, Note, OpenBulletin, OutputSecret, OwnedNote, Paid, Payout, Position,
+    Receipt, Request, RequestId, Serial, Tag, Terms, TransferId, encode,
 };
 use harbormint_reserve::{
     Accounts, Error, LocalReserve, Reserve, Transfer, limits::ENDORSEMENTS_PER_GUARDIAN_MAX,
@@ -199,7 +199,7 @@ fn a_guardian_that_halts_during_a_delivery_makes_no_other() {
 }
 
 fn attest(world: &World, guardian: u8, facts: &[Acceptance]) -> OpenBulletin {
-    let mark = Mark { position: Position(0), head: Digest([0; 32]) };
+    let mark = LedgerHead { position: Position(0), head: Digest([0; 32]) };
     let header = harbormint_protocol::Header { guardian: GuardianId(guardian), mark };
     let identity = &world.setups[usize::from(guardian)].keys.identity;
     let statements = facts.iter().map(|fact| fact.statement()).collect();

@@ -256,7 +256,7 @@ fn longest_find() -> Query {
 
 /// A proof that does not hold. It has no answer.
 fn accusation(world: &World) -> Query {
-    let mark = Mark { position: Position(0), head: Digest([0; 32]) };
+    let mark = LedgerHead { position: Position(0), head: Digest([0; 32]) };
     let header = Header { guardian: GuardianId(1), mark };
     let said = vec![Statement::Shares(Shares { id: RequestId([0; 32]), shares: Vec::new() })];
     let forger = SigningKey::from_seed([0; 32]);

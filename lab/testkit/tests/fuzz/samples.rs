@@ -90,7 +90,7 @@ pub fn wrong_shares() -> Statement {
 }
 
 pub fn bulletin(guardian: u8, statements: Vec<Statement>) -> OpenBulletin {
-    let mark = Mark { position: Position(9), head: Digest([9; 32]) };
+    let mark = LedgerHead { position: Position(9), head: Digest([9; 32]) };
     let header = Header { guardian: GuardianId(guardian), mark };
     let identity = &DEALT.guardians[usize::from(guardian)].identity;
     Bulletin::sign(identity, federation().id(), header, statements)

@@ -25,7 +25,8 @@ fn broken(exponents: &[u8], fee: u64) -> Vec<Promise> {
         Draft::new(federation, exponents.iter().copied().map(denomination)).spend(&[note]);
 
     let (id, position) = (request.id(federation.id()), Position(OPENING.mark.position.0 + 1));
-    let mark = Mark { position, head: hash("harbormint/1/head", &(OPENING.mark.head, 0u8, id)) };
+    let mark =
+        LedgerHead { position, head: hash("harbormint/1/head", &(OPENING.mark.head, 0u8, id)) };
     let say = |guardian: u8, statement| {
         let header = Header { guardian: GuardianId(guardian), mark };
         let identity = &dealt.guardians[usize::from(guardian)].identity;

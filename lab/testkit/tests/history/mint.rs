@@ -20,7 +20,7 @@ pub static DEALT: LazyLock<Dealt> =
 pub const OPENING: Opening = Opening {
     part: 0,
     parts: 1,
-    mark: Mark { position: Position(100), head: Digest([7; 32]) },
+    mark: LedgerHead { position: Position(100), head: Digest([7; 32]) },
     outstanding: Amount(1000),
 };
 
@@ -33,7 +33,7 @@ pub const NOTE: Amount = Amount(8);
 pub struct Mint {
     /// Each event's time is its index, in ticks.
     pub events: Vec<Event>,
-    pub mark: Mark,
+    pub mark: LedgerHead,
     pub outstanding: u64,
     rng: ChaCha20Rng,
 }
@@ -190,7 +190,7 @@ impl Mint {
 
     fn advance(&mut self, kind: u8, id: RequestId) {
         let head = hash("harbormint/1/head", &(self.mark.head, kind, id));
-        self.mark = Mark { position: Position(self.mark.position.0 + 1), head };
+        self.mark = LedgerHead { position: Position(self.mark.position.0 + 1), head };
     }
 
     fn bulletin(&self, guardian: u8, statement: Statement) -> OpenBulletin {

@@ -128,7 +128,7 @@ impl Shared {
 #[cfg(test)]
 mod tests {
     use harbormint_protocol::{
-        Acceptance, Bulletin, Dealt, Digest, Fact, Header, Mark, Position, Receipt,
+        Acceptance, Bulletin, Dealt, Digest, Fact, Header, LedgerHead, Position, Receipt,
     };
 
     use super::*;
@@ -144,7 +144,7 @@ mod tests {
         let fact = Acceptance { id: prepared.request.id(federation.id()), position, payout: None };
         let signers = federation.guardian_ids().zip(&dealt.guardians).take(federation.t());
         let attestations = signers.map(|(guardian, keys)| {
-            let header = Header { guardian, mark: Mark { position, head: Digest([0; 32]) } };
+            let header = Header { guardian, mark: LedgerHead { position, head: Digest([0; 32]) } };
             let statements = vec![fact.statement()];
             Bulletin::sign(&keys.identity, federation.id(), header, statements).attestation(0)
         });

@@ -5,8 +5,8 @@ use std::{collections::HashMap, sync::Arc};
 use harbormint_crypto::{bls::EncodedPoint, ed25519::Signature};
 use harbormint_protocol::{
     Acceptance, Attestation, Attested, Certificate, Conflict, Deposit, Fact, Federation,
-    GuardianId, Header, Inputs, Mark, Nonce, Outcome, Payout, Query, Reply, Request, RequestId,
-    Statement, decode, encode,
+    GuardianId, Header, Inputs, LedgerHead, Nonce, Outcome, Payout, Query, Reply, Request,
+    RequestId, Statement, decode, encode,
 };
 
 use super::{
@@ -48,7 +48,7 @@ facts! {
     sampled_points: ((RequestId, Option<GuardianId>, Vec<EncodedPoint>), Moment),
     /// Every blind signature.
     issued_points: Key,
-    marks: (GuardianId, Moment, Mark),
+    marks: (GuardianId, Moment, LedgerHead),
     /// A guardian had signed something about this position by then.
     progress: (GuardianId, Moment, u64),
     asked: (Nonce, Moment),

@@ -1,7 +1,7 @@
 //! Promise 3: one sequence of changes, which agrees with the clients' clocks.
 
 use borsh::BorshSerialize;
-use harbormint_protocol::{Digest, Mark, RequestId, hash};
+use harbormint_protocol::{Digest, LedgerHead, RequestId, hash};
 use rayon::prelude::*;
 
 use super::{Facts, Fate, Moment, Promise, Run, accepted};
@@ -108,7 +108,7 @@ impl<'a> Order<'a> {
     }
 
     /// Works out the head at `to` from the one at `from`. Returns how many positions that proved.
-    fn chain(&self, run: &Run, from: Mark, to: Mark) -> u64 {
+    fn chain(&self, run: &Run, from: LedgerHead, to: LedgerHead) -> u64 {
         let (start, end) = (from.position.0, to.position.0);
         let known = &self.up_to(end)[self.up_to(start).len()..];
         if !run.is_whole && known.len() as u64 != end - start {

@@ -14,11 +14,11 @@ use crate::Accepted;
 ///
 /// Asking about any other key panics, so "not looked up" can never pass for "not spent".
 #[derive(Debug)]
-pub struct View(BTreeMap<LedgerKey, Option<Bytes>>);
+pub struct ReadSet(BTreeMap<LedgerKey, Option<Bytes>>);
 
 /// Where a request stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum RequestStatus {
     /// Nothing is in its way yet.
     Open,
     /// It is in the ledger.
@@ -27,7 +27,7 @@ pub enum Standing {
     Refused(Refusal),
 }
 
-/// The key that [`View::holds_receipt`] needs, if the ledger can tell at all.
+/// The key that [`ReadSet::holds_receipt`] needs, if the ledger can tell at all.
 pub fn receipt_key(ShownReceipt { receipt, summary }: &ShownReceipt) -> Option<LedgerKey> {
     match summary {
         Some(summary) => Some(summary.terms.tag.ledger_key()),
@@ -35,7 +35,7 @@ pub fn receipt_key(ShownReceipt { receipt, summary }: &ShownReceipt) -> Option<L
     }
 }
 
-impl View {
+impl ReadSet {
     /// Pairs each key with what the store holds under it.
     pub fn new(keys: Vec<LedgerKey>, values: Vec<Option<Bytes>>) -> Self {
         assert_eq!(keys.len(), values.len(), "each key has an answer");
@@ -46,19 +46,19 @@ impl View {
     ///
     /// Only [`Books::apply`](crate::Books::apply) turns `Open` into accepted, and it marks the
     /// inputs as spent before it judges the next request.
-    pub fn judge(&self, id: RequestId, tag: &Tag, inputs: &[LedgerKey]) -> Standing {
+    pub fn judge(&self, id: RequestId, tag: &Tag, inputs: &[LedgerKey]) -> RequestStatus {
         // The record comes first, or a request sent again would lose to itself.
         if let Some(acceptance) = self.acceptance(id, tag) {
-            return Standing::Accepted(acceptance);
+            return RequestStatus::Accepted(acceptance);
         }
         // Promise 1: the first spend in the order wins.
         if inputs.iter().any(|key| self.holds(key)) {
-            return Standing::Refused(Refusal { id, conflict: Conflict::InputSpent });
+            return RequestStatus::Refused(Refusal { id, conflict: Conflict::InputSpent });
         }
         if self.holds(&tag.ledger_key()) {
-            return Standing::Refused(Refusal { id, conflict: Conflict::TagUsed });
+            return RequestStatus::Refused(Refusal { id, conflict: Conflict::TagUsed });
         }
-        Standing::Open
+        RequestStatus::Open
     }
 
     /// Whether the ledger holds `key`. For a note's key, that is whether it is spent.

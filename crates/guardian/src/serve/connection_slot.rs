@@ -31,7 +31,7 @@ pub(crate) enum Stage {
     Useful,
 }
 
-pub(crate) struct Seat {
+pub(crate) struct ConnectionSlot {
     seats: Seats,
     guest: Guest,
     held: Held,
@@ -49,15 +49,15 @@ impl Seats {
         Self { contested: Room::new(count - kept), kept: Arc::new(Semaphore::new(kept)) }
     }
 
-    /// A seat for a new connection, at the cost of another's if need be.
-    pub fn take(&self, guest: Guest) -> Seat {
-        let mut seat = Seat { seats: self.clone(), guest, held: Held::Nothing };
-        seat.advance(Stage::Silent);
-        seat
+    /// A slot for a new connection, at the cost of another's if need be.
+    pub fn take(&self, guest: Guest) -> ConnectionSlot {
+        let mut slot = ConnectionSlot { seats: self.clone(), guest, held: Held::Nothing };
+        slot.advance(Stage::Silent);
+        slot
     }
 }
 
-impl Seat {
+impl ConnectionSlot {
     /// Gives the old place up first, so that nobody has to make way.
     pub fn advance(&mut self, stage: Stage) {
         self.held = Held::Nothing;

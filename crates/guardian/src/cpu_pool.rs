@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Runs as many jobs at once as there are cores. Each caller bounds how many it has waiting.
-pub(crate) struct Pool<E> {
+pub(crate) struct CpuPool<E> {
     context: E,
     metrics: Arc<Metrics>,
     size: usize,
@@ -45,7 +45,7 @@ struct Job {
     work: Box<dyn FnOnce(&mut ChaCha20Rng) + Send>,
 }
 
-impl<E: Runtime> Pool<E> {
+impl<E: Runtime> CpuPool<E> {
     pub fn new(context: E, metrics: Arc<Metrics>, size: NonZeroUsize) -> Self {
         let shared = Arc::new(Shared { lines: Mutex::default(), waiting: Semaphore::new(0) });
         for _ in 0..size.get() {
