@@ -174,7 +174,7 @@ impl Findings {
         let is_unmatched = reports.iter().filter(|(_, it)| !it.is_matched).count() > federation.f();
         let (reporter, current) = believed(reports, federation.f());
         let alarms = answers.iter().filter(|answer| answer.totals.closed_keysets > 0).count();
-        let is_overdrawn = alarms > federation.f()
+        let is_overdrawn = federation.committee().includes_honest(alarms)
             || checkpoint.as_ref().is_some_and(|it| it.reckoning.totals.closed_keysets > 0);
         Self {
             checkpoint,

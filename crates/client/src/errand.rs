@@ -83,7 +83,8 @@ impl Errand {
             return Some(Error::PayoutsBacklogged);
         }
         // f+1 include an honest one. After a timeout, a slow guardian may yet come through.
-        let is_put_off = self.busy.len() > world.federation.f() && self.timeouts == 0;
+        let is_put_off =
+            world.federation.committee().includes_honest(self.busy.len()) && self.timeouts == 0;
         if world.now < self.held_until {
             if is_put_off {
                 self.tried = self.tried.without(mem::take(&mut self.busy));
@@ -111,7 +112,8 @@ impl Errand {
         if matches!(self.soundness, Soundness::Doubted(_)) {
             return None;
         }
-        let is_dropped = self.holder.is_none() && self.busy.len() <= world.federation.f();
+        let is_dropped =
+            self.holder.is_none() && !world.federation.committee().includes_honest(self.busy.len());
         if is_dropped && self.stays_held(world) {
             return None;
         }

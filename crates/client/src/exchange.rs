@@ -108,7 +108,7 @@ impl Exchange {
         }
 
         // Once an honest guardian has accepted, ordering it again would bring nothing.
-        if self.tally.accepted_by.len() <= world.federation.f() {
+        if !world.federation.committee().includes_honest(self.tally.accepted_by.len()) {
             for errand in &mut self.errands {
                 if let Some(holder) = errand.hand_on(world) {
                     self.ask_at[holder.index()] = world.now + RENEWAL_INTERVAL;
@@ -181,7 +181,7 @@ impl Exchange {
                 if let Some(errand) = self.errands.first() {
                     world.receipts.insert(&errand.request, receipt);
                     // An old request is answered without being ordered, which says nothing of pace.
-                    if self.known_to.len() <= world.federation.f() {
+                    if !world.federation.committee().includes_honest(self.known_to.len()) {
                         errand.accepted(world);
                     }
                 }
@@ -292,7 +292,8 @@ impl Exchange {
 
     fn ask(&mut self, guardian: GuardianId, world: &mut World) {
         self.ask_at[guardian.index()] = world.now + RENEWAL_INTERVAL;
-        let is_accepted = self.tally.accepted_by.len() > world.federation.f();
+        let is_accepted =
+            world.federation.committee().includes_honest(self.tally.accepted_by.len());
         if is_accepted || self.known_to.contains(guardian) || self.errands.is_empty() {
             world.sessions.send(guardian, Query::Collect(Summary::clone(&self.summary)));
         } else if self.inquiring {

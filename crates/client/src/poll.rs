@@ -132,7 +132,8 @@ impl Poll {
     /// `guardian` knows no such deposit. It takes an honest one's word to pass that on.
     pub fn deny(&mut self, guardian: GuardianId, world: &World) {
         self.denied_by.insert(guardian);
-        if !self.is_answered() && self.denied_by.len() > world.federation.f() {
+        if !self.is_answered() && world.federation.committee().includes_honest(self.denied_by.len())
+        {
             self.answer(Err(Rejection::NoSuchDeposit.into()), world.now);
         }
     }

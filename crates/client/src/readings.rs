@@ -54,7 +54,7 @@ impl Readings {
                 matches!(statement, Statement::Found(it)
                     if it.position >= position && it.items.contains(&(tag, None)))
             });
-            free.count() > federation.f()
+            federation.committee().includes_honest(free.count())
         };
         tags.iter().all(is_free) && self.are_signed(federation)
     }

@@ -8,5 +8,8 @@
 pub mod bls;
 #[doc(hidden)]
 pub mod byte_array;
+mod committee;
 pub mod ed25519;
 pub mod tweak;
+
+pub use committee::{Committee, GUARDIANS_MAX, GUARDIANS_MIN};

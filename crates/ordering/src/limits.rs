@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-/// The fewest guardians that tolerate a fault.
-pub const GUARDIANS_MIN: usize = 4;
-/// The most guardians in a federation.
-pub const GUARDIANS_MAX: usize = 31;
+pub use harbormint_crypto::{GUARDIANS_MAX, GUARDIANS_MIN};
 
 /// How many peer-to-peer channels ordering needs for itself.
 pub const CHANNEL_COUNT: usize = 5;
@@ -106,14 +103,4 @@ pub(crate) const TIMEOUT_DOUBLINGS_MAX: u32 = 7;
 /// The largest certificate, also as an answer to the engine's resolver.
 pub(crate) const fn certificate_bytes_max(guardians: usize) -> usize {
     VOTE_BYTES_MAX + 64 * guardians
-}
-
-/// How many guardians may be faulty.
-pub(crate) const fn faults(guardians: usize) -> usize {
-    (guardians - 1) / 3
-}
-
-/// How many guardians make a quorum.
-pub(crate) const fn quorum(guardians: usize) -> usize {
-    guardians - faults(guardians)
 }

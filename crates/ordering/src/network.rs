@@ -5,6 +5,7 @@ use std::sync::Arc;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Receiver as _, Recipients, Sender};
 use commonware_runtime::Spawner;
+use harbormint_crypto::Committee;
 use harbormint_transport::policer;
 use tokio::sync::{Semaphore, mpsc};
 
@@ -15,16 +16,20 @@ use crate::{
     wire::{Bulk, Control, encode},
 };
 
-/// Who is who.
-pub(crate) struct Federation {
+/// Which key holds each seat of the committee, and which seat is ours.
+pub(crate) struct Roster {
     pub namespace: [u8; 32],
-    pub roster: Vec<PublicKey>,
+    pub keys: Vec<PublicKey>,
     pub me: u8,
 }
 
-impl Federation {
+impl Roster {
     pub fn size(&self) -> usize {
-        self.roster.len()
+        self.keys.len()
+    }
+
+    pub fn committee(&self) -> Committee {
+        Committee::of(self.size())
     }
 
     /// Every guardian's number, ours included.
@@ -34,7 +39,7 @@ impl Federation {
 
     /// The number of another guardian.
     pub fn peer(&self, key: &PublicKey) -> Option<u8> {
-        let guardian = u8::try_from(self.roster.binary_search(key).ok()?).ok()?;
+        let guardian = u8::try_from(self.keys.binary_search(key).ok()?).ok()?;
         (guardian != self.me).then_some(guardian)
     }
 }
@@ -42,7 +47,7 @@ impl Federation {
 /// Sends without waiting, and without any promise of arrival.
 #[derive(Clone)]
 pub(crate) struct Outbox<S> {
-    pub federation: Arc<Federation>,
+    pub roster: Arc<Roster>,
     bulk: S,
     control: S,
     /// For each guardian, a permit for each answer that we have asked for and not had.
@@ -50,9 +55,9 @@ pub(crate) struct Outbox<S> {
 }
 
 impl<S: Sender<PublicKey = PublicKey>> Outbox<S> {
-    pub fn new(federation: Arc<Federation>, bulk: S, control: S) -> Self {
-        let owed = federation.guardians().map(|_| Semaphore::new(0)).collect();
-        Self { federation, bulk, control, owed }
+    pub fn new(roster: Arc<Roster>, bulk: S, control: S) -> Self {
+        let owed = roster.guardians().map(|_| Semaphore::new(0)).collect();
+        Self { roster, bulk, control, owed }
     }
 
     /// Sends to one guardian, or to all. Returns the message's size.
@@ -77,7 +82,7 @@ impl<S: Sender<PublicKey = PublicKey>> Outbox<S> {
     }
 
     fn recipients(&self, to: Option<u8>) -> Recipients<PublicKey> {
-        let roster = &self.federation.roster;
+        let roster = &self.roster.keys;
         to.map_or(Recipients::All, |to| Recipients::One(roster[usize::from(to)].clone()))
     }
 }
@@ -95,7 +100,7 @@ pub(crate) struct ControlInbox {
 
 #[derive(Clone)]
 struct Checker {
-    federation: Arc<Federation>,
+    roster: Arc<Roster>,
     metrics: Arc<Metrics>,
     owed: Arc<[Semaphore]>,
 }
@@ -109,9 +114,9 @@ impl Inbox {
         bulk: policer::Inbox,
         control: policer::Inbox,
     ) -> Self {
-        let (federation, owed) = (outbox.federation.clone(), outbox.owed.clone());
-        let (checked, queue) = mpsc::channel(federation.size());
-        let checker = Checker { federation, metrics, owed };
+        let (roster, owed) = (outbox.roster.clone(), outbox.owed.clone());
+        let (checked, queue) = mpsc::channel(roster.size());
+        let checker = Checker { roster, metrics, owed };
         // Each peer has its own task, so that its signatures delay only itself.
         for channel in bulk.split() {
             let (checker, checked) = (checker.clone(), checked.clone());
@@ -126,7 +131,7 @@ impl ControlInbox {
     pub async fn recv(&mut self) -> Option<(u8, Control)> {
         loop {
             let (key, bytes) = self.channel.recv().await.ok()?;
-            let Some(peer) = self.checker.federation.peer(&key) else { continue };
+            let Some(peer) = self.checker.roster.peer(&key) else { continue };
             match borsh::from_slice(bytes.as_ref()) {
                 Ok(message) if self.checker.admits_control(&message) => {
                     return Some((peer, message));
@@ -140,7 +145,7 @@ impl ControlInbox {
 impl Checker {
     async fn check_bulk(self, mut channel: policer::Inbox, checked: mpsc::Sender<(u8, Bulk)>) {
         while let Ok((key, bytes)) = channel.recv().await {
-            let Some(peer) = self.federation.peer(&key) else { continue };
+            let Some(peer) = self.roster.peer(&key) else { continue };
             match self.decode_bulk(peer, bytes.as_ref()) {
                 Some(message) if self.is_authentic(&message) => {
                     drop(checked.send((peer, message)).await);
@@ -156,7 +161,7 @@ impl Checker {
         if !Bulk::is_push(bytes) {
             self.owed[usize::from(peer)].try_acquire().ok()?.forget();
         }
-        let whole = |cut: &Cut| cut.tips.len() == self.federation.size();
+        let whole = |cut: &Cut| cut.tips.len() == self.roster.size();
         borsh::from_slice(bytes).ok().filter(|message| match message {
             Bulk::Push(batch) => batch.signed.header.author == peer,
             Bulk::Batches(all) => all.len() <= ANSWER_BATCHES_MAX,
@@ -165,8 +170,8 @@ impl Checker {
     }
 
     fn is_authentic(&self, message: &Bulk) -> bool {
-        let Federation { namespace, roster, .. } = &*self.federation;
-        let authentic = |batch: &SignedBatch| batch.is_authentic(namespace, roster);
+        let Roster { namespace, keys, .. } = &*self.roster;
+        let authentic = |batch: &SignedBatch| batch.is_authentic(namespace, keys);
         match message {
             Bulk::Push(batch) => authentic(batch),
             Bulk::Batches(all) => all.iter().all(authentic),
@@ -175,7 +180,7 @@ impl Checker {
     }
 
     fn admits_control(&self, message: &Control) -> bool {
-        let guardians = self.federation.size();
+        let guardians = self.roster.size();
         match message {
             Control::Proposal(cut) => cut.tips.len() == guardians,
             Control::Report(report) => report.tips.len() == guardians,

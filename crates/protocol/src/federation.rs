@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_crypto::{byte_array, ed25519};
+use harbormint_crypto::{Committee, byte_array, ed25519};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -187,6 +187,11 @@ impl Federation {
         &self.file.keysets
     }
 
+    /// The seats and their thresholds.
+    pub fn committee(&self) -> Committee {
+        self.charter().committee()
+    }
+
     /// The number of guardians.
     pub fn n(&self) -> usize {
         self.charter().guardians.len()
@@ -254,12 +259,17 @@ impl Charter {
 
     /// How many guardians may crash or cheat.
     pub fn f(&self) -> usize {
-        self.guardians.len().saturating_sub(1) / 3
+        self.committee().faults()
     }
 
     /// How many guardians make a quorum. Any two quorums share an honest guardian.
     pub fn t(&self) -> usize {
-        self.guardians.len() - self.f()
+        self.committee().quorum()
+    }
+
+    /// The seats and their thresholds.
+    pub fn committee(&self) -> Committee {
+        Committee::of(self.guardians.len())
     }
 
     /// The number of the guardian with this identity key.

@@ -1,13 +1,9 @@
 //! Every limit that two parties must agree on.
 
+pub use harbormint_crypto::{GUARDIANS_MAX, GUARDIANS_MIN};
+
 /// Notes come in the denominations 2^0 to 2^39.
 pub const DENOMINATIONS: usize = 40;
-
-/// The smallest federation that tolerates one faulty guardian.
-pub const GUARDIANS_MIN: usize = 4;
-
-/// The largest federation.
-pub const GUARDIANS_MAX: usize = 31;
 
 /// Changes of address that a federation file remembers.
 pub const MOVES_MAX: usize = 64;

@@ -66,7 +66,7 @@ impl Proof {
                     && receipt.verify(federation)
             }
             Self::Outvoted { lie, others } => {
-                others.len() > federation.f()
+                federation.committee().includes_honest(others.len())
                     && others
                         .is_sorted_by(|a, b| a.attestation.guardian() < b.attestation.guardian())
                     && others.iter().all(|o| o.contradicts(lie) && o.signer(federation).is_some())

@@ -136,12 +136,9 @@ impl Parity {
     }
 }
 
-/// No numerator or denominator exceeds n!, and 31! has 113 bits.
-const GUARDIANS_MAX: usize = 31;
-
 /// The coefficients that take the values at `signers` to the value at 0, over one denominator.
 fn lagrange(signers: &[u8], n: usize) -> Option<(Vec<i128>, i128)> {
-    if signers.is_empty() || n > GUARDIANS_MAX {
+    if signers.is_empty() || n > crate::GUARDIANS_MAX {
         return None;
     }
     let n = n as i128;

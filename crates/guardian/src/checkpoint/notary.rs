@@ -306,7 +306,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
         let leading = self.votes.leading(vote.heading.epoch).expect("there is a vote");
         if leading.signatures.len() >= self.guardian.federation.t() {
             self.note(leading);
-        } else if leading.signatures.len() > self.guardian.federation.f() {
+        } else if self.guardian.federation.committee().includes_honest(leading.signatures.len()) {
             self.accuse_all_against(&leading);
         }
     }

@@ -8,13 +8,15 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use harbormint_crypto::Committee;
+
 use super::{
     fetch::{Item, Need},
     peers::nth_greatest,
 };
 use crate::{
     elapsed,
-    limits::{OWED_ANSWERS_MAX, PEER_REQUESTS_MAX, quorum},
+    limits::{OWED_ANSWERS_MAX, PEER_REQUESTS_MAX},
 };
 
 // None of these is counted in timeouts. Those grow in a stall, which may be waiting for us.
@@ -65,7 +67,8 @@ impl Congestion {
             silence < MEMORY || (route.owed().next().is_some() && silence < route.excuse())
         };
         let round_trips = self.routes.iter().filter(counts).map(|route| route.round_trip).collect();
-        2 * nth_greatest(round_trips, quorum(self.routes.len()) - 1).saturating_sub(self.timeout)
+        2 * nth_greatest(round_trips, Committee::of(self.routes.len()).quorum() - 1)
+            .saturating_sub(self.timeout)
     }
 
     /// Whether `peer` may be asked for something final, which has been due for `overdue`.

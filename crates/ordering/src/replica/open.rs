@@ -56,8 +56,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         metrics: Arc<Metrics>,
         events: mpsc::Sender<Event<V::Checked>>,
     ) -> Result<(Self, Vec<Task>), Error> {
-        let federation = outbox.federation.clone();
-        let guardians = federation.size();
+        let roster = outbox.roster.clone();
+        let guardians = roster.size();
         let head = found.head(&config.anchor, reader.start())?;
 
         let first = config.replay_from.filter(|height| found.archive.pruned_height() <= *height);
@@ -72,7 +72,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             Delivery::new(first, found.greatest_height, reader.clone(), events);
         let mut tasks = vec![task, context.child("deliver").spawn(|_| deliver)];
         let mut servers = Vec::new();
-        for peer in federation.guardians() {
+        for peer in roster.guardians() {
             let (server, answers) = mpsc::channel(2 * PEER_REQUESTS_MAX);
             let (reader, outbox, metrics) = (reader.clone(), outbox.clone(), metrics.clone());
             let run = move |clock| serve::run(clock, peer, answers, reader, outbox, metrics);
@@ -81,7 +81,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         }
 
         let nonces = ChaCha20Rng::from_rng(context);
-        let ordered = &head.tips[usize::from(federation.me)];
+        let ordered = &head.tips[usize::from(roster.me)];
         let mut replica = Self {
             own: OwnLane::open(config.signer.clone(), nonces, ordered, context.current()),
             lanes: (0..guardians).map(|_| Lane::new()).collect(),
@@ -101,7 +101,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             is_ready: false,
             convicted: Vec::new(),
             timing: config.timing,
-            federation,
+            roster,
             validator,
             log,
             delivery,

@@ -10,7 +10,7 @@ use rand_core::Rng as _;
 use super::lane::start_of;
 use crate::{
     Header, LaneName, Milestone, SignedBatch, Tip, batch::weight, limits::LANE_WINDOW_BYTES,
-    network::Federation,
+    network::Roster,
 };
 
 pub(super) struct OwnLane {
@@ -47,9 +47,9 @@ impl OwnLane {
         self.tip.sequence == 0
     }
 
-    pub fn milestone(&mut self, federation: &Federation, height: u64, view: u64) -> Milestone {
+    pub fn milestone(&mut self, roster: &Roster, height: u64, view: u64) -> Milestone {
         self.milestone.take_if(|last| (last.height, last.view) != (height, view));
-        let sign = || Milestone::sign(&federation.namespace, &self.signer, height, view);
+        let sign = || Milestone::sign(&roster.namespace, &self.signer, height, view);
         *self.milestone.get_or_insert_with(sign)
     }
 
@@ -62,9 +62,9 @@ impl OwnLane {
         self.weight < LANE_WINDOW_BYTES
     }
 
-    pub fn sign(&mut self, federation: &Federation, payload: Bytes) -> SignedBatch {
+    pub fn sign(&mut self, roster: &Roster, payload: Bytes) -> SignedBatch {
         let header = Header {
-            author: federation.me,
+            author: roster.me,
             lane: self.tip.lane,
             sequence: self.tip.sequence + 1,
             parent: self.tip.digest,
@@ -73,7 +73,7 @@ impl OwnLane {
         self.tip = header.tip();
         self.weight += weight(&payload);
         self.unordered.push_back(payload.clone());
-        SignedBatch { signed: header.sign(&federation.namespace, &self.signer), payload }
+        SignedBatch { signed: header.sign(&roster.namespace, &self.signer), payload }
     }
 
     /// Notes how far our lanes are ordered. If a lane of an earlier boot has overtaken this one,

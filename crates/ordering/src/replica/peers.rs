@@ -5,12 +5,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use crate::{
-    Heard, Tip,
-    anchor::Place,
-    limits::{LEAD_BLOCKS_MAX, faults, quorum},
-    wire::Report,
-};
+use harbormint_crypto::Committee;
+
+use crate::{Heard, Tip, anchor::Place, limits::LEAD_BLOCKS_MAX, wire::Report};
 
 pub(crate) struct Peers {
     reports: Vec<Option<(Report, SystemTime)>>,
@@ -40,7 +37,8 @@ impl Peers {
     /// A clock would not do: when we stall, or the whole network does, no peer is to blame.
     pub(super) fn call_roll(&mut self, patience: Duration) -> bool {
         let heard = self.reports.iter().map(|last| last.as_ref().map(|(_, at)| *at));
-        let quorum_heard = nth_greatest(heard.clone().collect(), quorum(self.reports.len()) - 1);
+        let quorum_heard =
+            nth_greatest(heard.clone().collect(), Committee::of(self.reports.len()).quorum() - 1);
         let silent = heard
             .enumerate()
             .filter(|(_, at)| at.is_some_and(|at| Some(at + patience) < quorum_heard));
@@ -60,14 +58,14 @@ impl Peers {
     /// Whether we miss the peer, and so do enough of the others to make a quorum.
     pub fn is_missed_by_quorum(&self, peer: u8) -> bool {
         let agree = self.present().filter(|report| report.missing & 1 << peer != 0);
-        self.is_missing(peer) && agree.count() + 1 >= quorum(self.reports.len())
+        self.is_missing(peer) && agree.count() + 1 >= Committee::of(self.reports.len()).quorum()
     }
 
     /// What a view costs the slowest of the peers that make the quickest quorum with us.
     pub fn view_cost(&self) -> Duration {
         let voters = self.present().filter(|report| report.voting);
         let costs = voters.map(|report| Reverse(report.view_ms)).collect();
-        let Reverse(cost_ms) = nth_greatest(costs, quorum(self.reports.len()) - 1);
+        let Reverse(cost_ms) = nth_greatest(costs, Committee::of(self.reports.len()).quorum() - 1);
         Duration::from_millis(cost_ms.into())
     }
 
@@ -89,7 +87,7 @@ impl Peers {
         let askers = self.lacks[author].iter().copied().flatten().filter(is_recent).count();
         self.is_missing(author as u8)
             || self.back_at[author].as_ref().is_some_and(is_recent)
-            || askers > faults(self.reports.len())
+            || askers > Committee::of(self.reports.len()).faults()
     }
 
     pub fn report(&self, peer: u8) -> Option<&Report> {
@@ -132,12 +130,15 @@ impl Peers {
     /// Whether enough peers are up to make a quorum with us.
     pub fn quorum_is_up(&self, within: Duration, now: SystemTime) -> bool {
         let up = (0..).take(self.reports.len()).filter(|peer| self.is_up(*peer, within, now));
-        up.count() + 1 >= quorum(self.reports.len())
+        up.count() + 1 >= Committee::of(self.reports.len()).quorum()
     }
 
     /// The greatest value that an honest guardian reports or exceeds.
     pub fn vouched(&self, value: impl Fn(&Report) -> u64) -> u64 {
-        nth_greatest(self.reports().map(value).collect(), faults(self.reports.len()) + 1)
+        nth_greatest(
+            self.reports().map(value).collect(),
+            Committee::of(self.reports.len()).faults() + 1,
+        )
     }
 
     /// How far a quorum could order each lane, given how far we could.
@@ -155,7 +156,10 @@ impl Peers {
     fn held_among(&self, reports: Vec<&Report>, ours: &[Tip]) -> Vec<Place> {
         let lane = |(author, ours): (usize, &Tip)| {
             let theirs = reports.iter().map(|report| report.tips[author].place());
-            nth_greatest(theirs.chain([ours.place()]).collect(), quorum(self.reports.len()))
+            nth_greatest(
+                theirs.chain([ours.place()]).collect(),
+                Committee::of(self.reports.len()).quorum(),
+            )
         };
         ours.iter().enumerate().map(lane).collect()
     }

@@ -41,15 +41,15 @@ use super::{
 use crate::{
     Digest, Error, Evidence, Heard, Role, Runtime, Status, Timing, Validator, Verdict, elapsed,
     handle::Wishes,
-    limits::{NEWS_GAP, VIEW_TIMEOUTS, VIEWS_UNDER_WAY, faults},
+    limits::{NEWS_GAP, VIEW_TIMEOUTS, VIEWS_UNDER_WAY},
     metrics::Metrics,
-    network::{Federation, Inbox},
+    network::{Inbox, Roster},
     replica::{Awaited, Replica, Task},
     wire::{Bulk, Control},
 };
 
 pub(super) struct Driver<E: Runtime, V: Validator, S> {
-    pub federation: Arc<Federation>,
+    pub roster: Arc<Roster>,
     pub timing: Timing,
     pub metrics: Arc<Metrics>,
     pub status: watch::Sender<Status>,
@@ -173,18 +173,18 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     /// A leader that dies may leave its last blocks with only some. Its term cannot end until all
     /// hold those that were notarized, so once it falls quiet they are asked of one that voted.
     fn awaited(&self, now: SystemTime) -> Vec<Awaited> {
-        let mut awaited = self.questions.awaited(self.federation.size());
+        let mut awaited = self.questions.awaited(self.roster.size());
         let is_heard =
             |peer: &u8| !self.replica.peers().is_quiet(*peer, self.timeouts.leader(), now);
-        if self.leader() == self.federation.me || is_heard(&self.leader()) {
+        if self.leader() == self.roster.me || is_heard(&self.leader()) {
             return awaited;
         }
-        let heard = self.federation.guardians().filter(is_heard);
+        let heard = self.roster.guardians().filter(is_heard);
         let mut votes: Vec<_> =
             heard.filter_map(|it| Some((self.witness.backed_by(it)?, it))).collect();
         votes.sort_unstable();
         if let Some(&((view, digest), holder)) =
-            votes.iter().nth_back(faults(self.federation.size()))
+            votes.iter().nth_back(self.roster.committee().faults())
             && view > self.progress.finalized_view()
             && digest != GENESIS
         {
@@ -199,7 +199,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     fn follow(&mut self, progress: Progress, now: SystemTime) {
-        self.questions.follow(&progress, self.federation.me, now);
+        self.questions.follow(&progress, self.roster.me, now);
         let before = std::mem::replace(&mut self.progress, progress);
         if let Some(finalization) = &self.progress.finalization
             && finalization.view().get() > before.finalized_view()
@@ -223,7 +223,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let leader = self.leader();
         info!(term = self.progress.term, leader, "a new term begins");
         self.metrics.leader_changes.inc();
-        self.complaints = Complaints::new(self.federation.size());
+        self.complaints = Complaints::new(self.roster.size());
         self.backlog.begin_term();
         self.replica.sweep();
     }
@@ -233,7 +233,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
         let is_muted = |guardian| self.absentees.is_muted(guardian);
         if self.standing.role() == Role::Voting
-            && self.vigil.gives_up(&self.federation, &self.progress, peers, is_muted, timeout, now)
+            && self.vigil.gives_up(&self.roster, &self.progress, peers, is_muted, timeout, now)
         {
             self.dial.skip(self.timing.leader_timeout * VIEW_TIMEOUTS);
         }
@@ -250,7 +250,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             }
             Control::Signed { nonce, votes, milestone, finalization } => {
                 let answer = Answer { peer, nonce, votes, milestone, finalization };
-                self.standing.answered(context, &self.federation, answer);
+                self.standing.answered(context, &self.roster, answer);
             }
             Control::Milestone(milestone) => self.last_signed.note_milestone(peer, milestone),
             Control::Dispute(proposal) => {
@@ -264,8 +264,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
 
     /// Neither the engine nor the witness has checked the signatures.
     fn weigh(&mut self, evidence: Evidence) {
-        let Federation { namespace, roster, .. } = &*self.federation;
-        if let Some(Verdict::Guilty(culprit)) = evidence.verify(namespace, roster) {
+        let Roster { namespace, keys, .. } = &*self.roster;
+        if let Some(Verdict::Guilty(culprit)) = evidence.verify(namespace, keys) {
             self.replica.convict(culprit, evidence);
         }
     }
@@ -296,7 +296,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let permit = match self.standing.role() {
             Role::Probing => {
                 let grace = self.timing.leader_timeout;
-                self.standing.conclude_probe(&self.federation, grace, now).await?
+                self.standing.conclude_probe(&self.roster, grace, now).await?
             }
             Role::Recovering => self.review_recovery().await?,
             Role::Voting => None,
@@ -321,14 +321,14 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let lane = self.replica.lane_name();
         let Some(latest) = &self.progress.finalization else { return Ok(None) };
         let fresh = (self.replica.locate(&latest.proposal.payload.0))
-            .filter(|(_, tips)| tips[usize::from(self.federation.me)].lane == lane)
+            .filter(|(_, tips)| tips[usize::from(self.roster.me)].lane == lane)
             .map(|(height, _)| Fresh { view: latest.view().get(), height });
         // The latest block may always be on its way. One that a finalization has had us commit will
         // do too, with the newest view in place of that finalization's.
         let committed = self.replica.fresh_commit().zip(self.progress.newest());
         let fresh = fresh.or(committed.map(|(height, it)| Fresh { view: it.view().get(), height }));
         self.standing
-            .conclude_recovery(&self.federation, latest, fresh, self.replica.delivered_height())
+            .conclude_recovery(&self.roster, latest, fresh, self.replica.delivered_height())
             .await
     }
 
@@ -346,7 +346,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         // A cheat may report that it is quick, and not vote. What it really takes shows as a queue.
         self.questions.set_pace(peers.view_cost().max(self.queued()), timeout);
         self.dial.set_slowdown(self.timeouts.slowdown());
-        let keys = self.federation.guardians().zip(&self.federation.roster);
+        let keys = self.roster.guardians().zip(&self.roster.keys);
         let absent = keys.filter(|(peer, _)| !peers.is_up(*peer, timeout, now));
         self.absentees.set(Set::from_iter_dedup(absent.map(|(_, key)| key.clone())));
 
@@ -395,7 +395,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             let milestone = self.replica.milestone(view);
             self.replica.send(None, &Control::Milestone(milestone));
         }
-        for peer in self.federation.guardians().filter(|peer| *peer != self.federation.me) {
+        for peer in self.roster.guardians().filter(|peer| *peer != self.roster.me) {
             if let Some(nonce) = self.standing.probe_for(peer) {
                 self.replica.send(Some(peer), &Control::Probe(nonce));
             }
@@ -425,7 +425,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     fn leader(&self) -> u8 {
-        leader_of(self.progress.term, self.federation.size())
+        leader_of(self.progress.term, self.roster.size())
     }
 
     pub fn publish(&self) {

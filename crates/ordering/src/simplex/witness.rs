@@ -16,11 +16,11 @@ use super::{
     recovery::last_signed::LastSigned,
     votes::{Vote, leader_of, term_of},
 };
-use crate::{Digest, Evidence, limits::LOOSE_BLOCKS_MAX, network::Federation};
+use crate::{Digest, Evidence, limits::LOOSE_BLOCKS_MAX, network::Roster};
 
 #[derive(Clone)]
 pub(super) struct Witness {
-    federation: Arc<Federation>,
+    roster: Arc<Roster>,
     peers: Arc<Mutex<Vec<Seen>>>,
 }
 
@@ -35,9 +35,9 @@ struct Seen {
 }
 
 impl Witness {
-    pub fn new(federation: Arc<Federation>) -> Self {
-        let peers = Arc::new(Mutex::new(vec![Seen::default(); federation.size()]));
-        Self { federation, peers }
+    pub fn new(roster: Arc<Roster>) -> Self {
+        let peers = Arc::new(Mutex::new(vec![Seen::default(); roster.size()]));
+        Self { roster, peers }
     }
 
     /// The view and block of `peer`'s latest vote for another's proposal.
@@ -85,7 +85,7 @@ impl Witness {
     }
 
     fn leader(&self, vote: &Vote) -> u8 {
-        leader_of(term_of(vote.view().get()), self.federation.size())
+        leader_of(term_of(vote.view().get()), self.roster.size())
     }
 }
 
@@ -104,7 +104,7 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Witnessed<R> {
 
     async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
         let (key, bytes) = self.0.recv().await?;
-        if let Some(peer) = self.1.federation.peer(&key)
+        if let Some(peer) = self.1.roster.peer(&key)
             && let Ok(vote) = Vote::decode(bytes.clone())
         {
             self.2.note_vote(peer, &vote, bytes.as_ref());

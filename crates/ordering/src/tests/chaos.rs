@@ -5,10 +5,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use harbormint_crypto::Committee;
 use rand::RngExt as _;
 
 use super::world::{Backup, World, ms, simulate};
-use crate::{Role, limits::faults};
+use crate::Role;
 
 #[test]
 fn the_chain_never_forks_and_heals_unaided() {
@@ -45,7 +46,8 @@ fn run(seed: u64) -> String {
         // Each of f guardians either has a twin, or may lose its disk or get an old one.
         let first = world.context.random_range(0..guardians);
         let (mut twinned, mut forgetful) = (Vec::new(), Vec::new());
-        for guardian in (first..first + faults(guardians)).map(|it| it % guardians) {
+        for guardian in (first..first + Committee::of(guardians).faults()).map(|it| it % guardians)
+        {
             if world.context.random_bool(0.5) {
                 world.add_node(guardian).await;
                 twinned.push(guardian);
@@ -118,7 +120,7 @@ fn is_saved_by_enough(world: &World, node: usize, votes: &Votes, twinned: &[usiz
     };
     let guardians = world.roster.len();
     let peers = (0..guardians).filter(|peer| *peer != node && !twinned.contains(peer));
-    peers.filter(has_saved).count() > faults(guardians)
+    peers.filter(has_saved).count() > Committee::of(guardians).faults()
 }
 
 /// `node`, with each view in which it has contradicted itself.

@@ -3,6 +3,7 @@
 //!
 //! `ORDERING_SEEDS=0..500 cargo test -p harbormint-ordering storms` tries more seeds.
 
+use harbormint_crypto::Committee;
 use rand::{RngExt as _, seq::IndexedRandom as _};
 
 use super::{
@@ -10,7 +11,6 @@ use super::{
     network::{BULK, CERTIFICATES, CONTROL, RESOLVER, VOTES},
     world::{World, ms, simulate},
 };
-use crate::limits::faults;
 
 /// A channel, and the first byte of an encoding, which gives its kind. `None` stands for all.
 type Kind = (usize, Option<u8>);
@@ -43,7 +43,8 @@ fn a_bare_quorum_goes_on_after_selective_loss_and_slow_disks() {
             }
 
             let first = world.context.random_range(0..guardians);
-            (first..first + faults(guardians)).for_each(|node| world.cut_power(node % guardians));
+            (first..first + Committee::of(guardians).faults())
+                .for_each(|node| world.cut_power(node % guardians));
             world.network.links().tamper = Box::new(|_| true);
             let height = world.height();
             world.wait_until(60, "new blocks", |world| world.height() > height + 5).await;

@@ -17,12 +17,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use crate::{
-    Tip,
-    anchor::Place,
-    elapsed,
-    limits::{faults, quorum},
-};
+use harbormint_crypto::Committee;
+
+use crate::{Tip, anchor::Place, elapsed};
 
 /// How many leader timeouts of lateness a lane may build up.
 const LATENESS_TIMEOUTS_MAX: u32 = 2;
@@ -136,7 +133,8 @@ impl Complaints {
             let is_late = |lateness: Lateness| lateness.is_too_much(patience.timeout);
             late += usize::from(is_late(lane.if_pushed) || is_late(if_pushed));
         }
-        let dawdles = late > faults(self.lanes.len()) || self.overdue.is_too_much(patience.timeout);
+        let dawdles = late > Committee::of(self.lanes.len()).faults()
+            || self.overdue.is_too_much(patience.timeout);
         self.aggrieved = censored || dawdles;
     }
 
@@ -148,8 +146,9 @@ impl Complaints {
     /// Notes how many peers complain about this term.
     pub fn tally(&mut self, peers: usize) {
         let guardians = self.lanes.len();
-        self.joined |= peers > faults(guardians);
-        self.deposed |= peers + usize::from(self.is_complaining()) >= quorum(guardians);
+        self.joined |= peers > Committee::of(guardians).faults();
+        self.deposed |=
+            peers + usize::from(self.is_complaining()) >= Committee::of(guardians).quorum();
     }
 }
 

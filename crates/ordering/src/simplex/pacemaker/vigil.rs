@@ -10,9 +10,11 @@
 
 use std::time::{Duration, SystemTime};
 
+use harbormint_crypto::Committee;
+
 use crate::{
-    limits::{VIEW_TIMEOUTS, faults, quorum},
-    network::Federation,
+    limits::VIEW_TIMEOUTS,
+    network::Roster,
     replica::Peers,
     simplex::{
         engine::bridge::Progress,
@@ -32,26 +34,26 @@ impl Vigil {
     /// `timeout` is the leader timeout now in force.
     pub fn gives_up(
         &mut self,
-        federation: &Federation,
+        roster: &Roster,
         progress: &Progress,
         peers: &Peers,
         is_muted: impl Fn(u8) -> bool,
         timeout: Duration,
         now: SystemTime,
     ) -> bool {
-        let (term, finalized, size) = (progress.term, progress.finalized_view(), federation.size());
+        let (term, finalized, size) = (progress.term, progress.finalized_view(), roster.size());
         let left = finalized.max(progress.certified_view);
         let has_quit = |guardian: &u8, above: u64| progress.has_quit(*guardian, above);
-        let quitters = federation.guardians().filter(|it| has_quit(it, finalized)).count();
+        let quitters = roster.guardians().filter(|it| has_quit(it, finalized)).count();
         // With a quorum of quitters, the engine may be in the next term by now, and must keep that.
         if self.given_up == (term, left)
-            || has_quit(&federation.me, left)
-            || quitters >= quorum(size)
+            || has_quit(&roster.me, left)
+            || quitters >= Committee::of(size).quorum()
         {
             return false;
         }
 
-        let is_up = |guardian: u8| guardian == federation.me || peers.is_up(guardian, timeout, now);
+        let is_up = |guardian: u8| guardian == roster.me || peers.is_up(guardian, timeout, now);
         let leader = leader_of(term, size);
         let is_dead = peers.is_missed_by_quorum(leader) || is_muted(leader);
         // The first leader is given time to boot.
@@ -60,11 +62,11 @@ impl Vigil {
         // Cheats may have quit, so a short silence that only we hear must not complete the count.
         let is_gone = |it: u8| {
             peers.is_missed_by_quorum(it)
-                || it != federation.me && !peers.is_up(it, timeout * VIEW_TIMEOUTS, now)
+                || it != roster.me && !peers.is_up(it, timeout * VIEW_TIMEOUTS, now)
         };
         let is_out = |it: &u8| has_quit(it, finalized) || is_gone(*it) || is_muted(*it);
-        let cannot_finalize =
-            quitters > 0 && federation.guardians().filter(is_out).count() > faults(size);
+        let cannot_finalize = quitters > 0
+            && roster.guardians().filter(is_out).count() > Committee::of(size).faults();
 
         let is_lost = is_dead || cannot_begin || cannot_finalize;
         if is_lost {

@@ -37,8 +37,8 @@ use tracing::{info, warn};
 
 use crate::{
     Error, Milestone, Role, Runtime,
-    limits::{OPTIMISTIC_VIEWS, quorum},
-    network::Federation,
+    limits::OPTIMISTIC_VIEWS,
+    network::Roster,
     simplex::{
         vote_log::{
             inspected::{Inspected, inspected},
@@ -263,13 +263,13 @@ impl<E: Runtime> Standing<E> {
     }
 
     /// Takes a peer's answer to our probe, believing only what bears our own signature.
-    pub fn answered(&mut self, rng: &mut E, federation: &Federation, answer: Answer) {
+    pub fn answered(&mut self, rng: &mut E, roster: &Roster, answer: Answer) {
         if self.probe_for(answer.peer) != Some(answer.nonce) {
             return;
         }
         let finalization = answer.finalization.and_then(|bytes| self.decode(bytes));
-        let Federation { namespace, roster, me } = federation;
-        let is_ours = |shown: Milestone| shown.is_signed_by(namespace, &roster[usize::from(*me)]);
+        let Roster { namespace, keys, me } = roster;
+        let is_ours = |shown: Milestone| shown.is_signed_by(namespace, &keys[usize::from(*me)]);
         // No signature could show that a peer has kept it, and one that we once garbled must not bar us.
         if let Stage::Announcing { height, heard_by } = &mut self.stage
             && answer.milestone.is_some_and(|shown| shown.height >= *height)
@@ -305,7 +305,7 @@ impl<E: Runtime> Standing<E> {
     /// Ends the probe if it can be ended. Once a quorum has answered, the rest get `grace`.
     pub async fn conclude_probe(
         &mut self,
-        federation: &Federation,
+        roster: &Roster,
         grace: Duration,
         now: SystemTime,
     ) -> Result<Option<Permit>, Error> {
@@ -314,8 +314,8 @@ impl<E: Runtime> Standing<E> {
             return self.begin_recovery().await.map(|()| None);
         }
         let heard = probe.answered.len() + 1;
-        if heard < quorum(federation.size())
-            || (heard < federation.size() && now < *probe.deadline.get_or_insert(now + grace))
+        if heard < roster.committee().quorum()
+            || (heard < roster.size() && now < *probe.deadline.get_or_insert(now + grace))
         {
             return Ok(None);
         }
@@ -327,7 +327,7 @@ impl<E: Runtime> Standing<E> {
     /// Ends the recovery if it can be ended. `fresh` describes `latest`, if that is fresh.
     pub async fn conclude_recovery(
         &mut self,
-        federation: &Federation,
+        roster: &Roster,
         latest: &Finalization,
         fresh: Option<Fresh>,
         delivered_height: u64,
@@ -343,7 +343,7 @@ impl<E: Runtime> Standing<E> {
             }
         }
         let Stage::Announcing { heard_by, .. } = &self.stage else { return Ok(None) };
-        if heard_by.len() + 1 < quorum(federation.size()) {
+        if heard_by.len() + 1 < roster.committee().quorum() {
             return Ok(None);
         }
         Journal::create(&self.disk).await?;
