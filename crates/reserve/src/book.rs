@@ -22,8 +22,8 @@ use crate::{
 ///
 /// An outer `Err` means that the disk has failed, after which the book must not be used again.
 pub(crate) struct Book {
-    identity: SigningKey,
-    tables: Tables,
+    pub identity: SigningKey,
+    pub tables: Tables,
     mints: BTreeMap<Account, Mint>,
 }
 

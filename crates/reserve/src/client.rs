@@ -25,7 +25,7 @@ use crate::{
 /// It checks the reserve's signature on every answer, and that the answer fits the question.
 #[derive(Clone)]
 pub struct HttpReserve {
-    federation: Arc<Federation>,
+    pub(crate) federation: Arc<Federation>,
     url: Arc<str>,
     http: Client,
     pass: Option<Arc<str>>,
@@ -80,11 +80,11 @@ impl HttpReserve {
         &self.federation.charter().reserve.identity
     }
 
-    async fn get<T: DeserializeOwned>(&self, path: String) -> Result<T, Error> {
+    pub(crate) async fn get<T: DeserializeOwned>(&self, path: String) -> Result<T, Error> {
         send(self.with_pass(self.http.get(format!("{}{path}", self.url)))).await
     }
 
-    async fn post<T: DeserializeOwned>(
+    pub(crate) async fn post<T: DeserializeOwned>(
         &self,
         path: &str,
         body: &(impl Serialize + ?Sized),
@@ -104,7 +104,11 @@ impl HttpReserve {
         is_true.then_some(paid).ok_or_else(forged)
     }
 
-    fn open<S: Statement>(&self, signed: Signed<S>, fits: impl Fn(&S) -> bool) -> Result<S, Error> {
+    pub(crate) fn open<S: Statement>(
+        &self,
+        signed: Signed<S>,
+        fits: impl Fn(&S) -> bool,
+    ) -> Result<S, Error> {
         signed.open(self.identity()).filter(fits).ok_or_else(forged)
     }
 }
@@ -187,6 +191,6 @@ fn unreachable(error: reqwest::Error) -> Error {
     Error::Unknown(cause.to_string())
 }
 
-fn forged() -> Error {
+pub(crate) fn forged() -> Error {
     Error::Unknown("what came back is not its signed answer to this call".into())
 }

@@ -10,7 +10,7 @@ use harbormint_crypto::ed25519::SigningKey;
 use rusqlite::{Connection, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE};
 use zeroize::Zeroizing;
 
-use crate::{book::Book, rot, tables, watermark::Watermark};
+use crate::{book::Book, rot, schema, tables, watermark::Watermark};
 
 /// The key of the reserve in `folder`, which is made if there is none yet.
 pub fn identity(folder: &Path) -> io::Result<SigningKey> {
@@ -61,11 +61,11 @@ fn commits_in(database: &Path) -> io::Result<u64> {
         |error| io::Error::other(format!("cannot read {}: {error}", database.display()));
     let connection = Connection::open(database).map_err(unreadable)?;
     connection.set_db_config(SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).map_err(unreadable)?;
-    if let Some(found) = tables::foreign_version(&connection).map_err(unreadable)? {
+    if let Some(found) = schema::foreign_version(&connection).map_err(unreadable)? {
         return Err(io::Error::other(format!(
-            "the reserve's database is of version {found}, and this program knows only version {}: \
+            "the reserve's database is of version {found}, and this program writes version {}: \
              run the program that wrote it",
-            tables::VERSION
+            schema::VERSION
         )));
     }
     let commits = tables::commits(&connection).map_err(unreadable)?;
@@ -233,7 +233,7 @@ mod tests {
         let (folder, path) = (folder.path(), folder.path().join("reserve.sqlite"));
         let reopen = || open(folder, identity(folder).unwrap()).map(drop);
         reopen().and_then(|()| reopen()).unwrap();
-        for version in [0, 1, 2, 3, 4, 6] {
+        for version in [0, 1, 2, 3, 4, 7] {
             Connection::open(&path).unwrap().pragma_update(None, "user_version", version).unwrap();
             let before = fs::read(&path).unwrap();
             assert!(reopen().unwrap_err().to_string().contains(&format!("of version {version},")));

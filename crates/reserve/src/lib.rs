@@ -8,6 +8,7 @@
 //! The reserve knows nothing of notes. It takes a mint's word only from t of its guardians.
 
 mod book;
+mod chain;
 mod client;
 mod endorsements;
 mod error;
@@ -19,6 +20,7 @@ mod local;
 mod merit;
 mod price;
 mod rot;
+mod schema;
 mod server;
 mod tables;
 mod transfer;

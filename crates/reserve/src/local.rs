@@ -20,7 +20,7 @@ use crate::{
 #[derive(Clone)]
 pub struct LocalReserve {
     book: Arc<Mutex<Book>>,
-    mint: Arc<Federation>,
+    pub(crate) mint: Arc<Federation>,
 }
 
 impl LocalReserve {
@@ -32,7 +32,7 @@ impl LocalReserve {
         Self { book: Arc::new(Mutex::new(book)), mint: Arc::new(federation.clone()) }
     }
 
-    fn call<T>(&self, call: impl FnOnce(&mut Book) -> rusqlite::Result<T>) -> T {
+    pub(crate) fn call<T>(&self, call: impl FnOnce(&mut Book) -> rusqlite::Result<T>) -> T {
         self.book.lock().expect("no call panics").transact(call).expect(IN_MEMORY)
     }
 }

@@ -124,7 +124,7 @@ pub async fn serve_on(
 }
 
 /// What the handlers share.
-struct Desk {
+pub(crate) struct Desk {
     identity: SigningKey,
     /// See [`Holdings::run`].
     run: Nonce,
@@ -136,17 +136,17 @@ struct Desk {
 
 /// One connection's means of paying.
 #[derive(Clone)]
-struct Caller {
+pub(crate) struct Caller {
     source: Source,
     http: Allowance,
-    book: Allowance,
+    pub book: Allowance,
 }
 
 /// Does its work in the book, and returns the way to tell its caller once that is on disk.
 type Call = Box<dyn FnOnce(&mut Book) -> rusqlite::Result<Tell> + Send>;
 type Tell = Box<dyn FnOnce()>;
 
-type Reply<T> = Result<Json<T>, Error>;
+pub(crate) type Reply<T> = Result<Json<T>, Error>;
 
 fn keep(
     mut book: Book,
@@ -167,7 +167,7 @@ impl Desk {
     /// Reads wait for the commit too, or a guardian could attest a deposit that a crash undoes.
     ///
     /// The payment goes with the work, which stays in line even if its caller hangs up.
-    async fn call<T: Send + 'static>(
+    pub async fn call<T: Send + 'static>(
         &self,
         payment: Payment,
         work: impl FnOnce(&mut Book) -> rusqlite::Result<T> + Send + 'static,
@@ -184,7 +184,7 @@ impl Desk {
         answered.await.map_err(|_| Error::Unknown("its disk has failed".into()))
     }
 
-    fn federation(&self, mint: FederationId) -> Result<&Federation, Rejection> {
+    pub fn federation(&self, mint: FederationId) -> Result<&Federation, Rejection> {
         self.mints.iter().find(|federation| federation.id() == mint).ok_or(Rejection::UnknownMint)
     }
 
@@ -193,7 +193,7 @@ impl Desk {
         self.mints.iter().map(Federation::t).max().unwrap_or(1)
     }
 
-    fn sign<S: Statement>(&self, statement: S) -> Signed<S> {
+    pub fn sign<S: Statement>(&self, statement: S) -> Signed<S> {
         Signed::new(&self.identity, statement)
     }
 }
@@ -332,7 +332,7 @@ fn turned_out(effect: CallProgress) -> Response {
     ([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], error).into_response()
 }
 
-fn malformed<E>(_: E) -> Rejection {
+pub(crate) fn malformed<E>(_: E) -> Rejection {
     Rejection::Malformed
 }
 

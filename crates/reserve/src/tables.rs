@@ -13,10 +13,11 @@ use rusqlite::{
 use crate::{
     Movement, Refusal, SignedTransfer, Transfer,
     limits::{LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX, UNDELIVERED_PAYOUTS_MAX},
+    schema,
 };
 
 /// The database.
-pub(crate) struct Tables(Connection);
+pub(crate) struct Tables(pub Connection);
 
 /// An open transaction, with the number of rows that had been changed before it.
 pub(crate) struct Begun(u64);
@@ -24,72 +25,12 @@ pub(crate) struct Begun(u64);
 /// Names a movement, so that it is made once: a transfer's id, or a hash of mint and request id.
 pub(crate) type MovementId = [u8; 32];
 
-/// The version of [`SCHEMA`], and of the encodings in it. SQLite keeps it as `user_version`.
-pub(crate) const VERSION: u32 = 5;
-
-/// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
-/// 128 MiB each, so that no page is written twice for one commit.
-const SCHEMA: &str = "
-    PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = FULL;
-    PRAGMA fullfsync = ON;
-    PRAGMA cache_size = -131072;
-    PRAGMA wal_autocheckpoint = 32768;
-    CREATE TABLE IF NOT EXISTS reserve (
-        one INTEGER PRIMARY KEY CHECK (one = 1),
-        identity BLOB NOT NULL,
-        supply INTEGER NOT NULL,
-        commits INTEGER NOT NULL
-    ) STRICT;
-    CREATE TABLE IF NOT EXISTS mints (file TEXT NOT NULL) STRICT;
-    CREATE TABLE IF NOT EXISTS balances (
-        account BLOB PRIMARY KEY,
-        amount INTEGER NOT NULL CHECK (amount >= 0)
-    ) STRICT, WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS journal (
-        number INTEGER PRIMARY KEY,
-        id BLOB NOT NULL UNIQUE,
-        movement BLOB NOT NULL,
-        checksum INTEGER NOT NULL
-    ) STRICT;
-    CREATE TABLE IF NOT EXISTS transfers_by_payer (
-        payer BLOB,
-        ordinal INTEGER,
-        number INTEGER NOT NULL,
-        PRIMARY KEY (payer, ordinal)
-    ) STRICT, WITHOUT ROWID;
-    CREATE INDEX IF NOT EXISTS payouts_by_mint ON journal (substr(movement, 2, 32))
-        WHERE substr(movement, 1, 1) = x'01';
-    CREATE TABLE IF NOT EXISTS undelivered (
-        mint BLOB,
-        number INTEGER,
-        PRIMARY KEY (mint, number)
-    ) STRICT, WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS furthest_delivered (
-        mint BLOB PRIMARY KEY,
-        position BLOB NOT NULL,
-        id BLOB NOT NULL
-    ) STRICT, WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS refusals (
-        id BLOB PRIMARY KEY,
-        refusal BLOB NOT NULL,
-        checksum INTEGER NOT NULL
-    ) STRICT, WITHOUT ROWID;
-";
-
 /// Each payer's transfers are numbered, so that a page costs the same however many come before it.
 /// A transfer's bytes follow its case of `Movement`.
 const TRANSFERS: &str = "
     SELECT substr(movement, 2) FROM transfers_by_payer JOIN journal USING (number)
     WHERE payer = ? AND ordinal > ? ORDER BY ordinal LIMIT ?
 ";
-
-/// The version of a database that is neither new nor ours. It writes nothing.
-pub(crate) fn foreign_version(connection: &Connection) -> Result<Option<u32>> {
-    let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
-    let is_new = version == 0 && !connection.table_exists(None, "reserve")?;
-    Ok((version != VERSION && !is_new).then_some(version))
-}
 
 /// How many transactions have changed anything. A first start may have died before it made the tables.
 pub(crate) fn commits(connection: &Connection) -> Result<u64> {
@@ -101,12 +42,9 @@ pub(crate) fn commits(connection: &Connection) -> Result<u64> {
 }
 
 impl Tables {
-    /// Makes the tables if they are new.
+    /// Makes the tables if they are new, and migrates them if they are old.
     pub fn new(connection: Connection, identity: &PublicKey) -> Result<Self> {
-        // First, so that a crash leaves no tables without a version.
-        connection.pragma_update(None, "user_version", VERSION)?;
-        connection.execute_batch(SCHEMA)?;
-        connection.execute("INSERT OR IGNORE INTO reserve VALUES (1, ?, 0, 0)", [identity.0])?;
+        schema::migrate(&connection, identity)?;
         let tables = Self(connection);
         tables.sync()?;
         Ok(tables)
@@ -190,7 +128,7 @@ impl Tables {
                          FROM transfers_by_payer WHERE payer = ?1";
             self.write(query, [payer.0])?;
         }
-        Ok(())
+        self.extend_chain(movement)
     }
 
     /// Fails on rot that has come since the start: an audit would take it for theft.
@@ -282,7 +220,7 @@ impl Tables {
         )
     }
 
-    fn read<T>(
+    pub fn read<T>(
         &self,
         query: &str,
         values: impl Params,
@@ -291,7 +229,7 @@ impl Tables {
         self.0.prepare_cached(query)?.query_row(values, parse).optional()
     }
 
-    fn write(&self, query: &str, values: impl Params) -> Result<()> {
+    pub fn write(&self, query: &str, values: impl Params) -> Result<()> {
         self.0.prepare_cached(query)?.execute(values).map(drop)
     }
 }

@@ -1,0 +1,42 @@
+//! The hash chain through the journal, by which a mint can tell that the reserve has gone back.
+
+use harbormint_protocol::JournalHead;
+use rusqlite::{Connection, Result};
+
+use crate::{
+    Movement,
+    tables::{Tables, decoded},
+};
+
+/// The hash after each movement.
+pub(crate) const SCHEMA: &str =
+    "CREATE TABLE IF NOT EXISTS chain (number INTEGER PRIMARY KEY, hash BLOB NOT NULL) STRICT";
+
+const INSERT: &str = "INSERT INTO chain VALUES (?, ?)";
+
+/// Chains a journal that an earlier release has written.
+pub(crate) fn fill(connection: &Connection) -> Result<()> {
+    let mut journal = connection.prepare("SELECT movement FROM journal ORDER BY number")?;
+    let (mut insert, mut head) = (connection.prepare(INSERT)?, JournalHead::EMPTY);
+    for movement in journal.query_map((), decoded::<Movement>)? {
+        head = head.then(&movement?);
+        insert.execute((head.length, head.hash.0))?;
+    }
+    Ok(())
+}
+
+impl Tables {
+    /// The end of the journal.
+    pub fn head(&self) -> Result<JournalHead> {
+        let query = "SELECT hash, number FROM chain ORDER BY number DESC LIMIT 1";
+        let head = self
+            .read(query, (), |row| Ok(JournalHead { hash: decoded(row)?, length: row.get(1)? }));
+        Ok(head?.unwrap_or(JournalHead::EMPTY))
+    }
+
+    /// Chains the movement that is being added to the journal.
+    pub fn extend_chain(&self, movement: &Movement) -> Result<()> {
+        let head = self.head()?.then(movement);
+        self.write(INSERT, (head.length, head.hash.0))
+    }
+}

@@ -1,0 +1,93 @@
+//! The tables of the database, and the migration from each released version.
+
+use harbormint_crypto::ed25519::PublicKey;
+use rusqlite::{Connection, Result};
+
+use crate::chain;
+
+/// The version of the tables, and of the encodings in them. SQLite keeps it as `user_version`.
+pub(crate) const VERSION: u32 = 6;
+
+/// The earlier versions that were released.
+const RELEASED: [u32; 1] = [5];
+
+/// Each part makes its tables if they are missing, so a table that starts empty needs no migration.
+const PARTS: &[&str] = &[BOOK, chain::SCHEMA];
+
+/// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
+/// 128 MiB each, so that no page is written twice for one commit.
+const PRAGMAS: &str = "
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA fullfsync = ON;
+    PRAGMA cache_size = -131072;
+    PRAGMA wal_autocheckpoint = 32768;
+";
+
+const BOOK: &str = "
+    CREATE TABLE IF NOT EXISTS reserve (
+        one INTEGER PRIMARY KEY CHECK (one = 1),
+        identity BLOB NOT NULL,
+        supply INTEGER NOT NULL,
+        commits INTEGER NOT NULL
+    ) STRICT;
+    CREATE TABLE IF NOT EXISTS mints (file TEXT NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS balances (
+        account BLOB PRIMARY KEY,
+        amount INTEGER NOT NULL CHECK (amount >= 0)
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS journal (
+        number INTEGER PRIMARY KEY,
+        id BLOB NOT NULL UNIQUE,
+        movement BLOB NOT NULL,
+        checksum INTEGER NOT NULL
+    ) STRICT;
+    CREATE TABLE IF NOT EXISTS transfers_by_payer (
+        payer BLOB,
+        ordinal INTEGER,
+        number INTEGER NOT NULL,
+        PRIMARY KEY (payer, ordinal)
+    ) STRICT, WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS payouts_by_mint ON journal (substr(movement, 2, 32))
+        WHERE substr(movement, 1, 1) = x'01';
+    CREATE TABLE IF NOT EXISTS undelivered (
+        mint BLOB,
+        number INTEGER,
+        PRIMARY KEY (mint, number)
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS furthest_delivered (
+        mint BLOB PRIMARY KEY,
+        position BLOB NOT NULL,
+        id BLOB NOT NULL
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS refusals (
+        id BLOB PRIMARY KEY,
+        refusal BLOB NOT NULL,
+        checksum INTEGER NOT NULL
+    ) STRICT, WITHOUT ROWID;
+";
+
+/// The version of a database that this program cannot open. It writes nothing.
+pub(crate) fn foreign_version(connection: &Connection) -> Result<Option<u32>> {
+    Ok(version(connection)?.filter(|it| *it != VERSION && !RELEASED.contains(it)))
+}
+
+/// `None` for a database that has no tables yet.
+pub(crate) fn version(connection: &Connection) -> Result<Option<u32>> {
+    let version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    Ok((version != 0 || connection.table_exists(None, "reserve")?).then_some(version))
+}
+
+/// Brings a new or released database to [`VERSION`]. It is one transaction, so a crash undoes it.
+pub(crate) fn migrate(connection: &Connection, identity: &PublicKey) -> Result<()> {
+    connection.execute_batch(PRAGMAS)?;
+    let transaction = connection.unchecked_transaction()?;
+    let found = version(connection)?;
+    PARTS.iter().try_for_each(|part| connection.execute_batch(part))?;
+    connection.execute("INSERT OR IGNORE INTO reserve VALUES (1, ?, 0, 0)", [identity.0])?;
+    if found != Some(VERSION) {
+        chain::fill(connection)?;
+        connection.pragma_update(None, "user_version", VERSION)?;
+    }
+    transaction.commit()
+}
