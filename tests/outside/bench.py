@@ -12,7 +12,7 @@ from .record import Part
 
 
 class Bench:
-    """A running `harbormint bench`. Its servers are its child processes."""
+    """A running `harbormint-lab bench`. Its servers are its child processes."""
 
     def __init__(self, process: subprocess.Popen, folder: Path):
         self.process, self.folder, self.record = process, folder, folder / "record"
@@ -51,7 +51,7 @@ def running(
 ) -> Iterator[Bench]:
     """The record and the servers' data go into `folder`. The servers stop at the end."""
     folders = "--record", folder / "record", "--work-dir", folder
-    command = [program, "bench", workload, *folders, "--hold", *map(str, options)]
+    command = [f"{program}-lab", "bench", workload, *folders, "--hold", *map(str, options)]
     pipe = subprocess.PIPE
     with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=log) as process:
         try:

@@ -2,7 +2,7 @@
 # Runs a workload of seven guardians as separate parts on this machine, with each guardian held to
 # two cores, so that a flood cannot hide in the cores of a large machine.
 #
-#   pinned.sh HARBORMINT WORKLOAD [FIRST_CORE] [FIRST_PORT]
+#   pinned.sh HARBORMINT_LAB WORKLOAD [FIRST_CORE] [FIRST_PORT]
 set -u
 program=$1 workload=$2 core=${3:-0} port=${4:-7000}
 dir=$(mktemp -d)

@@ -1,4 +1,5 @@
 //! `cargo xtask test`: every check that a change must pass. It installs the tools that it lacks.
+//! `cargo xtask bench`: builds both programs for release, and runs `harbormint-lab bench`.
 //! `cargo xtask simulate`: the deterministic simulator. See its `--help`.
 //! `cargo xtask fuzz`: 10 million hostile inputs for each decoder. The tests try 20,000.
 //! `cargo xtask mutants`: plants bugs in the code that decides money. Its tests must notice each.
@@ -23,7 +24,7 @@ use crate::steps::{endless_step, quiet_step, step};
 
 const CARGO_DENY_VERSION: &str = "0.22.3";
 const USAGE: &str = "usage: cargo xtask test | lint | simulate [--seeds A..B] [--ordeal NAME] \
-                     | fuzz [--inputs N] [--threads N] [--seed N] \
+                     | bench WORKLOAD [OPTIONS] | fuzz [--inputs N] [--threads N] [--seed N] \
                      | probe [SEED] [NAME...] | storm [FIRST_SEED] [COUNT] \
                      | mutants [OPTIONS OF CARGO-MUTANTS]";
 
@@ -31,6 +32,7 @@ fn main() -> ExitCode {
     let outcome = match env::args().nth(1).as_deref() {
         Some("test") => test(),
         Some("lint") => lint(),
+        Some("bench") => bench(env::args().skip(2)),
         Some("simulate") => simulate(env::args().skip(2)),
         Some("fuzz") => fuzz(&env::args().skip(2).collect::<Vec<_>>()),
         Some("mutants") => mutants::run(env::args().skip(2)),
@@ -101,6 +103,13 @@ fn beside(background: fn() -> Outcome, foreground: impl FnOnce() -> Outcome) -> 
     let background = thread::spawn(background);
     let outcome = foreground();
     outcome.and(background.join().expect("no step panics"))
+}
+
+/// Paths among the arguments are taken from the caller's folder.
+fn bench(arguments: impl IntoIterator<Item = String>) -> Outcome {
+    step("building", &mut cargo("build --release --locked --bins"))?;
+    let mut lab = Command::new(target().join("release/harbormint-lab"));
+    endless_step("benchmark", lab.arg("bench").args(arguments))
 }
 
 /// Built as the tests are: it keeps their assertions, and survives a guardian's panic.
@@ -195,7 +204,11 @@ fn command(program: impl AsRef<Path>) -> Command {
 
 /// The `harbormint` that `cargo test` has built.
 fn program() -> PathBuf {
-    root().join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into())).join("debug/harbormint")
+    target().join("debug/harbormint")
+}
+
+fn target() -> PathBuf {
+    root().join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 
 fn root() -> &'static Path {

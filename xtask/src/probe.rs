@@ -1,13 +1,12 @@
 //! Faults on real processes of a release build, outside CI. See `tests/probe/README.md`.
 
 use std::{
-    env,
     path::PathBuf,
     process::Command,
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use crate::{Outcome, cargo, command, endless_step, install, require_faketime, root, step};
+use crate::{Outcome, cargo, command, endless_step, install, require_faketime, root, step, target};
 
 /// The programs that the scenes run, and the Debian packages that have them.
 const TOOLS: [(&str, &str); 5] = [
@@ -49,7 +48,7 @@ pub fn storm(arguments: impl IntoIterator<Item = String>) -> Outcome {
 }
 
 fn release_build() -> Outcome<PathBuf> {
-    step("building", &mut cargo("build --release --locked --package harbormint"))?;
+    step("building", &mut cargo("build --release --locked --bins"))?;
     Ok(target().join("release/harbormint"))
 }
 
@@ -57,10 +56,6 @@ fn require_program(name: &str, package: &str) -> Outcome {
     let script = format!("PATH=$PATH:/usr/sbin:/sbin command -v {name}");
     let found = Command::new("sh").args(["-c", &script]).output();
     if found.is_ok_and(|output| output.status.success()) { Ok(()) } else { install(package) }
-}
-
-fn target() -> PathBuf {
-    root().join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 
 #[expect(clippy::disallowed_methods, reason = "any number will do that differs from run to run")]

@@ -2,12 +2,10 @@
 
 use std::ffi::c_long;
 
-use mimalloc::{MiMalloc, option_set, sys};
+use mimalloc::{option_set, sys};
 
 /// Most memory is freed on another thread than took it, at which the system's allocator is slow.
-#[cfg_attr(not(test), global_allocator)]
-#[cfg_attr(test, expect(dead_code, reason = "the fuzzer brings one that counts"))]
-static ALLOCATOR: MiMalloc = MiMalloc;
+pub use mimalloc::MiMalloc as Allocator;
 
 /// Longer than an epoch under load, so that each one works in the memory of the last.
 const FREED_MEMORY_KEPT_MS: c_long = 30_000;

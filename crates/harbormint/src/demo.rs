@@ -11,13 +11,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::future::try_join_all;
 use harbormint_client::{self as client, Answer, Config, Quorum};
+use harbormint_devnet::{Layout, Local, Node, Ports, draft::Draft};
 use harbormint_protocol::{Address, Amount, GuardianId, Invite, Token};
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime as runtime;
-use harbormint_testkit::{
-    draft::Draft,
-    local::{Layout, Local, Node, Ports},
-};
 use harbormint_wallet::{Error, Network, Route, Seed, Wallet, fetch_federation};
 
 /// Start seven guardians on this machine, and show what the mint does.

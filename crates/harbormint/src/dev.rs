@@ -9,11 +9,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, builder::RangedU64ValueParser};
+use harbormint_devnet::{Layout, Local, Node, Ports};
 use harbormint_protocol::{
     Amount, Invite, NoteFee,
     limits::{GUARDIANS_MAX, GUARDIANS_MIN, NOTE_FEE_MAX},
 };
-use harbormint_testkit::local::{Layout, Local, Node, Ports};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::web_wallet;

@@ -1,23 +1,16 @@
 //! The command line, and nothing else: each subcommand reads its options and calls a library.
 
-mod allocator;
 mod audit;
-mod bench;
-mod cheat;
 mod demo;
 mod dev;
 mod files;
 mod guardian;
-mod log;
 mod pages;
-mod process;
 mod proof;
-mod repeats;
 mod reserve;
 mod setup;
 mod show_receipt;
 mod status;
-mod verify_history;
 mod wallet;
 mod web_wallet;
 
@@ -25,18 +18,24 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use harbormint::{
+    VERSION,
+    allocator::{self, Allocator},
+    process,
+};
+
+#[cfg_attr(not(test), global_allocator)]
+#[cfg_attr(test, expect(dead_code, reason = "the fuzzer brings one that counts"))]
+static ALLOCATOR: Allocator = Allocator;
 
 /// A federated ecash mint.
 #[derive(Parser)]
-#[command(version)]
+#[command(version, long_version = VERSION)]
 struct Options {
     #[command(subcommand)]
     command: Command,
 
     /// Exit when standard input closes, as it does when the parent process dies.
-    // Gain: no server outlives a parent that was killed (not measured). Off, since a service's
-    // standard input is closed from the start. The programs that start a local federation turn it
-    // on. It has no journal entry.
     #[arg(long, global = true, hide = true)]
     tethered: bool,
 }
@@ -55,11 +54,6 @@ enum Command {
     Reserve(reserve::Command),
     #[command(subcommand)]
     Proof(proof::Command),
-    Bench(Box<bench::Command>),
-    BenchMerge(bench::Merge),
-    VerifyHistory(verify_history::Command),
-    #[command(hide = true)]
-    Cheat(cheat::Command),
 }
 
 fn main() -> ExitCode {
@@ -85,10 +79,6 @@ fn run() -> Result<ExitCode> {
         Command::Gateway(config) => harbormint_gateway::serve(config)?,
         Command::Reserve(command) => command.run()?,
         Command::Proof(command) => command.run()?,
-        Command::Bench(command) => command.run()?,
-        Command::BenchMerge(command) => command.run()?,
-        Command::VerifyHistory(command) => command.run()?,
-        Command::Cheat(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -8,7 +8,8 @@
 
 pub mod attackers;
 pub mod bench;
-pub mod draft;
 pub mod history;
 pub mod local;
 pub mod simulator;
+
+pub use harbormint_devnet::draft;

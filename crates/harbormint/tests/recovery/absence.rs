@@ -4,7 +4,7 @@ use std::{fs, thread, time::Duration};
 
 use harbormint_guardian::Phase;
 use harbormint_protocol::GuardianId;
-use harbormint_testkit::attackers::Attack;
+use harbormint_testkit::{attackers::Attack, local::Cheats};
 
 use crate::{
     folder,

@@ -4,7 +4,10 @@ use std::{fs, path::Path};
 
 use harbormint_protocol::GuardianId;
 use harbormint_store::PARTITION;
-use harbormint_testkit::attackers::{Attack, Orders};
+use harbormint_testkit::{
+    attackers::{Attack, Orders},
+    local::Cheats,
+};
 
 use crate::{
     folder::{self, HEADER_BYTES},

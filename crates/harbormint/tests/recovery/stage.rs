@@ -15,7 +15,7 @@ use harbormint_ledger::Books;
 use harbormint_protocol::{Amount, Dealt, EpochRules, GuardianId, Position};
 use harbormint_runtime as runtime;
 use harbormint_store::{Files, Manifest, PARTITION, SegmentRef};
-use harbormint_testkit::local::{Layout, Local, Node, Ports};
+use harbormint_testkit::local::{self, Layout, Local, Node, Ports};
 use rand::RngExt;
 
 use crate::{folder, members::Members, witness::Witness};
@@ -51,7 +51,7 @@ pub fn play(n: usize, epochs: EpochRules, story: impl FnOnce(&mut Stage) + Send)
     let dealt = dealt.unwrap();
     let program = Path::new(env!("CARGO_BIN_EXE_harbormint"));
     let layout = Layout::new(root.path().join("mint"));
-    let mut local = Local::dealt(program, layout, ports, &dealt).unwrap();
+    let mut local = local::dealt(program, layout, ports, &dealt).unwrap();
     let past = make_up_a_past(&mut local, &dealt, &root.path().join("past"));
 
     let config = runtime::Config::new().with_storage_directory(root.path().join("client"));

@@ -4,7 +4,10 @@ use std::{thread, time::Duration};
 
 use harbormint_guardian::Outage;
 use harbormint_protocol::GuardianId;
-use harbormint_testkit::attackers::Attack::{BadCheckpoints, Replay};
+use harbormint_testkit::{
+    attackers::Attack::{BadCheckpoints, Replay},
+    local::Cheats,
+};
 
 use crate::{
     folder,

@@ -13,11 +13,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use harbormint_devnet::hold;
 use harbormint_guardian::Config;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Attack, Deeds, Orders, Switches, flood_redemptions::SENT, run};
-use crate::local::ports::hold;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DEEDS_EXTENSION: &str = "deeds";

@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use super::{Machine, Setup, limits::REMOVALS_MAX};
 use crate::{
     attackers::redemptions_file,
-    local::{Layout, Node},
+    local::{Layout, orders_file},
 };
 
 /// Named after all that its contents follow from, so that the same command finds it again.
@@ -50,7 +50,7 @@ impl Folder {
 
     /// The redemptions with which `cheat` floods its lane.
     pub fn redemptions(&self, cheat: GuardianId) -> PathBuf {
-        redemptions_file(&self.layout().orders(Node::Guardian(cheat)))
+        redemptions_file(&orders_file(&self.layout(), cheat))
     }
 
     pub fn record(&self) -> PathBuf {

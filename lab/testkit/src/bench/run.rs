@@ -27,7 +27,7 @@ use super::{
     servers::Servers,
     watch::Watch,
 };
-use crate::local::Local;
+use crate::local::{Local, write_keys};
 
 /// A run whose data is on disk, ready to be played.
 pub struct Run {
@@ -54,7 +54,7 @@ impl Run {
 
         let fill = || {
             folder.remove()?;
-            folder.layout().deal(&dealt)?;
+            write_keys(&folder.layout(), &dealt)?;
             let guardians: Vec<_> = machine.parts.iter().filter_map(Part::guardian).collect();
             prepare::initialize_guardians(&setup, &dealt, outstanding, &guardians, &folder)?;
             for generator in machine.parts.iter().filter_map(Part::generator) {

@@ -40,6 +40,8 @@ pub struct Hosts {
 pub struct Machine {
     /// The `harbormint` binary.
     pub program: PathBuf,
+    /// The `harbormint-lab` binary, which plays the guardians that cheat.
+    pub lab: PathBuf,
     /// Where all servers are.
     pub hosts: Hosts,
     /// The block of ports, which is the same on every host.

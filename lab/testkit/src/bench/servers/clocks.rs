@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use harbormint_protocol::GuardianId;
 
 use super::Servers;
-use crate::local::Node;
+use crate::local::{FakeClocks, Node};
 
 impl Servers<'_> {
     /// Has `guardian` run under libfaketime, if any fault may step its clock.

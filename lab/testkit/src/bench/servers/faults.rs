@@ -17,7 +17,7 @@ use crate::{
         results::{Rejoin, Struck},
         workload::{Fault, FaultKind, Role, Victims},
     },
-    local::Node,
+    local::{Cheats, Node},
 };
 
 impl Servers<'_> {

@@ -6,11 +6,14 @@ use anyhow::Result;
 use harbormint_protocol::Federation;
 
 use super::Servers;
-use crate::bench::{
-    Part, Setup,
-    results::{Struck, Traffic},
-    strangers::{Flood, Strangers},
-    workload::FaultKind,
+use crate::{
+    bench::{
+        Part, Setup,
+        results::{Struck, Traffic},
+        strangers::{Flood, Strangers},
+        workload::FaultKind,
+    },
+    local::Cheats,
 };
 
 /// The floods that last now, by the fault's number.

@@ -31,7 +31,7 @@ use super::{
     watch::Watch,
     workload::{FaultKind, Network},
 };
-use crate::local::{Local, Node, Ports};
+use crate::local::{Cheats, Local, Node, Ports};
 
 /// Dropping this kills the processes.
 pub struct Servers<'a> {
@@ -60,7 +60,7 @@ impl<'a> Servers<'a> {
     /// Starts this machine's processes, but for guardians that are behind. Waits for none.
     pub fn start(
         setup: &'a Setup,
-        Machine { parts, real_network, .. }: &Machine,
+        Machine { lab, parts, real_network, .. }: &Machine,
         folder: &'a Folder,
         watch: Watch,
         local: Local,
@@ -97,7 +97,7 @@ impl<'a> Servers<'a> {
             }
             if setup.workload.faults.iter().any(|it| it.kind.is_dishonest() && it.may_hit(guardian))
             {
-                servers.processes.local.corrupt(guardian);
+                servers.processes.local.corrupt_with(lab, guardian);
             }
         }
         let threads = threads_each(guardians)?.to_string();

@@ -1,4 +1,4 @@
-//! `harbormint bench`, against real processes. None of these expects any speed.
+//! `harbormint-lab bench`, against real processes. None of these expects any speed.
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
@@ -253,7 +253,7 @@ impl Drop for Running {
 }
 
 fn harbormint(folder: &TempDir, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_harbormint"));
+    let mut command = Command::new(env!("CARGO_BIN_EXE_harbormint-lab"));
     command.args(arguments.split_whitespace()).current_dir(folder);
     if arguments.starts_with("bench") {
         command.arg("--excuse-lag");

@@ -11,13 +11,21 @@ use std::{
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-use super::faketime;
-
 /// How much of its log is quoted when a process fails.
 const QUOTED_LINES: usize = 20;
 
-/// An environment variable's name and value.
-pub(super) type Variable = (&'static str, OsString);
+/// How a process is started.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    /// The file to run.
+    pub program: PathBuf,
+    /// The subcommand and its flags.
+    pub arguments: Vec<OsString>,
+    /// Variables that it gets on top of ours.
+    pub environment: Vec<(&'static str, OsString)>,
+    /// Removes what the process leaves behind. It is given the process id.
+    pub clean_up: fn(u32),
+}
 
 /// A running `harbormint`. Dropping it is `kill -9`.
 ///
@@ -27,15 +35,18 @@ pub(super) type Variable = (&'static str, OsString);
 pub(super) struct Process {
     child: Child,
     log: PathBuf,
+    clean_up: fn(u32),
+}
+
+impl Launch {
+    pub(super) fn new(program: &Path, arguments: Vec<OsString>) -> Self {
+        Self { program: program.into(), arguments, environment: Vec::new(), clean_up: drop }
+    }
 }
 
 impl Process {
-    pub(super) fn start(
-        program: &Path,
-        arguments: &[OsString],
-        environment: &[Variable],
-        log: PathBuf,
-    ) -> Result<Self> {
+    pub(super) fn start(launch: &Launch, log: PathBuf) -> Result<Self> {
+        let Launch { program, arguments, environment, clean_up } = launch;
         let output = File::options().create(true).append(true).open(&log)?;
         let child = Command::new(program)
             .args(arguments)
@@ -48,7 +59,7 @@ impl Process {
             .process_group(0)
             .spawn()
             .with_context(|| format!("cannot start {}", program.display()))?;
-        Ok(Self { child, log })
+        Ok(Self { child, log, clean_up: *clean_up })
     }
 
     pub(super) fn id(&self) -> u32 {
@@ -98,6 +109,6 @@ impl Drop for Process {
         // Both fail only if the process is gone already.
         let _ = self.child.kill();
         let _ = self.child.wait();
-        faketime::clean_up(self.id());
+        (self.clean_up)(self.id());
     }
 }

@@ -1,4 +1,4 @@
-//! `harbormint cheat`, which tests and benchmarks run in place of `harbormint guardian`.
+//! `harbormint-lab cheat`, which tests and benchmarks run in place of `harbormint guardian`.
 
 use std::path::PathBuf;
 

@@ -51,22 +51,13 @@ impl Layout {
         self.0.join("logs").join(format!("{node}.log"))
     }
 
-    /// What a corrupt guardian is to do.
-    pub(crate) fn orders(&self, node: Node) -> PathBuf {
-        self.0.join(format!("{node}.orders"))
-    }
-
-    /// How far a node's faked wall clock is ahead.
-    pub(super) fn clock(&self, node: Node) -> PathBuf {
-        self.0.join(format!("{node}.clock"))
-    }
-
     /// Where the founders leave what only the ceremony needs.
     pub(super) fn ceremony(&self) -> PathBuf {
         self.0.join("keys/ceremony")
     }
 
-    pub(super) fn create(&self) -> io::Result<()> {
+    /// Makes the folders. Fails if there are keys or data already.
+    pub fn create(&self) -> io::Result<()> {
         fs::create_dir_all(self.0.join("logs"))?;
         // These fail if they exist, so that nobody founds a federation on top of another's keys.
         DirBuilder::new().mode(0o700).create(self.0.join("keys"))?;

@@ -1,12 +1,12 @@
 //! A federation of real processes on this machine, for `dev`, `demo`, tests and benchmarks.
 //!
-//! Make one with [`Local::found`], [`Local::dealt`] or [`Local::open`], then [`Local::start_all`].
+//! Make one with [`Local::found`] or [`Local::open`], then [`Local::start_all`].
 //! Every call blocks. Dropping the [`Local`] kills its processes and leaves its folder.
 
-mod faketime;
+pub mod draft;
 mod founding;
 mod layout;
-pub(crate) mod ports;
+mod ports;
 mod process;
 
 use std::{
@@ -15,7 +15,7 @@ use std::{
     fmt, fs,
     path::{Path, PathBuf},
     thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -23,13 +23,12 @@ use harbormint_guardian::Status;
 use harbormint_protocol::{Federation, GuardianId};
 use rustix::process::Signal;
 
-pub(crate) use self::faketime::find_libfaketime;
+use self::process::Process;
 pub use self::{
     layout::Layout,
-    ports::{GATEWAYS_MAX, Ports},
+    ports::{GATEWAYS_MAX, Ports, hold},
+    process::Launch,
 };
-use crate::attackers::{Deeds, Orders, read_deeds, read_first_lie, write_orders};
-use process::{Process, Variable};
 
 /// A federation's folder, its ports and those of its processes that are running.
 #[derive(Debug)]
@@ -37,8 +36,7 @@ pub struct Local {
     program: PathBuf,
     federation: Federation,
     layout: Layout,
-    command_lines: BTreeMap<Node, Vec<OsString>>,
-    environments: BTreeMap<Node, Vec<Variable>>,
+    launches: BTreeMap<Node, Launch>,
     // Before `ports`, so that the processes are gone when the ports are given back.
     running: BTreeMap<Node, Process>,
     ports: Ports,
@@ -70,6 +68,17 @@ impl Local {
         Ok(Self::new(program, federation, layout, ports))
     }
 
+    /// Takes up a federation whose keys and data are in place. `program` is the `harbormint` binary.
+    pub fn new(program: &Path, federation: Federation, layout: Layout, ports: Ports) -> Self {
+        let (launches, running) = Default::default();
+        Self { program: program.into(), federation, layout, launches, running, ports }
+    }
+
+    /// The `harbormint` binary.
+    pub fn program(&self) -> &Path {
+        &self.program
+    }
+
     /// The public file.
     pub fn federation(&self) -> &Federation {
         &self.federation
@@ -97,8 +106,13 @@ impl Local {
 
     /// The arguments with which `node` is started. Changes hold for all later starts.
     pub fn command_line(&mut self, node: Node) -> &mut Vec<OsString> {
-        let usual = self.usual_command_line(node);
-        self.command_lines.entry(node).or_insert(usual)
+        &mut self.launch(node).arguments
+    }
+
+    /// How `node` is started. Changes hold for all later starts.
+    pub fn launch(&mut self, node: Node) -> &mut Launch {
+        let usual = Launch::new(&self.program, self.usual_command_line(node));
+        self.launches.entry(node).or_insert(usual)
     }
 
     /// Starts those of [`Self::nodes`] that are not running, and waits for all.
@@ -111,38 +125,11 @@ impl Local {
         self.nodes().try_for_each(|node| self.wait_until_ready(node))
     }
 
-    /// Makes `guardian` one that can [`Self::cheat`], from its next start on.
-    pub fn corrupt(&mut self, guardian: GuardianId) {
-        let node = Node::Guardian(guardian);
-        let orders = self.layout.orders(node);
-        let arguments = self.command_line(node);
-        if std::mem::replace(&mut arguments[0], "cheat".into()) != "cheat" {
-            arguments.extend(["--orders".into(), orders.into()]);
-        }
-    }
-
-    /// Has a corrupt guardian make these attacks and no others, with no restart.
-    pub fn cheat(&self, guardian: GuardianId, orders: &Orders) -> Result<()> {
-        write_orders(&self.layout.orders(Node::Guardian(guardian)), orders)
-    }
-
-    /// What a corrupt guardian has done.
-    pub fn deeds(&self, guardian: GuardianId) -> Result<Deeds> {
-        read_deeds(&self.layout.orders(Node::Guardian(guardian)))
-    }
-
-    /// When a corrupt guardian first lied to a client.
-    pub fn first_lie(&self, guardian: GuardianId) -> Result<Option<SystemTime>> {
-        read_first_lie(&self.layout.orders(Node::Guardian(guardian)))
-    }
-
     /// Starts `node`, and does not wait for it.
     pub fn start(&mut self, node: Node) -> Result<()> {
         ensure!(!self.running.contains_key(&node), "{node} is running already");
-        let arguments = self.command_line(node).clone();
-        let environment = self.environments.get(&node).map_or(&[][..], Vec::as_slice);
-        let process =
-            Process::start(&self.program, &arguments, environment, self.layout.log(node))?;
+        let log = self.layout.log(node);
+        let process = Process::start(self.launch(node), log)?;
         self.running.insert(node, process);
         Ok(())
     }
@@ -240,24 +227,6 @@ impl Local {
         let request = ureq::get(self.url(node) + path).config();
         let request = request.proxy(None).timeout_global(Some(HTTP_TIMEOUT)).build();
         Ok(request.call()?.body_mut().read_to_string()?)
-    }
-
-    pub(crate) fn new(
-        program: &Path,
-        federation: Federation,
-        layout: Layout,
-        ports: Ports,
-    ) -> Self {
-        let (command_lines, environments, running) = Default::default();
-        Self {
-            program: program.into(),
-            federation,
-            layout,
-            command_lines,
-            environments,
-            running,
-            ports,
-        }
     }
 
     fn signal(&mut self, node: Node, signal: Signal) -> Result<()> {

@@ -1,4 +1,4 @@
-//! `harbormint verify-history`.
+//! `harbormint-lab verify-history`.
 
 use std::path::PathBuf;
 

@@ -1,4 +1,4 @@
-//! `harbormint bench` and `harbormint bench-merge`.
+//! `harbormint-lab bench` and `harbormint-lab bench-merge`.
 
 use std::{
     env,
@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use harbormint_testkit::{
     bench::{Hosts, Machine, Part, Report, Results, Run, Seed, Setup, Workload, highest_rate},
-    local::Ports,
+    local::{Ports, companion},
 };
 
 /// Gateways in a run on one machine. With two, a member has somewhere else to go.
@@ -31,6 +31,11 @@ pub struct Command {
     /// Repeat the keys, notes and arrivals of an earlier run [default: new ones].
     #[arg(long)]
     seed: Option<u64>,
+
+    /// The `harbormint` to measure, such as another release [default: the one beside this
+    /// program, if it was built from the same source].
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
 
     /// Search for the highest rate that meets the file's expectations, and report that run.
     // Gain: the highest rate, with no search by hand (not measured). Off, since it takes many runs.
@@ -232,8 +237,10 @@ impl Command {
             [] => setup.parts(&hosts),
             some => some.iter().copied().collect(),
         };
+        let lab = env::current_exe()?;
         let machine = Machine {
-            program: env::current_exe()?,
+            program: self.program.clone().map_or_else(|| companion(&lab, "harbormint"), Ok)?,
+            lab,
             hosts,
             ports,
             parts,

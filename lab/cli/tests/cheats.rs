@@ -4,7 +4,7 @@
 
 use std::{
     fs,
-    path::Path,
+    path::{Path, PathBuf},
     process::Command,
     sync::Arc,
     thread,
@@ -16,11 +16,10 @@ use harbormint_protocol::{Amount, Charter, GuardianId, Invite};
 use harbormint_reserve::HttpReserve;
 use harbormint_testkit::{
     attackers::{Attack, GatewayLie, LyingGateway},
-    local::{Layout, Local, Node, Ports},
+    local::{Cheats, Layout, Local, Node, Ports, companion},
 };
 use harbormint_wallet::{Network, Seed, Wallet};
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_harbormint");
 const CHEAT: GuardianId = GuardianId(2);
 const JUDGE: Node = Node::Guardian(GuardianId(0));
 /// It is there to end a hang, not to judge speed.
@@ -97,7 +96,7 @@ fn a_false_checkpoint_is_a_proof_that_holds_offline() {
     let folder = tempfile::tempdir().unwrap();
     let (layout, ports) = (Layout::new(folder.path().join("mint")), Ports::any().unwrap());
     let short_epochs = |charter: &mut Charter| charter.epochs.blocks_max = 1;
-    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, short_epochs).unwrap();
+    let mut local = Local::found(&program(), layout, ports, 4, short_epochs).unwrap();
     local.corrupt(CHEAT);
     local.start_all().unwrap();
     let run = |arguments: &str| harbormint(folder.path(), arguments);
@@ -171,9 +170,13 @@ fn assert_alerts_name_real_metrics(metrics: &str) {
     }
 }
 
+fn program() -> PathBuf {
+    companion(Path::new(env!("CARGO_BIN_EXE_harbormint-lab")), "harbormint").unwrap()
+}
+
 fn federation(folder: &Path) -> Local {
     let (layout, ports) = (Layout::new(folder.join("mint")), Ports::any().unwrap());
-    let mut local = Local::found(Path::new(PROGRAM), layout, ports, 4, |_| ()).unwrap();
+    let mut local = Local::found(&program(), layout, ports, 4, |_| ()).unwrap();
     local.corrupt(CHEAT);
     local.start_all().unwrap();
     local
@@ -181,7 +184,7 @@ fn federation(folder: &Path) -> Local {
 
 /// What the command printed, or what it complained of.
 fn harbormint(folder: &Path, arguments: &str) -> Result<String, String> {
-    let mut command = Command::new(PROGRAM);
+    let mut command = Command::new(program());
     command.env("HARBORMINT_WALLET", "wallet").env("HARBORMINT_FEDERATION", "mint/federation.json");
     let output = command.args(arguments.split(' ')).current_dir(folder).output().unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();

@@ -1,21 +1,20 @@
-//! The two ways in which a local federation comes by its keys.
+//! The ceremony in which a local federation comes by its keys.
 
 use std::{
     fs::{self, File},
-    io::Write,
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     process::Command,
 };
 
 use anyhow::{Context, Result, ensure};
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_guardian::secrets::key_file;
 use harbormint_protocol::{
-    Charter, Dealt, EpochRules, Guardian, GuardianCode, GuardianId, NoteFee, ReserveInfo,
+    Charter, EpochRules, Guardian, GuardianCode, GuardianId, NoteFee, ReserveInfo,
 };
 
-use super::{Layout, Local, Node, Ports, arguments, poll, process::Process, read_federation};
+use super::{
+    Launch, Layout, Local, Node, Ports, arguments, poll, process::Process, read_federation,
+};
 
 impl Local {
     /// Holds the real ceremony between `n` processes, none of which ever has a whole key.
@@ -51,30 +50,6 @@ impl Local {
         fs::File::open(layout.root())?.sync_all()?;
         fs::remove_dir_all(layout.ceremony())?;
         Ok(Self::new(program, read_federation(&layout.federation())?, layout, ports))
-    }
-
-    /// Hands out keys that were made in one place, which lets a benchmark mint its own notes.
-    ///
-    /// The charter's addresses are to come from [`Ports::assign`].
-    pub fn dealt(program: &Path, layout: Layout, ports: Ports, dealt: &Dealt) -> Result<Self> {
-        layout.deal(dealt)?;
-        for node in dealt.federation.guardian_ids().map(Node::Guardian) {
-            harbormint_guardian::initialize(&layout.data(node), &dealt.federation)?;
-        }
-        Ok(Self::new(program, dealt.federation.clone(), layout, ports))
-    }
-}
-
-impl Layout {
-    /// Writes the dealt keys and the federation file, and none of the guardians' data.
-    pub(crate) fn deal(&self, dealt: &Dealt) -> Result<()> {
-        let federation = &dealt.federation;
-        create(self)?;
-        harbormint_reserve::save_identity(&self.data(Node::Reserve), &dealt.reserve)?;
-        for (id, keys) in federation.guardian_ids().zip(&dealt.guardians) {
-            write_secret(&self.keys(Node::Guardian(id)), &key_file(federation, keys))?;
-        }
-        Ok(fs::write(self.federation(), serde_json::to_vec_pretty(federation)?)?)
     }
 }
 
@@ -150,7 +125,7 @@ fn hold_ceremony(
             "--keys" = layout.keys(node),
             "--data" = layout.data(node),
         };
-        founders.push(Process::start(program, &arguments, &[], layout.log(node))?);
+        founders.push(Process::start(&Launch::new(program, arguments), layout.log(node))?);
     }
     poll(|| founders.iter_mut().try_fold(true, |all, founder| Ok(founder.has_succeeded()? && all)))
         .context("the ceremony failed")?;
@@ -160,8 +135,4 @@ fn hold_ceremony(
         ensure!(fs::read(result(number))? == first, "guardians 0 and {number} disagree");
     }
     Ok(result(0))
-}
-
-fn write_secret(path: &Path, contents: &[u8]) -> Result<()> {
-    Ok(File::options().write(true).create_new(true).mode(0o600).open(path)?.write_all(contents)?)
 }

@@ -1,0 +1,20 @@
+//! What tests and benchmarks add to a federation of real processes: dealt keys, guardians that
+//! cheat, and false clocks.
+
+mod cheats;
+mod dealer;
+mod faketime;
+mod programs;
+
+pub use harbormint_devnet::{GATEWAYS_MAX, Layout, Local, Node, Ports};
+
+pub use self::{
+    cheats::Cheats,
+    dealer::dealt,
+    programs::{companion, version},
+};
+pub(crate) use self::{
+    cheats::orders_file,
+    dealer::write_keys,
+    faketime::{FakeClocks, find_libfaketime},
+};

@@ -1,0 +1,38 @@
+//! Keys that were made in one place, which lets a benchmark mint its own notes.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use harbormint_guardian::secrets::key_file;
+use harbormint_protocol::Dealt;
+
+use super::{Layout, Local, Node, Ports};
+
+/// A new federation with these keys. The charter's addresses are to come from [`Ports::assign`].
+pub fn dealt(program: &Path, layout: Layout, ports: Ports, dealt: &Dealt) -> Result<Local> {
+    write_keys(&layout, dealt)?;
+    for node in dealt.federation.guardian_ids().map(Node::Guardian) {
+        harbormint_guardian::initialize(&layout.data(node), &dealt.federation)?;
+    }
+    Ok(Local::new(program, dealt.federation.clone(), layout, ports))
+}
+
+/// Writes the dealt keys and the federation file, and none of the guardians' data.
+pub fn write_keys(layout: &Layout, dealt: &Dealt) -> Result<()> {
+    let federation = &dealt.federation;
+    layout.create().with_context(|| format!("cannot deal keys in {}", layout.root().display()))?;
+    harbormint_reserve::save_identity(&layout.data(Node::Reserve), &dealt.reserve)?;
+    for (id, keys) in federation.guardian_ids().zip(&dealt.guardians) {
+        write_secret(&layout.keys(Node::Guardian(id)), &key_file(federation, keys))?;
+    }
+    Ok(fs::write(layout.federation(), serde_json::to_vec_pretty(federation)?)?)
+}
+
+fn write_secret(path: &Path, contents: &[u8]) -> Result<()> {
+    Ok(File::options().write(true).create_new(true).mode(0o600).open(path)?.write_all(contents)?)
+}
