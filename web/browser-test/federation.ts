@@ -7,6 +7,7 @@ import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { serveWallet, type Site } from "./site.ts";
 
 /** It is there to end a hang, not to judge speed. */
 export const PATIENCE_MS = 300_000;
@@ -16,8 +17,10 @@ export class LocalFederation {
   readonly folder = mkdtempSync(join(tmpdir(), "harbormint-web-"));
   readonly #children: ChildProcess[] = [];
   #printed = "";
+  #site: Site | undefined;
 
   async start(...options: string[]): Promise<void> {
+    this.#site ??= await serveWallet();
     const dev = this.spawn("dev", "--guardians", "4", "--folder", "mint", ...options);
     dev.stdout.on("data", (text) => (this.#printed += text));
     await until(() => {
@@ -34,13 +37,18 @@ export class LocalFederation {
     await this.start();
   }
 
-  /** With the invite code after its `#`. */
+  /** The wallet in `dist/`, which may be newer than the one in the program. */
   get walletUrl(): string {
+    return `${this.#site!.url}#${this.invite}`;
+  }
+
+  /** What `harbormint dev` prints, with the invite code after its `#`. */
+  get link(): string {
     return /http\S+#hminvite\w+/.exec(this.#printed)![0];
   }
 
   get invite(): string {
-    return this.walletUrl.split("#")[1]!;
+    return this.link.split("#")[1]!;
   }
 
   node(name: string): { url: string; pid: number } {
@@ -84,6 +92,7 @@ export class LocalFederation {
   }
 
   async stop(): Promise<void> {
+    this.#site?.close();
     await this.#stopChildren();
     rmSync(this.folder, { recursive: true, force: true, maxRetries: 5 });
   }
