@@ -29,8 +29,10 @@ on("activate", (event) => {
 });
 
 on("fetch", (event) => {
-  if (new URL(event.request.url).origin !== location.origin) return;
-  const kept = caches.match(event.request, { cacheName: CACHE, ignoreSearch: true });
+  const url = new URL(event.request.url);
+  if (url.origin !== location.origin) return;
+  url.pathname = url.pathname.replace(/\/index\.html$/, "/");
+  const kept = caches.match(url, { cacheName: CACHE, ignoreSearch: true });
   event.respondWith(kept.then((response) => response ?? fetch(event.request)));
 });
 

@@ -143,6 +143,7 @@ async function fetchOnce(
     signal,
     cache: "no-store",
     credentials: "omit",
+    redirect: "error",
     referrerPolicy: "no-referrer",
   });
   const answer = await readBounded(response);
