@@ -1,0 +1,31 @@
+//! Exhaustive models of the rules against rollbacks. They share no code with the product.
+//!
+//! Change a model before you change its rule. Each has the rules, which must hold, and plausible
+//! variants, which must fail. A failure is printed as a shortest story that leads to it.
+//!
+//! | model | covers |
+//! |---|---|
+//! | `start` | the gate at every start, and what a restart keeps |
+//! | `eras` | sealing an era, rival restarts, and the era that follows |
+//!
+//! The tests search the small cases. This searches all, or those whose names begin with a PREFIX:
+//!
+//! ```text
+//! cargo run --release -p harbormint-models [PREFIX...]
+//! ```
+
+mod cases;
+mod eras;
+mod search;
+mod start;
+
+use std::process::ExitCode;
+
+fn main() -> ExitCode {
+    let prefixes: Vec<String> = std::env::args().skip(1).collect();
+    let mut cases = cases::all();
+    cases.retain(|case| prefixes.is_empty() || prefixes.iter().any(|it| case.name.starts_with(it)));
+    let surprises = cases.iter().filter(|case| !case.run()).count();
+    println!("{} cases, {surprises} unexpected", cases.len());
+    if surprises == 0 && !cases.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
