@@ -11,7 +11,6 @@ use harbormint_transport::{
 
 use crate::{
     Error, Runtime, Setup, checkpoint::wire, limits::TRANSFER_QUEUE_BYTES_MAX, lost_history,
-    misconduct::roster,
 };
 
 /// The donor paces its own answers, and a chunk is hashed only if it was asked for.
@@ -49,7 +48,10 @@ pub fn connect<E: Runtime, R>(
     };
     let (mut network, _) = peers::network(context.child("peers"), config)?;
     let me = keys::to_peer(&setup.keys.identity.public())?;
-    let others: Vec<_> = roster(&setup.federation)?.into_iter().filter(|it| *it != me).collect();
+    let others: Vec<_> = harbormint_ordering::roster(&setup.federation)?
+        .into_iter()
+        .filter(|it| *it != me)
+        .collect();
     let mut numbers = 0..;
     let mut register = |tariff: Tariff| {
         let number = numbers.next().expect("it has no end");

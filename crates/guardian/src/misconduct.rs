@@ -1,9 +1,8 @@
 //! Every kind of proof against a guardian. Its encoding is a proof file.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_ordering::{Evidence, Verdict};
+use harbormint_ordering::{Evidence, Verdict, roster};
 use harbormint_protocol::{Federation, GuardianId, Proof, decode};
-use harbormint_transport::keys::{self, PeerKey};
 use rand_core::CryptoRng;
 
 use crate::{checkpoint::FalseCheckpoint, entries::verify_batches};
@@ -64,14 +63,4 @@ impl Misconduct {
             Self::Checkpoint(_) => "signed a checkpoint that more than f guardians contradict",
         }
     }
-}
-
-/// The guardians' identity keys, as commonware wants them.
-pub(crate) fn roster(federation: &Federation) -> Result<Vec<PeerKey>, harbormint_transport::Error> {
-    federation
-        .charter()
-        .guardians
-        .iter()
-        .map(|guardian| keys::to_peer(&guardian.identity))
-        .collect()
 }

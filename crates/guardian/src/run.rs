@@ -14,7 +14,7 @@ use commonware_utils::{NZU64, sync::Mutex};
 use futures::future::select_all;
 use harbormint_disk::Folder;
 use harbormint_ledger::Books;
-use harbormint_ordering::{self as ordering, Timing};
+use harbormint_ordering::{self as ordering, Timing, roster};
 use harbormint_protocol::{Federation, GuardianKeys};
 use harbormint_reserve::Reserve;
 use harbormint_store::{Files, Manifest, Store, transfer};
@@ -46,7 +46,6 @@ use crate::{
     lock::WriterFirst,
     lost_history::{self, LostHistory},
     metrics::Metrics,
-    misconduct::roster,
     payouts::{self, PayoutRoom},
     quarantine, readiness,
     serve::{admit, resources::Commons, session, sign::DraftBudget, watches::Watches},

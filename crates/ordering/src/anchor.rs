@@ -24,6 +24,11 @@ impl Anchor {
     pub fn height(&self) -> u64 {
         self.height
     }
+
+    /// The block's digest.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
 }
 
 /// A block as the engine agrees on it: a cut across the lanes.

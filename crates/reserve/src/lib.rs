@@ -1,7 +1,8 @@
 //! The reserve: the ledger that holds the asset which backs the notes.
 //!
-//! Guardians need only [`Reserve`], and members only [`Accounts`]. A real ledger could implement
-//! both. The rest of this crate simulates one, with a faucet in place of real money. Its rules are
+//! Guardians need only [`Reserve`] and [`RowKeeper`], and members only [`Accounts`]. A real ledger
+//! could implement them.
+//! The rest of this crate simulates one, with a faucet in place of real money. Its rules are
 //! all in `book.rs`, and run either behind HTTP ([`serve`], reached by [`HttpReserve`]) or in the
 //! caller's process ([`LocalReserve`]). `docs/reserve.md` describes the API.
 //!
@@ -20,6 +21,7 @@ mod local;
 mod merit;
 mod price;
 mod rot;
+mod rows;
 mod schema;
 mod server;
 mod tables;
@@ -35,6 +37,7 @@ pub use folder::{identity, save_identity};
 pub use holdings::{Holdings, Turnover};
 pub use journal::{Movement, Page};
 pub use local::LocalReserve;
+pub use rows::{Row, RowKeeper, Rows};
 pub use server::{Config, serve, serve_on};
 pub use transfer::{SignedTransfer, Transfer};
 

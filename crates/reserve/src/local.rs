@@ -41,7 +41,7 @@ const IN_MEMORY: &str = "a database in memory does not fail";
 
 impl Reserve for LocalReserve {
     async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
-        Ok(self.call(|book| book.deposit(self.mint.id(), transfer)))
+        Ok(self.call(|book| book.deposit_to_attest(self.mint.id(), transfer)))
     }
 
     async fn endorse(&self, bulletins: Vec<Bulletin>) -> Result<Paid, Error> {

@@ -60,6 +60,10 @@ impl Known {
         self.lock().get(&holder).is_some_and(|(at, _)| *at == source)
     }
 
+    pub fn has_guardian_at(&self, mint: FederationId, source: Source) -> bool {
+        self.lock().iter().any(|((of, _), (at, _))| *of == mint && *at == source)
+    }
+
     /// The address that it had before loses the merit.
     pub fn move_to(&self, holder: Holder, source: Source, merit: [Standing; 2]) {
         self.lock().insert(holder, (source, merit));

@@ -3,7 +3,7 @@
 use harbormint_crypto::ed25519::PublicKey;
 use rusqlite::{Connection, Result};
 
-use crate::chain;
+use crate::{chain, rows};
 
 /// The version of the tables, and of the encodings in them. SQLite keeps it as `user_version`.
 pub(crate) const VERSION: u32 = 6;
@@ -12,7 +12,7 @@ pub(crate) const VERSION: u32 = 6;
 const RELEASED: [u32; 1] = [5];
 
 /// Each part makes its tables if they are missing, so a table that starts empty needs no migration.
-const PARTS: &[&str] = &[BOOK, chain::SCHEMA];
+const PARTS: &[&str] = &[BOOK, chain::SCHEMA, rows::SCHEMA];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
 /// 128 MiB each, so that no page is written twice for one commit.
@@ -87,6 +87,7 @@ pub(crate) fn migrate(connection: &Connection, identity: &PublicKey) -> Result<(
     connection.execute("INSERT OR IGNORE INTO reserve VALUES (1, ?, 0, 0)", [identity.0])?;
     if found != Some(VERSION) {
         chain::fill(connection)?;
+        rows::note_used_mints(connection)?;
         connection.pragma_update(None, "user_version", VERSION)?;
     }
     transaction.commit()

@@ -98,6 +98,7 @@ pub async fn serve_on(
         .route("/accounts/{account}", get(balance))
         .route("/accounts/{account}/transfers", get(transfers))
         .route("/journal", get(journal))
+        .merge(crate::rows::routes())
         .layer(middleware::from_fn_with_state(desk.clone(), recognise))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         // Nothing here depends on who asks, so any web page may.
@@ -222,7 +223,9 @@ async fn deposit(
 ) -> Reply<Option<Signed<Deposited>>> {
     let Path((mint, transfer)) = path.map_err(malformed)?;
     let payment = caller.book.pay(price::LOOK_UP).await;
-    let deposit = desk.call(payment, move |book| book.deposit(mint, transfer)).await?;
+    let is_guardian = desk.known.has_guardian_at(mint, caller.source);
+    let look_up = if is_guardian { Book::deposit_to_attest } else { Book::deposit };
+    let deposit = desk.call(payment, move |book| look_up(book, mint, transfer)).await?;
     Ok(Json(deposit.map(|deposit| desk.sign(Deposited { mint, deposit }))))
 }
 

@@ -41,6 +41,13 @@ pub(crate) fn commits(connection: &Connection) -> Result<u64> {
     Ok(query.query_row((), |row| row.get(0)).optional()?.unwrap_or_default())
 }
 
+/// The federation files of the registered mints.
+pub(crate) fn mints(connection: &Connection) -> Result<Vec<Federation>> {
+    let parse =
+        |row: &Row| Ok(serde_json::from_str(row.get_ref(0)?.as_str()?).map_err(Damaged::other)?);
+    connection.prepare("SELECT file FROM mints")?.query_map((), parse)?.collect()
+}
+
 impl Tables {
     /// Makes the tables if they are new, and migrates them if they are old.
     pub fn new(connection: Connection, identity: &PublicKey) -> Result<Self> {
@@ -89,10 +96,7 @@ impl Tables {
     }
 
     pub fn mints(&self) -> Result<Vec<Federation>> {
-        let parse = |row: &Row| {
-            Ok(serde_json::from_str(row.get_ref(0)?.as_str()?).map_err(Damaged::other)?)
-        };
-        self.0.prepare("SELECT file FROM mints")?.query_map((), parse)?.collect()
+        mints(&self.0)
     }
 
     pub fn add_mint(&self, federation: &Federation) -> Result<()> {

@@ -10,7 +10,7 @@ use std::{
 
 use commonware_runtime::{Clock, deterministic};
 use harbormint_protocol::{Bulletin, Deposit, Paid, Receipt, TransferId};
-use harbormint_reserve::{Error, LocalReserve, Reserve};
+use harbormint_reserve::{Error, LocalReserve, Reserve, Row, RowKeeper, Rows};
 
 #[derive(Clone)]
 pub struct RemoteReserve {
@@ -59,5 +59,15 @@ impl Reserve for RemoteReserve {
 
     async fn latest_payouts(&self) -> Result<Vec<Receipt>, Error> {
         self.call(self.local.latest_payouts()).await
+    }
+}
+
+impl RowKeeper for RemoteReserve {
+    async fn put_row(&self, row: Row) -> Result<(), Error> {
+        self.call(self.local.put_row(row)).await
+    }
+
+    async fn rows(&self) -> Result<Rows, Error> {
+        self.call(self.local.rows()).await
     }
 }

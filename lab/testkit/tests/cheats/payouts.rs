@@ -22,7 +22,8 @@ use harbormint_protocol::{
     Receipt, Request, RequestId, Serial, Tag, Terms, TransferId, encode,
 };
 use harbormint_reserve::{
-    Accounts, Error, LocalReserve, Reserve, Transfer, limits::ENDORSEMENTS_PER_GUARDIAN_MAX,
+    Accounts, Error, LocalReserve, Reserve, Row, RowKeeper, Rows, Transfer,
+    limits::ENDORSEMENTS_PER_GUARDIAN_MAX,
 };
 use harbormint_testkit::simulator::runtime::Context;
 use harbormint_transport::keys;
@@ -293,5 +294,15 @@ impl Reserve for SwitchedReserve {
 
     async fn latest_payouts(&self) -> Result<Vec<Receipt>, Error> {
         self.reach()?.latest_payouts().await
+    }
+}
+
+impl RowKeeper for SwitchedReserve {
+    async fn put_row(&self, row: Row) -> Result<(), Error> {
+        self.reach()?.put_row(row).await
+    }
+
+    async fn rows(&self) -> Result<Rows, Error> {
+        self.reach()?.rows().await
     }
 }

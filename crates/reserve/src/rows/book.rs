@@ -1,0 +1,86 @@
+//! The rules for rows, and their tables.
+
+use harbormint_protocol::{Deposit, Era, Federation, FederationId, TransferId, decode, encode};
+use rusqlite::{Connection, Result};
+
+use super::{Row, Rows};
+use crate::{Rejection, book::Book};
+
+pub(crate) const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS guardian_rows (
+        mint BLOB,
+        guardian INTEGER,
+        row BLOB NOT NULL,
+        PRIMARY KEY (mint, guardian)
+    ) STRICT;
+    CREATE TABLE IF NOT EXISTS opened (mint BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
+";
+
+/// A row that has been verified.
+pub(super) struct ValidRow(Row);
+
+impl ValidRow {
+    pub fn verify(federation: &Federation, row: Row) -> Result<Self, Rejection> {
+        row.verify(federation).then_some(Self(row)).ok_or(Rejection::BadSignature)
+    }
+}
+
+/// Migrates a database from before there were rows. Any mint that has had a deposit may have opened.
+pub(crate) fn note_used_mints(connection: &Connection) -> Result<()> {
+    let insert = "INSERT OR IGNORE INTO opened SELECT account FROM balances WHERE account = ?";
+    for mint in crate::tables::mints(connection)? {
+        connection.execute(insert, [mint.account().0])?;
+    }
+    Ok(())
+}
+
+impl Book {
+    /// The era whose rows count.
+    pub fn era(&self, _mint: FederationId) -> Result<Era> {
+        Ok(Era::FIRST)
+    }
+
+    /// Shows a deposit to a guardian. The mint may credit it, and so has opened, even if no row
+    /// ever arrives. A deposit that merely waits for a new mint does not open it.
+    pub fn deposit_to_attest(&self, mint: FederationId, id: TransferId) -> Result<Option<Deposit>> {
+        let deposit = self.deposit(mint, id)?;
+        if deposit.is_some() {
+            self.note_opened(mint)?;
+        }
+        Ok(deposit)
+    }
+
+    fn note_opened(&self, mint: FederationId) -> Result<()> {
+        self.tables.write("INSERT OR IGNORE INTO opened VALUES (?)", [mint.0])
+    }
+
+    /// The rows of the mint's era. One that has rotted beyond reading is left out.
+    pub fn rows(&self, mint: FederationId) -> Result<Rows> {
+        let era = self.era(mint)?;
+        let query = "SELECT row FROM guardian_rows WHERE mint = ? ORDER BY guardian";
+        let mut rows = Vec::new();
+        for bytes in self.tables.0.prepare_cached(query)?.query_map([mint.0], |it| it.get(0))? {
+            let bytes: Vec<u8> = bytes?;
+            rows.extend(decode::<Row>(&bytes).ok().filter(|row| row.block.era == era));
+        }
+        let opened = self.tables.read("SELECT 1 FROM opened WHERE mint = ?", [mint.0], |_| Ok(()));
+        Ok(Rows { era, has_opened: opened?.is_some() || !rows.is_empty(), rows })
+    }
+
+    /// Keeps the higher of `row` and its guardian's earlier one, which gives way if it has rotted.
+    pub(super) fn put_row(&self, mint: FederationId, ValidRow(row): ValidRow) -> Result<()> {
+        let Rows { era, rows, .. } = self.rows(mint)?;
+        let is_sound = |kept: &Row| self.federations().any(|it| it.id() == mint && kept.verify(it));
+        let stays = |kept: &Row| {
+            kept.guardian == row.guardian
+                && kept.block.height() >= row.block.height()
+                && (*kept == row || is_sound(kept))
+        };
+        if row.block.era != era || rows.iter().any(stays) {
+            return Ok(());
+        }
+        self.note_opened(mint)?;
+        let insert = "INSERT OR REPLACE INTO guardian_rows VALUES (?, ?, ?)";
+        self.tables.write(insert, (mint.0, row.guardian.0, encode(&row)))
+    }
+}

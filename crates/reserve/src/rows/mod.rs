@@ -1,0 +1,93 @@
+//! The rows: for each guardian, the highest final block that it has shown to the reserve.
+//!
+//! They are kept apart from the guardians' disks, so they outlast any number of restored backups. A
+//! guardian that starts compares its ledger with all of them before it signs anything. A row holds a
+//! whole certificate, so neither a cheat nor the reserve can make a guardian wait for a block that
+//! does not exist. They are no part of the journal, and move no money.
+
+mod book;
+mod client;
+mod server;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::ed25519::{Signature, SigningKey};
+use harbormint_ordering::FinalBlock;
+use harbormint_protocol::{Era, Federation, FederationId, GuardianId, Nonce, hash};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error,
+    wire::{Statement, hex_borsh},
+};
+pub(crate) use book::{SCHEMA, note_used_mints};
+pub(crate) use server::routes;
+
+/// Keeps one federation's rows. Every call is safe to repeat or to drop.
+pub trait RowKeeper: Clone + Send + Sync + 'static {
+    /// Stores a guardian's row durably, unless the one that it has is at least as high.
+    ///
+    /// `Ok` is not signed, and the reserve may go back to a backup. So put it again now and then.
+    fn put_row(&self, row: Row) -> impl Future<Output = Result<(), Error>> + Send;
+
+    /// The reserve's own word on all the rows, which is no older than this call.
+    fn rows(&self) -> impl Future<Output = Result<Rows, Error>> + Send;
+}
+
+/// One guardian's row.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Row {
+    /// Whose it is.
+    pub guardian: GuardianId,
+    /// A block that this guardian has applied.
+    pub block: FinalBlock,
+    /// By the guardian's identity key, so that nobody else can replace its row.
+    pub signature: Signature,
+}
+
+/// All that the reserve knows of a mint's history.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rows {
+    /// The mint's era. Rows of any other are void.
+    pub era: Era,
+    /// Whether the mint may have a ledger. One that has run only an earlier release has no rows.
+    pub has_opened: bool,
+    /// At most one for each guardian. They are not verified: only a valid one counts.
+    pub rows: Vec<Row>,
+}
+
+/// What the reserve signs in answer to a call for the rows.
+#[derive(BorshSerialize, Serialize, Deserialize)]
+struct FreshRows {
+    mint: FederationId,
+    nonce: Nonce,
+    #[serde(with = "hex_borsh")]
+    rows: Rows,
+}
+
+impl Statement for FreshRows {
+    const DOMAIN: &str = "harbormint/1/reserve/rows";
+}
+
+impl Row {
+    /// The row of `guardian`, whose key is `identity`.
+    pub fn sign(
+        identity: &SigningKey,
+        mint: FederationId,
+        guardian: GuardianId,
+        block: FinalBlock,
+    ) -> Self {
+        Self { guardian, signature: identity.sign(&message(mint, &block)), block }
+    }
+
+    /// Whether its guardian has signed it, and its block is final.
+    pub fn verify(&self, federation: &Federation) -> bool {
+        let message = message(federation.id(), &self.block);
+        let guardian = federation.guardian(self.guardian);
+        guardian.is_some_and(|it| it.identity.verify(&message, &self.signature))
+            && self.block.verify(federation)
+    }
+}
+
+fn message(mint: FederationId, block: &FinalBlock) -> [u8; 32] {
+    hash("harbormint/1/guardian-row", &(mint, block)).0
+}

@@ -1,0 +1,56 @@
+//! The rows' part of the HTTP API.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json, Router,
+    extract::{
+        Path, Query, State,
+        rejection::{JsonRejection, PathRejection, QueryRejection},
+    },
+    routing::post,
+};
+use harbormint_protocol::{FederationId, Nonce};
+use serde::Deserialize;
+
+use super::{FreshRows, Row, book::ValidRow};
+use crate::{
+    price,
+    server::{Caller, Desk, Reply, malformed},
+    wire::{Hex, Signed},
+};
+
+pub(crate) fn routes() -> Router<Arc<Desk>> {
+    Router::new().route("/mints/{mint}/rows", post(put_row).get(rows))
+}
+
+async fn put_row(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    path: Result<Path<FederationId>, PathRejection>,
+    body: Result<Json<Hex<Row>>, JsonRejection>,
+) -> Reply<()> {
+    let (Path(mint), Json(Hex(row))) = (path.map_err(malformed)?, body.map_err(malformed)?);
+    let federation = desk.federation(mint)?;
+    let payment = caller.book.pay(price::receipt(federation.n())).await;
+    let row = ValidRow::verify(federation, row)?;
+    Ok(Json(desk.call(payment, move |book| book.put_row(mint, row)).await?))
+}
+
+#[derive(Deserialize)]
+struct Challenge {
+    nonce: Nonce,
+}
+
+async fn rows(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    path: Result<Path<FederationId>, PathRejection>,
+    query: Result<Query<Challenge>, QueryRejection>,
+) -> Reply<Signed<FreshRows>> {
+    let (Path(mint), Query(Challenge { nonce })) =
+        (path.map_err(malformed)?, query.map_err(malformed)?);
+    let payment = caller.book.pay(price::page(desk.federation(mint)?.n(), 1)).await;
+    let rows = desk.call(payment, move |book| book.rows(mint)).await?;
+    Ok(Json(desk.sign(FreshRows { mint, nonce, rows })))
+}

@@ -1,0 +1,149 @@
+//! The guardians' rows, over real sockets and on a real disk.
+
+mod common;
+
+use std::path::Path;
+
+use axum::Router;
+use common::Cast;
+use harbormint_ordering::{Cut, FinalBlock, Tip};
+use harbormint_protocol::{Era, GuardianId, Nonce};
+use harbormint_reserve::{
+    Accounts, Error, HttpReserve, Rejection, Reserve, Row, RowKeeper, Rows, save_identity, serve_on,
+};
+use rusqlite::Connection;
+use tokio::{net::TcpListener, runtime::Runtime};
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.expect("loopback has a free port");
+    let url = format!("http://{}", listener.local_addr().expect("it is bound"));
+    (listener, url)
+}
+
+/// One run of the server, which has ended and freed its folder when this returns.
+fn run(cast: &Cast, folder: &Path, calls: impl AsyncFnOnce(HttpReserve, String)) {
+    save_identity(folder, &cast.dealt.reserve).expect("the folder is ours");
+    Runtime::new().expect("threads can be started").block_on(async {
+        let (listener, url) = listen().await;
+        tokio::spawn(serve_on(listener, folder.into(), vec![cast.dealt.federation.clone()]));
+        calls(HttpReserve::new(&cast.dealt.federation, Some(&url)), url).await;
+    });
+}
+
+fn block(cast: &Cast, era: Era, height: u64, branch: u8) -> FinalBlock {
+    let cut = Cut { height, parent: [branch; 32], tips: vec![Tip::default(); 7] };
+    let quorum = cast.dealt.guardians.iter().take(5).map(|keys| &keys.identity);
+    FinalBlock::sign(&cast.dealt.federation, era, cut, quorum).expect("five are a quorum")
+}
+
+fn sign(cast: &Cast, guardian: u8, block: FinalBlock) -> Row {
+    let identity = &cast.dealt.guardians[usize::from(guardian)].identity;
+    Row::sign(identity, cast.dealt.federation.id(), GuardianId(guardian), block)
+}
+
+fn row(cast: &Cast, guardian: u8, height: u64, branch: u8) -> Row {
+    sign(cast, guardian, block(cast, Era::FIRST, height, branch))
+}
+
+fn change(folder: &Path, statements: &str) {
+    let database = Connection::open(folder.join("reserve.sqlite")).expect("it is there");
+    database.execute_batch(statements).expect("they fit its tables");
+}
+
+const NO_ROWS: Rows = Rows { era: Era::FIRST, has_opened: false, rows: Vec::new() };
+
+#[test]
+fn each_guardians_highest_row_outlasts_a_restart() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |reserve, _| {
+        assert_eq!(reserve.rows().await, Ok(NO_ROWS));
+        for (guardian, height, branch) in [(3, 5, 0), (3, 9, 0), (3, 7, 0), (3, 9, 1), (1, 2, 0)] {
+            reserve.put_row(row(&cast, guardian, height, branch)).await.unwrap();
+        }
+    });
+    run(&cast, folder.path(), async |reserve, _| {
+        let rows = vec![row(&cast, 1, 2, 0), row(&cast, 3, 9, 0)];
+        assert_eq!(reserve.rows().await, Ok(Rows { has_opened: true, rows, ..NO_ROWS }));
+    });
+}
+
+/// W02 of the model: a cheat that could claim any height would keep every guardian waiting.
+#[test]
+fn a_row_needs_a_certificate_for_its_block_and_era_and_its_guardians_signature() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let (sound, other_era) = (block(&cast, Era::FIRST, 5, 0), block(&cast, Era([1; 32]), 5, 0));
+    let false_blocks = [
+        FinalBlock { cut: Cut { height: u64::MAX, ..sound.cut.clone() }, ..sound.clone() },
+        FinalBlock { finalization: Vec::new(), ..sound.clone() },
+        FinalBlock { era: Era::FIRST, ..other_era.clone() },
+        block(&Cast::new(2), Era::FIRST, 5, 0),
+    ];
+    let misnamed = [1, 7].map(|it| Row { guardian: GuardianId(it), ..row(&cast, 0, 5, 0) });
+    run(&cast, folder.path(), async |reserve, _| {
+        for row in false_blocks.map(|block| sign(&cast, 0, block)).into_iter().chain(misnamed) {
+            assert_eq!(reserve.put_row(row).await, Err(Rejection::BadSignature.into()));
+        }
+        reserve.put_row(sign(&cast, 0, other_era)).await.unwrap();
+        assert_eq!(reserve.rows().await, Ok(NO_ROWS));
+    });
+}
+
+/// W08 of the model.
+#[test]
+fn a_recorded_answer_is_not_believed() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |_, url| {
+        let (mint, nonce) = (cast.dealt.federation.id(), Nonce([0; 32]));
+        let answer = reqwest::get(format!("{url}/mints/{mint}/rows?nonce={nonce}")).await.unwrap();
+        let recording = answer.error_for_status().unwrap().text().await.unwrap();
+        let (listener, url) = listen().await;
+        let routes = Router::new().fallback(async move || recording);
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        let replayed = HttpReserve::new(&cast.dealt.federation, Some(&url)).rows().await;
+        assert!(matches!(replayed, Err(Error::Unknown(why)) if why.contains("not its signed")));
+    });
+}
+
+#[test]
+fn a_rotten_row_gives_way_to_its_guardians_next() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let put = async |reserve: HttpReserve, _| {
+        reserve.put_row(row(&cast, 0, 5, 0)).await.unwrap();
+        assert_eq!(reserve.rows().await.unwrap().rows, [row(&cast, 0, 5, 0)]);
+    };
+    run(&cast, folder.path(), put);
+    // The second raises the height, which follows the guardian's number and the era.
+    for rot in ["x'00'", "unhex(hex(substr(row, 1, 40)) || '7f' || hex(substr(row, 42)))"] {
+        change(folder.path(), &format!("UPDATE guardian_rows SET row = {rot}"));
+        run(&cast, folder.path(), put);
+    }
+}
+
+#[test]
+fn a_mint_without_rows_has_opened_once_it_may_have_credited_a_deposit() {
+    let cast = Cast::new(1);
+    let deposit = cast.deposit(5, 0).transfer.id(&cast.dealt.reserve.public());
+    let downgrade = "DROP TABLE opened; DROP TABLE chain; PRAGMA user_version = 5";
+    for is_upgraded in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        run(&cast, folder.path(), async |reserve, _| {
+            reserve.transfer(cast.faucet(5, 0)).await.unwrap();
+        });
+        change(folder.path(), downgrade);
+        run(&cast, folder.path(), async |reserve, _| {
+            reserve.transfer(cast.deposit(5, 0)).await.unwrap();
+            assert!(reserve.deposit(deposit).await.unwrap().is_some());
+            assert_eq!(reserve.rows().await, Ok(NO_ROWS), "a stranger has opened it");
+        });
+        if is_upgraded {
+            change(folder.path(), downgrade);
+        }
+        run(&cast, folder.path(), async |reserve, _| {
+            let reserve = reserve.of_guardian(GuardianId(0), &cast.dealt.guardians[0].identity);
+            if !is_upgraded {
+                reserve.deposit(deposit).await.unwrap();
+            }
+            assert_eq!(reserve.rows().await, Ok(Rows { has_opened: true, ..NO_ROWS }));
+        });
+    }
+}
