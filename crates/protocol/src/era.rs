@@ -1,23 +1,159 @@
 //! Eras: the runs of the consensus engine between signed restarts.
 
-use harbormint_crypto::byte_array;
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::{
+    byte_array,
+    ed25519::{Signature, SigningKey},
+};
 
-use crate::{FederationId, hash};
+use crate::{Carried, Digest, Federation, FederationId, LedgerHead, Motion, Position, hash};
+
+/// How many positions a restart leaves out if it writes off lost receipts. No loss is that long.
+const WRITTEN_OFF_POSITIONS: u64 = 1_000_000_000_000;
 
 byte_array! {
     /// Names an era. It is a hash and no counter, since a restored guardian forgets what it counted.
     pub struct Era([u8; 32]);
 }
 
+/// Where a new era takes over from a sealed one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Restart {
+    /// The sealed era.
+    pub previous: Era,
+    /// The height of the last block that counts in it. Any later block of that era is void.
+    pub height: u64,
+    /// That block's digest.
+    pub block: Digest,
+    /// The ledger after that block.
+    pub ledger: LedgerHead,
+    /// Whether receipts are known that this ledger lacks. Their positions are then never used
+    /// again, so that a lost receipt can be told from one of the new era.
+    pub writes_off: bool,
+}
+
+/// A motion that was carried on the reserve's board.
+///
+/// Operators may change their minds, so two rival motions can each have t signatures. The reserve
+/// countersigns only one that t approve at the same moment, and only one successor for each era.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Resolution {
+    carried: Carried,
+    countersignature: Signature,
+}
+
+/// Every seal and restart of a mint, in their order. With the federation file, it proves the era.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Eras(Vec<Resolution>);
+
 impl Era {
     /// The era in which every mint is founded.
     pub const FIRST: Self = Self([0; 32]);
 
-    /// What votes and lanes are signed under in this era, so that they are void in every other.
+    /// What votes are signed under in this era, so that they are void in every other.
     pub fn namespace(self, federation: FederationId) -> [u8; 32] {
         match self {
             Self::FIRST => federation.0,
             _ => hash("harbormint/1/era-namespace", &(federation, self)).0,
         }
     }
+}
+
+impl Restart {
+    /// The era that it begins.
+    pub fn era(&self) -> Era {
+        Era(hash("harbormint/1/era", self).0)
+    }
+}
+
+impl Eras {
+    /// The newest era.
+    pub fn current(&self) -> Era {
+        self.restarts().last().map_or(Era::FIRST, Restart::era)
+    }
+
+    /// Whether the newest era has ended.
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.motions().last(), Some(Motion::Seal(_)))
+    }
+
+    /// The restart that began each era but the first, oldest first.
+    pub fn restarts(&self) -> impl Iterator<Item = &Restart> {
+        self.motions().filter_map(|it| if let Motion::Restart(it) = it { Some(it) } else { None })
+    }
+
+    /// How many restarts come before the block at `height`.
+    pub fn number_at(&self, height: u64) -> u64 {
+        self.restarts().filter(|restart| restart.height < height).count() as u64
+    }
+
+    /// The position after which the era of the block at `height` begins.
+    pub fn start_at(&self, height: u64) -> Position {
+        let earlier = self.restarts().filter(|restart| restart.height < height);
+        earlier.fold(Position(0), |start, restart| {
+            let gap = if restart.writes_off { WRITTEN_OFF_POSITIONS } else { 0 };
+            Position(start.max(restart.ledger.position).0.saturating_add(gap))
+        })
+    }
+
+    /// The position after which the newest era begins.
+    pub fn start(&self) -> Position {
+        self.start_at(u64::MAX)
+    }
+
+    /// Whether `motion` can be the next step. No restart goes back behind an earlier one.
+    pub fn allows(&self, motion: &Motion) -> bool {
+        match motion {
+            Motion::Restart(restart) => {
+                self.is_sealed()
+                    && restart.previous == self.current()
+                    && self.restarts().all(|earlier| earlier.height <= restart.height)
+            }
+            _ => !self.is_sealed() && *motion == Motion::Seal(self.current()),
+        }
+    }
+
+    /// Countersigns `carried` as the next step, if it can be that.
+    pub fn resolve(
+        mut self,
+        reserve: &SigningKey,
+        mint: FederationId,
+        carried: Carried,
+    ) -> Option<Self> {
+        self.allows(&carried.motion).then(|| {
+            let countersignature = reserve.sign(&message(mint, &carried.motion));
+            self.0.push(Resolution { carried, countersignature });
+            self
+        })
+    }
+
+    /// Whether these have all the steps of `known` and more, and every step is valid.
+    pub fn extends(&self, known: &Self, federation: &Federation) -> bool {
+        self.0.len() > known.0.len() && self.agrees_with(known) && self.verify(federation)
+    }
+
+    /// Whether the two are the same as far as both go.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        self.motions().zip(other.motions()).all(|(ours, theirs)| ours == theirs)
+    }
+
+    /// Whether each step follows the one before, and t operators and the reserve have signed it.
+    pub fn verify(&self, federation: &Federation) -> bool {
+        let (reserve, mut earlier) = (federation.charter().reserve.identity, Self::default());
+        self.0.iter().all(|step @ Resolution { carried, countersignature }| {
+            let is_next = earlier.allows(&carried.motion);
+            earlier.0.push(step.clone());
+            is_next
+                && reserve.verify(&message(federation.id(), &carried.motion), countersignature)
+                && carried.verify(federation)
+        })
+    }
+
+    fn motions(&self) -> impl Iterator<Item = &Motion> {
+        self.0.iter().map(|step| &step.carried.motion)
+    }
+}
+
+fn message(mint: FederationId, motion: &Motion) -> [u8; 32] {
+    hash("harbormint/1/resolution", &(mint, motion)).0
 }

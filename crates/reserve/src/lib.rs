@@ -8,6 +8,7 @@
 //!
 //! The reserve knows nothing of notes. It takes a mint's word only from t of its guardians.
 
+mod board;
 mod book;
 mod chain;
 mod client;
@@ -31,6 +32,7 @@ mod wire;
 
 use harbormint_protocol::{Account, Amount, Bulletin, Deposit, Paid, Receipt, TransferId};
 
+pub use board::{Board, Minutes};
 pub use client::HttpReserve;
 pub use error::{Error, Refusal, Rejection};
 pub use folder::{identity, save_identity};

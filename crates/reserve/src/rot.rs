@@ -19,6 +19,9 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     if verdict != "ok" {
         return Ok(Some("its pages do not fit together"));
     }
+    if crate::board::has_rotted(connection)? {
+        return Ok(Some("a mint's eras are not the ones that were signed"));
+    }
     let mut refusals = connection.prepare("SELECT refusal, id, checksum FROM refusals")?;
     for refusal in refusals.query_map((), sound::<Refusal>)? {
         if refusal?.is_none() {

@@ -3,7 +3,7 @@
 use harbormint_crypto::ed25519::PublicKey;
 use rusqlite::{Connection, Result};
 
-use crate::{chain, rows};
+use crate::{board, chain, rows};
 
 /// The version of the tables, and of the encodings in them. SQLite keeps it as `user_version`.
 pub(crate) const VERSION: u32 = 6;
@@ -12,7 +12,7 @@ pub(crate) const VERSION: u32 = 6;
 const RELEASED: [u32; 1] = [5];
 
 /// Each part makes its tables if they are missing, so a table that starts empty needs no migration.
-const PARTS: &[&str] = &[BOOK, chain::SCHEMA, rows::SCHEMA];
+const PARTS: &[&str] = &[BOOK, chain::SCHEMA, rows::SCHEMA, board::SCHEMA];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
 /// 128 MiB each, so that no page is written twice for one commit.

@@ -99,6 +99,7 @@ pub async fn serve_on(
         .route("/accounts/{account}/transfers", get(transfers))
         .route("/journal", get(journal))
         .merge(crate::rows::routes())
+        .merge(crate::board::routes())
         .layer(middleware::from_fn_with_state(desk.clone(), recognise))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         // Nothing here depends on who asks, so any web page may.

@@ -51,6 +51,12 @@ pub(crate) struct Transfers {
     pub length: u64,
 }
 
+/// The query of a call whose answer must be fresh.
+#[derive(Deserialize)]
+pub(crate) struct Challenge {
+    pub nonce: harbormint_protocol::Nonce,
+}
+
 /// A value of the mint's protocol, as a string.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hex<T: BorshSerialize + BorshDeserialize>(#[serde(with = "hex_borsh")] pub T);

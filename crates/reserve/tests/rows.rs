@@ -1,15 +1,19 @@
-//! The guardians' rows, over real sockets and on a real disk.
+//! The guardians' rows and the board that freezes them, over real sockets and on a real disk.
 
 mod common;
 
-use std::path::Path;
+use std::{ops::Range, path::Path};
 
 use axum::Router;
 use common::Cast;
 use harbormint_ordering::{Cut, FinalBlock, Tip};
-use harbormint_protocol::{Era, GuardianId, Nonce};
+use harbormint_protocol::{
+    Approval, Digest, Era, Eras, GuardianId, LedgerHead, Motion, Nonce, Position, Restart, decode,
+    encode,
+};
 use harbormint_reserve::{
-    Accounts, Error, HttpReserve, Rejection, Reserve, Row, RowKeeper, Rows, save_identity, serve_on,
+    Accounts, Board, Error, HttpReserve, Rejection, Reserve, Row, RowKeeper, Rows, save_identity,
+    serve_on,
 };
 use rusqlite::Connection;
 use tokio::{net::TcpListener, runtime::Runtime};
@@ -50,7 +54,8 @@ fn change(folder: &Path, statements: &str) {
     database.execute_batch(statements).expect("they fit its tables");
 }
 
-const NO_ROWS: Rows = Rows { era: Era::FIRST, has_opened: false, rows: Vec::new() };
+const NO_ROWS: Rows =
+    Rows { era: Era::FIRST, is_frozen: false, has_opened: false, rows: Vec::new() };
 
 #[test]
 fn each_guardians_highest_row_outlasts_a_restart() {
@@ -146,4 +151,102 @@ fn a_mint_without_rows_has_opened_once_it_may_have_credited_a_deposit() {
             assert_eq!(reserve.rows().await, Ok(Rows { has_opened: true, ..NO_ROWS }));
         });
     }
+}
+
+async fn approve(
+    cast: &Cast,
+    reserve: &HttpReserve,
+    operators: Range<usize>,
+    motion: Option<Motion>,
+) -> Eras {
+    for keys in &cast.dealt.guardians[operators] {
+        let minutes = reserve.minutes().await.expect("it answers");
+        let approval = minutes.next_approval(&cast.dealt.federation, keys, motion.clone());
+        reserve.approve(approval.expect("they are a guardian's")).await.expect("it is signed");
+    }
+    reserve.minutes().await.expect("it answers").eras
+}
+
+const SEAL: Option<Motion> = Some(Motion::Seal(Era::FIRST));
+
+fn restart_at(height: u64) -> Option<Motion> {
+    let (block, position) = (Digest([1; 32]), Position(height));
+    let ledger = LedgerHead { position, head: block };
+    Some(Motion::Restart(Restart {
+        previous: Era::FIRST,
+        height,
+        block,
+        ledger,
+        writes_off: false,
+    }))
+}
+
+/// V2 and V3 of the model.
+#[test]
+fn only_t_operators_who_approve_at_the_same_time_seal_an_era() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |reserve, _| {
+        assert!(!approve(&cast, &reserve, 0..4, SEAL).await.is_sealed());
+        let first = reserve.minutes().await.unwrap().approvals.remove(0);
+        let misnamed = Approval { guardian: GuardianId(6), ..first.clone() };
+        assert_eq!(reserve.approve(misnamed).await, Err(Rejection::BadSignature.into()));
+
+        approve(&cast, &reserve, 0..1, None).await;
+        reserve.approve(first).await.unwrap();
+        assert!(!approve(&cast, &reserve, 3..5, SEAL).await.is_sealed());
+        assert!(approve(&cast, &reserve, 5..6, SEAL).await.is_sealed());
+    });
+}
+
+/// W14, W15 and V1 of the model.
+#[test]
+fn a_seal_freezes_the_rows_and_one_successor_that_reaches_them_voids_them() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    run(&cast, folder.path(), async |reserve, _| {
+        reserve.put_row(row(&cast, 3, 5, 0)).await.unwrap();
+        assert_eq!(approve(&cast, &reserve, 0..7, restart_at(5)).await, Eras::default());
+        approve(&cast, &reserve, 0..7, SEAL).await;
+    });
+    run(&cast, folder.path(), async |reserve, _| {
+        reserve.put_row(row(&cast, 3, 9, 0)).await.unwrap();
+        let Rows { is_frozen, rows, .. } = reserve.rows().await.unwrap();
+        assert_eq!((is_frozen, rows), (true, vec![row(&cast, 3, 5, 0)]));
+        assert!(approve(&cast, &reserve, 0..7, restart_at(4)).await.is_sealed());
+
+        let eras = approve(&cast, &reserve, 0..5, restart_at(5)).await;
+        assert!(eras.verify(&cast.dealt.federation) && eras.current() != Era::FIRST);
+        assert_eq!(approve(&cast, &reserve, 0..7, restart_at(6)).await, eras);
+        assert_eq!(approve(&cast, &reserve, 0..7, SEAL).await, eras);
+        reserve.put_row(row(&cast, 3, 9, 0)).await.unwrap();
+        let void = Rows { era: eras.current(), has_opened: true, ..NO_ROWS };
+        assert_eq!(reserve.rows().await, Ok(void));
+    });
+}
+
+#[test]
+fn a_reserve_that_went_back_is_reminded_of_true_eras_only_and_refuses_rotten_ones() {
+    let (cast, [first, second]) = (Cast::new(1), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let (mut sealed, mut eras) = Default::default();
+    run(&cast, first.path(), async |reserve, _| {
+        sealed = approve(&cast, &reserve, 0..5, SEAL).await;
+        eras = approve(&cast, &reserve, 0..5, restart_at(5)).await;
+    });
+    run(&cast, second.path(), async |reserve, _| {
+        for at in (0..encode(&eras).len()).step_by(7) {
+            let mut bytes = encode(&eras);
+            bytes[at] ^= 1;
+            if let Ok(forged) = decode(&bytes) {
+                reserve.remind(forged).await.unwrap();
+            }
+        }
+        assert_eq!(reserve.minutes().await.unwrap().eras, Eras::default());
+        reserve.remind(eras.clone()).await.unwrap();
+        reserve.remind(sealed).await.unwrap();
+        assert_eq!(reserve.minutes().await.unwrap().eras, eras);
+    });
+    change(second.path(), "UPDATE eras SET eras = substr(eras, 2)");
+    let refusal = Runtime::new().unwrap().block_on(async {
+        serve_on(listen().await.0, second.path().into(), Vec::new()).await.unwrap_err()
+    });
+    assert!(refusal.to_string().contains("eras are not the ones"), "{refusal}");
 }

@@ -1,6 +1,6 @@
 //! The rules for rows, and their tables.
 
-use harbormint_protocol::{Deposit, Era, Federation, FederationId, TransferId, decode, encode};
+use harbormint_protocol::{Deposit, Eras, Federation, FederationId, TransferId, decode, encode};
 use rusqlite::{Connection, Result};
 
 use super::{Row, Rows};
@@ -35,11 +35,6 @@ pub(crate) fn note_used_mints(connection: &Connection) -> Result<()> {
 }
 
 impl Book {
-    /// The era whose rows count.
-    pub fn era(&self, _mint: FederationId) -> Result<Era> {
-        Ok(Era::FIRST)
-    }
-
     /// Shows a deposit to a guardian. The mint may credit it, and so has opened, even if no row
     /// ever arrives. A deposit that merely waits for a new mint does not open it.
     pub fn deposit_to_attest(&self, mint: FederationId, id: TransferId) -> Result<Option<Deposit>> {
@@ -56,7 +51,8 @@ impl Book {
 
     /// The rows of the mint's era. One that has rotted beyond reading is left out.
     pub fn rows(&self, mint: FederationId) -> Result<Rows> {
-        let era = self.era(mint)?;
+        let eras = self.eras(mint)?;
+        let era = eras.current();
         let query = "SELECT row FROM guardian_rows WHERE mint = ? ORDER BY guardian";
         let mut rows = Vec::new();
         for bytes in self.tables.0.prepare_cached(query)?.query_map([mint.0], |it| it.get(0))? {
@@ -64,19 +60,20 @@ impl Book {
             rows.extend(decode::<Row>(&bytes).ok().filter(|row| row.block.era == era));
         }
         let opened = self.tables.read("SELECT 1 FROM opened WHERE mint = ?", [mint.0], |_| Ok(()));
-        Ok(Rows { era, has_opened: opened?.is_some() || !rows.is_empty(), rows })
+        let has_opened = opened?.is_some() || !rows.is_empty() || eras != Eras::default();
+        Ok(Rows { era, is_frozen: eras.is_sealed(), has_opened, rows })
     }
 
     /// Keeps the higher of `row` and its guardian's earlier one, which gives way if it has rotted.
     pub(super) fn put_row(&self, mint: FederationId, ValidRow(row): ValidRow) -> Result<()> {
-        let Rows { era, rows, .. } = self.rows(mint)?;
+        let Rows { era, is_frozen, rows, .. } = self.rows(mint)?;
         let is_sound = |kept: &Row| self.federations().any(|it| it.id() == mint && kept.verify(it));
         let stays = |kept: &Row| {
             kept.guardian == row.guardian
                 && kept.block.height() >= row.block.height()
                 && (*kept == row || is_sound(kept))
         };
-        if row.block.era != era || rows.iter().any(stays) {
+        if is_frozen || row.block.era != era || rows.iter().any(stays) {
             return Ok(());
         }
         self.note_opened(mint)?;

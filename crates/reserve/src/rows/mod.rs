@@ -49,6 +49,8 @@ pub struct Row {
 pub struct Rows {
     /// The mint's era. Rows of any other are void.
     pub era: Era,
+    /// Whether that era is sealed. Its rows then stay as they are, and let no guardian open.
+    pub is_frozen: bool,
     /// Whether the mint may have a ledger. One that has run only an earlier release has no rows.
     pub has_opened: bool,
     /// At most one for each guardian. They are not verified: only a valid one counts.

@@ -10,14 +10,13 @@ use axum::{
     },
     routing::post,
 };
-use harbormint_protocol::{FederationId, Nonce};
-use serde::Deserialize;
+use harbormint_protocol::FederationId;
 
 use super::{FreshRows, Row, book::ValidRow};
 use crate::{
     price,
     server::{Caller, Desk, Reply, malformed},
-    wire::{Hex, Signed},
+    wire::{Challenge, Hex, Signed},
 };
 
 pub(crate) fn routes() -> Router<Arc<Desk>> {
@@ -35,11 +34,6 @@ async fn put_row(
     let payment = caller.book.pay(price::receipt(federation.n())).await;
     let row = ValidRow::verify(federation, row)?;
     Ok(Json(desk.call(payment, move |book| book.put_row(mint, row)).await?))
-}
-
-#[derive(Deserialize)]
-struct Challenge {
-    nonce: Nonce,
 }
 
 async fn rows(

@@ -9,8 +9,8 @@ use std::{
 };
 
 use commonware_runtime::{Clock, deterministic};
-use harbormint_protocol::{Bulletin, Deposit, Paid, Receipt, TransferId};
-use harbormint_reserve::{Error, LocalReserve, Reserve, Row, RowKeeper, Rows};
+use harbormint_protocol::{Approval, Bulletin, Deposit, Eras, Paid, Receipt, TransferId};
+use harbormint_reserve::{Board, Error, LocalReserve, Minutes, Reserve, Row, RowKeeper, Rows};
 
 #[derive(Clone)]
 pub struct RemoteReserve {
@@ -69,5 +69,19 @@ impl RowKeeper for RemoteReserve {
 
     async fn rows(&self) -> Result<Rows, Error> {
         self.call(self.local.rows()).await
+    }
+}
+
+impl Board for RemoteReserve {
+    async fn approve(&self, approval: Approval) -> Result<(), Error> {
+        self.call(self.local.approve(approval)).await
+    }
+
+    async fn remind(&self, eras: Eras) -> Result<(), Error> {
+        self.call(self.local.remind(eras)).await
+    }
+
+    async fn minutes(&self) -> Result<Minutes, Error> {
+        self.call(self.local.minutes()).await
     }
 }

@@ -17,12 +17,12 @@ use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::Phase;
 use harbormint_ordering::{Header, LaneName, SignedBatch, wire::Bulk};
 use harbormint_protocol::{
-    Acceptance, Account, Amount, Bulletin, Denomination, Deposit, Digest, Entry, Fact, GuardianId,
-    LedgerHead, Nonce, Note, OpenBulletin, OutputSecret, OwnedNote, Paid, Payout, Position,
-    Receipt, Request, RequestId, Serial, Tag, Terms, TransferId, encode,
+    Acceptance, Account, Amount, Approval, Bulletin, Denomination, Deposit, Digest, Entry, Eras,
+    Fact, GuardianId, LedgerHead, Nonce, Note, OpenBulletin, OutputSecret, OwnedNote, Paid, Payout,
+    Position, Receipt, Request, RequestId, Serial, Tag, Terms, TransferId, encode,
 };
 use harbormint_reserve::{
-    Accounts, Error, LocalReserve, Reserve, Row, RowKeeper, Rows, Transfer,
+    Accounts, Board, Error, LocalReserve, Minutes, Reserve, Row, RowKeeper, Rows, Transfer,
     limits::ENDORSEMENTS_PER_GUARDIAN_MAX,
 };
 use harbormint_testkit::simulator::runtime::Context;
@@ -304,5 +304,19 @@ impl RowKeeper for SwitchedReserve {
 
     async fn rows(&self) -> Result<Rows, Error> {
         self.reach()?.rows().await
+    }
+}
+
+impl Board for SwitchedReserve {
+    async fn approve(&self, approval: Approval) -> Result<(), Error> {
+        self.reach()?.approve(approval).await
+    }
+
+    async fn remind(&self, eras: Eras) -> Result<(), Error> {
+        self.reach()?.remind(eras).await
+    }
+
+    async fn minutes(&self) -> Result<Minutes, Error> {
+        self.reach()?.minutes().await
     }
 }

@@ -1,0 +1,104 @@
+//! The rules of the board, and its tables.
+
+use harbormint_protocol::{Approval, Eras, Federation, FederationId, Motion, decode, encode};
+use rusqlite::{Connection, Result};
+
+use super::Minutes;
+use crate::{
+    Rejection,
+    book::{Answer, Book},
+    tables::{decoded, mints},
+};
+
+pub(crate) const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS approvals (
+        mint BLOB,
+        guardian INTEGER,
+        approval BLOB NOT NULL,
+        PRIMARY KEY (mint, guardian)
+    ) STRICT;
+    CREATE TABLE IF NOT EXISTS eras (mint BLOB PRIMARY KEY, eras BLOB NOT NULL) STRICT;
+";
+
+/// Whether any mint's eras are not the ones that were signed. To forget them would reopen an old one.
+pub(crate) fn has_rotted(connection: &Connection) -> Result<bool> {
+    if !connection.table_exists(None, "eras")? {
+        return Ok(false);
+    }
+    let (mints, mut query) =
+        (mints(connection)?, connection.prepare("SELECT mint, eras FROM eras")?);
+    for row in query.query_map((), |row| Ok((row.get(0)?, row.get(1)?)))? {
+        let (id, bytes): (Vec<u8>, Vec<u8>) = row?;
+        let mint = mints.iter().find(|mint| id == mint.id().0);
+        if !decode::<Eras>(&bytes).ok().zip(mint).is_some_and(|(eras, mint)| eras.verify(mint)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+impl Book {
+    pub fn eras(&self, mint: FederationId) -> Result<Eras> {
+        let eras = self.tables.read("SELECT eras FROM eras WHERE mint = ?", [mint.0], decoded)?;
+        Ok(eras.unwrap_or_default())
+    }
+
+    /// An approval that has rotted beyond reading is left out. Its operator can give it again.
+    pub(super) fn minutes(&self, mint: FederationId) -> Result<Minutes> {
+        let query = "SELECT approval FROM approvals WHERE mint = ? ORDER BY guardian";
+        let mut approvals = Vec::new();
+        for bytes in self.tables.0.prepare_cached(query)?.query_map([mint.0], |it| it.get(0))? {
+            let bytes: Vec<u8> = bytes?;
+            approvals.extend(decode::<Approval>(&bytes).ok());
+        }
+        Ok(Minutes { eras: self.eras(mint)?, approvals })
+    }
+
+    /// Takes an approval, and countersigns the seal or restart that it carries.
+    pub(super) fn approve(&self, mint: FederationId, approval: &Approval) -> Answer<()> {
+        let Some(federation) = self.signer_of(mint, |it| approval.verify(it)) else {
+            return Ok(Err(Rejection::BadSignature));
+        };
+        let stays = |kept: &Approval| kept.number >= approval.number && kept.verify(federation);
+        if self.minutes(mint)?.approval_of(approval.guardian).is_some_and(stays) {
+            return Ok(Ok(()));
+        }
+        let insert = "INSERT OR REPLACE INTO approvals VALUES (?, ?, ?)";
+        self.tables.write(insert, (mint.0, approval.guardian.0, encode(approval)))?;
+
+        let minutes = self.minutes(mint)?;
+        if let Some(carried) = minutes.carried(federation)
+            && self.reaches_rows(federation, &carried.motion)?
+            && let Some(eras) = minutes.eras.resolve(&self.identity, mint, carried)
+        {
+            self.set_eras(mint, &eras)?;
+        }
+        Ok(Ok(()))
+    }
+
+    pub(super) fn remind(&self, mint: FederationId, eras: &Eras) -> Result<()> {
+        let known = self.eras(mint)?;
+        let federation = self.signer_of(mint, |it| eras.extends(&known, it));
+        federation.map_or(Ok(()), |_| self.set_eras(mint, eras))
+    }
+
+    fn signer_of(
+        &self,
+        mint: FederationId,
+        signed: impl Fn(&Federation) -> bool,
+    ) -> Option<&Federation> {
+        self.federations().find(|it| it.id() == mint && signed(it))
+    }
+
+    /// Not even t operators restart a mint below a frozen row.
+    fn reaches_rows(&self, federation: &Federation, motion: &Motion) -> Result<bool> {
+        let Motion::Restart(restart) = motion else { return Ok(true) };
+        let rows = self.rows(federation.id())?.rows;
+        Ok(!rows.iter().any(|row| row.block.height() > restart.height && row.verify(federation)))
+    }
+
+    fn set_eras(&self, mint: FederationId, eras: &Eras) -> Result<()> {
+        tracing::warn!(%mint, era = %eras.current(), sealed = eras.is_sealed(), "a mint's era has changed");
+        self.tables.write("INSERT OR REPLACE INTO eras VALUES (?, ?)", (mint.0, encode(eras)))
+    }
+}

@@ -1,0 +1,38 @@
+//! The board as operators and guardians reach it, over HTTP or in their own process.
+
+use harbormint_protocol::{Approval, Eras, Nonce};
+
+use super::{Board, FreshMinutes, Minutes};
+use crate::{Error, HttpReserve, LocalReserve, wire::Hex};
+
+impl Board for HttpReserve {
+    async fn approve(&self, approval: Approval) -> Result<(), Error> {
+        self.post(&format!("/mints/{}/approvals", self.federation.id()), &Hex(approval)).await
+    }
+
+    async fn remind(&self, eras: Eras) -> Result<(), Error> {
+        self.post(&format!("/mints/{}/eras", self.federation.id()), &Hex(eras)).await
+    }
+
+    async fn minutes(&self) -> Result<Minutes, Error> {
+        let (mint, nonce) = (self.federation.id(), Nonce(rand::random()));
+        let signed = self.get(format!("/mints/{mint}/minutes?nonce={nonce}")).await?;
+        let fits = |said: &FreshMinutes| said.mint == mint && said.nonce == nonce;
+        Ok(self.open(signed, fits)?.minutes)
+    }
+}
+
+impl Board for LocalReserve {
+    async fn approve(&self, approval: Approval) -> Result<(), Error> {
+        Ok(self.call(|book| book.approve(self.mint.id(), &approval))?)
+    }
+
+    async fn remind(&self, eras: Eras) -> Result<(), Error> {
+        self.call(|book| book.remind(self.mint.id(), &eras));
+        Ok(())
+    }
+
+    async fn minutes(&self) -> Result<Minutes, Error> {
+        Ok(self.call(|book| book.minutes(self.mint.id())))
+    }
+}

@@ -1,0 +1,82 @@
+//! The board, on which a mint's operators leave their approvals, and the eras that they have decided.
+//!
+//! The reserve decides nothing here. It only puts the operators' decisions in one order, so that
+//! an era has one successor even if they change their minds.
+
+mod book;
+mod client;
+mod server;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_protocol::{
+    Approval, Carried, Eras, Federation, FederationId, GuardianId, GuardianKeys, Motion, Nonce,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error,
+    wire::{Statement, hex_borsh},
+};
+pub(crate) use book::{SCHEMA, has_rotted};
+pub(crate) use server::routes;
+
+/// Keeps one federation's board. Every call is safe to repeat or to drop.
+pub trait Board: Clone + Send + Sync + 'static {
+    /// Replaces an operator's approval, unless that has at least as high a number.
+    ///
+    /// `Ok` is not signed: only the minutes show what is on the board.
+    fn approve(&self, approval: Approval) -> impl Future<Output = Result<(), Error>> + Send;
+
+    /// Gives a reserve that has gone back to a backup the eras that it has forgotten.
+    fn remind(&self, eras: Eras) -> impl Future<Output = Result<(), Error>> + Send;
+
+    /// The reserve's own word on the board, which is no older than this call.
+    fn minutes(&self) -> impl Future<Output = Result<Minutes, Error>> + Send;
+}
+
+/// What is on the board. Its parts are not verified.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Minutes {
+    /// The seals and restarts so far.
+    pub eras: Eras,
+    /// Each operator's newest, in ascending order of the guardians.
+    pub approvals: Vec<Approval>,
+}
+
+/// What the reserve signs in answer to a call for the minutes.
+#[derive(BorshSerialize, Serialize, Deserialize)]
+struct FreshMinutes {
+    mint: FederationId,
+    nonce: Nonce,
+    #[serde(with = "hex_borsh")]
+    minutes: Minutes,
+}
+
+impl Statement for FreshMinutes {
+    const DOMAIN: &str = "harbormint/1/reserve/minutes";
+}
+
+impl Minutes {
+    /// The motion that t operators now approve. It may have had its effect already.
+    pub fn carried(&self, federation: &Federation) -> Option<Carried> {
+        Carried::of(federation, &self.approvals)
+    }
+
+    /// What the operator of `guardian` has on the board.
+    pub fn approval_of(&self, guardian: GuardianId) -> Option<&Approval> {
+        self.approvals.iter().find(|approval| approval.guardian == guardian)
+    }
+
+    /// Signs the approval that replaces this operator's. `None` if the keys are no guardian's.
+    pub fn next_approval(
+        &self,
+        federation: &Federation,
+        keys: &GuardianKeys,
+        motion: Option<Motion>,
+    ) -> Option<Approval> {
+        let guardian = federation.charter().find(&keys.identity.public())?;
+        let earlier = self.approval_of(guardian).filter(|it| it.verify(federation));
+        let number = earlier.map_or(0, |it| it.number.saturating_add(1));
+        Some(Approval::sign(&keys.identity, federation.id(), guardian, number, motion))
+    }
+}

@@ -1,0 +1,63 @@
+//! The board's part of the HTTP API.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json, Router,
+    extract::{
+        Path, Query, State,
+        rejection::{JsonRejection, PathRejection, QueryRejection},
+    },
+    routing::{get, post},
+};
+use harbormint_protocol::{Approval, Eras, FederationId};
+
+use super::FreshMinutes;
+use crate::{
+    price,
+    server::{Caller, Desk, Reply, malformed},
+    wire::{Challenge, Hex, Signed},
+};
+
+pub(crate) fn routes() -> Router<Arc<Desk>> {
+    Router::new()
+        .route("/mints/{mint}/approvals", post(approve))
+        .route("/mints/{mint}/eras", post(remind))
+        .route("/mints/{mint}/minutes", get(minutes))
+}
+
+async fn approve(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    path: Result<Path<FederationId>, PathRejection>,
+    body: Result<Json<Hex<Approval>>, JsonRejection>,
+) -> Reply<()> {
+    let (Path(mint), Json(Hex(approval))) = (path.map_err(malformed)?, body.map_err(malformed)?);
+    let payment = caller.book.pay(price::receipt(desk.federation(mint)?.n())).await;
+    Ok(Json(desk.call(payment, move |book| book.approve(mint, &approval)).await??))
+}
+
+async fn remind(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    path: Result<Path<FederationId>, PathRejection>,
+    body: Result<Json<Hex<Eras>>, JsonRejection>,
+) -> Reply<()> {
+    let (Path(mint), Json(Hex(eras))) = (path.map_err(malformed)?, body.map_err(malformed)?);
+    // The check ends at the first false step, and true ones are few.
+    let payment = caller.book.pay(price::receipt(usize::MAX)).await;
+    Ok(Json(desk.call(payment, move |book| book.remind(mint, &eras)).await?))
+}
+
+async fn minutes(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    path: Result<Path<FederationId>, PathRejection>,
+    query: Result<Query<Challenge>, QueryRejection>,
+) -> Reply<Signed<FreshMinutes>> {
+    let (Path(mint), Query(Challenge { nonce })) =
+        (path.map_err(malformed)?, query.map_err(malformed)?);
+    let payment = caller.book.pay(price::page(desk.federation(mint)?.n(), 1)).await;
+    let minutes = desk.call(payment, move |book| book.minutes(mint)).await?;
+    Ok(Json(desk.sign(FreshMinutes { mint, nonce, minutes })))
+}
