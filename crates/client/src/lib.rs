@@ -45,4 +45,4 @@ pub use config::{Config, Direction, Tap};
 pub use error::Error;
 pub use mint::{Attempt, Conviction, Mint};
 pub use quorum::{Quorum, Route, Runtime};
-pub use readings::Readings;
+pub use readings::{Notices, Readings};

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::SystemTime};
 
 use harbormint_protocol::{
-    Certificate, Deposit, GuardianId, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
+    Certificate, Deposit, GuardianId, Nonce, NoticePage, Proof, Request, Serial, Summary, Tag,
+    TransferId,
 };
 
 use crate::{Answer, Error, Issued, Readings};
@@ -39,6 +40,13 @@ pub trait Mint: Send + Sync {
         &self,
         nonce: Nonce,
         tags: Vec<Tag>,
+    ) -> impl Future<Output = Result<Readings, Error>> + Send;
+
+    /// Asks for a page of restore notices. `nonce` must be fresh. Read with [`Readings::notices`].
+    fn list(
+        &self,
+        nonce: Nonce,
+        page: NoticePage,
     ) -> impl Future<Output = Result<Readings, Error>> + Send;
 
     /// Has t guardians state that `transfer` is a deposit.

@@ -49,6 +49,7 @@ pub fn key_of(statement: &Statement) -> Option<Digest> {
             let tags = reading.items.iter().map(|(tag, _)| *tag).collect();
             Query::Find { nonce: reading.nonce, tags }
         }
+        Statement::Listed(it) => Query::List { nonce: it.reading.nonce, page: it.page },
         Statement::Accepted(_) | Statement::Refused(_) | Statement::Shares(_) => return None,
     };
     Some(key(&query))
@@ -152,6 +153,9 @@ impl Poll {
             }
             Query::Find { nonce, tags } => {
                 readings::records(federation, *nonce, tags, statements)?;
+            }
+            Query::List { nonce, page } => {
+                readings::notices(federation, *nonce, *page, statements)?;
             }
             _ => {
                 let deposit = self.answers[latest.index()].as_ref()?.statement();

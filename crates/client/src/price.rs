@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use harbormint_protocol::{Query, Reply, Terms};
+use harbormint_protocol::{Query, Reply, Terms, limits::PAGE_NOTICES};
 use harbormint_transport::price::{MESSAGE, bytes};
 
 /// A notice may take two bytes on the wire, but sorting out any item costs as much as this many.
@@ -18,6 +18,7 @@ const ANSWER_BYTES: usize = 2 * ITEM_BYTES + 160;
 const SHARE_BYTES: usize = 104;
 const SERIAL_BYTES: usize = 36;
 const RECORD_BYTES: usize = 512;
+const NOTICE_BYTES: usize = 28;
 
 /// Taking in `reply`, which came in a frame of this length.
 pub fn reply(reply: &Reply, len: usize) -> Duration {
@@ -35,6 +36,7 @@ pub fn answer(query: &Query) -> Duration {
         Query::Collect(summary) => outcome(&summary.terms),
         Query::Check { serials, .. } => bytes(ANSWER_BYTES + SERIAL_BYTES * serials.len()),
         Query::Find { tags, .. } => bytes(ANSWER_BYTES + RECORD_BYTES * tags.len()),
+        Query::List { .. } => bytes(ANSWER_BYTES + NOTICE_BYTES * PAGE_NOTICES),
         Query::Watch { .. } | Query::AttestDeposit(_) | Query::Ready => bytes(ANSWER_BYTES),
         Query::Accuse(_) | Query::Show(_) => Duration::ZERO,
     }
@@ -84,6 +86,11 @@ mod tests {
             let earned = answer(&Query::Find { nonce, tags: vec![tag; count] });
             let items = vec![(tag, Some(record.clone())); count];
             assert!(covers(earned, vec![Statement::Found(Reading { nonce, position, items })]));
+
+            let (page, mac) = (NoticePage(0), NoticeMac([0; 8]));
+            let items = vec![RestoreNotice { id: tag.notice_id(), mac }; count];
+            let listing = Listing { page, count: 0, reading: Reading { nonce, position, items } };
+            assert!(covers(answer(&Query::List { nonce, page }), vec![Statement::Listed(listing)]));
         }
     }
 }

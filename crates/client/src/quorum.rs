@@ -5,8 +5,8 @@ use std::sync::Arc;
 use commonware_runtime::{Clock, Metrics, Network, Resolver, Spawner};
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Attested, Certificate, Deposit, Federation, GuardianId, Nonce, Proof, Query, Rejection,
-    Request, Serial, ShownReceipt, Statement, Summary, Tag, TransferId,
+    Attested, Certificate, Deposit, Federation, GuardianId, Nonce, NoticePage, Proof, Query,
+    Rejection, Request, Serial, ShownReceipt, Statement, Summary, Tag, TransferId,
     limits::{FRAME_BYTES_MAX, OUTPUTS_MAX, READ_ITEMS_MAX, REQUEST_BYTES_MAX},
 };
 use rand_core::CryptoRng;
@@ -201,6 +201,10 @@ impl Mint for Quorum {
 
     async fn find(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
         self.read(tags.len(), Query::Find { nonce, tags }).await
+    }
+
+    async fn list(&self, nonce: Nonce, page: NoticePage) -> Result<Readings, Error> {
+        self.poll(&self.0.other_calls, Query::List { nonce, page }).await.map(Readings)
     }
 
     async fn attest_deposit(&self, transfer: TransferId) -> Result<Certificate<Deposit>, Error> {

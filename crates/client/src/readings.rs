@@ -5,12 +5,22 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
-    Attested, Federation, Nonce, Position, Reading, Record, Serial, Statement, Tag,
+    Attested, Federation, Listing, Nonce, NoticePage, Position, Reading, Record, RestoreNotice,
+    Serial, Statement, Tag, limits::PAGE_NOTICES,
 };
 
 /// Signed answers to one read, by different guardians, in ascending order of their numbers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Readings(pub Vec<Attested>);
+
+/// What guardians agree is on one page of the list of restore notices.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Notices {
+    /// In order. If they do not fill the page, the list ends here.
+    pub on_page: Vec<RestoreNotice>,
+    /// The whole list is at least this long, by an honest guardian's word.
+    pub count_min: u64,
+}
 
 impl Readings {
     /// Whether each note is spent. `None` unless these are genuine and settle every one.
@@ -33,6 +43,17 @@ impl Readings {
     ) -> Option<Vec<Option<Record>>> {
         let records = records(federation, nonce, tags, self.statements())?;
         self.are_signed(federation).then_some(records)
+    }
+
+    /// The restore notices on `page`. `None` unless these are genuine and settle all of it.
+    pub fn notices(
+        &self,
+        federation: &Federation,
+        nonce: Nonce,
+        page: NoticePage,
+    ) -> Option<Notices> {
+        let notices = notices(federation, nonce, page, self.statements())?;
+        self.are_signed(federation).then_some(notices)
     }
 
     /// A position by which an honest guardian had all the notes spent, if these are genuine and show one.
@@ -97,6 +118,28 @@ pub(crate) fn records<'a>(
     settle(federation, nonce, tags, readings, Option::is_some)
 }
 
+/// [`Readings::notices`], for statements already known to be by different guardians.
+pub(crate) fn notices<'a>(
+    federation: &Federation,
+    nonce: Nonce,
+    page: NoticePage,
+    statements: impl Iterator<Item = &'a Statement>,
+) -> Option<Notices> {
+    let listings = statements.filter_map(|statement| match statement {
+        Statement::Listed(it) if it.page == page && it.reading.nonce == nonce => Some(it),
+        _ => None,
+    });
+    let mut listings: Vec<&Listing> = listings.take(federation.n()).collect();
+    let mut on_page = Vec::new();
+    for place in 0..PAGE_NOTICES {
+        let answers = listings.iter().map(|listing| listing.reading.items.get(place));
+        let Some(notice) = agreed(federation, answers, Option::is_some)? else { break };
+        on_page.push(*notice);
+    }
+    listings.sort_unstable_by_key(|listing| listing.count);
+    Some(Notices { on_page, count_min: listings.iter().nth_back(federation.f())?.count })
+}
+
 fn settle<'a, K: Eq + 'a, V: Eq + Clone + 'a>(
     federation: &Federation,
     nonce: Nonce,
@@ -109,12 +152,25 @@ fn settle<'a, K: Eq + 'a, V: Eq + Clone + 'a>(
     };
     let readings: Vec<_> = readings.filter(is_relevant).take(federation.n()).collect();
     let settle_item = |index: usize| {
-        let answers = || readings.iter().map(|reading| &reading.items[index].1);
-        let is_settled = |answer: &&V| {
-            let quorum = if is_present(answer) { federation.f() + 1 } else { federation.t() };
-            answers().filter(|other| other == answer).count() >= quorum
-        };
-        answers().find(is_settled).cloned()
+        let answers = readings.iter().map(|reading| &reading.items[index].1);
+        agreed(federation, answers, |answer| is_present(answer)).cloned()
     };
     (0..keys.len()).map(settle_item).collect()
+}
+
+/// The answer about one item that enough guardians have given.
+fn agreed<V: Eq>(
+    federation: &Federation,
+    answers: impl Iterator<Item = V> + Clone,
+    is_present: impl Fn(&V) -> bool,
+) -> Option<V> {
+    let committee = federation.committee();
+    answers.clone().find(|answer| {
+        let alike = answers.clone().filter(|other| other == answer).count();
+        if is_present(answer) {
+            committee.includes_honest(alike)
+        } else {
+            committee.is_quorum(alike)
+        }
+    })
 }

@@ -37,6 +37,8 @@ pub enum Endpoint {
     Check,
     /// From `(Nonce, Vec<Tag>)` to `Readings`.
     Find,
+    /// From `(Nonce, NoticePage)` to `Readings`.
+    List,
     /// From a `TransferId` to a `Certificate<Deposit>`.
     AttestDeposit,
     /// From a `Proof` to nothing.
@@ -79,6 +81,7 @@ impl Endpoint {
             Self::Collect => "/collect",
             Self::Check => "/check",
             Self::Find => "/find",
+            Self::List => "/notices",
             Self::AttestDeposit => "/attest-deposit",
             Self::Accuse => "/accuse",
         }

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use harbormint_client::{Answer, Attempt, Error, Issued, Mint, Readings};
 use harbormint_protocol::{
-    Certificate, Deposit, Federation, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
-    decode, encode,
+    Certificate, Deposit, Federation, Nonce, NoticePage, Proof, Request, Serial, Summary, Tag,
+    TransferId, decode, encode,
 };
 use harbormint_transport::{read_body, tls, version::VERSION};
 use reqwest::{Client, RequestBuilder, redirect};
@@ -155,6 +155,10 @@ impl Mint for Gateway {
 
     async fn find(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
         self.call(Endpoint::Find, (nonce, tags)).await
+    }
+
+    async fn list(&self, nonce: Nonce, page: NoticePage) -> Result<Readings, Error> {
+        self.call(Endpoint::List, (nonce, page)).await
     }
 
     async fn attest_deposit(&self, transfer: TransferId) -> Result<Certificate<Deposit>, Error> {

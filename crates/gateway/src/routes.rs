@@ -100,8 +100,8 @@ pub fn site(
         .route("/metrics", get(metrics))
         .route("/proofs", get(proofs))
         .route("/ready", get(ready));
-    use Endpoint::{Accuse, AttestDeposit, Check, Collect, Find, Submit};
-    for endpoint in [Submit, Collect, Check, Find, AttestDeposit, Accuse] {
+    use Endpoint::{Accuse, AttestDeposit, Check, Collect, Find, List, Submit};
+    for endpoint in [Submit, Collect, Check, Find, List, AttestDeposit, Accuse] {
         let handler =
             async move |State(desk): State<Arc<Desk>>, Extension(payer), request: Request| {
                 desk.respond(endpoint, &payer, request).await
@@ -191,6 +191,10 @@ impl Desk {
                 let (nonce, tags): (_, Vec<_>) = parse(body)?;
                 let price = price_of_reading(tags.len())?;
                 encoded(payer.ask(Kind::Other, price, quorum.find(nonce, tags)).await)
+            }
+            Endpoint::List => {
+                let (nonce, page) = parse(body)?;
+                encoded(payer.ask(Kind::Other, price::LIST, quorum.list(nonce, page)).await)
             }
             Endpoint::AttestDeposit => {
                 let attest = quorum.attest_deposit(parse(body)?);

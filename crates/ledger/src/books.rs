@@ -1,5 +1,7 @@
 //! The small part of the state: totals, unpaid payouts and the head of the history.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use harbormint_protocol::{
@@ -7,9 +9,11 @@ use harbormint_protocol::{
     Position, Request, RequestId, hash,
 };
 
-use crate::{Credited, Supply, Unpaid};
+use crate::{Credited, RestoreNotices, Section, Supply, Trailer, Unpaid};
 
 /// What the mint owes, and how it came to. A checkpoint holds a copy.
+///
+/// Its own encoding never changes. The fields that it skips are in the checkpoint's [`Trailer`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Books {
     mark: LedgerHead,
@@ -20,6 +24,8 @@ pub struct Books {
     supply: Supply,
     unpaid: Unpaid,
     credited: Credited,
+    #[borsh(skip)]
+    restore_notices: RestoreNotices,
 }
 
 /// Promise 4 is broken. No entry can do that, only a bug, and the guardian must stop.
@@ -47,6 +53,7 @@ impl Books {
             supply: Supply::default(),
             unpaid: Unpaid::default(),
             credited: Credited::default(),
+            restore_notices: RestoreNotices::default(),
         }
     }
 
@@ -66,6 +73,17 @@ impl Books {
         }
     }
 
+    /// Adds what the books' own encoding leaves out.
+    pub fn write_trailer(&self, trailer: &mut Trailer) {
+        trailer.put(Section::RestoreNotices, &self.restore_notices);
+    }
+
+    /// Completes books that have just been decoded.
+    pub fn read_trailer(&mut self, trailer: &mut Trailer) -> io::Result<()> {
+        self.restore_notices = trailer.take(Section::RestoreNotices)?;
+        Ok(())
+    }
+
     /// How far the history goes.
     pub fn mark(&self) -> LedgerHead {
         self.mark
@@ -79,6 +97,11 @@ impl Books {
     /// Which deposits those are.
     pub fn credited(&self) -> &Credited {
         &self.credited
+    }
+
+    /// The notices that accepted requests have filed.
+    pub fn restore_notices(&self) -> &RestoreNotices {
+        &self.restore_notices
     }
 
     /// All payouts ever accepted, paid or not.
@@ -119,7 +142,10 @@ impl Books {
     ) -> Result<Acceptance, Imbalance> {
         let position = self.advance(Change::Accepted(id));
         self.post(request).ok_or(Imbalance(position))?;
-        inserts.extend(self.credited.take_group());
+        if let Inputs::Deposit(deposit) = &request.inputs {
+            inserts.extend(self.credited.push((deposit.fact.transfer, deposit.fact.amount)));
+        }
+        inserts.extend(request.restore_notice().and_then(|it| self.restore_notices.push(it)));
         let acceptance = Acceptance { id, position, payout: request.terms.payout };
         if acceptance.payout.is_some() {
             self.unpaid.push(acceptance, lane);
@@ -150,7 +176,6 @@ impl Books {
         let Request { inputs, terms, .. } = request;
         if let Inputs::Deposit(deposit) = inputs {
             self.deposited = self.deposited.checked_add(deposit.fact.amount.0.into())?;
-            self.credited.push((deposit.fact.transfer, deposit.fact.amount));
         }
         self.supply.post(request)?;
         if let Some(payout) = terms.payout {

@@ -10,15 +10,17 @@
 mod accepted;
 mod apply;
 mod books;
-mod credited;
+mod list;
 mod read_set;
 mod supply;
+mod trailer;
 mod unpaid;
 
 pub use accepted::Accepted;
 pub use apply::{Applied, Decision, Ordered, keys};
 pub use books::{Books, Imbalance};
-pub use credited::{Credit, Credited};
+pub use list::{Credit, Credited, Item, List, RestoreNotices};
 pub use read_set::{ReadSet, RequestStatus, receipt_key};
 pub use supply::Supply;
+pub use trailer::{Section, Trailer};
 pub use unpaid::{Settled, Unpaid};

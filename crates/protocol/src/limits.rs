@@ -20,6 +20,9 @@ pub const NOTE_FEE_MAX: u64 = 1 << 32;
 /// Serials or tags that one read may ask about.
 pub const READ_ITEMS_MAX: usize = 256;
 
+/// Restore notices in a full page of their list.
+pub const PAGE_NOTICES: usize = 256;
+
 /// An encoded request. The largest valid one is about 75 KiB.
 pub const REQUEST_BYTES_MAX: usize = 96 << 10;
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Bulletin, Nonce, Proof, Rejection, Request, RequestId, Serial, ShownReceipt, Summary, Tag,
-    TransferId,
+    Bulletin, Nonce, NoticePage, Proof, Rejection, Request, RequestId, Serial, ShownReceipt,
+    Summary, Tag, TransferId,
 };
 
 /// What a client asks of a guardian.
@@ -56,6 +56,13 @@ pub enum Query {
     Ready,
     /// Halt if the ledger has lost this receipt. There is no answer, and only a session's first counts.
     Show(Box<ShownReceipt>),
+    /// State the restore notices on this page of their list.
+    List {
+        /// Echoed in the answer.
+        nonce: Nonce,
+        /// The page.
+        page: NoticePage,
+    },
 }
 
 /// What a guardian sends to a client.
@@ -105,7 +112,7 @@ pub enum Notice {
 pub enum Topic {
     /// The outcome of a request.
     Request(RequestId),
-    /// A check or a find.
+    /// A check, a find or a list.
     Read(Nonce),
     /// Whether a transfer is a deposit.
     Deposit(TransferId),

@@ -13,6 +13,9 @@ pub const QUERY: Duration = Duration::from_micros(5);
 /// Reading a page of a segment. A quarter of it is processor time, and the rest is for the disk.
 pub const PAGE: Duration = Duration::from_micros(100);
 
+/// Reading a page of restore notices, which is four values of the store, and sending its 6 KiB.
+pub const LIST: Duration = Duration::from_micros(450);
+
 /// The pairings that a batch needs, however small it is.
 pub const BATCH: Duration = Duration::from_micros(1_100);
 

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::bls::BlindedMessage;
 
 use crate::{
-    Attested, Federation, GuardianId, Outcome, Position, Reading, Receipt, Request, Statement,
-    Summary,
+    Attested, Federation, GuardianId, Listing, Outcome, Position, Reading, Receipt, Request,
+    Statement, Summary,
 };
 
 /// A signed statement, with what shows it to be false.
@@ -109,6 +109,7 @@ impl Attested {
             (Statement::Found(a), Statement::Found(b)) => {
                 loses(a, b, Option::is_some) || loses(b, a, Option::is_some)
             }
+            (Statement::Listed(a), Statement::Listed(b)) => shrinks(a, b) || shrinks(b, a),
             _ => false,
         }
     }
@@ -171,4 +172,12 @@ fn loses<K: Eq, V: Eq>(
     let mut pairs = earlier.items.iter().zip(&later.items);
     earlier.position <= later.position
         && pairs.any(|((key, was), (same, is))| key == same && is_present(was) && was != is)
+}
+
+/// The same for the list of restore notices.
+fn shrinks(earlier: &Listing, later: &Listing) -> bool {
+    let (was, is) = (&earlier.reading, &later.reading);
+    was.position <= is.position
+        && (earlier.count > later.count
+            || earlier.page == later.page && !is.items.starts_with(&was.items))
 }

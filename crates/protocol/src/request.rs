@@ -9,8 +9,8 @@ use harbormint_crypto::{
 
 use crate::{
     Amount, Certificate, Denomination, Deposit, Digest, FederationId, KeysetId, LedgerKey, Note,
-    Overflow, OwnedNote, Payout, Rejection, Salt, Tag, TrySum, decode, hash,
-    limits::REQUEST_BYTES_MAX,
+    NoticeMac, Overflow, OwnedNote, Payout, Rejection, RestoreNotice, Salt, Tag, TrySum, decode,
+    hash, limits::REQUEST_BYTES_MAX,
 };
 
 /// A request as it travels. Nothing about it is known until it is [`Verified`](crate::Verified).
@@ -36,6 +36,8 @@ pub enum Inputs {
     /// Two devices on one seed would otherwise both take one receipt for their own. The salt counts
     /// only in the [digest](Self::digest), which a record keeps, so a restore need not know it.
     Salted(Vec<Note>, Salt),
+    /// The same for notes that another device on this seed may hold. It files a [`RestoreNotice`].
+    Restoring(Vec<Note>, Salt, NoticeMac),
 }
 
 /// What a request asks for.
@@ -121,11 +123,17 @@ impl Request {
         self.inputs.amount()?.try_sub(self.terms.amount()?)
     }
 
+    /// What its acceptance adds to the list of restore notices.
+    pub fn restore_notice(&self) -> Option<RestoreNotice> {
+        let Inputs::Restoring(_, _, mac) = self.inputs else { return None };
+        Some(RestoreNotice { id: self.terms.tag.notice_id(), mac })
+    }
+
     /// The keys that must sign the id: the tag, then each note's serial or the deposit's claim key.
     pub fn signers(&self) -> Vec<PublicKey> {
         let mut keys = vec![PublicKey(self.terms.tag.0)];
         match &self.inputs {
-            Inputs::Notes(notes) | Inputs::Salted(notes, _) => {
+            Inputs::Notes(notes) | Inputs::Salted(notes, _) | Inputs::Restoring(notes, ..) => {
                 keys.extend(notes.iter().map(|note| PublicKey(note.serial.0)));
             }
             Inputs::Deposit(deposit) => keys.push(deposit.fact.claim),
@@ -133,7 +141,8 @@ impl Request {
         keys
     }
 
-    fn signed<'a>(
+    /// Makes any request. `keys` are those of its [`signers`](Self::signers).
+    pub fn signed<'a>(
         federation: FederationId,
         inputs: Inputs,
         terms: Terms,
@@ -152,6 +161,9 @@ impl Inputs {
         match self {
             Self::Notes(_) => hash("harbormint/1/inputs/notes", &named),
             Self::Salted(_, salt) => hash("harbormint/1/inputs/salted", &(named, salt)),
+            Self::Restoring(_, salt, mac) => {
+                hash("harbormint/1/inputs/restoring", &(named, salt, mac))
+            }
             Self::Deposit(deposit) => deposit.fact.digest(),
         }
     }
@@ -159,7 +171,7 @@ impl Inputs {
     /// The notes handed in, of which a deposit has none.
     pub fn notes(&self) -> &[Note] {
         match self {
-            Self::Notes(notes) | Self::Salted(notes, _) => notes,
+            Self::Notes(notes) | Self::Salted(notes, _) | Self::Restoring(notes, ..) => notes,
             Self::Deposit(_) => &[],
         }
     }
@@ -167,7 +179,7 @@ impl Inputs {
     /// What acceptance adds to the spent set.
     pub fn ledger_keys(&self) -> Vec<LedgerKey> {
         match self {
-            Self::Notes(notes) | Self::Salted(notes, _) => {
+            Self::Notes(notes) | Self::Salted(notes, _) | Self::Restoring(notes, ..) => {
                 notes.iter().map(|note| note.serial.ledger_key()).collect()
             }
             Self::Deposit(deposit) => vec![deposit.fact.transfer.ledger_key()],
@@ -177,7 +189,7 @@ impl Inputs {
     /// What the inputs are worth.
     pub fn amount(&self) -> Result<Amount, Overflow> {
         match self {
-            Self::Notes(notes) | Self::Salted(notes, _) => {
+            Self::Notes(notes) | Self::Salted(notes, _) | Self::Restoring(notes, ..) => {
                 notes.iter().map(|note| note.denomination.amount()).try_sum()
             }
             Self::Deposit(deposit) => Ok(deposit.fact.amount),

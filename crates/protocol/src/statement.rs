@@ -5,8 +5,9 @@ use harbormint_crypto::{bls::EncodedPoint, byte_array};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Denomination, Deposit, Digest, KeysetId, Payout, RequestId, Serial, Tag, hash,
-    limits::{OUTPUTS_MAX, READ_ITEMS_MAX},
+    Denomination, Deposit, Digest, KeysetId, NoticePage, Payout, RequestId, RestoreNotice, Serial,
+    Tag, hash,
+    limits::{OUTPUTS_MAX, PAGE_NOTICES, READ_ITEMS_MAX},
 };
 
 /// Something that a guardian says, and can be held to.
@@ -24,6 +25,8 @@ pub enum Statement {
     Checked(Reading<(Serial, bool)>),
     /// The record that is filed under each of these tags.
     Found(Reading<(Tag, Option<Record>)>),
+    /// The restore notices on one page of their list.
+    Listed(Listing),
 }
 
 /// How many changes the ledger has applied. The first change has position 1.
@@ -100,6 +103,17 @@ pub struct Reading<T> {
     pub items: Vec<T>,
 }
 
+/// The answer to [`Query::List`](crate::Query::List).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Listing {
+    /// The page that was asked for.
+    pub page: NoticePage,
+    /// How many notices the whole list has. A new wallet need not read those from before it.
+    pub count: u64,
+    /// The notices on the page, in order. The list ends on a page that is not full.
+    pub reading: Reading<RestoreNotice>,
+}
+
 byte_array! {
     /// Fresh randomness from the client that reads.
     pub struct Nonce([u8; 32]);
@@ -126,6 +140,7 @@ impl Statement {
             Self::Accepted(_) | Self::Refused(_) | Self::Deposited(_) => true,
             Self::Shares(shares) => shares.shares.len() <= OUTPUTS_MAX,
             Self::Checked(reading) => reading.items.len() <= READ_ITEMS_MAX,
+            Self::Listed(listing) => listing.reading.items.len() <= PAGE_NOTICES,
             Self::Found(reading) => {
                 let mut records = reading.items.iter().filter_map(|(_, record)| record.as_ref());
                 reading.items.len() <= READ_ITEMS_MAX

@@ -68,7 +68,9 @@ impl Wallet {
         // inputs are padding.
         wanted.sort_unstable();
         let inputs = match inputs {
-            Inputs::Notes(mut notes) | Inputs::Salted(mut notes, _) => {
+            Inputs::Notes(mut notes)
+            | Inputs::Salted(mut notes, _)
+            | Inputs::Restoring(mut notes, ..) => {
                 notes.sort_unstable_by_key(|note| note.serial);
                 Inputs::Salted(notes, salt)
             }

@@ -10,7 +10,8 @@ use std::{
 use harbormint_client::{Answer, Attempt, Config, Error, Issued, Mint, Quorum, Readings};
 use harbormint_gateway::Gateway;
 use harbormint_protocol::{
-    Certificate, Deposit, Federation, Nonce, Proof, Request, Serial, Summary, Tag, TransferId,
+    Certificate, Deposit, Federation, Nonce, NoticePage, Proof, Request, Serial, Summary, Tag,
+    TransferId,
 };
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime as runtime;
@@ -122,6 +123,10 @@ impl Mint for Route {
 
     async fn find(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
         by_way!(self, find(nonce, tags))
+    }
+
+    async fn list(&self, nonce: Nonce, page: NoticePage) -> Result<Readings, Error> {
+        by_way!(self, list(nonce, page))
     }
 
     async fn attest_deposit(&self, transfer: TransferId) -> Result<Certificate<Deposit>, Error> {

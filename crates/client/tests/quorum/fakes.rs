@@ -10,7 +10,9 @@ use commonware_macros::select;
 use commonware_runtime::{Listener, Sink, Stream};
 use harbormint_client::{Config, Runtime};
 use harbormint_crypto::{bls::EncodedPoint, ed25519::PublicKey};
-use harbormint_protocol::{limits::FRAME_BYTES_MAX, *};
+use harbormint_protocol::{
+    Listing, NoticeId, NoticeMac, RestoreNotice, limits::FRAME_BYTES_MAX, *,
+};
 use harbormint_transport::session;
 use tokio::sync::mpsc;
 
@@ -211,6 +213,13 @@ impl State {
                 let record = |tag| (tag, self.record(tag).filter(|_| !is_stale));
                 let items = tags.into_iter().map(record).collect();
                 self.say(me, Statement::Found(Reading { nonce, position, items }));
+            }
+            Query::List { nonce, page } => {
+                // One notice for each accepted request.
+                let count = if is_stale { 0 } else { self.accepted.len() as u8 };
+                let notice = |it| RestoreNotice { id: NoticeId([it; 16]), mac: NoticeMac([it; 8]) };
+                let reading = Reading { nonce, position, items: (0..count).map(notice).collect() };
+                self.say(me, Statement::Listed(Listing { page, count: count.into(), reading }));
             }
             Query::AttestDeposit(_) if conduct == Conduct::LacksReserve => {}
             Query::AttestDeposit(id) if id != DEPOSIT.transfer => {

@@ -2,7 +2,7 @@
 
 use futures::join;
 use harbormint_client::{Mint, Readings, Route};
-use harbormint_protocol::{Nonce, Rejection, Serial, TransferId};
+use harbormint_protocol::{Nonce, NoticePage, Rejection, Serial, TransferId};
 
 use crate::{
     Scene,
@@ -38,6 +38,36 @@ fn two_guardians_that_are_behind_or_lie_hide_nothing_and_only_liars_are_named() 
             let records = readings.records(&FEDERATION, NONCE, &tags).unwrap();
             let ids: Vec<_> = records.into_iter().map(|r| Some(r?.acceptance.id)).collect();
             assert_eq!(ids, [Some(request(0).id(FEDERATION.id())), None]);
+
+            scene.sleep(1_000).await;
+            assert_eq!(scene.convicted(), convicted);
+        });
+    }
+}
+
+#[test]
+fn two_guardians_hide_no_restore_notice_and_a_gateway_cannot_cut_the_list_short() {
+    let named = [(0, "outvoted"), (6, "outvoted")];
+    for (conduct, convicted) in [(Conduct::Behind, &[][..]), (Conduct::StaleReads, &named)] {
+        simulate(async |scene| {
+            scene.reissue(0, Route::Any).await;
+            scene.fakes.state().delay = [1, 40, 41, 42, 43, 44, 2].map(ms);
+            scene.fakes.set(0, conduct);
+            scene.fakes.set(6, conduct);
+            let page = NoticePage(0);
+            let readings = scene.quorum.list(NONCE, page).await.unwrap();
+            let notices = readings.notices(&FEDERATION, NONCE, page).unwrap();
+            assert_eq!((notices.on_page.len(), notices.count_min), (1, 1));
+
+            assert_eq!(readings.notices(&FEDERATION, Nonce([8; 32]), page), None);
+            assert_eq!(readings.notices(&FEDERATION, NONCE, NoticePage(1)), None);
+            for left_out in 0..readings.0.len() {
+                let mut fewer = readings.clone();
+                fewer.0.remove(left_out);
+                assert_eq!(fewer.notices(&FEDERATION, NONCE, page), None);
+            }
+            let repeated = Readings(vec![readings.0[0].clone(); 5]);
+            assert_eq!(repeated.notices(&FEDERATION, NONCE, page), None);
 
             scene.sleep(1_000).await;
             assert_eq!(scene.convicted(), convicted);

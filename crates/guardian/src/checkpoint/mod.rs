@@ -12,9 +12,11 @@ pub(crate) mod shelf;
 mod votes;
 pub mod wire;
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
-use harbormint_ledger::Books;
+use harbormint_ledger::{Books, Trailer};
 use harbormint_ordering::{Anchor, Window};
 use harbormint_protocol::{
     Digest, EpochRules, Federation, GuardianId, Position, decode, encode, hash,
@@ -25,7 +27,9 @@ use crate::limits::{WINDOW_BLOCKS_MIN, WINDOW_BYTES_MIN, WINDOW_EPOCHS};
 pub use votes::{FalseCheckpoint, Vote};
 
 /// All that a guardian needs to carry on from the end of an epoch. It is the same at every guardian.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+///
+/// Its encoding ends in a [`Trailer`], so it comes last in whatever holds it.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     /// How many epochs have ended.
     pub epoch: u64,
@@ -105,6 +109,25 @@ impl Checkpoint {
             len: bytes.len() as u64,
             digest: digest(&bytes),
         }
+    }
+}
+
+impl BorshSerialize for Checkpoint {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { epoch, anchor, books, manifest } = self;
+        let mut trailer = Trailer::default();
+        books.write_trailer(&mut trailer);
+        (epoch, anchor, books, manifest, trailer).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Checkpoint {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (epoch, anchor, mut books, manifest, mut trailer) =
+            <(u64, Anchor, Books, Manifest, Trailer)>::deserialize_reader(reader)?;
+        books.read_trailer(&mut trailer)?;
+        trailer.finish()?;
+        Ok(Self { epoch, anchor, books, manifest })
     }
 }
 

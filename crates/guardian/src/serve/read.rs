@@ -3,10 +3,10 @@
 //! Promise 3: a read sees all that this guardian has ever attested, because statements are made
 //! from the same state, and a restarted guardian serves no session until it is past them.
 
-use harbormint_ledger::ReadSet;
+use harbormint_ledger::{Books, ReadSet, RestoreNotices};
 use harbormint_protocol::{
-    LedgerKey, Nonce, Notice, Position, Reading, Rejection, Serial, Statement, Tag, Topic,
-    limits::READ_ITEMS_MAX,
+    LedgerKey, Listing, Nonce, Notice, NoticePage, Position, Reading, Rejection, Serial, Statement,
+    Tag, Topic, limits::READ_ITEMS_MAX,
 };
 
 use super::{chores::Chore, reply::Outbox, session::Session};
@@ -16,7 +16,11 @@ use crate::{Runtime, guardian::Guardian};
 pub(crate) enum Read {
     Check(Nonce, Vec<Serial>),
     Find(Nonce, Vec<Tag>),
+    List(Nonce, NoticePage),
 }
+
+/// What an answer takes from the books.
+type Extract = (Position, RestoreNotices);
 
 /// Answers at once if memory is enough.
 pub(crate) async fn answer<E: Runtime>(guardian: &Guardian<E>, session: &Session, read: Read) {
@@ -26,7 +30,7 @@ pub(crate) async fn answer<E: Runtime>(guardian: &Guardian<E>, session: &Session
         return outbox.notify(Notice::Unreadable(Rejection::TooManyItems));
     }
     let keys = read.keys();
-    let glance = guardian.glance(&keys, |books| books.mark().position).await;
+    let glance = guardian.glance(&keys, |books| read.extract(books)).await;
     match glance.pages(keys) {
         0 => outbox.state(vec![read.statement(&glance.read_set, glance.books)]),
         pages => {
@@ -44,8 +48,9 @@ pub(crate) async fn answer_from_disk<E: Runtime>(
     outbox: &Outbox,
     read: Read,
 ) {
-    if let Ok((read_set, position)) = guardian.read_set(read.keys()).await {
-        outbox.state(vec![read.statement(&read_set, position)]);
+    let looked_up = guardian.read_set_with(read.keys(), |books| read.extract(books)).await;
+    if let Ok((read_set, extract)) = looked_up {
+        outbox.state(vec![read.statement(&read_set, extract)]);
     }
 }
 
@@ -56,7 +61,7 @@ impl Read {
     }
 
     fn topic(&self) -> Topic {
-        let (Self::Check(nonce, _) | Self::Find(nonce, _)) = self;
+        let (Self::Check(nonce, _) | Self::Find(nonce, _) | Self::List(nonce, _)) = self;
         Topic::Read(*nonce)
     }
 
@@ -64,6 +69,7 @@ impl Read {
         match self {
             Self::Check(_, serials) => serials.len(),
             Self::Find(_, tags) => tags.len(),
+            Self::List(..) => 1,
         }
     }
 
@@ -71,11 +77,30 @@ impl Read {
         match self {
             Self::Check(_, serials) => serials.iter().map(Serial::ledger_key).collect(),
             Self::Find(_, tags) => tags.iter().map(Tag::ledger_key).collect(),
+            Self::List(_, page) => RestoreNotices::keys(page.range()),
         }
     }
 
-    fn statement(self, read_set: &ReadSet, position: Position) -> Statement {
+    fn extract(&self, books: &Books) -> Extract {
+        let notices = matches!(self, Self::List(..)).then(|| books.restore_notices().clone());
+        (books.mark().position, notices.unwrap_or_default())
+    }
+
+    fn statement(self, read_set: &ReadSet, (position, notices): Extract) -> Statement {
         match self {
+            Self::List(nonce, page) => {
+                let (places, count) = (page.range(), notices.count());
+                let items = match places.start < count {
+                    true => notices.read(read_set, places.start..places.end.min(count)),
+                    false => Some(Vec::new()),
+                };
+                let items = items.expect("the store holds every group that the books count");
+                Statement::Listed(Listing {
+                    page,
+                    count,
+                    reading: Reading { nonce, position, items },
+                })
+            }
             Self::Check(nonce, serials) => {
                 let items = serials.into_iter().map(|it| (it, read_set.holds(&it.ledger_key())));
                 Statement::Checked(Reading { nonce, position, items: items.collect() })

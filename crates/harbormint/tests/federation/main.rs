@@ -18,6 +18,7 @@ mod line;
 mod link;
 mod muting;
 mod notes;
+mod notices;
 mod operators;
 mod outages;
 mod proxies;

@@ -131,6 +131,19 @@ fn salted(mint: &Mint, plain: &Request, out: &mut Vectors) {
     mint.verify(&request).unwrap();
     assert_eq!(request.inputs.ledger_keys(), plain.inputs.ledger_keys());
     out.bytes("salted.request", request);
+
+    let inputs =
+        Inputs::Restoring(plain.inputs.notes().into(), Salt([0x25; 16]), NoticeMac([0x26; 8]));
+    out.bytes("restoring.inputs_digest", inputs.digest());
+    let keys = [0x22, 0x21].map(seeded);
+    let request = Request::signed(mint.federation().id(), inputs, plain.terms.clone(), &keys);
+    mint.verify(&request).unwrap();
+    let notice = out.bytes("restoring.notice", request.restore_notice().unwrap());
+    out.bytes("restoring.request", request);
+    let (nonce, page) = (NONCE, NoticePage(2));
+    let reading = Reading { nonce, position: MARK.position, items: vec![notice] };
+    out.bytes("restoring.query", Query::List { nonce, page });
+    out.bytes("restoring.statement", Statement::Listed(Listing { page, count: 513, reading }));
 }
 
 fn deposit(mint: &Mint, out: &mut Vectors) -> Deposit {

@@ -11,9 +11,9 @@ use harbormint_client::{Answer, Error, Issued, Mint, Readings};
 use harbormint_crypto::bls;
 use harbormint_protocol::{
     Acceptance, Account, Amount, Attested, Bulletin, Certificate, Conflict, Dealt, Deposit, Digest,
-    Fact, GuardianId, Header, LedgerHead, LedgerKey, Nonce, Note, Output, Paid, Position, Proof,
-    Reading, Receipt, Record, Refusal, Rejection, Request, Serial, Statement, Summary, Tag,
-    TransferId, Verified, verify_all,
+    Fact, GuardianId, Header, LedgerHead, LedgerKey, Listing, Nonce, Note, NoticePage, Output,
+    Paid, Position, Proof, Reading, Receipt, Record, Refusal, Rejection, Request, Serial,
+    Statement, Summary, Tag, TransferId, Verified, verify_all,
 };
 use harbormint_reserve::{
     self as reserve, Accounts, LocalReserve, Page, Reserve, SignedTransfer, Transfer,
@@ -372,6 +372,11 @@ impl Mint for Route {
         }
         let found = async { Ok(Readings(world.attest(Statement::Found(reading), signers))) };
         self.call_as(Call::Find, found).await
+    }
+
+    async fn list(&self, nonce: Nonce, page: NoticePage) -> Result<Readings, Error> {
+        let reading = Reading { nonce, position: self.0.position(), items: Vec::new() };
+        Ok(Readings(self.0.attest(Statement::Listed(Listing { page, count: 0, reading }), 3)))
     }
 
     async fn accuse(&self, _: Proof) -> Result<(), Error> {

@@ -8,8 +8,8 @@ use std::sync::{
 use commonware_utils::sync::Mutex;
 use harbormint_client::{Answer, Error, Issued, Mint, Readings};
 use harbormint_protocol::{
-    Certificate, Conflict, Deposit, Nonce, Proof, Refusal, Rejection, Request, Serial, Statement,
-    Summary, Tag, TransferId,
+    Certificate, Conflict, Deposit, Nonce, NoticePage, Proof, Refusal, Rejection, Request, Serial,
+    Statement, Summary, Tag, TransferId,
 };
 
 /// A [`Mint`] that lies. Clones lie alike.
@@ -115,6 +115,7 @@ impl<M> LyingGateway<M> {
             _ => readings.0.iter_mut().for_each(|said| match &mut said.statement {
                 Statement::Checked(it) => it.items.iter_mut().for_each(|item| item.1 ^= true),
                 Statement::Found(it) => it.items.iter_mut().for_each(|item| item.1 = None),
+                Statement::Listed(it) => it.reading.items.clear(),
                 _ => {}
             }),
         }
@@ -143,6 +144,10 @@ impl<M: Mint> Mint for LyingGateway<M> {
 
     async fn find(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
         self.misread(self.mint.find(nonce, tags).await?).await
+    }
+
+    async fn list(&self, nonce: Nonce, page: NoticePage) -> Result<Readings, Error> {
+        self.misread(self.mint.list(nonce, page).await?).await
     }
 
     async fn attest_deposit(&self, transfer: TransferId) -> Result<Certificate<Deposit>, Error> {

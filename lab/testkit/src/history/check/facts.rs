@@ -353,6 +353,8 @@ impl Reader<'_> {
                 }
                 self.facts.readings.push(reading(read.nonce, read.position.0, vec![], tags));
             }
+            // No recorded member asks for restore notices.
+            Statement::Listed(_) => {}
         }
     }
 

@@ -1,0 +1,49 @@
+//! The list of restore notices has one for each accepted request that carried one, and no other.
+
+use std::slice;
+
+use futures::future::join_all;
+use harbormint_client::{Answer, Mint};
+use harbormint_protocol::{limits::PAGE_NOTICES, *};
+
+use crate::harness::{Member, guardian, persist, with_rules};
+
+const SHORT_EPOCHS: EpochRules =
+    EpochRules { blocks_max: 4, batch_bytes_max: 1 << 20, segment_entries_min: 100 };
+
+#[test]
+fn notices_are_listed_once_in_the_ledgers_order_and_outlive_checkpoints_and_restarts() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        assert_eq!(page(&member, 0).await, []);
+        let notes = [member.deposit(&[0; 150]).await, member.deposit(&[0; 150]).await].concat();
+        let restore = |note| {
+            let note = slice::from_ref(note);
+            member.replacing(note).restore(note, NoticeMac(rand::random()))
+        };
+        let requests: Vec<_> = notes.iter().map(restore).collect();
+        let mut filed = Vec::new();
+        for some in requests.chunks(25) {
+            let issued = join_all(some.iter().map(|request| member.accepted(request))).await;
+            let notices = some.iter().map(|request| request.restore_notice().unwrap());
+            filed.extend(issued.iter().map(|it| it.receipt.fact.position).zip(notices));
+        }
+        filed.sort_by_key(|(position, _)| *position);
+        let filed: Vec<_> = filed.into_iter().map(|(_, notice)| notice).collect();
+
+        member.accepted(&requests[0]).await;
+        assert!(matches!(member.submit(&restore(&notes[0])).await, Answer::Refused(_)));
+        (0..4).for_each(|number| local.kill(guardian(number)).unwrap());
+        (0..4).for_each(|number| local.start(guardian(number)).unwrap());
+
+        assert_eq!(page(&member, 0).await, filed[..PAGE_NOTICES]);
+        assert_eq!(page(&member, 1).await, filed[PAGE_NOTICES..]);
+        assert_eq!(page(&member, 2).await, []);
+        assert_eq!(page(&member, u32::MAX).await, []);
+    });
+}
+
+async fn page(member: &Member, number: u32) -> Vec<RestoreNotice> {
+    let (nonce, page) = (Nonce(rand::random()), NoticePage(number));
+    let readings = persist(|| member.gateway.list(nonce, page)).await.unwrap();
+    readings.notices(&member.federation, nonce, page).unwrap().on_page
+}
