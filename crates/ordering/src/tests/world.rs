@@ -35,6 +35,7 @@ pub fn signers(guardians: usize) -> Vec<PrivateKey> {
 
 /// Runs `story` on guardians with new disks, 80 ms round trips and a light load, none yet started.
 pub fn simulate<T>(seed: u64, guardians: usize, story: impl AsyncFnOnce(&mut World) -> T) -> T {
+    let seed = harbormint_seeds::shifted(seed);
     let config = deterministic::Config::new().with_seed(seed).with_cycle(Duration::from_micros(10));
     deterministic::Runner::new(config).start(|context| async move {
         let signers = signers(guardians);

@@ -94,7 +94,8 @@ fn simulate_with(
     opening: Option<Opening>,
     test: impl AsyncFnOnce(&mut World),
 ) {
-    let config = deterministic::Config::default().with_cycle(Duration::from_micros(50));
+    let config = deterministic::Config::default().with_seed(harbormint_seeds::shifted(42));
+    let config = config.with_cycle(Duration::from_micros(50));
     let config = config.with_timeout(Some(Duration::from_mins(30)));
     deterministic::Runner::new(config).start(async |runtime| {
         let mut world = World::found(runtime, n, epochs, opening).await;
