@@ -14,9 +14,11 @@ mod error;
 mod folder;
 mod partition;
 mod quarantine;
+mod register;
 pub mod whole;
 
 pub use error::Error;
 pub use folder::Folder;
 pub use partition::Partition;
 pub use quarantine::{Entry, Quarantine, Size};
+pub use register::Register;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use commonware_runtime::{Blob, BlobVersion, Error as RuntimeError, ReadOptions, Storage};
 
-use crate::Error;
+use crate::{Error, register};
 
 /// One kind of file. On a real disk it is a folder, in which each file's name is written in hex.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +40,8 @@ impl Partition<'static> {
     pub const STANDING: Self = Self { name: "ordering-standing", version: 1 };
     /// The last things that each peer signed.
     pub const PEERS: Self = Self { name: "ordering-peers", version: 1 };
+    /// Small values, each in a [`Register`](crate::Register).
+    pub const STATE: Self = Self { name: "state", version: 1 };
 
     /// All that a data folder holds, apart from the quarantine.
     pub const ALL: &[Self] = &[
@@ -54,6 +56,7 @@ impl Partition<'static> {
         Self::VOTES,
         Self::STANDING,
         Self::PEERS,
+        Self::STATE,
     ];
 }
 
@@ -68,8 +71,9 @@ impl Partition<'_> {
             Partition::PROOFS => str::from_utf8(name).is_ok_and(is_charge),
             Partition::HALT => name == b"receipt",
             Partition::WATERMARK => matches!(name, b"end" | b"votes"),
-            Partition::STANDING => matches!(name, b"left" | b"right"),
+            Partition::STANDING => register::is_copy(name) || matches!(name, b"left" | b"right"),
             Partition::PEERS => matches!(name, b"a" | b"b"),
+            Partition::STATE => register::is_copy(name),
             _ => true,
         }
     }
@@ -109,6 +113,17 @@ impl Partition<'_> {
     ) -> Result<Bytes, Error> {
         let read = blob.read_at(offset, len, ReadOptions::default()).await;
         Ok(read.map_err(|cause| self.read_error(name, cause))?.coalesce().freeze().into())
+    }
+
+    /// All of a small file, which is durable by then. One that does not exist is empty, and is not made.
+    pub async fn read_whole(self, disk: &impl Storage, name: &[u8]) -> Result<Bytes, Error> {
+        if !self.names(disk).await?.iter().any(|found| found == name) {
+            return Ok(Bytes::new());
+        }
+        let (blob, len) = self.open(disk, name).await?;
+        let bytes = self.read(name, &blob, 0, len as usize).await?;
+        blob.sync().await.map_err(|cause| self.error(name, cause))?;
+        Ok(bytes)
     }
 
     /// Deletes a file, if it exists.

@@ -9,7 +9,7 @@ use commonware_runtime::{
     deterministic::{Config, Context, FaultConfig, PartialWriteMode, Runner, WriteConfig},
 };
 use commonware_utils::probability;
-use harbormint_disk::{Error, Folder, Partition, Quarantine, Size, whole};
+use harbormint_disk::{Error, Folder, Partition, Quarantine, Register, Size, whole};
 use harbormint_runtime as runtime;
 
 const LOG: Partition = Partition::LOG;
@@ -120,6 +120,88 @@ fn a_whole_file_outlives_a_failed_read_and_a_second_write() {
     });
 }
 
+const STATE: Partition = Partition::STATE;
+const REGISTER_COPIES: [&[u8]; 2] = [b"value.0", b"value.1"];
+
+async fn register(disk: &impl Storage) -> Result<Register<Vec<u8>>, Error> {
+    Register::open(disk, &Quarantine::default(), STATE, "value").await
+}
+
+async fn value(disk: &impl Storage) -> Result<Option<Vec<u8>>, Error> {
+    Ok(register(disk).await?.get()?.cloned())
+}
+
+#[test]
+fn a_register_that_is_cut_short_has_the_old_value_or_the_new_and_then_keeps_it_in_both_copies() {
+    let run = |seed: &u64| {
+        let old = [None, Some(vec![1; 20]), Some(vec![1; 3000])][*seed as usize % 3].clone();
+        let new = vec![2; 1000];
+        let set = async |disk: &Context, value| register(disk).await?.set(disk, value).await;
+        let before = async |disk: &Context| {
+            if let Some(old) = old.clone() {
+                set(disk, old).await.unwrap();
+            }
+        };
+        let after = async |disk: &Context, is_done: bool| {
+            let found = value(disk).await.unwrap();
+            assert!(found.as_ref() == Some(&new) || !is_done && found == old);
+            if found.is_some() {
+                put_in(disk, STATE, REGISTER_COPIES[*seed as usize % 2], b"rot").await;
+            }
+            assert_eq!(value(disk).await, Ok(found));
+        };
+        cut_short(*seed, before, async |disk| set(disk, new.clone()).await, after)
+    };
+    assert!((150..600).contains(&(0..600).filter(run).count()));
+}
+
+#[test]
+fn a_register_is_repaired_from_either_copy_and_reports_the_loss_of_both_until_it_is_set() {
+    Runner::default().start(async |disk| {
+        assert_eq!(value(&disk).await, Ok(None));
+        assert!(contents(&disk, STATE).await.is_empty());
+        register(&disk).await.unwrap().set(&disk, vec![7]).await.unwrap();
+        for name in REGISTER_COPIES {
+            put_in(&disk, STATE, name, b"rot").await;
+            assert_eq!(value(&disk).await, Ok(Some(vec![7])));
+        }
+        assert_eq!(Quarantine::default().entries(&disk).await.unwrap().len(), 2);
+        for name in REGISTER_COPIES {
+            STATE.remove(&disk, name).await.unwrap();
+            assert_eq!(value(&disk).await, Ok(Some(vec![7])));
+        }
+
+        for name in REGISTER_COPIES {
+            put_in(&disk, STATE, name, b"rot").await;
+        }
+        for _ in 0..2 {
+            assert!(matches!(value(&disk).await, Err(Error::Damaged { .. })));
+        }
+        register(&disk).await.unwrap().set(&disk, vec![8]).await.unwrap();
+        assert_eq!(value(&disk).await, Ok(Some(vec![8])));
+    });
+}
+
+#[test]
+fn of_two_sound_copies_the_safer_wins_and_otherwise_the_newer() {
+    let is_one: fn(&u8) -> bool = |value| *value == 1;
+    let rules = [(is_one, 1), (|_| false, 2)];
+    for (name, (is_safer, expected)) in REGISTER_COPIES.iter().flat_map(|it| rules.map(|r| (it, r)))
+    {
+        Runner::default().start(async |disk| {
+            let quarantine = Quarantine::default();
+            let open = || Register::open_preferring(&disk, &quarantine, STATE, "value", is_safer);
+            open().await.unwrap().set(&disk, 1).await.unwrap();
+            let older = contents(&disk, STATE).await.remove(0);
+            open().await.unwrap().set(&disk, 2).await.unwrap();
+            put_in(&disk, STATE, name, &older).await;
+            assert_eq!(open().await.unwrap().get(), Ok(Some(&expected)));
+            let copies = contents(&disk, STATE).await;
+            assert_eq!(copies[0], copies[1]);
+        });
+    }
+}
+
 #[test]
 fn a_full_quarantine_takes_nothing_and_gives_up_only_what_is_replaced() {
     for bound in [Size { files: 4, bytes: 1 << 20 }, Size { files: 100, bytes: 100 }] {
@@ -223,7 +305,7 @@ fn another_version_in_any_partition_is_refused() {
 
             // And under a name that this version would give.
             partition.remove(&disk, b"a").await.unwrap();
-            let names = [A, &[0; 32], b"3-double_vote", b"receipt", b"end", b"left", b"a"];
+            let names = [A, &[0; 32], b"3-double_vote", b"receipt", b"end", b"a.0", b"a"];
             let name = names.into_iter().find(|name| partition.can_hold(name)).unwrap();
             Partition { version: found, ..partition }.open(&disk, name).await.unwrap();
             let refusal = Error::Version { file: partition.path(name), found, known };
