@@ -3,8 +3,11 @@
 use std::{ops::Range, time::Duration};
 
 use borsh::BorshDeserialize;
-use futures::{Stream, StreamExt, stream::FuturesUnordered};
-use harbormint_guardian::{Certified, Credits, Report, Totals};
+use futures::{Stream, StreamExt, future::join_all, stream::FuturesUnordered};
+use harbormint_guardian::{
+    Certified, Credits, Report, Totals,
+    era::{Inventory, SignedInventory},
+};
 use harbormint_ledger::Credit;
 use harbormint_protocol::{Federation, GuardianId, Nonce, decode};
 use harbormint_transport::{read_body, tls};
@@ -13,7 +16,10 @@ use tokio::time::sleep;
 
 use crate::{
     Error,
-    limits::{CHECKPOINT_BYTES_MAX, CREDITS_BYTES_MAX, REPORT_BYTES_MAX, STRAGGLERS_TIMEOUT},
+    limits::{
+        CHECKPOINT_BYTES_MAX, CREDITS_BYTES_MAX, INVENTORY_BYTES_MAX, REPORT_BYTES_MAX,
+        STRAGGLERS_TIMEOUT,
+    },
 };
 
 /// One guardian's fresh report, and a checkpoint no older than the one that the report names.
@@ -68,6 +74,20 @@ pub fn credits(
     };
     let calls = federation.guardian_ids().zip(urls(federation)).map(call);
     calls.collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
+}
+
+/// Each guardian's fresh word on what it holds, or why there is none, in roster order.
+pub async fn inventories(
+    federation: &Federation,
+    timeout: Duration,
+) -> Result<Vec<Result<Inventory, String>>, Error> {
+    let (http, nonce) = (&client(federation, timeout)?, Nonce(rand::random()));
+    let call = |(guardian, url)| async move {
+        let signed = get(http, format!("{url}/inventory/{nonce}"), INVENTORY_BYTES_MAX).await;
+        let signed: SignedInventory = signed.map_err(|failure| root_cause(&*failure))?;
+        signed.open(federation, guardian, nonce).ok_or("that is not its signed answer".into())
+    };
+    Ok(join_all(federation.guardian_ids().zip(urls(federation)).map(call)).await)
 }
 
 fn urls(federation: &Federation) -> impl Iterator<Item = &str> + Clone {

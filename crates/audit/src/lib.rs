@@ -27,6 +27,7 @@ use crate::{
     journal::Journal,
     limits::{ROUND_INTERVAL, ROUNDS_MAX},
 };
+pub use guardians::inventories;
 pub use reckoning::Reckoning;
 
 /// What an audit found.

@@ -19,3 +19,6 @@ pub const CHECKPOINT_BYTES_MAX: usize = 64 << 20;
 pub const ROUNDS_MAX: usize = 10;
 /// The pause between those rounds.
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A guardian's inventory, which may hold a receipt and its request.
+pub const INVENTORY_BYTES_MAX: usize = 128 << 10;

@@ -31,6 +31,7 @@ pub mod checkpoint;
 mod cpu_pool;
 mod docket;
 mod entries;
+pub mod era;
 mod error;
 #[cfg(test)]
 mod fixtures;

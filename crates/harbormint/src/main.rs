@@ -7,6 +7,7 @@ mod files;
 mod guardian;
 mod pages;
 mod proof;
+mod recover;
 mod reserve;
 mod setup;
 mod show_receipt;
@@ -50,6 +51,7 @@ enum Command {
     Setup(setup::Command),
     Guardian(guardian::Command),
     Status(status::Command),
+    Recover(recover::Command),
     Gateway(harbormint_gateway::Config),
     Reserve(reserve::Command),
     #[command(subcommand)]
@@ -76,6 +78,7 @@ fn run() -> Result<ExitCode> {
         Command::Setup(command) => command.run()?,
         Command::Guardian(command) => command.run()?,
         Command::Status(command) => return command.run(),
+        Command::Recover(command) => command.run()?,
         Command::Gateway(config) => harbormint_gateway::serve(config)?,
         Command::Reserve(command) => command.run()?,
         Command::Proof(command) => command.run()?,

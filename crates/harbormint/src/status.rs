@@ -158,7 +158,7 @@ fn short(name: &str) -> String {
 }
 
 /// Others chose the names, and must not get to move the cursor or turn a line round.
-fn harmless(line: &str) -> String {
+pub fn harmless(line: &str) -> String {
     let steers =
         |c: char| c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
     line.replace(steers, "\u{fffd}")

@@ -1,0 +1,58 @@
+//! What a guardian tells the operators about its ledger, so that they can restart the mint from it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::ed25519::{Signature, SigningKey};
+use harbormint_protocol::{
+    Digest, Era, Federation, GuardianId, LedgerHead, Nonce, ShownReceipt, hash,
+};
+
+/// What a guardian holds. It gives one only once it has applied all that is on its disk.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inventory {
+    /// The era that it is in.
+    pub era: Era,
+    /// Whether it had left that era, durably, before it took this inventory.
+    pub is_sealed: bool,
+    /// The height of the last block that it has applied.
+    pub height: u64,
+    /// That block's digest.
+    pub block: Digest,
+    /// Its ledger after that block.
+    pub ledger: LedgerHead,
+    /// Whether it has seen the frozen rows, and holds each of their blocks.
+    pub holds_rows: bool,
+    /// The receipt that it has halted for.
+    pub halted_for: Option<ShownReceipt>,
+}
+
+/// An inventory in answer to a nonce.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SignedInventory(Inventory, Signature);
+
+impl SignedInventory {
+    /// Puts `identity`'s name to `inventory`.
+    pub fn new(
+        identity: &SigningKey,
+        federation: &Federation,
+        nonce: Nonce,
+        inventory: Inventory,
+    ) -> Self {
+        let signature = identity.sign(&message(federation, nonce, &inventory));
+        Self(inventory, signature)
+    }
+
+    /// The inventory, if `guardian` signed it in answer to `nonce`.
+    pub fn open(
+        self,
+        federation: &Federation,
+        guardian: GuardianId,
+        nonce: Nonce,
+    ) -> Option<Inventory> {
+        let (Self(inventory, signature), signer) = (self, federation.guardian(guardian)?.identity);
+        signer.verify(&message(federation, nonce, &inventory), &signature).then_some(inventory)
+    }
+}
+
+fn message(federation: &Federation, nonce: Nonce, inventory: &Inventory) -> [u8; 32] {
+    hash("harbormint/1/inventory", &(federation.id(), nonce, inventory)).0
+}

@@ -1,0 +1,240 @@
+//! Decides what an operator may sign, from what the reserve and the guardians hold.
+//!
+//! An operator signs a restart only at the last block of its own guardian. So t signatures show
+//! that f+1 honest guardians can serve that ledger, and that none of them has applied more.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use harbormint_protocol::{Eras, Federation, GuardianId, Motion, Position, Restart};
+use harbormint_reserve::Rows;
+
+use super::Inventory;
+
+/// What the reserve and the guardians that answered hold.
+pub struct Survey {
+    quorum: usize,
+    eras: Eras,
+    secured_height: u64,
+    inventories: BTreeMap<GuardianId, Inventory>,
+}
+
+/// What only an operator can decide about a restart.
+#[derive(Clone, Debug, Default)]
+pub struct Choices {
+    /// To go on although the ledger lacks something that the mint has signed for.
+    pub accept_loss: bool,
+    /// The guardians whose longer ledger or halt is not to hold up the restart. They may be lying.
+    pub without: BTreeSet<GuardianId>,
+}
+
+/// Why an operator must not sign.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Objection {
+    #[error(
+        "only {0} guardians answer in this era, and a restart takes {1}. Start every guardian, with \
+         an empty data folder if its own is lost"
+    )]
+    TooFewAnswer(usize, usize),
+    #[error(
+        "no ledger reaches the reserve's rows: block {secured} is final, and the longest ledger ends \
+         at block {longest}. A restart from there would let spent notes be spent again. Find a data \
+         folder that holds the missing blocks, and start its guardian on a copy of it"
+    )]
+    HistoryGone { secured: u64, longest: u64 },
+    #[error("this era is not sealed yet")]
+    NotSealed,
+    #[error("only {0} guardians have sealed, and a restart takes {1}. Try again in a moment")]
+    TooFewSealed(usize, usize),
+    #[error("your own guardian does not answer, or has not sealed this era yet")]
+    OwnNotSealed,
+    #[error(
+        "your guardian is at block {own}, and guardian {guardian} says that it is at block {height}. \
+         Try again when yours has caught up. If no guardian ever does, add `--without {guardian}`"
+    )]
+    Behind { own: u64, guardian: GuardianId, height: u64 },
+    #[error(
+        "your guardian has not found all of the reserve's rows in its ledger. Try again in a moment. \
+         If this stays, the history has forked, and yours is not the only branch"
+    )]
+    OtherBranch,
+    #[error(
+        "guardian {0} has halted for a receipt at position {1}, which it does not find in its \
+         ledger. Look for a data folder that holds it. If there is none, add `--accept-loss`"
+    )]
+    LostReceipt(GuardianId, Position),
+}
+
+impl Survey {
+    /// `eras` must be verified, and `rows` and then `inventories` must have been asked for after them.
+    pub fn new(
+        federation: &Federation,
+        eras: Eras,
+        rows: &Rows,
+        mut inventories: BTreeMap<GuardianId, Inventory>,
+    ) -> Self {
+        inventories.retain(|_, inventory| inventory.era == eras.current());
+        for inventory in inventories.values_mut() {
+            inventory.halted_for.take_if(|shown| !shown.verify(federation));
+        }
+        let rows = rows.rows.iter().filter(|row| row.verify(federation));
+        let heights = rows.map(|row| row.block.height()).chain(eras.restarts().map(|it| it.height));
+        let secured_height = heights.max().unwrap_or(0);
+        Self { quorum: federation.t(), eras, secured_height, inventories }
+    }
+
+    /// The height up to which no restart may lose anything.
+    pub fn secured_height(&self) -> u64 {
+        self.secured_height
+    }
+
+    /// The motion to seal the era. A seal cannot be undone, so it needs a restart that can follow.
+    pub fn seal(&self) -> Result<Motion, Objection> {
+        self.longest(&BTreeSet::new())?;
+        Ok(Motion::Seal(self.eras.current()))
+    }
+
+    /// The motion to restart at the last block of the guardian `me`.
+    pub fn restart(&self, me: GuardianId, choices: &Choices) -> Result<Motion, Objection> {
+        if !self.eras.is_sealed() {
+            return Err(Objection::NotSealed);
+        }
+        let (guardian, height) = self.longest(&choices.without)?;
+        let sealed = self.inventories.values().filter(|it| it.is_sealed).count();
+        if sealed < self.quorum {
+            return Err(Objection::TooFewSealed(sealed, self.quorum));
+        }
+        let own = self.inventories.get(&me).filter(|it| it.is_sealed);
+        let own = own.ok_or(Objection::OwnNotSealed)?;
+        if own.height < height {
+            return Err(Objection::Behind { own: own.height, guardian, height });
+        }
+        let halt = |(id, it): (_, &Inventory)| Some((id, it.halted_for.as_ref()?.position()));
+        match self.heeded(&choices.without).find_map(halt) {
+            _ if choices.accept_loss => {}
+            Some((guardian, position)) => return Err(Objection::LostReceipt(guardian, position)),
+            None if !own.holds_rows => return Err(Objection::OtherBranch),
+            None => {}
+        }
+        let Inventory { era: previous, height, block, ledger, .. } = *own;
+        let writes_off = choices.accept_loss;
+        Ok(Motion::Restart(Restart { previous, height, block, ledger, writes_off }))
+    }
+
+    /// Who has the longest ledger, and its height.
+    fn longest(&self, without: &BTreeSet<GuardianId>) -> Result<(GuardianId, u64), Objection> {
+        if self.inventories.len() < self.quorum {
+            return Err(Objection::TooFewAnswer(self.inventories.len(), self.quorum));
+        }
+        let longest = self.heeded(without).map(|(id, it)| (id, it.height)).max_by_key(|it| it.1);
+        longest.filter(|(_, height)| *height >= self.secured_height).ok_or(Objection::HistoryGone {
+            secured: self.secured_height,
+            longest: longest.map_or(0, |(_, height)| height),
+        })
+    }
+
+    fn heeded(
+        &self,
+        without: &BTreeSet<GuardianId>,
+    ) -> impl Iterator<Item = (GuardianId, &Inventory)> {
+        self.inventories.iter().map(|(id, it)| (*id, it)).filter(|(id, _)| !without.contains(id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use harbormint_ordering::{Cut, FinalBlock, Tip};
+    use harbormint_protocol::{Approval, Carried, Dealt, Digest, Era, LedgerHead};
+    use harbormint_reserve::Row;
+    use rand_chacha::ChaCha8Rng;
+    use rand_core::SeedableRng;
+
+    use super::*;
+
+    /// The rows reach block 5, and a forged one claims block 99.
+    fn survey(is_sealed: bool, heights: &[u64], change: impl Fn(u8, &mut Inventory)) -> Survey {
+        let dealt = Dealt::new(4, &mut ChaCha8Rng::seed_from_u64(0), |_| ()).unwrap();
+        let (federation, era) = (&dealt.federation, Era::FIRST);
+        let (mint, keys) = (federation.id(), dealt.guardians.iter().map(|it| &it.identity));
+        let approve = |(id, key)| Approval::sign(key, mint, id, 0, Some(Motion::Seal(era)));
+        let approvals = Vec::from_iter(federation.guardian_ids().zip(keys.clone()).map(approve));
+        let seal = Carried::of(federation, &approvals).unwrap();
+        let eras = Eras::default().resolve(&dealt.reserve, mint, seal).filter(|_| is_sealed);
+
+        let cut = Cut { height: 5, parent: [0; 32], tips: vec![Tip::default(); 4] };
+        let block = FinalBlock::sign(federation, era, cut.clone(), keys).unwrap();
+        let forged = FinalBlock { cut: Cut { height: 99, ..cut }, ..block.clone() };
+        let row = |block| Row::sign(&dealt.guardians[0].identity, mint, GuardianId(0), block);
+        let rows = Rows {
+            era,
+            is_frozen: is_sealed,
+            has_opened: true,
+            rows: [block, forged].map(row).into(),
+        };
+
+        let inventory = |(id, &height): (GuardianId, &u64)| {
+            let block = Digest([height as u8; 32]);
+            let ledger = LedgerHead { position: Position(height), head: block };
+            let mut it = Inventory {
+                era,
+                is_sealed,
+                height,
+                block,
+                ledger,
+                holds_rows: true,
+                halted_for: None,
+            };
+            change(id.0, &mut it);
+            (id, it)
+        };
+        let inventories = federation.guardian_ids().zip(heights).map(inventory).collect();
+        Survey::new(federation, eras.unwrap_or_default(), &rows, inventories)
+    }
+
+    fn restart(survey: &Survey, accept_loss: bool, without: &[u8]) -> Result<u64, Objection> {
+        let without = without.iter().copied().map(GuardianId).collect();
+        match survey.restart(GuardianId(0), &Choices { accept_loss, without })? {
+            Motion::Restart(restart) => Ok(restart.height),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// W14 of the model.
+    #[test]
+    fn nothing_is_signed_below_the_rows_whatever_the_operator_chooses() {
+        let gone = Objection::HistoryGone { secured: 5, longest: 4 };
+        assert_eq!(survey(false, &[4, 4, 0, 0], |_, _| ()).seal(), Err(gone.clone()));
+        assert_eq!(restart(&survey(true, &[4, 4, 4, 5], |_, _| ()), true, &[3]), Err(gone));
+        assert_eq!(survey(false, &[5, 5], |_, _| ()).seal(), Err(Objection::TooFewAnswer(2, 3)));
+        assert_eq!(survey(false, &[0, 0, 5], |_, _| ()).seal(), Ok(Motion::Seal(Era::FIRST)));
+    }
+
+    /// W12 of the model.
+    #[test]
+    fn an_inventory_from_before_the_seal_counts_for_nothing() {
+        assert_eq!(
+            restart(&survey(false, &[5; 4], |_, _| ()), true, &[]),
+            Err(Objection::NotSealed)
+        );
+        let two = survey(true, &[5; 4], |id, it| it.is_sealed = id < 2);
+        assert_eq!(restart(&two, true, &[]), Err(Objection::TooFewSealed(2, 3)));
+        let others = survey(true, &[5; 4], |id, it| it.is_sealed = id > 0);
+        assert_eq!(restart(&others, true, &[]), Err(Objection::OwnNotSealed));
+    }
+
+    /// V7 of the model.
+    #[test]
+    fn a_longer_ledger_is_waited_for_and_never_signed_unseen() {
+        let survey = survey(true, &[6, 6, 6, 9], |_, _| ());
+        let behind = Objection::Behind { own: 6, guardian: GuardianId(3), height: 9 };
+        assert_eq!(restart(&survey, true, &[]), Err(behind));
+        assert_eq!(restart(&survey, false, &[3]), Ok(6));
+    }
+
+    #[test]
+    fn a_branch_without_the_rows_is_a_loss() {
+        let survey = survey(true, &[6; 4], |_, it| it.holds_rows = false);
+        assert_eq!(restart(&survey, false, &[]), Err(Objection::OtherBranch));
+        assert_eq!(restart(&survey, true, &[]), Ok(6));
+    }
+}

@@ -1,0 +1,62 @@
+//! `harbormint recover`: what t operators do together when the mint stays closed.
+
+mod operator;
+mod restart;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use harbormint_guardian::era::Choices;
+use harbormint_protocol::GuardianId;
+
+use operator::{Files, Operator};
+
+/// Show what each guardian holds, and reopen a closed mint with the other operators.
+///
+/// Without a step it only looks. A step takes effect once enough operators have taken it: five of seven.
+#[derive(Args)]
+pub struct Command {
+    #[command(subcommand)]
+    step: Option<Step>,
+
+    #[command(flatten)]
+    files: Files,
+}
+
+#[derive(Subcommand)]
+enum Step {
+    /// Approve the end of an era. The mint is then closed until it is restarted.
+    Seal {
+        /// The era's number, as `harbormint recover` shows it.
+        era: usize,
+    },
+    /// Approve a new era that begins with your guardian's ledger.
+    Restart {
+        /// The number of the era that was sealed.
+        era: usize,
+        /// Go on although receipts are lost. The notes that they spent can then be spent again.
+        #[arg(long)]
+        accept_loss: bool,
+        /// Do not wait for these guardians' longer ledgers, nor heed their halts.
+        #[arg(long, value_name = "GUARDIAN,...", value_delimiter = ',')]
+        without: Vec<u8>,
+    },
+    /// Take back your approval, if it has not taken effect.
+    Withdraw,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let operator = Operator::new(&self.files)?;
+            match self.step {
+                None => restart::show(&operator).await,
+                Some(Step::Seal { era }) => restart::seal(&operator, era).await,
+                Some(Step::Restart { era, accept_loss, without }) => {
+                    let without = without.into_iter().map(GuardianId).collect();
+                    restart::restart(&operator, era, &Choices { accept_loss, without }).await
+                }
+                Some(Step::Withdraw) => operator.approve(None).await.map(drop),
+            }
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! The steps of a signed restart, and the survey that each of them begins with.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use harbormint_guardian::era::{Choices, Inventory, Survey};
+use harbormint_protocol::{Eras, Motion, Restart};
+use harbormint_reserve::{Minutes, RowKeeper};
+
+use super::operator::{NO_RESERVE, Operator, say};
+
+/// How long a guardian may take to answer.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Fails if the next step would be refused.
+pub async fn show(operator: &Operator) -> Result<()> {
+    let minutes = operator.minutes().await?;
+    let (survey, era) = (survey(operator, &minutes).await?, number(&minutes.eras));
+    if minutes.eras.is_sealed() {
+        let motion = survey.restart(operator.guardian, &Choices::default())?;
+        say(&format!("`harbormint recover restart {era}` approves {}.", describe(&motion)))
+    } else {
+        survey.seal()?;
+        say(&format!("If the mint stays closed, `harbormint recover seal {era}` begins a restart."))
+    }
+}
+
+pub async fn seal(operator: &Operator, era: usize) -> Result<()> {
+    let is_done = |eras: &Eras| number(eras) > era || eras.is_sealed();
+    let mut minutes = minutes_since(operator, era).await?;
+    if !is_done(&minutes.eras) {
+        let motion = survey(operator, &minutes).await?.seal()?;
+        minutes = operator.approve(Some(motion)).await?;
+    }
+    if is_done(&minutes.eras) { say(&format!("Era {era} is sealed.")) } else { Ok(()) }
+}
+
+pub async fn restart(operator: &Operator, era: usize, choices: &Choices) -> Result<()> {
+    for guardian in &choices.without {
+        ensure!(
+            operator.federation.guardian(*guardian).is_some(),
+            "there is no guardian {guardian}"
+        );
+    }
+    let mut minutes = minutes_since(operator, era).await?;
+    if number(&minutes.eras) == era {
+        let motion = survey(operator, &minutes).await?.restart(operator.guardian, choices)?;
+        say(&format!("You approve {}.", describe(&motion)))?;
+        minutes = operator.approve(Some(motion)).await?;
+    }
+    let Some(restart) = minutes.eras.restarts().nth(era) else { return Ok(()) };
+    say(&format!("Era {} has begun, by {}.", era + 1, describe(&Motion::Restart(*restart))))
+}
+
+/// A step names its era, so that an operator who is late does not take it in the next one.
+async fn minutes_since(operator: &Operator, era: usize) -> Result<Minutes> {
+    let minutes = operator.minutes().await?;
+    ensure!(era <= number(&minutes.eras), "the mint is in era {}", number(&minutes.eras));
+    Ok(minutes)
+}
+
+/// Asks the reserve and the guardians, and prints what they say.
+async fn survey(operator: &Operator, minutes: &Minutes) -> Result<Survey> {
+    let (federation, eras) = (&operator.federation, &minutes.eras);
+    let rows = operator.reserve.rows().await.context(NO_RESERVE)?;
+    let answers = harbormint_audit::inventories(federation, TIMEOUT).await?;
+    let answers = || federation.guardian_ids().zip(&answers);
+    let inventories = answers().filter_map(|(id, it)| Some((id, it.clone().ok()?))).collect();
+    let survey = Survey::new(federation, eras.clone(), &rows, inventories);
+
+    let state = if eras.is_sealed() { "sealed" } else { "not sealed" };
+    say(&format!("The mint is in era {}, which is {state}.", number(eras)))?;
+    for ((id, answer), guardian) in answers().zip(&federation.charter().guardians) {
+        let holds =
+            answer.as_ref().map_or_else(|why| format!("no answer: {why}"), |it| holds(it, eras));
+        say(&format!("  {id:>2}  {holds:<56}  {}", guardian.name))?;
+    }
+    say(&format!(
+        "The reserve's rows reach block {}. A restart keeps every receipt up to there.",
+        survey.secured_height()
+    ))?;
+    say("It keeps a later receipt only if the longest ledger above holds it.")?;
+
+    let mut shown = Vec::new();
+    for motion in minutes.approvals.iter().filter_map(|approval| approval.motion.as_ref()) {
+        if eras.allows(motion) && !shown.contains(&motion) {
+            say(&format!("Proposed: {}. {}", describe(motion), operator.tally(minutes, motion)))?;
+            shown.push(motion);
+        }
+    }
+    Ok(survey)
+}
+
+fn holds(inventory: &Inventory, eras: &Eras) -> String {
+    let Inventory { height, block, ledger, .. } = inventory;
+    let notes = [
+        (inventory.era != eras.current(), ", in another era"),
+        (inventory.is_sealed, ", sealed"),
+        (inventory.is_sealed && !inventory.holds_rows, ", lacks rows"),
+        (inventory.halted_for.is_some(), ", halted"),
+    ];
+    let notes: String =
+        notes.into_iter().filter_map(|(is_so, note)| is_so.then_some(note)).collect();
+    format!("block {height} ({block:.8}), position {}{notes}", ledger.position)
+}
+
+fn describe(motion: &Motion) -> String {
+    let Motion::Restart(Restart { height, block, ledger, writes_off, .. }) = motion else {
+        return "to seal the era".into();
+    };
+    let loss = if *writes_off { ", that accepts a loss" } else { "" };
+    format!("a restart at block {height} ({block:.8}), position {}{loss}", ledger.position)
+}
+
+fn number(eras: &Eras) -> usize {
+    eras.restarts().count()
+}
