@@ -1,10 +1,10 @@
-//! The outside checker's tests, which are in Python. See `tests/README.md`.
+//! The outside checker's tests, which are in Python. See `lab/blackbox/README.md`.
 
 use crate::{Outcome, command, notes, program, quiet_step, root};
 
 /// Installs its libraries under the target folder, and has it check a small run.
 pub fn test() -> Outcome {
-    let (environment, tests) = (root().join("target/python"), root().join("tests"));
+    let (environment, tests) = (root().join("target/python"), root().join("lab/blackbox"));
     let python = |arguments: &str| {
         let mut python = command(environment.join("bin/python"));
         python.arg("-B").args(arguments.split(' ')).current_dir(&tests).envs(notes());

@@ -1,4 +1,4 @@
-//! Faults on real processes of a release build, outside CI. See `tests/probe/README.md`.
+//! Faults on real processes of a release build, outside CI. See `lab/blackbox/probe/README.md`.
 
 use std::{
     path::PathBuf,
@@ -22,7 +22,7 @@ const STORMS: &str = "20";
 /// `[SEED] [NAME...]`: the whole probe or the named parts, with a new seed if none is given.
 pub fn probe(arguments: impl IntoIterator<Item = String>) -> Outcome {
     let mut arguments: Vec<String> = arguments.into_iter().collect();
-    let mut probe = command(root().join("tests/probe/run"));
+    let mut probe = command(root().join("lab/blackbox/probe/run"));
     if arguments != ["--list"] {
         if arguments.first().is_none_or(|first| first.parse::<u64>().is_err()) {
             arguments.insert(0, new_seed());
@@ -43,7 +43,11 @@ pub fn storm(arguments: impl IntoIterator<Item = String>) -> Outcome {
     let count = arguments.next().unwrap_or(STORMS.into());
     let program = release_build()?;
     let mut storms = command("python3");
-    storms.args(["-B", "tests/storm.py"]).arg(program).args([first_seed, count]).arg(target());
+    storms
+        .args(["-B", "lab/blackbox/storm.py"])
+        .arg(program)
+        .args([first_seed, count])
+        .arg(target());
     endless_step("storms", &mut storms)
 }
 

@@ -17,7 +17,7 @@ from outside.judge import Verdict, judge
 from outside.record import Kind, now_us
 from outside.wire import U16, U64, listed, sized
 
-ROOT = Path(__file__).parent.parent
+ROOT = Path(__file__).parents[2]
 PROGRAM = os.environ.get("HARBORMINT_PROGRAM", ROOT / "target/debug/harbormint")
 EVERY_SIGNATURE, NO_SIGNATURE = 1, 2**64
 

@@ -24,7 +24,7 @@ from outside.bench import Bench
 from outside.digest import digest, processes
 from outside.judge import judge, report
 
-ROOT = Path(__file__).parent.parent
+ROOT = Path(__file__).parents[2]
 
 
 class Plan(NamedTuple):
