@@ -125,7 +125,7 @@ impl Journal {
                 _ => self.unordered += amount,
             }
         }
-        if to == mint {
+        if to == Some(mint) {
             match movement {
                 Movement::Transfer(signed) if signed.transfer.claim.is_some() => {
                     let id = signed.verify(&federation.charter().reserve.identity);

@@ -238,7 +238,7 @@ impl Local {
         let Self { layout, ports, .. } = self;
         match node {
             Node::Reserve => arguments! {
-                "reserve",
+                "reserve --faucet",
                 "--mint" = layout.federation(),
                 "--data" = layout.data(node),
                 "--listen" = ports.reserve().to_string(),

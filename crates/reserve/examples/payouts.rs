@@ -18,7 +18,7 @@ use std::{
 use common::{Cast, redemption};
 use harbormint_protocol::{Acceptance, Account, Amount, Payout, hash};
 use harbormint_reserve::{
-    Accounts, HttpReserve, Reserve, limits::DELIVERY_PAYOUTS_MAX, save_identity, serve_on,
+    Accounts, HttpReserve, Reserve, Terms, limits::DELIVERY_PAYOUTS_MAX, save_identity, serve_on,
 };
 use tokio::{net::TcpListener, task::JoinSet, time::sleep};
 
@@ -32,7 +32,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     save_identity(folder.path(), &cast.dealt.reserve)?;
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let reserve = HttpReserve::new(federation, Some(&format!("http://{}", listener.local_addr()?)));
-    tokio::spawn(serve_on(listener, folder.path().into(), vec![federation.clone()]));
+    tokio::spawn(serve_on(listener, folder.path().into(), vec![federation.clone()], Terms::PLAY));
     reserve.transfer(cast.faucet(payouts, 0)).await?;
     reserve.transfer(cast.deposit(payouts, 0)).await?;
 

@@ -1,4 +1,4 @@
-//! The reserve's rules, all of them. No clock, thread or socket is used here.
+//! The accounts, and the rules for payouts. No clock, thread or socket is used here.
 
 use std::{collections::BTreeMap, io};
 
@@ -10,12 +10,11 @@ use harbormint_protocol::{
 use rusqlite::{Connection, Result};
 
 use crate::{
-    Holdings, Movement, Page, Refusal, Rejection, SignedTransfer, Transfer, Turnover,
+    Holdings, Movement, Page, Rejection, SignedTransfer, Terms, Turnover,
     endorsements::{Delivery, Endorsements},
     holdings::Inquiry,
-    limits::{FAUCET_AMOUNT_MAX, SUPPLY_MAX},
     tables::{MovementId, Tables},
-    wire::{Balance, Transfers, Verdict},
+    wire::{Balance, Transfers},
 };
 
 /// Accounts and their journal.
@@ -24,6 +23,7 @@ use crate::{
 pub(crate) struct Book {
     pub identity: SigningKey,
     pub tables: Tables,
+    pub terms: Terms,
     mints: BTreeMap<Account, Mint>,
 }
 
@@ -39,15 +39,17 @@ struct Mint {
     turnover: Turnover,
 }
 
+const WITHIN_SUPPLY: &str = "no balance exceeds the supply";
+
 impl Book {
-    pub fn open(connection: Connection, identity: SigningKey) -> io::Result<Self> {
+    pub fn open(connection: Connection, identity: SigningKey, terms: Terms) -> io::Result<Self> {
         let tables = Tables::new(connection, &identity.public()).map_err(io::Error::other)?;
         if tables.identity().map_err(io::Error::other)? != identity.public() {
             return Err(io::Error::other("the reserve's database was made with another key"));
         }
         let mints = tables.mints().map_err(io::Error::other)?;
         let mints = mints.into_iter().map(|mint| (mint.account(), Mint::new(mint))).collect();
-        let mut book = Self { identity, tables, mints };
+        let mut book = Self { identity, tables, terms, mints };
         book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
         Ok(book)
     }
@@ -77,24 +79,8 @@ impl Book {
         Ok(())
     }
 
-    /// Gives a transfer its one verdict, or repeats the verdict that it has.
-    pub fn transfer(&mut self, signed: SignedTransfer) -> Answer<Verdict> {
-        let Some(id) = signed.verify(&self.identity.public()) else {
-            return Ok(Err(Rejection::BadSignature));
-        };
-        let transfer = signed.transfer;
-        if transfer.claim.is_some() && !self.mints.contains_key(&transfer.to) {
-            return Ok(Err(Rejection::UnknownMint));
-        }
-        let mut refusal = self.tables.refusal(id.0)?;
-        if refusal.is_none() && !self.tables.has_movement(id.0)? {
-            refusal = self.objection(&transfer)?;
-            match refusal {
-                Some(refusal) => self.tables.add_refusal(id.0, refusal)?,
-                None => self.make(id.0, &Movement::Transfer(signed))?,
-            }
-        }
-        Ok(Ok(Verdict { transfer: id, refusal }))
+    pub fn is_mint(&self, account: Account) -> bool {
+        self.mints.contains_key(&account)
     }
 
     pub fn deposit(&self, mint: FederationId, id: TransferId) -> Result<Option<Deposit>> {
@@ -170,23 +156,6 @@ impl Book {
         Ok(Page { after, movements: self.tables.movements(after)?, length: self.tables.length()? })
     }
 
-    fn objection(&self, transfer: &Transfer) -> Result<Option<Refusal>> {
-        let Transfer { from, to, amount, claim, .. } = *transfer;
-        let is_mint = |account| self.mints.contains_key(&account);
-        Ok(if amount == Amount::ZERO {
-            Some(Refusal::NoAmount)
-        } else if is_mint(from.unwrap_or(to)) {
-            Some(Refusal::MintAccount)
-        } else if is_mint(to) && claim.is_none() {
-            Some(Refusal::NoClaimKey)
-        } else if let Some(payer) = from {
-            (self.tables.balance(payer)? < amount).then_some(Refusal::InsufficientFunds)
-        } else {
-            let fits = self.tables.supply()?.try_add(amount).is_ok_and(|all| all <= SUPPLY_MAX);
-            (amount > FAUCET_AMOUNT_MAX || !fits).then_some(Refusal::FaucetLimit)
-        })
-    }
-
     /// Notes that a guardian's ledger has these payouts, which are made.
     fn note_delivered(&self, mint: FederationId, paid: &[Acceptance]) -> Result<()> {
         if self.tables.has_undelivered(mint)? {
@@ -207,7 +176,7 @@ impl Book {
 
     /// Makes the payout of a good receipt, unless it is made. Returns whether it now is.
     fn pay(&mut self, mint: FederationId, receipt: Receipt) -> Result<bool> {
-        let (fact, id) = (receipt.fact, payout_id(mint, receipt.fact.id));
+        let fact = receipt.fact;
         let Some(payout) = fact.payout else { return Ok(false) };
         // Promise 4: each redemption is paid once.
         let is_paid = self.is_paid(mint, &fact)?;
@@ -220,7 +189,7 @@ impl Book {
                 tracing::error!(%mint, request = %fact.id, "a mint cannot cover a payout");
                 return Ok(false);
             }
-            self.make(id, &Movement::Payout { mint, receipt })?;
+            self.make(&Movement::Payout { mint, receipt })?;
         }
         self.endorsements(mint).remove(&fact);
         Ok(true)
@@ -239,7 +208,7 @@ impl Book {
     }
 
     /// The only place where a balance changes. The caller has checked that the payer can pay.
-    fn make(&mut self, id: MovementId, movement: &Movement) -> Result<()> {
+    pub fn make(&mut self, movement: &Movement) -> Result<()> {
         let (tables, checked) = (&self.tables, "the movement was checked");
         let (from, to, amount) = movement.flow().expect(checked);
         if let Some(payer) = from {
@@ -247,10 +216,14 @@ impl Book {
         } else {
             tables.set_supply(tables.supply()?.try_add(amount).expect(checked))?;
         }
-        let balance = tables.balance(to)?.try_add(amount).expect("no balance exceeds the supply");
-        tables.set_balance(to, balance)?;
+        if let Some(payee) = to {
+            tables
+                .set_balance(payee, tables.balance(payee)?.try_add(amount).expect(WITHIN_SUPPLY))?;
+        } else {
+            tables.set_supply(tables.supply()?.try_sub(amount).expect(WITHIN_SUPPLY))?;
+        }
         count(&mut self.mints, movement);
-        tables.add_movement(id, movement)
+        tables.add_movement(movement.id(&self.identity.public()), movement)
     }
 }
 

@@ -25,6 +25,14 @@ pub(crate) fn fill(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
+/// Whether the journal ends at `head`, or goes on from it.
+pub(crate) fn passes(connection: &Connection, head: JournalHead) -> Result<bool> {
+    let mut query =
+        connection.prepare_cached("SELECT 1 FROM chain WHERE number = ? AND hash = ?")?;
+    Ok(head == JournalHead::EMPTY
+        || i64::try_from(head.length).is_ok() && query.exists((head.length, head.hash.0))?)
+}
+
 impl Tables {
     /// The end of the journal.
     pub fn head(&self) -> Result<JournalHead> {

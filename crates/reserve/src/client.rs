@@ -12,7 +12,7 @@ use reqwest::{Client, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Accounts, Error, Holdings, Page, Reserve, SignedTransfer, Transfer,
+    Accounts, Adjustment, Error, Holdings, Page, Reserve, SignedTransfer, Terms, Transfer,
     endorsements::redemption,
     holdings::Inquiry,
     limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS},
@@ -142,6 +142,10 @@ impl Reserve for HttpReserve {
 }
 
 impl Accounts for HttpReserve {
+    async fn terms(&self) -> Result<Terms, Error> {
+        self.get("/terms".into()).await
+    }
+
     async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, Error> {
         let id = transfer.transfer.id(self.identity());
         let signed = self.post("/transfers", &transfer).await?;
@@ -167,6 +171,17 @@ impl Accounts for HttpReserve {
         let signed = self.get(format!("/journal?after={after}")).await?;
         self.open(signed, |page: &Page| page.after == after)
     }
+}
+
+/// Has the reserve at `url` make an adjustment. Only its keeper has `identity`.
+///
+/// `Ok` and [`Error::Refused`] are final. After any other error, send the same adjustment again.
+pub async fn adjust(url: &str, identity: &SigningKey, adjustment: Adjustment) -> Result<(), Error> {
+    let (http, key) = (tls::client_for([url]).build().map_err(unreachable)?, identity.public());
+    let call = http.post(format!("{}/adjustments", url.trim_end_matches('/')));
+    let signed: Signed<Verdict> = send(call.json(&Signed::new(identity, adjustment))).await?;
+    let verdict = signed.open(&key).filter(|it| it.transfer == adjustment.id(&key));
+    verdict.ok_or_else(forged)?.refusal.map_or(Ok(()), |refusal| Err(refusal.into()))
 }
 
 async fn send<T: DeserializeOwned>(call: RequestBuilder) -> Result<T, Error> {

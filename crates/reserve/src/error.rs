@@ -3,8 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::FAUCET_AMOUNT_MAX;
-
 /// Why a call to the reserve did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -19,7 +17,7 @@ pub enum Error {
     Unknown(String),
 }
 
-/// The final "no" to a transfer. It is recorded, so that nobody can replay it on a better day.
+/// The final "no" to a transfer. Nobody can replay it on a better day.
 #[derive(
     Clone,
     Copy,
@@ -43,8 +41,12 @@ pub enum Refusal {
     NoClaimKey,
     #[error("a mint's account gets nothing from the faucet, and pays only on a receipt")]
     MintAccount,
-    #[error("the faucet gives at most {FAUCET_AMOUNT_MAX} at a time, until it runs dry")]
+    #[error("this reserve has no faucet, or none that gives so much: ask its keeper for a credit")]
     FaucetLimit,
+    #[error("the transfer has expired")]
+    Expired,
+    #[error("the reserve cannot hold that much")]
+    SupplyLimit,
 }
 
 /// Why a call was not taken up. It changes nothing and is not recorded.
@@ -60,6 +62,8 @@ pub enum Rejection {
     UnknownMint,
     #[error("the reserve is busy: try again shortly")]
     Busy,
+    #[error("the account at the reserve does not hold that much yet")]
+    NoFunds,
 }
 
 impl Error {

@@ -10,7 +10,7 @@ use harbormint_crypto::ed25519::SigningKey;
 use rusqlite::{Connection, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE};
 use zeroize::Zeroizing;
 
-use crate::{book::Book, rot, schema, tables, watermark::Watermark};
+use crate::{Terms, book::Book, rot, schema, tables, watermark::Watermark};
 
 /// The key of the reserve in `folder`, which is made if there is none yet.
 pub fn identity(folder: &Path) -> io::Result<SigningKey> {
@@ -31,11 +31,19 @@ pub fn save_identity(folder: &Path, key: &SigningKey) -> io::Result<()> {
 }
 
 /// Opens the book. The folder stays locked until the file that comes with it is dropped.
-pub(crate) fn open(folder: &Path, identity: SigningKey) -> io::Result<(Book, Watermark, File)> {
+pub(crate) fn open(
+    folder: &Path,
+    identity: SigningKey,
+    terms: Terms,
+) -> io::Result<(Book, Watermark, File)> {
     let lock = File::create(folder.join("lock"))?;
     let in_use = |_| io::Error::other(format!("another reserve is using {}", folder.display()));
     lock.try_lock().map_err(in_use)?;
     let database = folder.join("reserve.sqlite");
+    let is_version_0 = is_bare(&Zeroizing::new(fs::read(folder.join(KEY_FILE))?));
+    if is_version_0 {
+        create(folder, Watermark::NAME, &[Watermark::text(0).as_bytes()])?;
+    }
     let (commits, watermark) = (commits_in(&database)?, Watermark::open(folder)?);
     if commits < watermark.commits() {
         return Err(io::Error::other(format!(
@@ -45,7 +53,12 @@ pub(crate) fn open(folder: &Path, identity: SigningKey) -> io::Result<(Book, Wat
             watermark.commits()
         )));
     }
-    let book = Book::open(Connection::open(database).map_err(io::Error::other)?, identity)?;
+    let book = Book::open(Connection::open(&database).map_err(io::Error::other)?, identity, terms)?;
+    if is_version_0 {
+        // Only migrated tables can be checked for rot. From now on a missing watermark is damage.
+        commits_in(&database)?;
+        draft(folder, &[KEY_LINE, book.identity.seed()])?.persist(folder.join(KEY_FILE))?;
+    }
     sync_names(folder)?;
     Ok((book, watermark, lock))
 }
@@ -81,9 +94,16 @@ const KEY_FILE: &str = "identity.key";
 /// What the key file has before the key.
 const KEY_LINE: &[u8] = b"harbormint reserve key 1\n";
 
-fn read_key(folder: &Path) -> io::Result<SigningKey> {
+/// Whether a key file is of version 0, which had only the key, and no watermark beside it.
+fn is_bare(key_file: &[u8]) -> bool {
+    key_file.len() == 32 && !key_file.starts_with(KEY_LINE)
+}
+
+/// The key of the reserve in `folder`, which must have one.
+pub fn read_key(folder: &Path) -> io::Result<SigningKey> {
     let bytes = Zeroizing::new(fs::read(folder.join(KEY_FILE))?);
-    let seed = bytes.strip_prefix(KEY_LINE).and_then(|seed| seed.try_into().ok());
+    let seed = if is_bare(&bytes) { Some(&bytes[..]) } else { bytes.strip_prefix(KEY_LINE) };
+    let seed = seed.and_then(|seed| seed.try_into().ok());
     let why = "the reserve's key file is damaged, or of a version that this program does not know";
     seed.map(SigningKey::from_seed).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, why))
 }
@@ -97,13 +117,16 @@ fn write_key(folder: &Path, key: &SigningKey) -> io::Result<()> {
 
 /// The file appears whole or not at all, with owner-only rights. The first writer wins.
 fn create(folder: &Path, name: &str, parts: &[&[u8]]) -> io::Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    parts.iter().try_for_each(|part| file.write_all(part))?;
-    file.as_file().sync_all()?;
-    match file.persist_noclobber(folder.join(name)) {
+    match draft(folder, parts)?.persist_noclobber(folder.join(name)) {
         Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => Err(failed.error),
         _ => sync_names(folder),
     }
+}
+
+fn draft(folder: &Path, parts: &[&[u8]]) -> io::Result<tempfile::NamedTempFile> {
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    parts.iter().try_for_each(|part| file.write_all(part))?;
+    file.as_file().sync_all().map(|()| file)
 }
 
 /// Syncs the names in `folder`, and its own. A run that was killed may have made them.
@@ -133,13 +156,14 @@ mod tests {
         let (key, connect) = (identity(killed).unwrap(), |it: &Path| {
             Connection::open(it.join("reserve.sqlite")).unwrap()
         });
-        let _running = open(killed, key.clone()).unwrap();
+        let _running = open(killed, key.clone(), Terms::PLAY).unwrap();
         connect(killed).execute("UPDATE reserve SET supply = 7", ()).unwrap();
+        copy(killed, restarted, KEY_FILE);
         copy(killed, restarted, Watermark::NAME);
         copy(killed, restarted, "reserve.sqlite");
         copy(killed, restarted, "reserve.sqlite-wal");
 
-        let _answering = open(restarted, key.clone()).unwrap();
+        let _answering = open(restarted, key.clone(), Terms::PLAY).unwrap();
         copy(restarted, cut, "reserve.sqlite");
         let tables = crate::tables::Tables::new(connect(cut), &key.public()).unwrap();
         assert_eq!(tables.supply().unwrap(), Amount(7));
@@ -148,7 +172,7 @@ mod tests {
     /// SQLite has no checksums, and its own check sees only a table that differs from its index.
     #[test]
     fn a_database_with_a_rotten_row_is_refused() {
-        let (member, stranger) = (SigningKey::from_seed([1; 32]), SigningKey::from_seed([2; 32]));
+        let member = SigningKey::from_seed([1; 32]);
         for rot in [
             "UPDATE reserve SET supply = supply",
             "UPDATE reserve SET supply = supply + 1",
@@ -156,23 +180,24 @@ mod tests {
             "UPDATE balances SET amount = amount - 1",
             "UPDATE balances SET account = zeroblob(32)",
             "UPDATE journal SET id = zeroblob(32)",
+            "UPDATE chain SET hash = zeroblob(32)",
+            "DELETE FROM chain",
             "UPDATE refusals SET id = zeroblob(32)",
         ] {
             let folder = tempfile::tempdir().unwrap();
             let (folder, key) = (folder.path(), identity(folder.path()).unwrap());
-            let (mut book, ..) = open(folder, key.clone()).unwrap();
+            let (mut book, ..) = open(folder, key.clone(), Terms::PLAY).unwrap();
             let to = Account(member.public().0);
             let given =
                 Transfer { from: None, to, amount: Amount(5), claim: None, nonce: Nonce([0; 32]) };
-            let refused = Transfer { from: Some(Account(stranger.public().0)), ..given };
-            for signed in
-                [given.sign(&key.public(), &member), refused.sign(&key.public(), &stranger)]
+            let refused = Transfer { from: Some(to), amount: Amount(6), ..given };
+            for signed in [given.sign(&key.public(), &member), refused.sign(&key.public(), &member)]
             {
                 book.transact(|book| book.transfer(signed)).unwrap().unwrap();
             }
             drop(book);
             Connection::open(folder.join("reserve.sqlite")).unwrap().execute(rot, ()).unwrap();
-            let said = open(folder, key).err().map(|error| error.to_string());
+            let said = open(folder, key, Terms::PLAY).err().map(|error| error.to_string());
             assert_eq!(
                 said.is_some_and(|it| it.contains("is damaged")),
                 !rot.ends_with("= supply"),
@@ -188,7 +213,7 @@ mod tests {
         for rot in ["number = number", "number = 1", "ordinal = 5", "payer = zeroblob(32)"] {
             let folder = tempfile::tempdir().unwrap();
             let (folder, key) = (folder.path(), identity(folder.path()).unwrap());
-            let (mut book, ..) = open(folder, key.clone()).unwrap();
+            let (mut book, ..) = open(folder, key.clone(), Terms::PLAY).unwrap();
             let given = Transfer::faucet(member.public(), Amount(5), Nonce([0; 32]));
             let paid = Transfer { from: Some(given.to), to: Account([9; 32]), ..given };
             for signed in [given, paid].map(|it| it.sign(&key.public(), &member)) {
@@ -199,7 +224,7 @@ mod tests {
             let changed = database.execute(&format!("UPDATE transfers_by_payer SET {rot}"), ());
             assert_eq!(changed.unwrap(), 1);
             drop(database);
-            assert_eq!(open(folder, key).is_ok(), rot == "number = number", "{rot}");
+            assert_eq!(open(folder, key, Terms::PLAY).is_ok(), rot == "number = number", "{rot}");
         }
     }
 
@@ -211,7 +236,7 @@ mod tests {
         let member = SigningKey::from_seed([1; 32]);
         let (to, nonce) = (Account(member.public().0), Nonce([0; 32]));
         let given = Transfer { from: None, to, amount: Amount(5), claim: None, nonce };
-        let (mut book, ..) = open(folder, key.clone()).unwrap();
+        let (mut book, ..) = open(folder, key.clone(), Terms::PLAY).unwrap();
         book.transact(|book| book.transfer(given.sign(&key.public(), &member))).unwrap().unwrap();
 
         let database = Connection::open(folder.join("reserve.sqlite")).unwrap();
@@ -222,7 +247,7 @@ mod tests {
             let mut bytes = sound.clone();
             bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= 1 << (at % 8));
             database.execute("UPDATE journal SET movement = ?", [&bytes]).unwrap();
-            assert_eq!(open(folder, key.clone()).is_ok(), bytes == sound, "byte {at}");
+            assert_eq!(open(folder, key.clone(), Terms::PLAY).is_ok(), bytes == sound, "byte {at}");
             assert_eq!(book.journal(0).is_ok(), bytes == sound, "byte {at}");
         }
     }
@@ -231,9 +256,9 @@ mod tests {
     fn a_database_of_another_version_is_refused_untouched() {
         let folder = tempfile::tempdir().unwrap();
         let (folder, path) = (folder.path(), folder.path().join("reserve.sqlite"));
-        let reopen = || open(folder, identity(folder).unwrap()).map(drop);
+        let reopen = || open(folder, identity(folder).unwrap(), Terms::PLAY).map(drop);
         reopen().and_then(|()| reopen()).unwrap();
-        for version in [0, 1, 2, 3, 4, 7] {
+        for version in [1, 2, 3, 4, 7] {
             Connection::open(&path).unwrap().pragma_update(None, "user_version", version).unwrap();
             let before = fs::read(&path).unwrap();
             assert!(reopen().unwrap_err().to_string().contains(&format!("of version {version},")));

@@ -50,6 +50,7 @@ impl Turnover {
         match movement {
             Movement::Transfer(_) => self.deposited += amount,
             Movement::Payout { .. } => self.paid += amount,
+            Movement::Adjustment(_) => {}
         }
     }
 }

@@ -1,10 +1,13 @@
 //! The public record of every movement of money, each with the signatures that allowed it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Account, Amount, FederationId, Receipt};
 use serde::{Deserialize, Serialize};
 
-use crate::{SignedTransfer, wire::hex_borsh};
+use crate::{
+    Adjustment, Direction, SignedTransfer, book::payout_id, tables::MovementId, wire::hex_borsh,
+};
 
 /// A part of the journal.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -31,28 +34,46 @@ pub enum Movement {
         #[serde(with = "hex_borsh")]
         receipt: Receipt,
     },
+    /// The keeper's credit, debit or fee.
+    Adjustment(Adjustment),
 }
 
 impl Movement {
+    /// Its name at the reserve with this identity.
+    pub(crate) fn id(&self, reserve: &PublicKey) -> MovementId {
+        match self {
+            Self::Transfer(signed) => signed.transfer.id(reserve).0,
+            Self::Payout { mint, receipt } => payout_id(*mint, receipt.fact.id),
+            Self::Adjustment(adjustment) => adjustment.id(reserve).0,
+        }
+    }
+
     /// The mint to which this is a deposit, or whose payout it is.
     pub(crate) fn mint(&self) -> Option<Account> {
         match self {
             Self::Transfer(SignedTransfer { transfer, .. }) => transfer.claim.map(|_| transfer.to),
             Self::Payout { mint, .. } => Some(Account(mint.0)),
+            Self::Adjustment(_) => None,
         }
     }
 
-    /// Who paid (`None` for the faucet), who was paid, and how much.
+    /// Who paid, who was paid, and how much. `None` is the world outside the reserve.
     ///
     /// There is no answer for a receipt without a payout, which no true journal holds.
-    pub fn flow(&self) -> Option<(Option<Account>, Account, Amount)> {
+    pub fn flow(&self) -> Option<(Option<Account>, Option<Account>, Amount)> {
         match self {
             Self::Transfer(SignedTransfer { transfer, .. }) => {
-                Some((transfer.from, transfer.to, transfer.amount))
+                Some((transfer.from, Some(transfer.to), transfer.amount))
             }
             Self::Payout { mint, receipt } => {
                 let payout = receipt.fact.payout?;
-                Some((Some(Account(mint.0)), payout.account, payout.amount))
+                Some((Some(Account(mint.0)), Some(payout.account), payout.amount))
+            }
+            &Self::Adjustment(Adjustment { account, direction, amount, .. }) => {
+                Some(match direction {
+                    Direction::Credit => (None, Some(account), amount),
+                    Direction::Debit => (Some(account), None, amount),
+                })
             }
         }
     }

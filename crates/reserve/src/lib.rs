@@ -1,10 +1,10 @@
 //! The reserve: the ledger that holds the asset which backs the notes.
 //!
-//! Guardians need only [`Reserve`] and [`RowKeeper`], and members only [`Accounts`]. A real ledger
-//! could implement them.
-//! The rest of this crate simulates one, with a faucet in place of real money. Its rules are
-//! all in `book.rs`, and run either behind HTTP ([`serve`], reached by [`HttpReserve`]) or in the
-//! caller's process ([`LocalReserve`]). `docs/reserve.md` describes the API.
+//! Guardians need only [`Reserve`] and [`RowKeeper`], and members only [`Accounts`]. A bank's ledger
+//! could implement them. The rest of this crate is a ledger whose keeper credits and debits accounts
+//! by command. Its rules are in `book.rs` and `verdicts.rs`, and run either behind HTTP ([`serve`],
+//! reached by [`HttpReserve`]) or in the caller's process ([`LocalReserve`]).
+//! `docs/reserve.md` describes the API.
 //!
 //! The reserve knows nothing of notes. It takes a mint's word only from t of its guardians.
 
@@ -17,27 +17,31 @@ mod error;
 mod folder;
 mod holdings;
 mod journal;
+mod keeper;
 pub mod limits;
 mod local;
 mod merit;
 mod price;
+mod refusals;
 mod rot;
 mod rows;
 mod schema;
 mod server;
 mod tables;
 mod transfer;
+mod verdicts;
 mod watermark;
 mod wire;
 
 use harbormint_protocol::{Account, Amount, Bulletin, Deposit, Paid, Receipt, TransferId};
 
 pub use board::{Board, Minutes};
-pub use client::HttpReserve;
+pub use client::{HttpReserve, adjust};
 pub use error::{Error, Refusal, Rejection};
-pub use folder::{identity, save_identity};
+pub use folder::{identity, read_key, save_identity};
 pub use holdings::{Holdings, Turnover};
 pub use journal::{Movement, Page};
+pub use keeper::{Adjustment, Direction, Terms};
 pub use local::LocalReserve;
 pub use rows::{Row, RowKeeper, Rows};
 pub use server::{Config, serve, serve_on};
@@ -73,6 +77,9 @@ pub trait Reserve: Clone + Send + Sync + 'static {
 
 /// What members and auditors need from the reserve. Every call is safe to repeat or to drop.
 pub trait Accounts: Send + Sync {
+    /// What transfers cost, and whether there is a faucet. This answer is not signed.
+    fn terms(&self) -> impl Future<Output = Result<Terms, Error>> + Send;
+
     /// Makes a transfer, unless it has been made or refused before.
     ///
     /// `Ok` and [`Error::Refused`] are final. After any other error, send the same transfer again.

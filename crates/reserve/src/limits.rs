@@ -10,6 +10,14 @@ pub const SUPPLY_MAX: Amount = Amount(i64::MAX as u64);
 /// What the faucet gives at a time.
 pub const FAUCET_AMOUNT_MAX: Amount = Amount(1 << 52);
 
+/// Beyond this supply the faucet is low,
+pub const FAUCET_LOW_SUPPLY: Amount = Amount(1 << 62);
+/// and gives only this much at a time. To empty it then takes 2^42 calls, and a journal of a petabyte.
+pub const FAUCET_LOW_AMOUNT_MAX: Amount = Amount(1 << 20);
+
+/// Overdrafts that are on record for one payer. Its further ones get no verdict.
+pub const REFUSALS_PER_PAYER_MAX: usize = 64;
+
 /// Redemptions in one delivery. A guardian has one delivery under way, and needs up to two to learn
 /// of a payout, so this is what it can do in two round trips.
 pub const DELIVERY_PAYOUTS_MAX: usize = 8192;

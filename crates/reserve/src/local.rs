@@ -9,7 +9,7 @@ use harbormint_protocol::{
 use rusqlite::Connection;
 
 use crate::{
-    Accounts, Error, Page, Reserve, SignedTransfer, Transfer,
+    Accounts, Error, Page, Reserve, SignedTransfer, Terms, Transfer,
     book::{Book, Genuine},
     endorsements::Delivery,
 };
@@ -24,10 +24,10 @@ pub struct LocalReserve {
 }
 
 impl LocalReserve {
-    /// An empty reserve at which `federation` is registered. Panics unless it names `identity`.
+    /// An empty reserve with a faucet, for `federation`. Panics unless it names `identity`.
     pub fn new(identity: SigningKey, federation: &Federation) -> Self {
         let connection = Connection::open_in_memory().expect(IN_MEMORY);
-        let mut book = Book::open(connection, identity).expect(IN_MEMORY);
+        let mut book = Book::open(connection, identity, Terms::PLAY).expect(IN_MEMORY);
         book.register(federation.clone()).expect("it names this reserve");
         Self { book: Arc::new(Mutex::new(book)), mint: Arc::new(federation.clone()) }
     }
@@ -60,6 +60,10 @@ impl Reserve for LocalReserve {
 }
 
 impl Accounts for LocalReserve {
+    async fn terms(&self) -> Result<Terms, Error> {
+        Ok(self.call(|book| Ok(book.terms)))
+    }
+
     async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, Error> {
         let verdict = self.call(|book| book.transfer(transfer))?;
         verdict.refusal.map_or(Ok(verdict.transfer), |refusal| Err(refusal.into()))

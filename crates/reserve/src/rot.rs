@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::Account;
+use harbormint_protocol::{Account, JournalHead};
 use rusqlite::{Connection, Result};
 
 use crate::{
-    Movement, Refusal,
-    book::payout_id,
+    Movement, Refusal, chain,
     tables::{MovementId, decoded, sound},
 };
 
@@ -30,7 +29,7 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     }
 
     let identity: PublicKey = connection.query_row("SELECT identity FROM reserve", (), decoded)?;
-    // By account, what the journal leaves that the tables do not show. `None` is the faucet.
+    // By account, what the journal leaves that the tables do not show. `None` is the outside.
     let mut missing = BTreeMap::<Option<Account>, i128>::new();
     let mut mints = BTreeSet::new();
     let mut transfers_by = BTreeMap::<Account, u64>::new();
@@ -38,30 +37,33 @@ pub(crate) fn find(connection: &Connection) -> Result<Option<&'static str>> {
     let mut listed = connection.prepare(query)?;
     let query = "SELECT movement, id, checksum, number FROM journal ORDER BY number";
     let mut journal = connection.prepare(query)?;
+    // An earlier release kept no chain.
+    let (is_chained, mut head) = (connection.table_exists(None, "chain")?, JournalHead::EMPTY);
     for row in journal.query_map((), |row| Ok((sound(row)?, row.get(1)?, row.get(3)?)))? {
-        let (movement, id, number): (Option<Movement>, MovementId, i64) = row?;
+        let (movement, id, number): (Option<Movement>, MovementId, u64) = row?;
         let Some(movement) = movement else {
             return Ok(Some("a movement does not match its checksum"));
         };
-        let true_id = match &movement {
-            Movement::Transfer(signed) => {
-                mints.extend(signed.transfer.claim.map(|_| signed.transfer.to));
-                if let Some(payer) = signed.transfer.from {
-                    let ordinal = transfers_by.entry(payer).or_default();
-                    *ordinal += 1;
-                    if !listed.exists((payer.0, *ordinal, number))? {
-                        return Ok(Some("a transfer is not in its payer's list"));
-                    }
+        if let Movement::Transfer(signed) = &movement {
+            mints.extend(signed.transfer.claim.map(|_| signed.transfer.to));
+            if let Some(payer) = signed.transfer.from {
+                let ordinal = transfers_by.entry(payer).or_default();
+                *ordinal += 1;
+                if !listed.exists((payer.0, *ordinal, number))? {
+                    return Ok(Some("a transfer is not in its payer's list"));
                 }
-                signed.transfer.id(&identity).0
             }
-            Movement::Payout { mint, receipt } => payout_id(*mint, receipt.fact.id),
-        };
+        }
+        head = head.then(&movement);
+        if number != head.length || is_chained && !chain::passes(connection, head)? {
+            return Ok(Some("the journal does not match its hash chain"));
+        }
+        let true_id = movement.id(&identity);
         let Some((from, to, amount)) = movement.flow().filter(|_| id == true_id) else {
             return Ok(Some("a movement is not the one that was made"));
         };
         *missing.entry(from).or_default() -= i128::from(amount.0);
-        *missing.entry(Some(to)).or_default() += i128::from(amount.0);
+        *missing.entry(to).or_default() += i128::from(amount.0);
     }
     let query = "SELECT account, amount FROM balances UNION ALL SELECT NULL, -supply FROM reserve";
     let mut balances = connection.prepare(query)?;

@@ -3,16 +3,19 @@
 use harbormint_crypto::ed25519::PublicKey;
 use rusqlite::{Connection, Result};
 
-use crate::{board, chain, rows};
+use crate::{
+    board, chain, refusals, rows,
+    tables::{Tables, decoded},
+};
 
 /// The version of the tables, and of the encodings in them. SQLite keeps it as `user_version`.
 pub(crate) const VERSION: u32 = 6;
 
 /// The earlier versions that were released.
-const RELEASED: [u32; 1] = [5];
+const RELEASED: [u32; 2] = [0, 5];
 
 /// Each part makes its tables if they are missing, so a table that starts empty needs no migration.
-const PARTS: &[&str] = &[BOOK, chain::SCHEMA, rows::SCHEMA, board::SCHEMA];
+const PARTS: &[&str] = &[BOOK, chain::SCHEMA, refusals::SCHEMA, rows::SCHEMA, board::SCHEMA];
 
 /// A full delivery of payouts changes about 50 MiB of pages. The cache and the write-ahead log take
 /// 128 MiB each, so that no page is written twice for one commit.
@@ -67,6 +70,13 @@ const BOOK: &str = "
     ) STRICT, WITHOUT ROWID;
 ";
 
+/// These tables of version 0 lack columns, so they are made anew.
+const SET_ASIDE_0: &str = "
+    ALTER TABLE reserve RENAME TO reserve_0;
+    ALTER TABLE journal RENAME TO journal_0;
+    ALTER TABLE refusals RENAME TO refusals_0;
+";
+
 /// The version of a database that this program cannot open. It writes nothing.
 pub(crate) fn foreign_version(connection: &Connection) -> Result<Option<u32>> {
     Ok(version(connection)?.filter(|it| *it != VERSION && !RELEASED.contains(it)))
@@ -79,16 +89,40 @@ pub(crate) fn version(connection: &Connection) -> Result<Option<u32>> {
 }
 
 /// Brings a new or released database to [`VERSION`]. It is one transaction, so a crash undoes it.
-pub(crate) fn migrate(connection: &Connection, identity: &PublicKey) -> Result<()> {
+pub(crate) fn migrate(tables: &Tables, identity: &PublicKey) -> Result<()> {
+    let Tables(connection) = tables;
     connection.execute_batch(PRAGMAS)?;
     let transaction = connection.unchecked_transaction()?;
     let found = version(connection)?;
+    if found == Some(0) {
+        connection.execute_batch(SET_ASIDE_0)?;
+    }
     PARTS.iter().try_for_each(|part| connection.execute_batch(part))?;
     connection.execute("INSERT OR IGNORE INTO reserve VALUES (1, ?, 0, 0)", [identity.0])?;
     if found != Some(VERSION) {
-        chain::fill(connection)?;
+        match found {
+            Some(0) => copy_from_0(tables)?,
+            _ => chain::fill(connection)?,
+        }
         rows::note_used_mints(connection)?;
         connection.pragma_update(None, "user_version", VERSION)?;
     }
     transaction.commit()
+}
+
+fn copy_from_0(tables @ Tables(connection): &Tables) -> Result<()> {
+    let mut journal = connection.prepare("SELECT movement, id FROM journal_0 ORDER BY number")?;
+    journal
+        .query_map((), |row| tables.add_movement(row.get(1)?, &decoded(row)?))?
+        .collect::<Result<()>>()?;
+    let mut refusals = connection.prepare("SELECT refusal, id FROM refusals_0")?;
+    refusals
+        .query_map((), |row| tables.add_refusal(row.get(1)?, decoded(row)?))?
+        .collect::<Result<()>>()?;
+    connection.execute_batch(
+        "REPLACE INTO reserve SELECT one, identity, supply, 1 FROM reserve_0;
+         DROP TABLE reserve_0;
+         DROP TABLE journal_0;
+         DROP TABLE refusals_0;",
+    )
 }

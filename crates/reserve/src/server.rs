@@ -33,7 +33,7 @@ use tokio::{
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    Error, Holdings, Page, Rejection, SignedTransfer,
+    Adjustment, Error, Holdings, Page, Rejection, SignedTransfer, Terms,
     book::{Book, Genuine},
     endorsements::Delivery,
     folder,
@@ -58,6 +58,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The mints to open accounts for. Those of earlier runs keep theirs.
     pub mints: Vec<Federation>,
+    /// What transfers cost, and whether there is a faucet.
+    pub terms: Terms,
 }
 
 /// Runs the reserve until its disk fails. It is safe to kill at any moment.
@@ -65,7 +67,7 @@ pub fn serve(config: Config) -> io::Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
     runtime?.block_on(async {
-        serve_on(http::listen(config.listen)?, config.folder, config.mints).await
+        serve_on(http::listen(config.listen)?, config.folder, config.mints, config.terms).await
     })
 }
 
@@ -74,9 +76,10 @@ pub async fn serve_on(
     listener: TcpListener,
     folder: PathBuf,
     mints: Vec<Federation>,
+    terms: Terms,
 ) -> io::Result<()> {
     let identity = folder::identity(&folder)?;
-    let (mut book, watermark, lock) = folder::open(&folder, identity.clone())?;
+    let (mut book, watermark, lock) = folder::open(&folder, identity.clone(), terms)?;
     mints.into_iter().try_for_each(|mint| book.register(mint))?;
     tracing::info!(address = %listener.local_addr()?, identity = %identity.public(), "reserve ready");
 
@@ -94,6 +97,8 @@ pub async fn serve_on(
         .route("/mints/{mint}/endorsements", post(endorse))
         .route("/mints/{mint}/holdings", post(holdings))
         .route("/mints/{mint}/payouts", post(present).get(latest_payouts))
+        .route("/terms", get(async move || Json(terms)))
+        .route("/adjustments", post(adjust))
         .route("/transfers", post(transfer))
         .route("/accounts/{account}", get(balance))
         .route("/accounts/{account}/transfers", get(transfers))
@@ -288,6 +293,16 @@ async fn transfer(
     let Json(transfer) = body.map_err(malformed)?;
     let payment = caller.book.pay(price::TRANSFER).await;
     Ok(Json(desk.sign(desk.call(payment, move |book| book.transfer(transfer)).await??)))
+}
+
+async fn adjust(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    body: Result<Json<Signed<Adjustment>>, JsonRejection>,
+) -> Reply<Signed<Verdict>> {
+    let Json(adjustment) = body.map_err(malformed)?;
+    let payment = caller.book.pay(price::TRANSFER).await;
+    Ok(Json(desk.sign(desk.call(payment, move |book| book.adjust(adjustment)).await??)))
 }
 
 async fn balance(

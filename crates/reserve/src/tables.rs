@@ -32,9 +32,10 @@ const TRANSFERS: &str = "
     WHERE payer = ? AND ordinal > ? ORDER BY ordinal LIMIT ?
 ";
 
-/// How many transactions have changed anything. A first start may have died before it made the tables.
+/// How many transactions have changed anything. Version 0 did not count, and a first start may have
+/// died before it made the tables.
 pub(crate) fn commits(connection: &Connection) -> Result<u64> {
-    if !connection.table_exists(None, "reserve")? {
+    if !connection.column_exists(None, "reserve", "commits")? {
         return Ok(0);
     }
     let mut query = connection.prepare_cached("SELECT commits FROM reserve")?;
@@ -51,8 +52,8 @@ pub(crate) fn mints(connection: &Connection) -> Result<Vec<Federation>> {
 impl Tables {
     /// Makes the tables if they are new, and migrates them if they are old.
     pub fn new(connection: Connection, identity: &PublicKey) -> Result<Self> {
-        schema::migrate(&connection, identity)?;
         let tables = Self(connection);
+        schema::migrate(&tables, identity)?;
         tables.sync()?;
         Ok(tables)
     }
@@ -72,6 +73,7 @@ impl Tables {
 
     pub fn commit(&self, Begun(changes): Begun) -> Result<()> {
         if self.0.total_changes() > changes {
+            self.remove_expired_refusals()?;
             self.write("UPDATE reserve SET commits = commits + 1", ())?;
         }
         self.write("COMMIT", ())
@@ -86,7 +88,7 @@ impl Tables {
         self.0.query_row("SELECT identity FROM reserve", (), decoded)
     }
 
-    /// All that the faucet has given.
+    /// All the money in the accounts.
     pub fn supply(&self) -> Result<Amount> {
         Ok(self.read("SELECT supply FROM reserve", (), amount)?.unwrap_or_default())
     }
@@ -110,15 +112,19 @@ impl Tables {
     }
 
     pub fn set_balance(&self, account: Account, amount: Amount) -> Result<()> {
-        self.write("REPLACE INTO balances VALUES (?, ?)", (account.0, amount.0))
+        match amount {
+            Amount::ZERO => self.write("DELETE FROM balances WHERE account = ?", [account.0]),
+            _ => self.write("REPLACE INTO balances VALUES (?, ?)", (account.0, amount.0)),
+        }
     }
 
     pub fn movement(&self, id: MovementId) -> Result<Option<Movement>> {
         self.read("SELECT movement FROM journal WHERE id = ?", [id], decoded)
     }
 
-    pub fn has_movement(&self, id: MovementId) -> Result<bool> {
-        self.0.prepare_cached("SELECT 1 FROM journal WHERE id = ?")?.exists([id])
+    /// Where a movement is in the journal, counting from 1.
+    pub fn number(&self, id: MovementId) -> Result<Option<u64>> {
+        self.read("SELECT number FROM journal WHERE id = ?", [id], |row| row.get(0))
     }
 
     pub fn add_movement(&self, id: MovementId, movement: &Movement) -> Result<()> {

@@ -35,6 +35,8 @@ pub struct SignedTransfer {
     pub signature: Signature,
 }
 
+const EXPIRY_PREFIX: &[u8] = b"expires:";
+
 impl Transfer {
     /// Asks the faucet to fill `owner`'s account.
     pub fn faucet(owner: PublicKey, amount: Amount, nonce: Nonce) -> Self {
@@ -45,6 +47,17 @@ impl Transfer {
     pub fn deposit(owner: PublicKey, mint: Account, amount: Amount, claim: PublicKey) -> Self {
         let (from, nonce) = (Some(Account(owner.0)), Nonce(claim.0));
         Self { from, to: mint, amount, claim: Some(claim), nonce }
+    }
+
+    /// A nonce with which a transfer can be made only while the journal is shorter than `length`.
+    pub fn expiring_nonce(length: u64, random: [u8; 16]) -> Nonce {
+        let bytes = [EXPIRY_PREFIX, &length.to_le_bytes(), &random].concat();
+        Nonce(bytes.try_into().expect("the parts have 32 bytes"))
+    }
+
+    /// The length of the journal at which it expires, if its nonce names one.
+    pub fn expiry(&self) -> Option<u64> {
+        self.nonce.0.strip_prefix(EXPIRY_PREFIX)?.first_chunk().copied().map(u64::from_le_bytes)
     }
 
     /// The transfer's name at the reserve with this identity, and at no other.

@@ -19,7 +19,7 @@ use harbormint_protocol::{
     Acceptance, Amount, Federation, GuardianId, Paid, Position, TransferId, encode, hash,
 };
 use harbormint_reserve::{
-    Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, Turnover, identity,
+    Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, Terms, Turnover, identity,
     limits::{DELIVERY_PAYOUTS_MAX, INQUIRY_TRANSFERS_MAX},
     save_identity, serve_on,
 };
@@ -33,9 +33,13 @@ async fn listen() -> (TcpListener, String) {
 }
 
 async fn start(cast: &Cast, folder: &Path) -> (HttpReserve, String) {
+    start_on(Terms::PLAY, cast, folder).await
+}
+
+async fn start_on(terms: Terms, cast: &Cast, folder: &Path) -> (HttpReserve, String) {
     save_identity(folder, &cast.dealt.reserve).expect("the folder is ours");
     let (listener, url) = listen().await;
-    tokio::spawn(serve_on(listener, folder.into(), vec![cast.dealt.federation.clone()]));
+    tokio::spawn(serve_on(listener, folder.into(), vec![cast.dealt.federation.clone()], terms));
     (HttpReserve::new(&cast.dealt.federation, Some(&url)), url)
 }
 
@@ -118,7 +122,8 @@ async fn what_was_answered_is_in_the_files() {
     let (reserve, _) = start(&cast, first.path()).await;
     let facts: Vec<_> =
         (1..=DELIVERY_PAYOUTS_MAX as u64).map(|position| redemption(position, 1)).collect();
-    reserve.transfer(cast.deposit(1, 1)).await.unwrap_err();
+    reserve.transfer(cast.faucet(1, 0)).await.unwrap();
+    reserve.transfer(cast.deposit(2, 1)).await.unwrap_err();
     reserve.transfer(cast.faucet(20_000, 0)).await.unwrap();
     let id = reserve.transfer(cast.deposit(10_000, 0)).await.unwrap();
     for guardian in 0..4 {
@@ -136,7 +141,7 @@ async fn what_was_answered_is_in_the_files() {
     assert_eq!(reserve.deposit(id).await.unwrap().unwrap().amount, Amount(10_000));
     assert_eq!(reserve.endorse(cast.endorsements(5, &facts)).await, Ok(paid));
     assert_eq!(reserve.present(cast.receipt(0..5, facts[0])).await, Ok(true));
-    assert_eq!(reserve.transfer(cast.deposit(1, 1)).await, Err(Refusal::InsufficientFunds.into()));
+    assert_eq!(reserve.transfer(cast.deposit(2, 1)).await, Err(Refusal::InsufficientFunds.into()));
     assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(facts.len() as u64)));
     assert_eq!(reserve.journal(0).await, Ok(journal));
 }
@@ -321,7 +326,7 @@ async fn a_folder_has_one_key_and_one_server() {
     reserve.balance(PAYEE).await.unwrap();
     assert_eq!(identity(folder.path()).unwrap().public(), cast.dealt.reserve.public());
     save_identity(folder.path(), &cast.member).unwrap_err();
-    serve_on(listen().await.0, folder.path().into(), Vec::new()).await.unwrap_err();
+    serve_on(listen().await.0, folder.path().into(), Vec::new(), Terms::PLAY).await.unwrap_err();
 }
 
 #[tokio::test]
@@ -329,23 +334,22 @@ async fn only_the_operator_opens_a_mints_account() {
     let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
     save_identity(folder.path(), &cast.dealt.reserve).unwrap();
     let foreign = vec![Cast::new(2).dealt.federation];
-    serve_on(listen().await.0, folder.path().into(), foreign).await.unwrap_err();
+    serve_on(listen().await.0, folder.path().into(), foreign, Terms::PLAY).await.unwrap_err();
 
     let (listener, url) = listen().await;
-    tokio::spawn(serve_on(listener, folder.path().into(), Vec::new()));
+    tokio::spawn(serve_on(listener, folder.path().into(), Vec::new(), Terms::PLAY));
     let call = reqwest::Client::new().post(format!("{url}/mints")).json(&cast.dealt.federation);
     assert!(!call.send().await.is_ok_and(|answer| answer.status().is_success()));
     let reserve = HttpReserve::new(&cast.dealt.federation, Some(&url));
     assert_eq!(reserve.transfer(cast.deposit(1, 0)).await, Err(Rejection::UnknownMint.into()));
 }
 
-/// Neither takes any money: a refusal is kept for ever, and so is what the faucet gives.
 #[test]
 fn a_strangers_transfers_do_not_fill_the_disk() {
     let (cast, runtime) = (Cast::new(1), tokio::runtime::Runtime::new().unwrap());
     for transfer in [Cast::deposit, Cast::faucet] {
         let folder = tempfile::tempdir().unwrap();
-        let (reserve, _) = runtime.block_on(start(&cast, folder.path()));
+        let (reserve, _) = runtime.block_on(start_on(Terms::default(), &cast, folder.path()));
         let pages_after = |round: u64| {
             runtime.block_on(async {
                 for first in (round * 1_000..).step_by(100).take(10) {
@@ -357,8 +361,6 @@ fn a_strangers_transfers_do_not_fill_the_disk() {
             database.pragma_query_value(None, "page_count", |row| row.get::<_, u32>(0)).unwrap()
         };
         let [first, second] = [0, 1].map(pages_after);
-        harbormint_known_bug::fails(82, "it goes on growing", || {
-            assert!(second <= first + 2, "it goes on growing: {first} pages, and then {second}");
-        });
+        assert!(second <= first + 2, "it goes on growing: {first} pages, and then {second}");
     }
 }

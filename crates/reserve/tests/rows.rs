@@ -12,8 +12,8 @@ use harbormint_protocol::{
     encode,
 };
 use harbormint_reserve::{
-    Accounts, Board, Error, HttpReserve, Rejection, Reserve, Row, RowKeeper, Rows, save_identity,
-    serve_on,
+    Accounts, Board, Error, HttpReserve, Rejection, Reserve, Row, RowKeeper, Rows, Terms,
+    save_identity, serve_on,
 };
 use rusqlite::Connection;
 use tokio::{net::TcpListener, runtime::Runtime};
@@ -29,7 +29,12 @@ fn run(cast: &Cast, folder: &Path, calls: impl AsyncFnOnce(HttpReserve, String))
     save_identity(folder, &cast.dealt.reserve).expect("the folder is ours");
     Runtime::new().expect("threads can be started").block_on(async {
         let (listener, url) = listen().await;
-        tokio::spawn(serve_on(listener, folder.into(), vec![cast.dealt.federation.clone()]));
+        tokio::spawn(serve_on(
+            listener,
+            folder.into(),
+            vec![cast.dealt.federation.clone()],
+            Terms::PLAY,
+        ));
         calls(HttpReserve::new(&cast.dealt.federation, Some(&url)), url).await;
     });
 }
@@ -246,7 +251,7 @@ fn a_reserve_that_went_back_is_reminded_of_true_eras_only_and_refuses_rotten_one
     });
     change(second.path(), "UPDATE eras SET eras = substr(eras, 2)");
     let refusal = Runtime::new().unwrap().block_on(async {
-        serve_on(listen().await.0, second.path().into(), Vec::new()).await.unwrap_err()
+        serve_on(listen().await.0, second.path().into(), Vec::new(), Terms::PLAY).await.unwrap_err()
     });
     assert!(refusal.to_string().contains("eras are not the ones"), "{refusal}");
 }

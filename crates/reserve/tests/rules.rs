@@ -11,7 +11,8 @@ use harbormint_reserve::{
     Accounts, Error, LocalReserve, Movement, Refusal, Rejection, Reserve, Transfer,
     limits::{
         DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX, ENDORSEMENTS_PER_GUARDIAN_MAX,
-        FAUCET_AMOUNT_MAX, LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX, SUPPLY_MAX,
+        FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX,
+        SHOWN_PAYOUTS_MAX, SUPPLY_MAX,
     },
 };
 
@@ -55,11 +56,12 @@ async fn a_transfer_is_made_once_however_often_it_is_sent() {
 #[tokio::test]
 async fn a_refused_transfer_cannot_be_replayed_once_the_money_is_there() {
     let (cast, reserve) = empty();
+    reserve.transfer(cast.faucet(1, 1)).await.unwrap();
     let refused = Err(Refusal::InsufficientFunds.into());
     assert_eq!(reserve.transfer(cast.deposit(30, 0)).await, refused);
     reserve.transfer(cast.faucet(100, 0)).await.unwrap();
     assert_eq!(reserve.transfer(cast.deposit(30, 0)).await, refused);
-    assert_eq!(reserve.balance(cast.account()).await, Ok(Amount(100)));
+    assert_eq!(reserve.balance(cast.account()).await, Ok(Amount(101)));
 }
 
 #[tokio::test]
@@ -100,17 +102,19 @@ async fn paying_oneself_makes_no_money() {
 }
 
 #[tokio::test]
-async fn the_faucet_runs_dry_before_the_supply_overflows() {
+async fn a_greedy_caller_leaves_the_faucet_low_but_not_dry() {
     let (cast, reserve) = empty();
     let (most, dry) = (FAUCET_AMOUNT_MAX.0, Err(Refusal::FaucetLimit.into()));
     assert_eq!(reserve.transfer(cast.faucet(most + 1, 0)).await, dry);
     assert_eq!(reserve.transfer(cast.faucet(u64::MAX, 0)).await, dry);
-    for number in 0..SUPPLY_MAX.0 / most {
-        reserve.transfer(cast.faucet(most, number)).await.unwrap();
+    let mut numbers = 0..;
+    for amount in (21..=52).rev().map(|bits| 1 << bits) {
+        while reserve.transfer(cast.faucet(amount, numbers.next().unwrap())).await.is_ok() {}
     }
-    reserve.transfer(cast.faucet(SUPPLY_MAX.0 % most, 0)).await.unwrap();
-    assert_eq!(reserve.transfer(cast.faucet(1, 0)).await, dry);
-    assert_eq!(reserve.balance(cast.account()).await, Ok(SUPPLY_MAX));
+    reserve.transfer(cast.faucet(FAUCET_LOW_AMOUNT_MAX.0, 0)).await.unwrap();
+    assert_eq!(reserve.transfer(cast.faucet(FAUCET_LOW_AMOUNT_MAX.0 + 1, 0)).await, dry);
+    let left = SUPPLY_MAX.0 - reserve.balance(cast.account()).await.unwrap().0;
+    assert!(left / FAUCET_LOW_AMOUNT_MAX.0 > 1 << 41);
 }
 
 #[tokio::test]
@@ -231,10 +235,11 @@ async fn the_journal_alone_proves_every_balance() {
         assert!(match &movement {
             Movement::Transfer(signed) => signed.verify(&cast.dealt.reserve.public()).is_some(),
             Movement::Payout { receipt, .. } => receipt.verify(&cast.dealt.federation),
+            Movement::Adjustment(_) => false,
         });
         let (from, to, amount) = movement.flow().unwrap();
         from.into_iter().for_each(|from| *balances.get_mut(&from).unwrap() -= amount.0);
-        *balances.entry(to).or_default() += amount.0;
+        *balances.entry(to.unwrap()).or_default() += amount.0;
     }
     assert_eq!(balances.len(), 3);
     for (account, amount) in balances {

@@ -80,7 +80,7 @@ fn a_federation_is_founded_run_rebuilt_and_moved_by_hand() {
             guardian("--config 2.toml ", 2, &[]),
         ]
     };
-    let reserve = "reserve --data reserve --mint 3/federation.json --listen";
+    let reserve = "reserve --data reserve --faucet --mint 3/federation.json --listen";
     let _reserve = shell.start(&format!("{reserve} {}", ports.reserve()), &[]);
     let three = first_three();
     let invite = || shell.succeed("setup invite --federation 0/federation.json");

@@ -385,6 +385,10 @@ impl Mint for Route {
 }
 
 impl Accounts for Route {
+    async fn terms(&self) -> Result<harbormint_reserve::Terms, harbormint_reserve::Error> {
+        Ok(harbormint_reserve::Terms::PLAY)
+    }
+
     async fn transfer(&self, transfer: SignedTransfer) -> Result<TransferId, reserve::Error> {
         self.0.state().transfers.push(transfer);
         let made = self.call(self.0.reserve.transfer(transfer)).await;

@@ -121,7 +121,7 @@ pub struct Books {
 }
 
 impl Event {
-    /// A line of the reserve's journal, if it moves money into or out of `federation`'s account.
+    /// A line of the reserve's journal, if it is a deposit to `federation` or a payout by it.
     pub fn of_movement(federation: &Federation, movement: &Movement) -> Option<Self> {
         match movement {
             Movement::Transfer(signed) => {
@@ -134,6 +134,7 @@ impl Event {
                 let payout = receipt.fact.payout.filter(|_| *mint == federation.id())?;
                 Some(Self::ReserveOut(receipt.fact.id, payout))
             }
+            Movement::Adjustment(_) => None,
         }
     }
 }

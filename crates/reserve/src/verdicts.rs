@@ -1,0 +1,114 @@
+//! The rules for members' transfers and the keeper's adjustments. Each has at most one verdict.
+
+use harbormint_protocol::{Amount, Nonce, TransferId};
+use rusqlite::Result;
+
+use crate::{
+    Adjustment, Direction, Movement, Refusal, Rejection, SignedTransfer, Transfer,
+    book::{Answer, Book},
+    limits::{
+        FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, FAUCET_LOW_SUPPLY, REFUSALS_PER_PAYER_MAX,
+        SUPPLY_MAX,
+    },
+    wire::{Signed, Verdict},
+};
+
+impl Book {
+    /// Gives a transfer its one verdict, or repeats the verdict that it has.
+    pub fn transfer(&mut self, signed: SignedTransfer) -> Answer<Verdict> {
+        let Some(id) = signed.verify(&self.identity.public()) else {
+            return Ok(Err(Rejection::BadSignature));
+        };
+        let (transfer, fee) = (signed.transfer, self.terms.transfer_fee);
+        let verdict = |refusal| Ok(Ok(Verdict { transfer: id, refusal }));
+        if transfer.claim.is_some() && !self.is_mint(transfer.to) {
+            return Ok(Err(Rejection::UnknownMint));
+        }
+        if let Some(recorded) = self.recorded(id)? {
+            return Ok(Ok(recorded));
+        }
+        if let Some(refusal) = self.lasting_objection(&transfer)? {
+            return verdict(Some(refusal));
+        }
+        if let Some(payer) = transfer.from {
+            let balance = self.tables.balance(payer)?;
+            if !transfer.amount.try_add(fee).is_ok_and(|cost| cost <= balance) {
+                // Keys are free, so one that has never had money must not cost a row.
+                if balance == Amount::ZERO && !self.tables.has_paid(payer)?
+                    || self.tables.count_refusals(payer)? >= REFUSALS_PER_PAYER_MAX
+                {
+                    return Ok(Err(Rejection::NoFunds));
+                }
+                self.tables.add_refusal(id.0, Refusal::InsufficientFunds)?;
+                self.tables.charge_refusal(payer, id.0, transfer.expiry())?;
+                return verdict(Some(Refusal::InsufficientFunds));
+            }
+            if fee > Amount::ZERO {
+                let (direction, reference) = (Direction::Debit, Nonce(id.0));
+                let fee = Adjustment { account: payer, direction, amount: fee, reference };
+                self.make(&Movement::Adjustment(fee))?;
+            }
+        }
+        self.make(&Movement::Transfer(signed))?;
+        verdict(None)
+    }
+
+    /// The same for an adjustment, which only the keeper can sign.
+    pub fn adjust(&mut self, signed: Signed<Adjustment>) -> Answer<Verdict> {
+        let Some(adjustment) = signed.open(&self.identity.public()) else {
+            return Ok(Err(Rejection::BadSignature));
+        };
+        let id = adjustment.id(&self.identity.public());
+        if let Some(recorded) = self.recorded(id)? {
+            return Ok(Ok(recorded));
+        }
+        let Adjustment { account, direction, amount, .. } = adjustment;
+        let refusal = match direction {
+            _ if amount == Amount::ZERO => Some(Refusal::NoAmount),
+            Direction::Credit => (!self.fits(amount, SUPPLY_MAX)?).then_some(Refusal::SupplyLimit),
+            Direction::Debit if self.is_mint(account) => Some(Refusal::MintAccount),
+            Direction::Debit => {
+                (self.tables.balance(account)? < amount).then_some(Refusal::InsufficientFunds)
+            }
+        };
+        match refusal {
+            Some(refusal) => self.tables.add_refusal(id.0, refusal)?,
+            None => self.make(&Movement::Adjustment(adjustment))?,
+        }
+        Ok(Ok(Verdict { transfer: id, refusal }))
+    }
+
+    fn recorded(&self, id: TransferId) -> Result<Option<Verdict>> {
+        let refusal = self.tables.refusal(id.0)?;
+        let is_recorded = refusal.is_some() || self.tables.number(id.0)?.is_some();
+        Ok(is_recorded.then_some(Verdict { transfer: id, refusal }))
+    }
+
+    /// A refusal that needs no record, because no later transfer or payout takes its reason away.
+    fn lasting_objection(&self, transfer: &Transfer) -> Result<Option<Refusal>> {
+        let Transfer { from, to, amount, claim, .. } = *transfer;
+        Ok(if amount == Amount::ZERO {
+            Some(Refusal::NoAmount)
+        } else if self.is_mint(from.unwrap_or(to)) {
+            Some(Refusal::MintAccount)
+        } else if self.is_mint(to) && claim.is_none() {
+            Some(Refusal::NoClaimKey)
+        } else if let Some(expiry) = transfer.expiry()
+            && expiry <= self.tables.length()?
+        {
+            Some(Refusal::Expired)
+        } else {
+            (from.is_none() && !self.faucet_gives(amount)?).then_some(Refusal::FaucetLimit)
+        })
+    }
+
+    fn faucet_gives(&self, amount: Amount) -> Result<bool> {
+        let supply_max =
+            if amount > FAUCET_LOW_AMOUNT_MAX { FAUCET_LOW_SUPPLY } else { SUPPLY_MAX };
+        Ok(self.terms.faucet && amount <= FAUCET_AMOUNT_MAX && self.fits(amount, supply_max)?)
+    }
+
+    fn fits(&self, amount: Amount, supply_max: Amount) -> Result<bool> {
+        Ok(self.tables.supply()?.try_add(amount).is_ok_and(|all| all <= supply_max))
+    }
+}

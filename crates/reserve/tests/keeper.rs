@@ -1,0 +1,137 @@
+//! A reserve without a faucet: its keeper's entries, its fee, and the refusals that it keeps.
+
+mod common;
+
+use common::{Cast, PAYEE, redemption};
+use harbormint_protocol::{Account, Amount, Nonce};
+use harbormint_reserve::{
+    Accounts, Adjustment,
+    Direction::{self, Credit, Debit},
+    Error, HttpReserve, Refusal, Rejection, Reserve, Terms, Transfer, adjust,
+    limits::{REFUSALS_PER_PAYER_MAX, SUPPLY_MAX},
+    save_identity, serve_on,
+};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+struct Kept {
+    cast: Cast,
+    reserve: HttpReserve,
+    url: String,
+    folder: TempDir,
+}
+
+impl Kept {
+    async fn start(fee: u64) -> Self {
+        let (cast, folder) = (Cast::new(1), tempfile::tempdir().expect("there is room"));
+        save_identity(folder.path(), &cast.dealt.reserve).expect("the folder is ours");
+        let listener = TcpListener::bind("127.0.0.1:0").await.expect("loopback has a free port");
+        let url = format!("http://{}", listener.local_addr().expect("it is bound"));
+        let terms = Terms { transfer_fee: Amount(fee), ..Terms::default() };
+        let mints = vec![cast.dealt.federation.clone()];
+        tokio::spawn(serve_on(listener, folder.path().into(), mints, terms));
+        Self { reserve: HttpReserve::new(&cast.dealt.federation, Some(&url)), cast, url, folder }
+    }
+
+    async fn enter(
+        &self,
+        direction: Direction,
+        account: Account,
+        amount: u64,
+    ) -> Result<(), Error> {
+        let (amount, reference) = (Amount(amount), Nonce([0; 32]));
+        let adjustment = Adjustment { account, direction, amount, reference };
+        adjust(&self.url, &self.cast.dealt.reserve, adjustment).await
+    }
+
+    fn rows(&self, table: &str) -> usize {
+        let database = rusqlite::Connection::open(self.folder.path().join("reserve.sqlite"));
+        let query = format!("SELECT count(*) FROM {table}");
+        database.and_then(|it| it.query_row(&query, (), |row| row.get(0))).expect("it is there")
+    }
+}
+
+#[tokio::test]
+async fn only_the_keeper_brings_money_in_and_each_entry_counts_once() {
+    let kept @ Kept { cast, reserve, url, .. } = &Kept::start(0).await;
+    let (account, mint) = (cast.account(), cast.dealt.federation.account());
+    assert_eq!(reserve.transfer(cast.faucet(1, 0)).await, Err(Refusal::FaucetLimit.into()));
+    let own =
+        Adjustment { account, direction: Credit, amount: Amount(9), reference: Nonce([0; 32]) };
+    assert_eq!(adjust(url, &cast.member, own).await, Err(Rejection::BadSignature.into()));
+
+    for _ in 0..2 {
+        assert_eq!(kept.enter(Debit, account, 5).await, Err(Refusal::InsufficientFunds.into()));
+        kept.enter(Credit, account, 100).await.unwrap();
+        kept.enter(Debit, account, 30).await.unwrap();
+        kept.enter(Credit, mint, 7).await.unwrap();
+        assert_eq!(kept.enter(Debit, mint, 7).await, Err(Refusal::MintAccount.into()));
+        assert_eq!(kept.enter(Credit, PAYEE, SUPPLY_MAX.0).await, Err(Refusal::SupplyLimit.into()));
+    }
+    assert_eq!(reserve.balance(account).await, Ok(Amount(70)));
+    assert_eq!(reserve.balance(mint).await, Ok(Amount(7)));
+}
+
+#[tokio::test]
+async fn the_fee_is_charged_once_on_top_of_a_transfer_and_never_to_a_mint() {
+    let kept @ Kept { cast, reserve, .. } = &Kept::start(3).await;
+    assert_eq!(reserve.terms().await, Ok(Terms { faucet: false, transfer_fee: Amount(3) }));
+    kept.enter(Credit, cast.account(), 100).await.unwrap();
+    for too_much in [98, u64::MAX] {
+        let verdict = reserve.transfer(cast.deposit(too_much, 0)).await;
+        assert_eq!(verdict, Err(Refusal::InsufficientFunds.into()));
+    }
+    for _ in 0..2 {
+        reserve.transfer(cast.deposit(40, 0)).await.unwrap();
+    }
+    assert_eq!(reserve.present(cast.receipt(0..5, redemption(1, 40))).await, Ok(true));
+    assert_eq!(reserve.balance(cast.account()).await, Ok(Amount(57)));
+    assert_eq!(reserve.balance(PAYEE).await, Ok(Amount(40)));
+    assert_eq!(kept.rows("balances"), 2, "the mint's empty account has none");
+}
+
+#[tokio::test]
+async fn a_key_without_money_leaves_no_row_and_gets_no_verdict_that_could_change() {
+    let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
+    let unclaimed = cast.sign(Transfer { claim: None, ..cast.deposit(5, 0).transfer });
+    let hopeless = [
+        (cast.deposit(0, 0), Refusal::NoAmount),
+        (unclaimed, Refusal::NoClaimKey),
+        (cast.faucet(5, 0), Refusal::FaucetLimit),
+    ];
+    assert_eq!(reserve.transfer(cast.deposit(5, 0)).await, Err(Rejection::NoFunds.into()));
+    for rows in 0..2 {
+        for (transfer, refusal) in hopeless {
+            assert_eq!(reserve.transfer(transfer).await, Err(refusal.into()));
+        }
+        assert_eq!(["refusals", "balances", "journal"].map(|it| kept.rows(it)), [0, rows, rows]);
+        kept.enter(Credit, cast.account(), 5).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_payer_has_few_refusals_on_record_and_an_expired_one_is_never_made() {
+    let kept @ Kept { cast, reserve, .. } = &Kept::start(0).await;
+    kept.enter(Credit, cast.account(), 2).await.unwrap();
+    let expiring = |amount, number: usize| {
+        let nonce = Transfer::expiring_nonce(4, [number as u8; 16]);
+        reserve.transfer(cast.sign(Transfer { nonce, ..cast.deposit(amount, 0).transfer }))
+    };
+    let refused = Err(Refusal::InsufficientFunds.into());
+    assert_eq!(reserve.transfer(cast.deposit(5, 0)).await, refused);
+    for number in 1..REFUSALS_PER_PAYER_MAX {
+        assert_eq!(expiring(5, number).await, refused);
+    }
+    assert_eq!(expiring(5, 0).await, Err(Rejection::NoFunds.into()));
+    let made = expiring(1, 0).await.unwrap();
+
+    kept.enter(Credit, cast.account(), 100).await.unwrap();
+    assert_eq!(expiring(5, 1).await, refused);
+    assert_eq!(kept.rows("refusals"), REFUSALS_PER_PAYER_MAX);
+
+    kept.enter(Credit, PAYEE, 1).await.unwrap();
+    assert_eq!(["refusals", "refusals_by_payer"].map(|it| kept.rows(it)), [1, 1]);
+    assert_eq!(expiring(5, 1).await, Err(Refusal::Expired.into()));
+    assert_eq!(expiring(1, 0).await, Ok(made));
+    assert_eq!(reserve.transfer(cast.deposit(5, 0)).await, refused);
+}
