@@ -42,6 +42,13 @@ pub trait Mint: Send + Sync {
         tags: Vec<Tag>,
     ) -> impl Future<Output = Result<Readings, Error>> + Send;
 
+    /// Asks for the memos under tags. `nonce` must be fresh. Read with [`Readings::memos`].
+    fn recall(
+        &self,
+        nonce: Nonce,
+        tags: Vec<Tag>,
+    ) -> impl Future<Output = Result<Readings, Error>> + Send;
+
     /// Asks for a page of restore notices. `nonce` must be fresh. Read with [`Readings::notices`].
     fn list(
         &self,

@@ -49,6 +49,10 @@ pub fn key_of(statement: &Statement) -> Option<Digest> {
             let tags = reading.items.iter().map(|(tag, _)| *tag).collect();
             Query::Find { nonce: reading.nonce, tags }
         }
+        Statement::Recalled(reading) => {
+            let tags = reading.items.iter().map(|(tag, _)| *tag).collect();
+            Query::Recall { nonce: reading.nonce, tags }
+        }
         Statement::Listed(it) => Query::List { nonce: it.reading.nonce, page: it.page },
         Statement::Accepted(_) | Statement::Refused(_) | Statement::Shares(_) => return None,
     };
@@ -153,6 +157,9 @@ impl Poll {
             }
             Query::Find { nonce, tags } => {
                 readings::records(federation, *nonce, tags, statements)?;
+            }
+            Query::Recall { nonce, tags } => {
+                readings::memos(federation, *nonce, tags, statements)?;
             }
             Query::List { nonce, page } => {
                 readings::notices(federation, *nonce, *page, statements)?;

@@ -35,7 +35,9 @@ pub fn answer(query: &Query) -> Duration {
         Query::Submit(request) | Query::Inquire(request) => outcome(&request.terms),
         Query::Collect(summary) => outcome(&summary.terms),
         Query::Check { serials, .. } => bytes(ANSWER_BYTES + SERIAL_BYTES * serials.len()),
-        Query::Find { tags, .. } => bytes(ANSWER_BYTES + RECORD_BYTES * tags.len()),
+        Query::Find { tags, .. } | Query::Recall { tags, .. } => {
+            bytes(ANSWER_BYTES + RECORD_BYTES * tags.len())
+        }
         Query::List { .. } => bytes(ANSWER_BYTES + NOTICE_BYTES * PAGE_NOTICES),
         Query::Watch { .. } | Query::AttestDeposit(_) | Query::Ready => bytes(ANSWER_BYTES),
         Query::Accuse(_) | Query::Show(_) => Duration::ZERO,

@@ -203,6 +203,10 @@ impl Mint for Quorum {
         self.read(tags.len(), Query::Find { nonce, tags }).await
     }
 
+    async fn recall(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
+        self.read(tags.len(), Query::Recall { nonce, tags }).await
+    }
+
     async fn list(&self, nonce: Nonce, page: NoticePage) -> Result<Readings, Error> {
         self.poll(&self.0.other_calls, Query::List { nonce, page }).await.map(Readings)
     }

@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
-    Attested, Federation, Listing, Nonce, NoticePage, Position, Reading, Record, RestoreNotice,
-    Serial, Statement, Tag, limits::PAGE_NOTICES,
+    Attested, Federation, Listing, Memo, Nonce, NoticePage, Position, Reading, Record,
+    RestoreNotice, Serial, Statement, Tag, limits::PAGE_NOTICES,
 };
 
 /// Signed answers to one read, by different guardians, in ascending order of their numbers.
@@ -43,6 +43,17 @@ impl Readings {
     ) -> Option<Vec<Option<Record>>> {
         let records = records(federation, nonce, tags, self.statements())?;
         self.are_signed(federation).then_some(records)
+    }
+
+    /// The memo under each tag. `None` unless these are genuine and settle every one.
+    pub fn memos(
+        &self,
+        federation: &Federation,
+        nonce: Nonce,
+        tags: &[Tag],
+    ) -> Option<Vec<Option<Memo>>> {
+        let memos = memos(federation, nonce, tags, self.statements())?;
+        self.are_signed(federation).then_some(memos)
     }
 
     /// The restore notices on `page`. `None` unless these are genuine and settle all of it.
@@ -113,6 +124,20 @@ pub(crate) fn records<'a>(
 ) -> Option<Vec<Option<Record>>> {
     let readings = statements.filter_map(|statement| match statement {
         Statement::Found(reading) => Some(reading),
+        _ => None,
+    });
+    settle(federation, nonce, tags, readings, Option::is_some)
+}
+
+/// [`Readings::memos`], for statements already known to be by different guardians.
+pub(crate) fn memos<'a>(
+    federation: &Federation,
+    nonce: Nonce,
+    tags: &[Tag],
+    statements: impl Iterator<Item = &'a Statement>,
+) -> Option<Vec<Option<Memo>>> {
+    let readings = statements.filter_map(|statement| match statement {
+        Statement::Recalled(reading) => Some(reading),
         _ => None,
     });
     settle(federation, nonce, tags, readings, Option::is_some)

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use harbormint_crypto::{bls::EncodedPoint, ed25519::SigningKey};
 use harbormint_protocol::{
-    Certificate, Denomination, Deposit, Federation, Inputs, NoticeMac, OutputSecret, OwnedNote,
-    Payout, Request, Salt, Tag, Terms,
+    Certificate, Denomination, Deposit, Federation, Inputs, Note, OutputSecret, OwnedNote, Payout,
+    Request, Salt, Tag, Terms,
 };
 
 /// Terms with fresh, random secrets behind them. Any field may be changed before it is signed.
@@ -49,10 +49,13 @@ impl<'a> Draft<'a> {
         Arc::new(Request::spend(self.federation.id(), notes, self.terms.clone(), &self.tag))
     }
 
-    /// The same with a restore notice.
-    pub fn restore(&self, notes: &[OwnedNote], mac: NoticeMac) -> Arc<Request> {
-        let inputs =
-            Inputs::Restoring(notes.iter().map(|it| it.note).collect(), Salt(rand::random()), mac);
+    /// The same for the kind of inputs that `offer` makes of them.
+    pub fn spend_as(
+        &self,
+        notes: &[OwnedNote],
+        offer: impl FnOnce(Vec<Note>, Salt) -> Inputs,
+    ) -> Arc<Request> {
+        let inputs = offer(notes.iter().map(|it| it.note).collect(), Salt(rand::random()));
         let keys = [&self.tag].into_iter().chain(notes.iter().map(|it| &it.key));
         Arc::new(Request::signed(self.federation.id(), inputs, self.terms.clone(), keys))
     }

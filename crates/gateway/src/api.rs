@@ -39,6 +39,8 @@ pub enum Endpoint {
     Find,
     /// From `(Nonce, NoticePage)` to `Readings`.
     List,
+    /// From `(Nonce, Vec<Tag>)` to `Readings`.
+    Recall,
     /// From a `TransferId` to a `Certificate<Deposit>`.
     AttestDeposit,
     /// From a `Proof` to nothing.
@@ -82,6 +84,7 @@ impl Endpoint {
             Self::Check => "/check",
             Self::Find => "/find",
             Self::List => "/notices",
+            Self::Recall => "/recall",
             Self::AttestDeposit => "/attest-deposit",
             Self::Accuse => "/accuse",
         }

@@ -157,6 +157,10 @@ impl Mint for Gateway {
         self.call(Endpoint::Find, (nonce, tags)).await
     }
 
+    async fn recall(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
+        self.call(Endpoint::Recall, (nonce, tags)).await
+    }
+
     async fn list(&self, nonce: Nonce, page: NoticePage) -> Result<Readings, Error> {
         self.call(Endpoint::List, (nonce, page)).await
     }

@@ -100,8 +100,8 @@ pub fn site(
         .route("/metrics", get(metrics))
         .route("/proofs", get(proofs))
         .route("/ready", get(ready));
-    use Endpoint::{Accuse, AttestDeposit, Check, Collect, Find, List, Submit};
-    for endpoint in [Submit, Collect, Check, Find, List, AttestDeposit, Accuse] {
+    use Endpoint::{Accuse, AttestDeposit, Check, Collect, Find, List, Recall, Submit};
+    for endpoint in [Submit, Collect, Check, Find, List, Recall, AttestDeposit, Accuse] {
         let handler =
             async move |State(desk): State<Arc<Desk>>, Extension(payer), request: Request| {
                 desk.respond(endpoint, &payer, request).await
@@ -191,6 +191,11 @@ impl Desk {
                 let (nonce, tags): (_, Vec<_>) = parse(body)?;
                 let price = price_of_reading(tags.len())?;
                 encoded(payer.ask(Kind::Other, price, quorum.find(nonce, tags)).await)
+            }
+            Endpoint::Recall => {
+                let (nonce, tags): (_, Vec<_>) = parse(body)?;
+                let price = price_of_reading(tags.len())?;
+                encoded(payer.ask(Kind::Other, price, quorum.recall(nonce, tags)).await)
             }
             Endpoint::List => {
                 let (nonce, page) = parse(body)?;

@@ -257,7 +257,8 @@ const _: () = assert!(
 // Under any charter, a tail fits in a file: what was too short to seal, one more epoch, and the
 // block that ends it. A request takes fewer bytes in the store than in a batch.
 const _: () = {
-    // The largest record, with its key and its part of a page's slack.
+    // The largest record, with its key and its part of a page's slack. A memo is left out,
+    // since its request also spends a note, whose entry is counted here as just as large.
     let entry_bytes = 160 + OUTPUTS_MAX as u64;
     let block_bytes = (GUARDIANS_MAX * LANE_WINDOW_BYTES) as u64;
     let tail_bytes = SEGMENT_ENTRIES_MAX * entry_bytes + EPOCH_BATCH_BYTES_MAX + block_bytes;

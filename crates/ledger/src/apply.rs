@@ -107,7 +107,8 @@ impl Books {
                 let acceptance = self.accept(id, request, lane, inserts)?;
                 // Through the read set, so that the very next entry sees these notes as spent.
                 inserts.extend(verified.input_keys().iter().map(|key| read_set.spend(*key)));
-                inserts.push(read_set.file(&request.terms.tag, &record(acceptance, verified)));
+                let record = record(acceptance, verified);
+                inserts.push(read_set.file(&request.terms.tag, &record, request.inputs.memo()));
                 let unfiled = redemption_key(verified).filter(|key| !read_set.holds(key));
                 inserts.extend(unfiled.map(|key| read_set.file_redemption(key, acceptance)));
                 acceptance

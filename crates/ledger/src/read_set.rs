@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use harbormint_protocol::{
-    Acceptance, Conflict, FederationId, LedgerKey, Position, Record, Refusal, RequestId,
+    Acceptance, Conflict, FederationId, LedgerKey, Memo, Position, Record, Refusal, RequestId,
     ShownReceipt, Summary, Tag, decode, encode,
 };
 
@@ -68,8 +69,21 @@ impl ReadSet {
 
     /// The record of the request that used `tag`.
     pub fn record(&self, tag: &Tag) -> Option<Record> {
+        self.filed(tag).map(|(record, _)| record)
+    }
+
+    /// The memo of the request that used `tag`.
+    pub fn memo(&self, tag: &Tag) -> Option<Memo> {
+        self.filed(tag)?.1
+    }
+
+    /// A tag's value is its record, and then its memo or nothing.
+    fn filed(&self, tag: &Tag) -> Option<(Record, Option<Memo>)> {
+        let mut bytes = &self.get(&tag.ledger_key())?[..];
         // What does not decode is a spent note whose key collides with the tag's.
-        decode(self.get(&tag.ledger_key())?).ok()
+        let record = Record::deserialize(&mut bytes).ok()?;
+        let memo = (!bytes.is_empty()).then(|| decode(bytes)).transpose().ok()?;
+        Some((record, memo))
     }
 
     /// Where the request with this id and tag was accepted, if it was.
@@ -105,8 +119,14 @@ impl ReadSet {
         self.insert(key, Bytes::new())
     }
 
-    pub(crate) fn file(&mut self, tag: &Tag, record: &Record) -> (LedgerKey, Bytes) {
-        self.insert(tag.ledger_key(), encode(record).into())
+    pub(crate) fn file(
+        &mut self,
+        tag: &Tag,
+        record: &Record,
+        memo: Option<Memo>,
+    ) -> (LedgerKey, Bytes) {
+        let value = memo.map_or_else(|| encode(record), |memo| encode(&(record, memo)));
+        self.insert(tag.ledger_key(), value.into())
     }
 
     pub(crate) fn file_redemption(

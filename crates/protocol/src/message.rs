@@ -63,6 +63,13 @@ pub enum Query {
         /// The page.
         page: NoticePage,
     },
+    /// State the memos under these tags.
+    Recall {
+        /// Echoed in the answer.
+        nonce: Nonce,
+        /// The tags.
+        tags: Vec<Tag>,
+    },
 }
 
 /// What a guardian sends to a client.
@@ -112,7 +119,7 @@ pub enum Notice {
 pub enum Topic {
     /// The outcome of a request.
     Request(RequestId),
-    /// A check, a find or a list.
+    /// A read of any kind.
     Read(Nonce),
     /// Whether a transfer is a deposit.
     Deposit(TransferId),

@@ -109,6 +109,9 @@ impl Attested {
             (Statement::Found(a), Statement::Found(b)) => {
                 loses(a, b, Option::is_some) || loses(b, a, Option::is_some)
             }
+            (Statement::Recalled(a), Statement::Recalled(b)) => {
+                loses(a, b, Option::is_some) || loses(b, a, Option::is_some)
+            }
             (Statement::Listed(a), Statement::Listed(b)) => shrinks(a, b) || shrinks(b, a),
             _ => false,
         }

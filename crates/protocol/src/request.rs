@@ -38,6 +38,8 @@ pub enum Inputs {
     Salted(Vec<Note>, Salt),
     /// The same for notes that another device on this seed may hold. It files a [`RestoreNotice`].
     Restoring(Vec<Note>, Salt, NoticeMac),
+    /// Notes, a salt, and a [`Memo`] for the ledger to keep.
+    WithMemo(Vec<Note>, Salt, Memo),
 }
 
 /// What a request asks for.
@@ -74,6 +76,11 @@ pub struct Summary {
 byte_array! {
     /// Names a request by what it does. Signatures are left out, since others can alter them.
     pub struct RequestId([u8; 32]);
+}
+
+byte_array! {
+    /// Bytes that a wallet has encrypted for its own restore. The ledger keeps them under the tag.
+    pub struct Memo([u8; 56]);
 }
 
 impl Request {
@@ -133,7 +140,10 @@ impl Request {
     pub fn signers(&self) -> Vec<PublicKey> {
         let mut keys = vec![PublicKey(self.terms.tag.0)];
         match &self.inputs {
-            Inputs::Notes(notes) | Inputs::Salted(notes, _) | Inputs::Restoring(notes, ..) => {
+            Inputs::Notes(notes)
+            | Inputs::Salted(notes, _)
+            | Inputs::Restoring(notes, ..)
+            | Inputs::WithMemo(notes, ..) => {
                 keys.extend(notes.iter().map(|note| PublicKey(note.serial.0)));
             }
             Inputs::Deposit(deposit) => keys.push(deposit.fact.claim),
@@ -164,6 +174,7 @@ impl Inputs {
             Self::Restoring(_, salt, mac) => {
                 hash("harbormint/1/inputs/restoring", &(named, salt, mac))
             }
+            Self::WithMemo(_, salt, memo) => hash("harbormint/1/inputs/memo", &(named, salt, memo)),
             Self::Deposit(deposit) => deposit.fact.digest(),
         }
     }
@@ -171,15 +182,26 @@ impl Inputs {
     /// The notes handed in, of which a deposit has none.
     pub fn notes(&self) -> &[Note] {
         match self {
-            Self::Notes(notes) | Self::Salted(notes, _) | Self::Restoring(notes, ..) => notes,
+            Self::Notes(notes)
+            | Self::Salted(notes, _)
+            | Self::Restoring(notes, ..)
+            | Self::WithMemo(notes, ..) => notes,
             Self::Deposit(_) => &[],
         }
+    }
+
+    /// What the ledger is to keep beside the record.
+    pub fn memo(&self) -> Option<Memo> {
+        if let Self::WithMemo(_, _, memo) = self { Some(*memo) } else { None }
     }
 
     /// What acceptance adds to the spent set.
     pub fn ledger_keys(&self) -> Vec<LedgerKey> {
         match self {
-            Self::Notes(notes) | Self::Salted(notes, _) | Self::Restoring(notes, ..) => {
+            Self::Notes(notes)
+            | Self::Salted(notes, _)
+            | Self::Restoring(notes, ..)
+            | Self::WithMemo(notes, ..) => {
                 notes.iter().map(|note| note.serial.ledger_key()).collect()
             }
             Self::Deposit(deposit) => vec![deposit.fact.transfer.ledger_key()],
@@ -189,7 +211,10 @@ impl Inputs {
     /// What the inputs are worth.
     pub fn amount(&self) -> Result<Amount, Overflow> {
         match self {
-            Self::Notes(notes) | Self::Salted(notes, _) | Self::Restoring(notes, ..) => {
+            Self::Notes(notes)
+            | Self::Salted(notes, _)
+            | Self::Restoring(notes, ..)
+            | Self::WithMemo(notes, ..) => {
                 notes.iter().map(|note| note.denomination.amount()).try_sum()
             }
             Self::Deposit(deposit) => Ok(deposit.fact.amount),

@@ -5,8 +5,8 @@ use harbormint_crypto::{bls::EncodedPoint, byte_array};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Denomination, Deposit, Digest, KeysetId, NoticePage, Payout, RequestId, RestoreNotice, Serial,
-    Tag, hash,
+    Denomination, Deposit, Digest, KeysetId, Memo, NoticePage, Payout, RequestId, RestoreNotice,
+    Serial, Tag, hash,
     limits::{OUTPUTS_MAX, PAGE_NOTICES, READ_ITEMS_MAX},
 };
 
@@ -27,6 +27,8 @@ pub enum Statement {
     Found(Reading<(Tag, Option<Record>)>),
     /// The restore notices on one page of their list.
     Listed(Listing),
+    /// The memo that is kept under each of these tags.
+    Recalled(Reading<(Tag, Option<Memo>)>),
 }
 
 /// How many changes the ledger has applied. The first change has position 1.
@@ -140,6 +142,7 @@ impl Statement {
             Self::Accepted(_) | Self::Refused(_) | Self::Deposited(_) => true,
             Self::Shares(shares) => shares.shares.len() <= OUTPUTS_MAX,
             Self::Checked(reading) => reading.items.len() <= READ_ITEMS_MAX,
+            Self::Recalled(reading) => reading.items.len() <= READ_ITEMS_MAX,
             Self::Listed(listing) => listing.reading.items.len() <= PAGE_NOTICES,
             Self::Found(reading) => {
                 let mut records = reading.items.iter().filter_map(|(_, record)| record.as_ref());

@@ -70,7 +70,8 @@ impl Wallet {
         let inputs = match inputs {
             Inputs::Notes(mut notes)
             | Inputs::Salted(mut notes, _)
-            | Inputs::Restoring(mut notes, ..) => {
+            | Inputs::Restoring(mut notes, ..)
+            | Inputs::WithMemo(mut notes, ..) => {
                 notes.sort_unstable_by_key(|note| note.serial);
                 Inputs::Salted(notes, salt)
             }

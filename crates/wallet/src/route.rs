@@ -125,6 +125,10 @@ impl Mint for Route {
         by_way!(self, find(nonce, tags))
     }
 
+    async fn recall(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
+        by_way!(self, recall(nonce, tags))
+    }
+
     async fn list(&self, nonce: Nonce, page: NoticePage) -> Result<Readings, Error> {
         by_way!(self, list(nonce, page))
     }

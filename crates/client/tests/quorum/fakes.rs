@@ -229,7 +229,7 @@ impl State {
                 self.notify(me, Notice::NoSuchDeposit(id));
             }
             Query::AttestDeposit(_) => self.say(me, Statement::Deposited(DEPOSIT)),
-            Query::Accuse(_) | Query::Show(_) => {}
+            Query::Accuse(_) | Query::Show(_) | Query::Recall { .. } => {}
             Query::Ready => {
                 self.notify(me, Notice::Ready(conduct == Conduct::AlwaysReady || !self.stalled));
             }

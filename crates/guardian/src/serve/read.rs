@@ -17,6 +17,7 @@ pub(crate) enum Read {
     Check(Nonce, Vec<Serial>),
     Find(Nonce, Vec<Tag>),
     List(Nonce, NoticePage),
+    Recall(Nonce, Vec<Tag>),
 }
 
 /// What an answer takes from the books.
@@ -61,14 +62,17 @@ impl Read {
     }
 
     fn topic(&self) -> Topic {
-        let (Self::Check(nonce, _) | Self::Find(nonce, _) | Self::List(nonce, _)) = self;
+        let (Self::Check(nonce, _)
+        | Self::Find(nonce, _)
+        | Self::List(nonce, _)
+        | Self::Recall(nonce, _)) = self;
         Topic::Read(*nonce)
     }
 
     fn len(&self) -> usize {
         match self {
             Self::Check(_, serials) => serials.len(),
-            Self::Find(_, tags) => tags.len(),
+            Self::Find(_, tags) | Self::Recall(_, tags) => tags.len(),
             Self::List(..) => 1,
         }
     }
@@ -76,7 +80,9 @@ impl Read {
     fn keys(&self) -> Vec<LedgerKey> {
         match self {
             Self::Check(_, serials) => serials.iter().map(Serial::ledger_key).collect(),
-            Self::Find(_, tags) => tags.iter().map(Tag::ledger_key).collect(),
+            Self::Find(_, tags) | Self::Recall(_, tags) => {
+                tags.iter().map(Tag::ledger_key).collect()
+            }
             Self::List(_, page) => RestoreNotices::keys(page.range()),
         }
     }
@@ -104,6 +110,10 @@ impl Read {
             Self::Check(nonce, serials) => {
                 let items = serials.into_iter().map(|it| (it, read_set.holds(&it.ledger_key())));
                 Statement::Checked(Reading { nonce, position, items: items.collect() })
+            }
+            Self::Recall(nonce, tags) => {
+                let items = tags.into_iter().map(|tag| (tag, read_set.memo(&tag)));
+                Statement::Recalled(Reading { nonce, position, items: items.collect() })
             }
             Self::Find(nonce, tags) => {
                 let items = tags.into_iter().map(|tag| (tag, read_set.record(&tag)));

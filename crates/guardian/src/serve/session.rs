@@ -280,6 +280,9 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
             Query::Find { nonce, tags } => {
                 read::answer(guardian, session, Read::Find(nonce, tags)).await
             }
+            Query::Recall { nonce, tags } => {
+                read::answer(guardian, session, Read::Recall(nonce, tags)).await
+            }
             Query::List { nonce, page } => {
                 read::answer(guardian, session, Read::List(nonce, page)).await
             }

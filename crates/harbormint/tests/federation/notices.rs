@@ -1,4 +1,4 @@
-//! The list of restore notices has one for each accepted request that carried one, and no other.
+//! What the ledger keeps for restores: the notices and memos of accepted requests, and no others.
 
 use std::slice;
 
@@ -18,7 +18,8 @@ fn notices_are_listed_once_in_the_ledgers_order_and_outlive_checkpoints_and_rest
         let notes = [member.deposit(&[0; 150]).await, member.deposit(&[0; 150]).await].concat();
         let restore = |note| {
             let note = slice::from_ref(note);
-            member.replacing(note).restore(note, NoticeMac(rand::random()))
+            let mac = NoticeMac(rand::random());
+            member.replacing(note).spend_as(note, |notes, salt| Inputs::Restoring(notes, salt, mac))
         };
         let requests: Vec<_> = notes.iter().map(restore).collect();
         let mut filed = Vec::new();
@@ -39,6 +40,34 @@ fn notices_are_listed_once_in_the_ledgers_order_and_outlive_checkpoints_and_rest
         assert_eq!(page(&member, 1).await, filed[PAGE_NOTICES..]);
         assert_eq!(page(&member, 2).await, []);
         assert_eq!(page(&member, u32::MAX).await, []);
+    });
+}
+
+#[test]
+fn a_memo_is_kept_beside_its_record_and_cannot_be_replaced() {
+    with_rules(4, SHORT_EPOCHS, async |_, member| {
+        let notes = member.deposit(&[0, 1]).await;
+        let (first, second) = notes.split_at(1);
+        let draft = member.replacing(first);
+        let [kept, late] = [1, 2].map(|byte| {
+            draft.spend_as(first, |notes, salt| Inputs::WithMemo(notes, salt, Memo([byte; 56])))
+        });
+        let plain = member.replacing(second).spend(second);
+        member.accepted(&kept).await;
+        member.accepted(&plain).await;
+        assert!(matches!(member.submit(&late).await, Answer::Refused(_)));
+        member.accepted(&kept).await;
+
+        let (federation, nonce) = (&member.federation, Nonce(rand::random()));
+        let tags = [kept.terms.tag, plain.terms.tag, Tag(rand::random())];
+        let memos = persist(|| member.gateway.recall(nonce, tags.into())).await.unwrap();
+        assert_eq!(
+            memos.memos(federation, nonce, &tags).unwrap(),
+            [kept.inputs.memo(), None, None]
+        );
+        let found = persist(|| member.gateway.find(nonce, tags.into())).await.unwrap();
+        let record = found.records(federation, nonce, &tags).unwrap().remove(0).unwrap();
+        assert_eq!(record.acceptance.id, member.id(&kept));
     });
 }
 

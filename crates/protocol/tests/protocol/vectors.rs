@@ -144,6 +144,16 @@ fn salted(mint: &Mint, plain: &Request, out: &mut Vectors) {
     let reading = Reading { nonce, position: MARK.position, items: vec![notice] };
     out.bytes("restoring.query", Query::List { nonce, page });
     out.bytes("restoring.statement", Statement::Listed(Listing { page, count: 513, reading }));
+
+    let inputs = Inputs::WithMemo(plain.inputs.notes().into(), Salt([0x25; 16]), Memo([0x27; 56]));
+    out.bytes("memo.inputs_digest", inputs.digest());
+    let (tag, memo) = (plain.terms.tag, inputs.memo());
+    let request = Request::signed(mint.federation().id(), inputs, plain.terms.clone(), &keys);
+    mint.verify(&request).unwrap();
+    out.bytes("memo.request", request);
+    out.bytes("memo.query", Query::Recall { nonce, tags: vec![tag] });
+    let reading = Reading { nonce, position: MARK.position, items: vec![(tag, memo)] };
+    out.bytes("memo.statement", Statement::Recalled(reading));
 }
 
 fn deposit(mint: &Mint, out: &mut Vectors) -> Deposit {

@@ -374,6 +374,12 @@ impl Mint for Route {
         self.call_as(Call::Find, found).await
     }
 
+    async fn recall(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
+        let items = tags.into_iter().map(|tag| (tag, None)).collect();
+        let reading = Reading { nonce, position: self.0.position(), items };
+        Ok(Readings(self.0.attest(Statement::Recalled(reading), 3)))
+    }
+
     async fn list(&self, nonce: Nonce, page: NoticePage) -> Result<Readings, Error> {
         let reading = Reading { nonce, position: self.0.position(), items: Vec::new() };
         Ok(Readings(self.0.attest(Statement::Listed(Listing { page, count: 0, reading }), 3)))

@@ -115,6 +115,7 @@ impl<M> LyingGateway<M> {
             _ => readings.0.iter_mut().for_each(|said| match &mut said.statement {
                 Statement::Checked(it) => it.items.iter_mut().for_each(|item| item.1 ^= true),
                 Statement::Found(it) => it.items.iter_mut().for_each(|item| item.1 = None),
+                Statement::Recalled(it) => it.items.iter_mut().for_each(|item| item.1 = None),
                 Statement::Listed(it) => it.reading.items.clear(),
                 _ => {}
             }),
@@ -144,6 +145,10 @@ impl<M: Mint> Mint for LyingGateway<M> {
 
     async fn find(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
         self.misread(self.mint.find(nonce, tags).await?).await
+    }
+
+    async fn recall(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
+        self.misread(self.mint.recall(nonce, tags).await?).await
     }
 
     async fn list(&self, nonce: Nonce, page: NoticePage) -> Result<Readings, Error> {

@@ -353,8 +353,8 @@ impl Reader<'_> {
                 }
                 self.facts.readings.push(reading(read.nonce, read.position.0, vec![], tags));
             }
-            // No recorded member asks for restore notices.
-            Statement::Listed(_) => {}
+            // No recorded member asks for restore notices or memos.
+            Statement::Listed(_) | Statement::Recalled(_) => {}
         }
     }
 

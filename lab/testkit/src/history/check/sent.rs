@@ -91,7 +91,10 @@ impl Sent {
             notes: notes.collect(),
             deposit: match &request.inputs {
                 Inputs::Deposit(deposit) => Some(Box::new(deposit.fact)),
-                Inputs::Notes(_) | Inputs::Salted(..) | Inputs::Restoring(..) => None,
+                Inputs::Notes(_)
+                | Inputs::Salted(..)
+                | Inputs::Restoring(..)
+                | Inputs::WithMemo(..) => None,
             },
             payout: terms.payout.map(Box::new),
             outputs: denominations.len(),
