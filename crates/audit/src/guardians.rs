@@ -11,7 +11,7 @@ use harbormint_guardian::{
 use harbormint_ledger::Credit;
 use harbormint_protocol::{Federation, GuardianId, Nonce, decode};
 use harbormint_transport::{read_body, tls};
-use reqwest::{Client, redirect};
+use reqwest::Client;
 use tokio::time::sleep;
 
 use crate::{
@@ -34,7 +34,7 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// Calls guardians, each for at most `timeout`.
 pub fn client(federation: &Federation, timeout: Duration) -> Result<Client, Error> {
-    let http = tls::client_for(urls(federation)).redirect(redirect::Policy::none());
+    let http = tls::client_for(urls(federation));
     Ok(http.timeout(timeout).build()?)
 }
 

@@ -11,7 +11,7 @@ use harbormint_protocol::{
     TransferId, decode, encode,
 };
 use harbormint_transport::{read_body, tls, version::VERSION};
-use reqwest::{Client, RequestBuilder, redirect};
+use reqwest::{Client, RequestBuilder};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -46,7 +46,6 @@ impl Gateway {
     /// Uses HTTP/1.1, with a connection for each call under way. `url` is like `https://host:port`.
     pub fn new(url: &str) -> Result<Self, Error> {
         let pool = tls::client_for([url])
-            .redirect(redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(POOL_TIMEOUT)
             .build()
