@@ -142,12 +142,14 @@ fn plain_batch(items: &[Signed], rng: ChaCha20Rng) -> bool {
 
 fn wide_batch(items: &[Signed], mut rng: ChaCha20Rng) -> bool {
     let convert = |Signed { key, message, signature }: &Signed| {
-        let key = wide::VerifyingKey::decode(Copying(&key.0)).expect("any 32 bytes");
-        (key, *message, wide::Signature::decode(Copying(&signature.0)).expect("any 64 bytes"))
+        let key = wide::VerifyingKey::decode(Copying(&key.0)).ok()?;
+        Some((key, *message, wide::Signature::decode(Copying(&signature.0)).ok()?))
     };
+    // Later releases of the library refuse a key that is off the curve while decoding it.
+    let Some(items) = items.iter().map(convert).collect::<Option<Vec<_>>>() else { return false };
     wide::VerifyingKey::verify_batch(
         &mut rng,
-        &items.iter().map(convert).collect::<Vec<_>>(),
+        &items,
         // The library puts the length in front of the name.
         |_, (public_key, message, signature)| BatchEntry {
             namespace: &PREFIX[1..],
@@ -170,6 +172,12 @@ mod tests {
         let sound = Signed { key: key.public(), message: [2; 32], signature: key.sign(&[2; 32]) };
         for check in [plain_batch, wide_batch] {
             assert!(check(&[sound; 2], ChaCha20Rng::seed_from_u64(0)));
+            // No point has y = 2.
+            let off_curve = PublicKey(std::array::from_fn(|at| if at == 0 { 2 } else { 0 }));
+            assert!(!check(
+                &[sound, Signed { key: off_curve, ..sound }],
+                ChaCha20Rng::seed_from_u64(0)
+            ));
             assert!(!check(
                 &[sound, Signed { message: [3; 32], ..sound }],
                 ChaCha20Rng::seed_from_u64(0)
