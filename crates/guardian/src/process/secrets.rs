@@ -22,6 +22,8 @@ use crate::{Error, limits::PASSPHRASE_CHARS_MIN};
 pub struct Passphrase(Zeroizing<Vec<u8>>);
 
 const KEYS: &[u8] = b"harbormint keys 2\n";
+/// The same without the hash at its end. Such files are operators' only backups, so they stay readable.
+const KEYS_1: &[u8] = b"harbormint keys 1\n";
 const IDENTITY: &[u8] = b"harbormint identity 1\n";
 const SEALED: &[u8] = b"harbormint sealed 1\n";
 const SALT_BYTES: usize = 16;
@@ -41,9 +43,7 @@ pub fn read_keys(
     passphrase: Option<&Passphrase>,
 ) -> Result<(Federation, GuardianKeys), Error> {
     let parse = |bytes: &[u8]| {
-        let (bytes, sum) = bytes.split_last_chunk()?;
-        let is_whole = checksum(bytes.strip_prefix(KEYS)?) == *sum;
-        let (public, keys) = split(bytes).filter(|_| is_whole)?;
+        let (public, keys) = split(body(bytes)?)?;
         let federation = serde_json::from_slice(&public).ok()?;
         keys.owner(&federation).map(|_| (federation, keys))
     };
@@ -88,7 +88,7 @@ fn check_version(path: &Path, file: &[u8]) -> Result<(), Error> {
         let words = &line[..line.len() - "1\n".len()];
         file.starts_with(words) && !file.starts_with(line)
     };
-    if [KEYS, IDENTITY, SEALED].into_iter().any(differs) {
+    if [KEYS, IDENTITY, SEALED].into_iter().any(differs) && !file.starts_with(KEYS_1) {
         return Err(unusable(
             path,
             "its first line names a version that this program does not know",
@@ -133,9 +133,17 @@ fn checksum(body: &[u8]) -> [u8; 32] {
     hash("harbormint/1/key-file", body).0
 }
 
-/// The federation file and the keys, from a key file without its hash.
-fn split(key_file: &[u8]) -> Option<(Vec<u8>, GuardianKeys)> {
-    let (public, secret): (Vec<u8>, Vec<u8>) = decode(key_file.strip_prefix(KEYS)?).ok()?;
+/// A key file without its first line and its hash, unless the hash is wrong.
+fn body(key_file: &[u8]) -> Option<&[u8]> {
+    key_file.strip_prefix(KEYS_1).or_else(|| {
+        let (body, sum) = key_file.strip_prefix(KEYS)?.split_last_chunk()?;
+        (checksum(body) == *sum).then_some(body)
+    })
+}
+
+/// The federation file and the keys.
+fn split(body: &[u8]) -> Option<(Vec<u8>, GuardianKeys)> {
+    let (public, secret): (Vec<u8>, Vec<u8>) = decode(body).ok()?;
     Some((public, GuardianKeys::from_bytes(&Zeroizing::new(secret))?))
 }
 
@@ -178,7 +186,7 @@ mod fuzz {
     #[test]
     fn key_files() {
         let keys = GuardianKeys { identity: SigningKey::from_seed([1; 32]), shares: [].into() };
-        let seed = [KEYS, &encode(&(b"{}".as_slice(), keys.to_bytes().as_slice()))].concat();
+        let seed = encode(&(b"{}".as_slice(), keys.to_bytes().as_slice()));
         Target::new("whole key file", [seed]).with_byte_strings().run(split, drop);
     }
 
