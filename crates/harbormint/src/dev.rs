@@ -34,8 +34,8 @@ pub struct Command {
     first_port: Option<u16>,
 
     /// What each new note costs in a new federation [default: 0]
-    // Off, like the option of `harbormint setup run`, which says what it gains and why. Turn it on
-    // to try a wallet under a fee. See journal/fees-and-audit.md.
+    // A fee keeps strangers from filling the disks, and a federation on loopback has none. Turn it
+    // on to try a wallet under a fee. See journal/fees-and-audit.md.
     #[arg(long, value_name = "AMOUNT", value_parser = clap::value_parser!(u64).range(..=NOTE_FEE_MAX))]
     note_fee: Option<u64>,
 }

@@ -19,6 +19,11 @@ use harbormint_transport::address::every_interface;
 use super::{FederationFile, Identity, protect, roster};
 use crate::files;
 
+/// No fee suits every mint. `journal/fees-and-audit.md` and `journal/bug-30-linking.md` have the figures.
+const CHOOSE_A_FEE: &str = "agree on a fee with the other operators, and give it as --note-fee. \
+    With 1, each new note costs its holder one unit. With 0, payments are free, but anybody who \
+    holds one unit can fill your disks. A higher fee makes payers easier to recognize by amount";
+
 #[derive(Args)]
 pub struct Founder {
     /// Every guardian's code, this one's too, in any order. Leave them out to go on as before.
@@ -33,13 +38,9 @@ pub struct Founder {
     #[arg(long, value_name = "KEY,URL", value_parser = parse_reserve, requires = "codes")]
     reserve: Option<ReserveInfo>,
 
-    /// What a member pays for each new note. All must give the same, and it can never change.
-    // Gain: filling the guardians' disks by reissuing costs money, and nothing else stops that.
-    // This gain was not measured. Off, since members pay it for ever, nobody can be paid from it,
-    // and it leaves less for padding: at a fee of 10, amounts gave away 61 payers in 100. Turn it
-    // on if strangers can hold notes. See journal/fees-and-audit.md and journal/bug-30-linking.md.
-    #[arg(long, value_name = "AMOUNT", default_value_t = 0, requires = "codes")]
-    note_fee: u64,
+    /// What a member pays for each new note, or 0. All must give the same, and it can never change.
+    #[arg(long, value_name = "AMOUNT", requires = "codes")]
+    note_fee: Option<u64>,
 
     /// The others have finished with this fingerprint: keep the keys that were saved for it.
     // Gain: a founder that was cut short at the last step keeps its keys, and the others need not
@@ -160,8 +161,8 @@ impl Founder {
             return files::read_json(&self.charter).context("give the guardians' codes");
         };
         let (guardians, epochs) = (roster::from_codes(&self.codes)?, EpochRules::default());
-        let charter =
-            Charter { name, guardians, reserve, epochs, note_fee: NoteFee(Amount(self.note_fee)) };
+        let note_fee = NoteFee(Amount(self.note_fee.context(CHOOSE_A_FEE)?));
+        let charter = Charter { name, guardians, reserve, epochs, note_fee };
         charter.check()?;
         files::write_json(&self.charter, &charter)?;
         Ok(charter)

@@ -18,6 +18,9 @@ fn a_federation_is_founded_run_rebuilt_and_moved_by_hand() {
     let founders = Founders::new();
     let Founders { shell, ports, .. } = &founders;
 
+    let undecided = founders.terms("A").replace("--note-fee 0 ", "");
+    assert!(shell.fail(&format!("{} {undecided}", founders.run(0))).contains("agree on a fee"));
+
     // Guardian 3 is late. Guardian 2 restarts meanwhile, and need not be given the codes again.
     let found = |n: u8| shell.start(&format!("{} {}", founders.run(n), founders.terms("A")), &[]);
     let mut running = Vec::from([0, 1, 2].map(found));
@@ -221,7 +224,11 @@ impl Founders {
 
     fn terms(&self, mint: &str) -> String {
         let Self { ports, codes, reserve, .. } = self;
-        format!("--mint {mint} --reserve {reserve},http://{} {}", ports.reserve(), codes.join(" "))
+        format!(
+            "--mint {mint} --note-fee 0 --reserve {reserve},http://{} {}",
+            ports.reserve(),
+            codes.join(" ")
+        )
     }
 
     fn federation(&self) -> Federation {
