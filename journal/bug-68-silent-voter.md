@@ -4,7 +4,7 @@
 
 ## How it showed
 
-We were looking for why a long run had once had [15 changes of leader in 18 s](../docs/promises.md#what-cost-time). In simulation, one guardian of seven was down,
+We were looking for why a long run had once had [15 changes of leader in 18 s](promise-checks.md#what-cost-time). In simulation, one guardian of seven was down,
 one had a slow disk, and one cheat went on reporting but cast no useful vote. That is within f. Over 20 s, at 80 ms round trips:
 
 | the slow disk's fsync | the cheat is dead | it reports | it reports, after the first fix |
