@@ -23,7 +23,7 @@ struct Files {
     by_name: BTreeMap<(String, Vec<u8>), Arc<Mutex<Contents>>>,
     /// Writes to this partition fail.
     full: Option<&'static str>,
-    /// An fsync in this partition never returns.
+    /// An fsync in this partition never returns, if it has anything to save.
     hung: Option<&'static str>,
     /// What an fsync takes beyond the usual.
     slowness: Duration,
@@ -184,7 +184,8 @@ impl Blob for File {
 
     async fn sync(&self) -> Result<(), Error> {
         let written = self.contents.lock().written.clone();
-        if self.disk.0.lock().hung == Some(&self.partition) {
+        let is_hung = self.disk.0.lock().hung == Some(&self.partition);
+        if is_hung && written != self.contents.lock().synced {
             std::future::pending().await
         }
         let slowness = self.disk.0.lock().slowness;

@@ -8,7 +8,7 @@ use crate::Role;
 
 const LOG: &str = "ordering-log";
 const STANDING: &str = "ordering-standing";
-const MARKS: [&[u8]; 2] = [b"left", b"right"];
+const MARKS: [&[u8]; 2] = [b"mark.0", b"mark.1"];
 
 #[test]
 fn a_noticed_rollback_outlives_either_mark() {
@@ -44,15 +44,12 @@ fn rot_in_one_mark_costs_no_vote() {
         simulate(0, 4, async |world| {
             world.warm_up().await;
             world.cut_power(0);
-            let disk = &world.nodes[0].disk;
-            if disk.files(STANDING).iter().any(|(file, bytes)| file == name && bytes.len() > 10) {
-                disk.flip(STANDING, name, 10);
-            }
+            world.nodes[0].disk.flip(STANDING, name, 10);
             world.start(0);
             role_after_probe(world, 0).await
         })
     });
-    harbormint_known_bug::fails(100, "Recovering", || assert_eq!(roles, [Role::Voting; 2]));
+    assert_eq!(roles, [Role::Voting; 2]);
 }
 
 /// Guardians that start together also write their marks together.

@@ -25,42 +25,33 @@
 
 use std::time::{Duration, SystemTime};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Decode as _, DecodeExt as _, Encode as _};
 use commonware_consensus::{Viewable as _, simplex::scheme::ed25519::Scheme};
 use commonware_cryptography::certificate::Verifier as _;
 use commonware_parallel::Sequential;
-use commonware_storage::metadata::{self, Metadata};
-use commonware_utils::sequence::U64;
-use harbormint_disk::{Partition, Quarantine};
+use harbormint_disk::{Partition, Quarantine, Register};
 use tracing::{info, warn};
 
+use super::mark::Mark;
 use crate::{
     Error, Milestone, Role, Runtime,
     limits::OPTIMISTIC_VIEWS,
     network::Roster,
     simplex::{
-        vote_log::{
-            inspected::{Inspected, inspected},
-            journal::Journal,
-            vote_watermark::VoteWatermark,
-        },
+        vote_log::{journal::Journal, vote_watermark::VoteWatermark},
         votes::{Finalization, Vote, voter},
     },
-    wire::encode,
 };
-
-const KEY: U64 = U64::new(0);
 
 /// Marks the disk as whole once `prepare` has made it so, unless it has a mark already.
 pub(crate) async fn initialize(
     context: impl Runtime,
     prepare: impl Future<Output = Result<(), Error>>,
 ) -> Result<(), Error> {
-    let store = open_store(context, &Quarantine::default()).await?;
-    if store.get(&KEY).is_none() {
+    let mut store = Mark::open(&context, &Quarantine::default()).await?;
+    if store.get()?.is_none() {
         prepare.await?;
-        store.put_sync(KEY, encode(&Mark::Intact { floor: None })).await.map_err(Error::disk)?;
+        store.set(&context, Mark::Intact { floor: None }).await?;
     }
     Ok(())
 }
@@ -68,27 +59,12 @@ pub(crate) async fn initialize(
 pub(crate) struct Standing<E: Runtime> {
     disk: E,
     scheme: Scheme,
-    store: Option<Store<E>>,
+    store: Register<Mark>,
     mark: Mark,
     stage: Stage,
     /// The view of the last finalization on the disk at boot, or of a recovery's fresh block. Any
     /// later boot that may vote finds one at least as late.
     known_view: u64,
-}
-
-type Store<E> = Metadata<Inspected<E>, U64, Vec<u8>>;
-
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Mark {
-    /// The engine's journal has every vote above this finalization.
-    Intact {
-        floor: Option<Vec<u8>>,
-    },
-    Recovering,
-    /// Like `Intact`, but the log was damaged, and the new one may still be shorter.
-    Refilling {
-        floor: Option<Vec<u8>>,
-    },
 }
 
 enum Stage {
@@ -143,24 +119,14 @@ impl<E: Runtime> Standing<E> {
         (scheme, me): (Scheme, u8),
         quarantine: &Quarantine,
     ) -> Result<(Self, Option<Finalization>, VoteWatermark<E::Blob>), Error> {
-        let store = open_store(context.child("mark"), quarantine).await;
-        let store = match store.map_err(|it| it.judged(quarantine)) {
-            // A folder without a mark is taken for lost.
-            Err(Error::Damaged(what)) => {
-                warn!("{what} is damaged");
-                quarantine.take_all(&context, Partition::STANDING).await?;
-                open_store(context.child("new_mark"), quarantine).await?
-            }
-            store => store?,
-        };
-        let mark = store.get(&KEY).and_then(|bytes| borsh::from_slice(bytes).ok());
-        let (disk, mark) = (context.child("disk"), mark.unwrap_or(Mark::Recovering));
+        let store = Mark::open(&context, quarantine).await?;
+        let (disk, mark) = (context.child("disk"), Mark::of(&store));
         let (watermark, mut synced) = VoteWatermark::open(&context, quarantine).await?;
         let noted = (&watermark, &mut synced);
         let journal =
             Journal::read(context.child("journal"), (&scheme, me), quarantine, noted).await;
         let stage = Stage::Recovering(None);
-        let mut standing = Self { disk, scheme, store: Some(store), mark, stage, known_view: 0 };
+        let mut standing = Self { disk, scheme, store, mark, stage, known_view: 0 };
         let marked = match &standing.mark {
             Mark::Intact { floor } | Mark::Refilling { floor } => {
                 floor.clone().map_or(Some(None), |bytes| standing.decode(bytes).map(Some))
@@ -363,18 +329,14 @@ impl<E: Runtime> Standing<E> {
     }
 
     /// Persisted, because the peer that showed us the loss may be gone at the next boot.
-    ///
-    /// The store has two files, which take turns. Both get it, so either can stand in for the other.
     async fn begin_recovery(&mut self) -> Result<(), Error> {
         warn!("this disk is empty or old: following without voting until it has caught up");
         self.stage = Stage::Recovering(None);
-        self.write(Mark::Recovering).await?;
         self.write(Mark::Recovering).await
     }
 
     async fn write(&mut self, mark: Mark) -> Result<(), Error> {
-        let store = self.store.take().ok_or(Error::Stopped)?;
-        self.store = Some(store.put_sync(KEY, encode(&mark)).await.map_err(Error::disk)?);
+        self.store.set(&self.disk, mark.clone()).await?;
         self.mark = mark;
         Ok(())
     }
@@ -383,15 +345,4 @@ impl<E: Runtime> Standing<E> {
         let config = self.scheme.certificate_codec_config();
         Finalization::decode_cfg(bytes::Bytes::from(bytes), &config).ok()
     }
-}
-
-async fn open_store<E: Runtime>(context: E, quarantine: &Quarantine) -> Result<Store<E>, Error> {
-    let context = inspected(context, Partition::STANDING, quarantine.clone());
-    let partition = Partition::STANDING.name.into();
-    let config = metadata::Config { partition, codec_config: ((0..=1 << 16).into(), ()) };
-    let what = "the record of whether this disk may vote";
-    Metadata::init(context, config).await.map_err(|cause| match cause {
-        metadata::Error::Runtime(cause) => Error::reading(Partition::STANDING, cause),
-        metadata::Error::Corruption(cause) => Error::damaged(what, cause),
-    })
 }

@@ -1,7 +1,7 @@
-//! The disk as commonware's journal and metadata store see it when they open their files.
+//! The disk as commonware's journal sees it when it opens its files.
 //!
-//! Both stamp no version of ours, and both cut off in silence whatever fails its checksum, taking
-//! it for a torn write. This wrapper stamps the version, and keeps a copy of what may be damaged.
+//! It stamps no version of ours, and cuts off in silence whatever fails its checksum, taking that
+//! for a torn write. This wrapper stamps the version, and keeps a copy of what may be damaged.
 
 use std::{
     io,
@@ -66,14 +66,8 @@ impl<E: Storage> InspectedBlob<E> {
 
     async fn before_cut(&self, old: u64, len: u64) -> Result<(), Error> {
         let Rules { disk, partition, quarantine } = &*self.rules;
-        let is_harmless = if *partition == Partition::VOTES {
-            let cut = self.read_at(len, (old - len) as usize, ReadOptions::default());
-            looks_torn(cut.await?.coalesce().as_ref())
-        } else {
-            // A metadata store empties a bad file. It shortens one only for a shorter value.
-            len > 0
-        };
-        if is_harmless {
+        let cut = self.read_at(len, (old - len) as usize, ReadOptions::default()).await?;
+        if looks_torn(cut.coalesce().as_ref()) {
             return Ok(());
         }
         let copy = quarantine.keep_copy(disk, *partition, &self.name, (&self.inner, old));
