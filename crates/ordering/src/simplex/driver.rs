@@ -204,7 +204,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         if let Some(finalization) = &self.progress.finalization
             && finalization.view().get() > before.finalized_view()
         {
-            self.timeouts.finalized(finalization.view().get(), self.backlog.is_inherited(), now);
+            let (view, cost) = (finalization.view().get(), self.replica.peers().view_cost());
+            self.timeouts.finalized(view, self.backlog.is_inherited(), cost, now);
             self.reminder.postpone(now);
         }
         if let Some(newest) = self.progress.newest()
@@ -271,7 +272,10 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     fn answer(&mut self, now: SystemTime) {
-        if self.complaints.is_deposed() {
+        // Once a quorum has voted to end a term, more votes in it only lengthen a slow voter's queue.
+        let has_quit = |it: &u8| self.progress.has_quit(*it, self.progress.finalized_view());
+        let quitters = self.roster.guardians().filter(has_quit).count();
+        if self.complaints.is_deposed() || self.roster.committee().is_quorum(quitters) {
             self.questions.refuse(self.progress.term);
         }
         if let Some((view, digest)) = self.questions.verifying() {

@@ -125,7 +125,10 @@ impl Timeouts {
     }
 
     /// Notes a finalization, which `is_idle` if batches of earlier terms are still waiting.
-    pub fn finalized(&mut self, view: u64, is_idle: bool, now: SystemTime) {
+    ///
+    /// A quorum's disks take `view_cost` for each view. A leader waits at most half a timeout between
+    /// proposals, so shorter timeouts that do not fit that would build a queue, and cost the term.
+    pub fn finalized(&mut self, view: u64, is_idle: bool, view_cost: Duration, now: SystemTime) {
         if !is_idle {
             self.inherited = Duration::ZERO;
         }
@@ -133,7 +136,9 @@ impl Timeouts {
         let proposed = self.proposed.get(&view).copied().filter(|_| !is_idle);
         self.proposed = self.proposed.split_off(&(view + 1));
         let Some(proposed) = proposed else { return };
-        self.calm = if elapsed(proposed, now) < self.leader() / 2 { self.calm + 1 } else { 0 };
+        let halved = self.leader() / 2;
+        let fits_disks = view_cost <= halved / 2 || self.doublings > LAG_DOUBLINGS_MAX;
+        self.calm = if elapsed(proposed, now) < halved && fits_disks { self.calm + 1 } else { 0 };
         if self.calm == CALM_FINALIZATIONS {
             self.calm = 0;
             self.doublings = self.doublings.saturating_sub(1);
