@@ -13,7 +13,8 @@ use commonware_p2p::Sender;
 use super::{Replica, lane::Lane};
 use crate::Validator;
 
-/// A batch is overdue after this many leader timeouts.
+/// A batch is overdue after this many leader timeouts, and the time that the leader is given to
+/// fetch a burst. An earlier canary would wait behind that burst, and be held against the leader.
 const OVERDUE_TIMEOUTS: u32 = 2;
 
 impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
@@ -22,8 +23,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     /// One canary answers for all batches that came before it, and an empty batch calls for none.
     /// So an idle mint comes to rest, however slow it is and whatever is left in its lanes.
     pub fn send_canary(&mut self, now: SystemTime) {
-        let patience = self.timing.leader_timeout * OVERDUE_TIMEOUTS;
         let calls_for_one = |(lane, ordered): (&Lane<_>, _)| {
+            let patience = self.timing.leader_timeout * OVERDUE_TIMEOUTS + lane.burst_time();
             let last_overdue = lane.reach(ordered, |_, held| held.has_waited(patience, now));
             let overdue = lane.path(ordered, &last_overdue).unwrap_or_default();
             let mut batches = overdue.iter().filter_map(|tip| lane.get(tip));
