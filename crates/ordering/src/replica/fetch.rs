@@ -11,7 +11,7 @@ use crate::{Digest, Tip, limits::PEER_REQUESTS_MAX, metrics::Metrics};
 /// For how many timeouts a peer that failed to answer is the last choice.
 const SHUN_TIMEOUTS: u32 = 16;
 
-/// For how many more timeouts a request may wait at a peer that is answering others.
+/// For how many more timeouts a request may wait while other answers keep coming.
 const QUEUE_TIMEOUTS: u32 = 8;
 
 /// Named by hash, so any peer's answer will do.
@@ -58,7 +58,7 @@ pub(super) struct Fetcher {
     requests: BTreeMap<Item, Request>,
     /// A peer that left a request unanswered is the last choice until then.
     shunned_until: Vec<SystemTime>,
-    last_answer: Vec<SystemTime>,
+    last_answer: SystemTime,
     turn: usize,
 }
 
@@ -119,19 +119,19 @@ impl Request {
 
 impl Fetcher {
     pub fn new(guardians: usize) -> Self {
-        let never = vec![SystemTime::UNIX_EPOCH; guardians];
+        let never = SystemTime::UNIX_EPOCH;
         Self {
             congestion: Congestion::new(guardians),
             requests: BTreeMap::new(),
-            shunned_until: never.clone(),
+            shunned_until: vec![never; guardians],
             last_answer: never,
             turn: 0,
         }
     }
 
     /// Notes that a peer sent something that we asked for.
-    pub fn answered(&mut self, peer: u8, now: SystemTime) {
-        self.last_answer[usize::from(peer)] = now;
+    pub fn answered(&mut self, now: SystemTime) {
+        self.last_answer = now;
     }
 
     /// Notes an answer that begins with `item`, whether or not we still need it.
@@ -177,7 +177,9 @@ impl Fetcher {
                 .filter(|_| old.is_none())
                 .find_map(|it| it.continued(need, timeout, now));
             let mut request = old.or(begun).map_or(fresh, |old| Request { need, ..old });
-            if request.is_due(allowance, peers, now) && !self.is_queued(&request, timeout, now) {
+            if request.is_due(allowance, peers, now)
+                && !self.is_queued(&request, allowance, timeout, now)
+            {
                 due.push(need.item);
             } else if let Some(peer) = request.asked {
                 load[usize::from(peer)] += 1;
@@ -223,12 +225,19 @@ impl Fetcher {
         asks
     }
 
-    /// Whether an overdue request may just be behind our others, which the peer is answering.
-    fn is_queued(&self, request: &Request, timeout: Duration, now: SystemTime) -> bool {
-        let is_busy = |peer: u8| now < self.last_answer[usize::from(peer)] + timeout;
+    /// Whether an overdue request's answer may just be behind others. All peers share our link, so
+    /// it does not matter whose those are.
+    fn is_queued(
+        &self,
+        request: &Request,
+        allowance: Duration,
+        timeout: Duration,
+        now: SystemTime,
+    ) -> bool {
         request.need.is_final()
-            && request.asked.is_some_and(is_busy)
-            && now < request.due + QUEUE_TIMEOUTS * timeout
+            && request.asked.is_some()
+            && now < self.last_answer + timeout
+            && now < request.due + allowance + QUEUE_TIMEOUTS * timeout
     }
 
     /// A first request goes to the most promising peer. Later ones go round all that are up, so
