@@ -11,3 +11,10 @@ pub fn shifted(seed: u64) -> u64 {
     let parse = |shift: String| shift.parse::<u32>().expect("HARBORMINT_SEED is a whole number");
     seed ^ u64::from(env::var("HARBORMINT_SEED").map_or(0, parse)) << 32
 }
+
+/// The least of `samples` that `percent` of them do not exceed.
+pub fn percentile<T: Copy + Ord>(samples: &[T], percent: usize) -> T {
+    let mut sorted = samples.to_vec();
+    sorted.sort_unstable();
+    sorted[(sorted.len() * percent).div_ceil(100).max(1) - 1]
+}

@@ -1,7 +1,7 @@
 //! All guardians are up and honest.
 
 use super::world::{ms, simulate};
-use crate::PAYLOAD_BYTES_MAX;
+use crate::{PAYLOAD_BYTES_MAX, limits::SECTION_BYTES};
 
 #[test]
 fn batches_are_ordered_in_five_hops() {
@@ -68,9 +68,15 @@ fn pruning_bounds_the_disk() {
     simulate(0, 4, async |world| {
         (world.history().retention, world.history().payload_bytes) = (Some(20), 2000);
         world.warm_up().await;
-        world.wait(10_000).await;
-        let ordered = world.history().ordered.len() * 2000;
-        assert!(world.nodes[0].disk.bytes() < ordered / 8);
+        let mut sizes = Vec::new();
+        for _ in 0..1000 {
+            world.wait(10).await;
+            sizes.push(world.nodes[0].disk.bytes());
+        }
+        // Whole files are deleted, so the size goes up and down by one of those.
+        let bound = world.history().ordered.len() * 2000 / 8;
+        let [median, most] = [50, 100].map(|percent| harbormint_seeds::percentile(&sizes, percent));
+        assert!(median < bound && most < bound + SECTION_BYTES as usize, "{median}, {most}");
         world.cut_power(0);
         world.start(0);
         world.settle(5, &[]).await;
