@@ -22,6 +22,7 @@ use anyhow::{Context, Result, ensure};
 use harbormint_guardian::Status;
 use harbormint_protocol::{Federation, GuardianId};
 use rustix::process::Signal;
+use tempfile::TempDir;
 
 use self::process::Process;
 pub use self::{
@@ -40,6 +41,9 @@ pub struct Local {
     // Before `ports`, so that the processes are gone when the ports are given back.
     running: BTreeMap<Node, Process>,
     ports: Ports,
+    /// For the guardians' run files, if this system has a tmpfs. They must not outlast the federation,
+    /// since a benchmark uses the same keys again.
+    memory: Option<TempDir>,
 }
 
 /// One process of a federation.
@@ -71,7 +75,8 @@ impl Local {
     /// Takes up a federation whose keys and data are in place. `program` is the `harbormint` binary.
     pub fn new(program: &Path, federation: Federation, layout: Layout, ports: Ports) -> Self {
         let (launches, running) = Default::default();
-        Self { program: program.into(), federation, layout, launches, running, ports }
+        let memory = TempDir::with_prefix_in("harbormint-local-", "/dev/shm").ok();
+        Self { program: program.into(), federation, layout, launches, running, ports, memory }
     }
 
     /// The `harbormint` binary.
@@ -145,6 +150,12 @@ impl Local {
     pub fn restart(&mut self, node: Node) -> Result<()> {
         self.kill(node)?;
         self.start(node)
+    }
+
+    /// Takes from a guardian that is not running what a reboot would: its run file.
+    pub fn clear_memory(&self, node: Node) -> Result<()> {
+        let folder = self.run_folder(node).filter(|folder| folder.exists());
+        Ok(folder.map_or(Ok(()), fs::remove_dir_all)?)
     }
 
     /// Freezes `node`. Its connections stay open.
@@ -234,6 +245,11 @@ impl Local {
         process?.signal(signal).context(node)
     }
 
+    /// Where a guardian keeps its run file.
+    pub fn run_folder(&self, node: Node) -> Option<PathBuf> {
+        self.memory.as_ref().map(|memory| memory.path().join(node.to_string()))
+    }
+
     fn usual_command_line(&self, node: Node) -> Vec<OsString> {
         let Self { layout, ports, .. } = self;
         match node {
@@ -245,7 +261,7 @@ impl Local {
             },
             Node::Guardian(id) => {
                 let [peers, clients, http] = ports.guardian(id).map(|address| address.to_string());
-                arguments! {
+                let mut line = arguments! {
                     "guardian",
                     "--federation" = layout.federation(),
                     "--keys" = layout.keys(node),
@@ -253,7 +269,11 @@ impl Local {
                     "--listen-peers" = peers,
                     "--listen-clients" = clients,
                     "--listen-http" = http,
+                };
+                if let Some(folder) = self.run_folder(node) {
+                    line.extend(["--run".into(), folder.into()]);
                 }
+                line
             }
             Node::Gateway(number) => arguments! {
                 "gateway",

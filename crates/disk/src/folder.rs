@@ -53,6 +53,8 @@ impl Folder {
                 match partition.open(disk, &name).await {
                     // Damage is left to the code that can repair the file.
                     Ok(_) | Err(Error::Damaged { .. }) => {}
+                    // A released folder, whose marker is replaced once all has been checked.
+                    Err(Error::Version { found: 1, .. }) if *partition == Partition::OWNER => {}
                     Err(error) => return Err(error),
                 }
             }

@@ -19,13 +19,18 @@ pub struct Partition<'a> {
 
 impl Partition<'static> {
     /// An empty file whose name says which federation the folder belongs to.
-    pub const OWNER: Self = Self { name: "federation", version: 1 };
+    ///
+    /// Its version is that of the folder as a whole. Version 2 keeps earlier releases away from new
+    /// kinds of record and entry, which they would take for damage or skip.
+    pub const OWNER: Self = Self { name: "federation", version: 2 };
     /// An empty file whose name is the identity of the guardian that has run on the folder.
     pub const GUARDIAN: Self = Self { name: "guardian", version: 1 };
     /// The newest certified checkpoints.
     pub const CHECKPOINTS: Self = Self { name: "checkpoints", version: 3 };
     /// The spent set and the records.
     pub const SEGMENTS: Self = Self { name: "segments", version: 2 };
+    /// The digest of each block that has been applied.
+    pub const LINEAGE: Self = Self { name: "lineage", version: 1 };
     /// Proofs against cheats.
     pub const PROOFS: Self = Self { name: "proofs", version: 1 };
     /// A receipt that the ledger has lost.
@@ -49,6 +54,7 @@ impl Partition<'static> {
         Self::GUARDIAN,
         Self::CHECKPOINTS,
         Self::SEGMENTS,
+        Self::LINEAGE,
         Self::PROOFS,
         Self::HALT,
         Self::LOG,
@@ -67,7 +73,9 @@ impl Partition<'_> {
     pub fn can_hold(self, name: &[u8]) -> bool {
         match self {
             Partition::OWNER | Partition::GUARDIAN | Partition::SEGMENTS => name.len() == 32,
-            Partition::CHECKPOINTS | Partition::LOG | Partition::VOTES => name.len() == 8,
+            Partition::CHECKPOINTS | Partition::LINEAGE | Partition::LOG | Partition::VOTES => {
+                name.len() == 8
+            }
             Partition::PROOFS => str::from_utf8(name).is_ok_and(is_charge),
             Partition::HALT => name == b"receipt",
             Partition::WATERMARK => matches!(name, b"end" | b"votes"),

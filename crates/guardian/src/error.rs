@@ -26,6 +26,8 @@ pub enum Error {
          first, and never run two guardians with one key file"
     )]
     FolderInUse(PathBuf),
+    #[error("cannot use the run file (is its tmpfs full?): {0}")]
+    RunFile(io::Error),
     #[error("cannot listen on {0}: {1}")]
     Listen(std::net::SocketAddr, String),
     #[error(transparent)]

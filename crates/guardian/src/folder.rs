@@ -1,14 +1,14 @@
 //! The data folder: making it, and seeing that it is ours before anything in it is touched.
 
 use commonware_runtime::Storage;
-use harbormint_disk::{Folder, Partition};
+use harbormint_disk::{Error as FileError, Folder, Partition};
 use harbormint_protocol::{Federation, GuardianKeys, encode, hash};
 
 use crate::{Certified, Error, Runtime, checkpoint::shelf};
 
 /// Makes the data folder of a guardian that has never voted. `opening` is for benchmarks.
 ///
-/// Only for a mint that has never been open. A guardian whose folder was lost starts with an empty one.
+/// It passes the gate like any other, so it cannot reopen a mint that has had a ledger.
 pub async fn initialize_folder<E: Runtime>(
     context: E,
     federation: &Federation,
@@ -21,7 +21,7 @@ pub async fn initialize_folder<E: Runtime>(
     Ok(harbormint_ordering::initialize(context).await?)
 }
 
-/// Marks the folder as this federation's, unless it is another's or of another version.
+/// Marks the folder as this federation's, and as of this version, unless it is another's or of a later one.
 pub(crate) async fn claim(
     disk: &impl Storage,
     folder: &Folder,
@@ -33,7 +33,12 @@ pub(crate) async fn claim(
     if Partition::OWNER.names(disk).await?.iter().any(|owner| *owner != name) {
         return Err(Error::ForeignFolder);
     }
-    folder.quarantine().open_or_replace(disk, Partition::OWNER, &name).await?;
+    let quarantine = folder.quarantine();
+    match quarantine.open_or_replace(disk, Partition::OWNER, &name).await {
+        Err(FileError::Version { .. }) => Partition::OWNER.remove(disk, &name).await?,
+        opened => return Ok(opened.map(drop)?),
+    }
+    Partition::OWNER.open(disk, &name).await?;
     Ok(())
 }
 

@@ -2,10 +2,12 @@
 
 use std::sync::{Arc, atomic::AtomicUsize};
 
+use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
     Acceptance, Bulletin, Federation, GuardianId, GuardianKeys, Header, OpenBulletin, Statement,
 };
+use harbormint_reserve::Error as ReserveError;
 use harbormint_transport::fair::Rewarded;
 use tokio::sync::{Semaphore, mpsc};
 
@@ -13,6 +15,7 @@ use crate::{
     Conviction, Monitor, Runtime,
     cpu_pool::CpuPool,
     lag::Lag,
+    limits::RESERVE_TIMEOUT,
     lock::WriterFirst,
     lost_history::LostHistory,
     metrics::Metrics,
@@ -54,6 +57,17 @@ impl<E: Runtime> Guardian<E> {
     pub fn give_merit(&self, session: &Outbox, acceptance: Acceptance) {
         if self.rewarded.is_first(acceptance.position.0) {
             session.resources().add_merit();
+        }
+    }
+
+    /// The reserve's answer to `call`, if it comes in time.
+    pub async fn ask_reserve<T>(
+        &self,
+        call: impl Future<Output = Result<T, ReserveError>>,
+    ) -> Result<T, ReserveError> {
+        select! {
+            answer = call => answer,
+            () = self.context.sleep(RESERVE_TIMEOUT) => Err(ReserveError::Unknown("it is too slow".into())),
         }
     }
 

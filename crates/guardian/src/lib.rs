@@ -15,8 +15,8 @@
 //!
 //! A session pays for each of the first three steps, as `serve/resources.rs` says.
 //! `run.rs` starts these steps and joins their queues, and `guardian.rs` holds what they share.
-//! `follow.rs` takes the blocks from ordering and decides when the guardian may answer, and
-//! [`checkpoint`] lets it catch up. `lost_history` halts it if the ledger lacks a receipt.
+//! `follow.rs` takes the blocks from ordering, and [`checkpoint`] lets it catch up. `lifecycle` says
+//! when the guardian may vote, answer and pay. `lost_history` halts it if the ledger lacks a receipt.
 //! The double-spend check is not here but in the ledger:
 //! [`ReadSet::judge`](harbormint_ledger::ReadSet::judge).
 //!
@@ -39,6 +39,7 @@ mod folder;
 mod follow;
 mod guardian;
 mod lag;
+mod lifecycle;
 mod limits;
 mod lock;
 mod lost_history;
@@ -62,6 +63,10 @@ pub use docket::Conviction;
 pub use error::Error;
 pub use folder::initialize_folder;
 pub use harbormint_disk::Folder;
+pub use lifecycle::{
+    gate::{Wait, Witness},
+    run_file::RunFile,
+};
 pub use limits::PAGE_CREDITS_MAX;
 pub use misconduct::Misconduct;
 pub use process::{Config, dashboard, initialize, initialize_from, secrets, serve};

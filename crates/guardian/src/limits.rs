@@ -57,10 +57,14 @@ pub const RESERVE_CALLS_MAX: usize = 32;
 pub const DEPOSIT_WAIT_MAX: Duration = Duration::from_secs(10);
 /// How long the reserve has to answer.
 pub const RESERVE_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long after its start a guardian waits for the reserve's latest payouts before it serves, and
-/// how soon it asks again if none came.
-pub const COMPARE_PATIENCE: Duration = Duration::from_secs(1);
-/// Between comparisons of the ledger with those payouts.
+/// How soon a guardian that starts asks the reserve again, if no answer came.
+pub const RESERVE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time between two of a guardian's rows. Each costs the reserve a share of an fsync.
+pub const ROW_INTERVAL: Duration = Duration::from_millis(250);
+/// How often an unchanged row is put again, in case the reserve has gone back to a backup. A
+/// guardian that waits reads the rows as often.
+pub const ROW_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// Between comparisons of the ledger with the reserve's latest payouts.
 pub const COMPARE_INTERVAL: Duration = Duration::from_secs(30);
 /// How long a session waits for the verdict on the receipt that it has shown.
 pub const SHOWN_WAIT_MAX: Duration = Duration::from_secs(1);

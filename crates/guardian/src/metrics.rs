@@ -40,6 +40,7 @@ pub(crate) struct Metrics {
     pub free_time_waiting: Gauge,
     pub free_time_spent_ms: Gauge,
     pub live: Gauge,
+    pub unsecured_blocks: Gauge,
     pub position: Gauge,
     pub certified_epoch: Gauge,
     pub quarantine_files: Gauge,
@@ -80,6 +81,8 @@ impl Metrics {
             free_time_waiting: context.gauge("free_time_waiting", "Work that waits for free time"),
             free_time_spent_ms: context
                 .gauge("free_time_spent_ms", "Free time given since the start"),
+            unsecured_blocks: context
+                .gauge("unsecured_blocks", "Blocks answered from since its row at the reserve"),
             live: context.gauge("live", "1 while this guardian votes and answers"),
             position: context.gauge("position", "Changes applied to the ledger"),
             certified_epoch: context.gauge("certified_epoch", "The newest checkpoint on disk"),

@@ -16,7 +16,7 @@ use harbormint_disk::Folder;
 use harbormint_ledger::Books;
 use harbormint_ordering::{self as ordering, Timing, roster};
 use harbormint_protocol::{Federation, GuardianKeys};
-use harbormint_reserve::Reserve;
+use harbormint_reserve::{Reserve, RowKeeper};
 use harbormint_store::{Files, Manifest, Store, transfer};
 use harbormint_transport::{
     fair::Rewarded,
@@ -26,7 +26,7 @@ use rand_core::CryptoRng;
 use tokio::sync::{Mutex as AsyncMutex, Semaphore, mpsc, watch};
 
 use crate::{
-    Channels, Checkpoint, Error, Monitor,
+    Channels, Checkpoint, Error, Monitor, RunFile,
     checkpoint::{
         self,
         catch_up::{self, CatchUp},
@@ -36,9 +36,11 @@ use crate::{
     },
     connect,
     cpu_pool::CpuPool,
-    docket, folder, follow,
+    docket, folder,
+    follow::{self, Witnesses},
     guardian::Guardian,
     lag::Lag,
+    lifecycle::{lineage::Lineage, rows},
     limits::{
         LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S, SHARED_QUEUE_REQUESTS_MAX,
         SIGN_JOBS_MAX,
@@ -75,6 +77,8 @@ pub struct Setup<R> {
     pub keys: Arc<GuardianKeys>,
     /// Where the runtime's storage lies.
     pub folder: Folder,
+    /// What outlasts the process, but neither a reboot nor a backup.
+    pub run_file: RunFile,
     /// Where the backing is kept.
     pub reserve: R,
     /// Where to listen for the other guardians.
@@ -100,7 +104,10 @@ pub struct Setup<R> {
 type Task = Handle<Result<Infallible, Error>>;
 
 /// Runs a guardian until something stops it.
-pub async fn run<E: Runtime>(context: E, setup: Setup<impl Reserve>) -> Result<Infallible, Error> {
+pub async fn run<E: Runtime>(
+    context: E,
+    setup: Setup<impl Reserve + RowKeeper>,
+) -> Result<Infallible, Error> {
     let channels = connect(&context, &setup)?;
     run_on(context.child("clients"), context, setup, channels).await
 }
@@ -112,7 +119,7 @@ pub async fn run<E: Runtime>(context: E, setup: Setup<impl Reserve>) -> Result<I
 pub async fn run_on<E: Runtime>(
     front: E,
     context: E,
-    setup: Setup<impl Reserve>,
+    setup: Setup<impl Reserve + RowKeeper>,
     channels: Channels<impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>>,
 ) -> Result<Infallible, Error> {
     let Setup { federation, keys, reserve, monitor, .. } = setup;
@@ -191,6 +198,7 @@ pub async fn run_on<E: Runtime>(
         files: files.clone(),
         ordering: ordering.clone(),
         offers,
+        lineage: Arc::new(Lineage::open(context.child("lineage"), quarantine.clone()).await?),
         quarantine: quarantine.clone(),
     };
     let shelf = Arc::new(AsyncMutex::new(shelf));
@@ -203,11 +211,20 @@ pub async fn run_on<E: Runtime>(
     let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };
     let commons = Commons::start(front.child("commons"), setup.free_time_per_second);
     let (go_live, live) = watch::channel(false);
+    let (hear_rows, rows) = watch::channel(None);
+    let witnesses = Witnesses { run_file: setup.run_file.clone(), rows };
+    let rows =
+        rows::run(guardian.clone(), reserve.clone(), ordering.status(), setup.run_file, hear_rows);
 
     let scrub = files.clone().scrub(NZU64!(SCRUB_BYTES_PER_S));
     context.child("scrub").spawn(|_| scrub);
     first_failure([
-        spawn(&context, "follow", follow::run(catch_up, events, ordering.clone(), go_live)),
+        spawn(
+            &context,
+            "follow",
+            follow::run(catch_up, events, ordering.clone(), witnesses, go_live),
+        ),
+        spawn(&context, "rows", rows),
         spawn(&context, "notary", notary),
         spawn(&context, "readiness", readiness::run(guardian.clone(), ordering.clone(), gauges)),
         spawn(&context, "repair", catch_up::repair(files.clone(), fetcher)),

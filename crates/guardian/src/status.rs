@@ -3,7 +3,8 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
-    sync::{Arc, Weak, atomic::AtomicBool},
+    mem::discriminant,
+    sync::{Arc, Weak},
     time::SystemTime,
 };
 
@@ -18,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{
-    Conviction, Readiness, Totals, lost_history::roll_call::RollCall, metrics::Metrics,
-    readiness::watchdog::Pulse, state::CreditList,
+    Conviction, Readiness, Totals, Wait, lifecycle::Lifecycle, lost_history::roll_call::RollCall,
+    metrics::Metrics, readiness::watchdog::Pulse, state::CreditList,
 };
 
 /// A window on a running guardian.
@@ -29,8 +30,7 @@ pub struct Monitor {
     convictions: Arc<Mutex<Vec<Conviction>>>,
     /// The newest certified checkpoint on its disk, encoded.
     pub(crate) certified: Arc<Mutex<Option<Bytes>>>,
-    /// Whether its ledger is past all that it has signed. A halted guardian's phase does not say.
-    pub(crate) is_settled: Arc<AtomicBool>,
+    lifecycle: Arc<Mutex<Lifecycle>>,
     /// The guardian puts it to its peers for as long as it is here.
     pub(crate) roll_call: Arc<Mutex<Option<RollCall>>>,
     pub(crate) pulse: Arc<Pulse>,
@@ -97,6 +97,8 @@ pub enum Phase {
     Starting,
     /// Waiting to hear from enough peers to know whether its disk is up to date.
     Probing,
+    /// No witness has confirmed that its data folder is current. It follows, and signs nothing.
+    Waiting(Wait),
     /// Its disk was empty or old. It follows without voting.
     Recovering,
     /// Fetching the state of a certified checkpoint.
@@ -122,6 +124,16 @@ pub enum Phase {
         /// The position of the receipt that the ledger lacks.
         receipt_position: Position,
     },
+}
+
+impl Phase {
+    /// Whether the two differ only in their numbers.
+    fn is_like(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Waiting(a), Self::Waiting(b)) => discriminant(a) == discriminant(b),
+            _ => discriminant(self) == discriminant(other),
+        }
+    }
 }
 
 impl Status {
@@ -159,7 +171,7 @@ impl Monitor {
             status: Arc::new(Mutex::new(status)),
             convictions: Arc::default(),
             certified: Arc::default(),
-            is_settled: Arc::default(),
+            lifecycle: Arc::new(Mutex::new(Lifecycle::AT_START)),
             roll_call: Arc::default(),
             pulse: Arc::default(),
             instruments: Arc::default(),
@@ -182,6 +194,22 @@ impl Monitor {
 
     pub(crate) fn update(&self, update: impl FnOnce(&mut Status)) {
         update(&mut self.status.lock());
+    }
+
+    /// What the guardian may do.
+    pub(crate) fn lifecycle(&self) -> Lifecycle {
+        *self.lifecycle.lock()
+    }
+
+    pub(crate) fn enter(&self, lifecycle: Lifecycle) {
+        *self.lifecycle.lock() = lifecycle;
+        let phase = lifecycle.phase();
+        self.update(|status| {
+            if !status.phase.is_like(&phase) {
+                tracing::info!(position = %status.mark.position, "{phase}");
+            }
+            status.phase = phase;
+        });
     }
 
     pub(crate) fn attach(&self, instruments: Instruments) {
@@ -233,6 +261,7 @@ impl fmt::Display for Phase {
         match self {
             Self::Starting => write!(f, "starting: reading the data folder"),
             Self::Probing => write!(f, "starting: waiting to hear from enough other guardians"),
+            Self::Waiting(wait) => write!(f, "waiting: {wait}"),
             Self::Recovering => write!(f, "recovering: the data folder was empty or old"),
             Self::CatchingUp { total_bytes: 0, .. } => {
                 write!(f, "catching up: moving to the newest checkpoint")

@@ -137,6 +137,7 @@ fn spawn_guardian(me: usize, folder: &Path) -> Handle<Option<Instant>> {
         initialize(context.child("ceremony")).await.expect("the folder is writable");
         let started = start(context.child("ordering"), config, Lenient, channels).await;
         let (handle, mut events) = started.expect("the folder is empty");
+        handle.open();
         hand_over.send(handle).expect("the caller waits");
         while let Ok(event) = events.recv().await {
             let Event::Block(block) = event else { continue };

@@ -1,5 +1,7 @@
 //! A block with the certificate that makes it final.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::Encode as _;
 use harbormint_crypto::ed25519::SigningKey;
@@ -8,6 +10,7 @@ use harbormint_transport::keys::{self, PeerKey};
 
 use crate::{
     Anchor, Cut,
+    limits::{GUARDIANS_MAX, certificate_bytes_max},
     simplex::{finalization_of, sign_finalization},
 };
 
@@ -19,6 +22,7 @@ pub struct FinalBlock {
     /// The block.
     pub cut: Cut,
     /// The finalize votes of t guardians for the block's digest, in the engine's encoding.
+    #[borsh(deserialize_with = "read_finalization")]
     pub finalization: Vec<u8>,
 }
 
@@ -56,4 +60,14 @@ impl FinalBlock {
 /// The guardians' identity keys, as [`Config::roster`](crate::Config::roster) takes them.
 pub fn roster(federation: &Federation) -> Result<Vec<PeerKey>, harbormint_transport::Error> {
     federation.charter().guardians.iter().map(|it| keys::to_peer(&it.identity)).collect()
+}
+
+/// Borsh would set aside up to 1 MiB for a byte string, whatever follows its length.
+fn read_finalization(reader: &mut impl io::Read) -> io::Result<Vec<u8>> {
+    let len = u32::deserialize_reader(reader)? as usize;
+    if len > certificate_bytes_max(GUARDIANS_MAX) {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut bytes = vec![0; len];
+    reader.read_exact(&mut bytes).map(|()| bytes)
 }

@@ -1,11 +1,11 @@
 //! What a guardian sees of ordering while it runs: a handle to call and a stream of events.
 
-use std::time::SystemTime;
+use std::{sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use tokio::sync::{mpsc, watch};
 
-use crate::{Anchor, AppendError, Error, Evidence, limits::PAYLOAD_BYTES_MAX};
+use crate::{Anchor, AppendError, Error, Evidence, FinalBlock, limits::PAYLOAD_BYTES_MAX};
 
 /// Feeds and steers ordering. `C` is the validator's [`Checked`](crate::Validator::Checked).
 #[derive(Clone)]
@@ -28,6 +28,27 @@ impl<C> Handle<C> {
             return Err(AppendError::Size(payload.len()));
         }
         self.appends.send((payload, checked)).await.map_err(|_| AppendError::Stopped)
+    }
+
+    /// Lets ordering sign votes and milestones, once its probe or its recovery has ended too.
+    ///
+    /// Until then it only fetches, serves and delivers final blocks, answers probes, and sends the
+    /// empty batch that leads to [`Status::fresh_height`].
+    pub fn open(&self) {
+        self.wishes.send_if_modified(|wishes| !std::mem::replace(&mut wishes.is_open, true));
+    }
+
+    /// Says that the federation has never had a ledger, so that an empty disk has lost nothing.
+    pub fn begin_anew(&self) {
+        self.wishes.send_if_modified(|wishes| !std::mem::replace(&mut wishes.is_new, true));
+    }
+
+    /// Has the blocks up to `block` fetched and delivered, if it is valid and we do not vote yet.
+    pub fn reach(&self, block: &FinalBlock) {
+        self.wishes.send_if_modified(|wishes| {
+            let is_news = wishes.reach.as_deref() != Some(block);
+            is_news.then(|| wishes.reach = Some(Arc::new(block.clone()))).is_some()
+        });
     }
 
     /// Lets blocks up to `height` be deleted. No later start may use an anchor below it.
@@ -91,6 +112,10 @@ pub struct Status {
     pub delivered_height: u64,
     /// The greatest height known to be final.
     pub finalized_height: u64,
+    /// The highest certificate in the log. Every block is delivered with one at or above it fsynced.
+    ///
+    /// It may be lower only after a jump, or in a log that an earlier release has written.
+    pub proof: Option<Arc<FinalBlock>>,
     /// The height of a final block that was made after this start, once we have come to one.
     ///
     /// It is above every block that was final before, whatever has happened to this guardian's disk.
@@ -133,6 +158,8 @@ pub struct Extent {
 pub enum Role {
     /// It is asking its peers whether they hold anything from it that its disk does not.
     Probing,
+    /// They have shown it nothing of the kind. It follows, and waits for [`Handle::open`].
+    Waiting,
     /// Its disk was empty or old. It follows, and must neither vote nor answer.
     Recovering,
     /// It votes. It may answer once it has come to [`Status::fresh_height`].
@@ -195,4 +222,7 @@ pub(crate) struct Wishes {
     pub certified: u64,
     pub ready: bool,
     pub jump: Option<Anchor>,
+    pub is_open: bool,
+    pub is_new: bool,
+    pub reach: Option<Arc<FinalBlock>>,
 }

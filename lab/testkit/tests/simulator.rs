@@ -72,6 +72,11 @@ fn nobody_answers_when_all_lack_a_folder() {
 }
 
 #[test]
+fn more_than_f_backups_answer_nobody_and_the_true_disks_reopen_the_mint() {
+    endure(Ordeal::Backups, 0..8, "more than f disks were rolled back");
+}
+
+#[test]
 fn nobody_is_answered_during_a_slow_replay() {
     endure(Ordeal::SlowReplay, 0..4, "fault: CrashOne");
 }

@@ -11,7 +11,8 @@ use harbormint_store::{Files, Manifest};
 
 use super::{Certified, Checkpoint, offers::Offers};
 use crate::{
-    Error, Runtime, checked::Checked, guardian::Guardian, limits::CHECKPOINTS_KEPT, metrics::show,
+    Error, Runtime, checked::Checked, guardian::Guardian, lifecycle::lineage::Lineage,
+    limits::CHECKPOINTS_KEPT, metrics::show,
 };
 
 const PARTITION: Partition = Partition::CHECKPOINTS;
@@ -23,6 +24,7 @@ pub(crate) struct Shelf<E: Runtime> {
     pub files: Files<E>,
     pub ordering: Handle<Checked>,
     pub offers: Arc<Mutex<Offers>>,
+    pub lineage: Arc<Lineage<E>>,
     pub quarantine: Quarantine,
 }
 
@@ -104,6 +106,8 @@ impl<E: Runtime> Shelf<E> {
             self.files.set_aside_strays().await?;
         }
         if certified.checkpoint.epoch > self.epoch() {
+            // No later start replays the blocks before this checkpoint.
+            self.lineage.save(certified.checkpoint.anchor.height()).await?;
             write(&guardian.context, &certified).await?;
             tracing::debug!(epoch = certified.checkpoint.epoch, "kept a certified checkpoint");
             self.kept.push_back(certified);

@@ -23,7 +23,7 @@ use harbormint_disk::{Partition, Quarantine, whole};
 use harbormint_protocol::{Position, ShownReceipt, decode, encode};
 
 use crate::{
-    Error, Phase, Runtime,
+    Error, Runtime,
     guardian::Guardian,
     limits::{FOLLOW_INTERVAL, SHOWN_WAIT_MAX},
     metrics::{Stage, show},
@@ -42,34 +42,18 @@ struct Known {
     proof: Option<Arc<ShownReceipt>>,
     /// The furthest true receipt that was ahead of the ledger, until a quorum is asked about it.
     ahead: Option<Arc<ShownReceipt>>,
-    /// The ledger is past all that this guardian has signed, so its position is testimony.
-    is_settled: bool,
-    reserve: reserve::Progress,
+    comparison: reserve::Comparison,
 }
 
 impl LostHistory {
-    /// The phase to be in, given the one that the disk and the peers allow.
-    pub fn restrict(&self, allowed: Phase) -> Phase {
-        let mut known = self.0.lock();
-        known.is_settled = allowed == Phase::Live;
-        match &known.proof {
-            Some(proof) => Phase::Halted { receipt_position: proof.position() },
-            None if known.is_settled && known.reserve == reserve::Progress::Asking => {
-                Phase::Comparing
-            }
-            None => allowed,
-        }
+    /// The position of the receipt that this guardian has halted for.
+    pub fn halt(&self) -> Option<Position> {
+        self.proof().map(|proof| proof.position())
     }
 
-    /// Whether the ledger is known to hold the reserve's latest payouts. Newer ones would bury any
-    /// that it lacks, so none is delivered before.
-    pub fn may_pay(&self) -> bool {
-        self.0.lock().reserve == reserve::Progress::Compared
-    }
-
-    /// A guardian that is replaying or recovering may be short of its own receipts.
-    fn may_testify(&self) -> bool {
-        self.0.lock().is_settled
+    /// How far the ledger has been held against the reserve's latest payouts.
+    pub fn comparison(&self) -> reserve::Comparison {
+        self.0.lock().comparison
     }
 
     fn proof(&self) -> Option<Arc<ShownReceipt>> {
@@ -164,39 +148,5 @@ impl<E: Runtime> Guardian<E> {
 
     fn position(&self) -> Position {
         self.monitor.read(|status| status.mark.position)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use harbormint_protocol::{Acceptance, Receipt, RequestId};
-
-    use super::*;
-
-    #[test]
-    fn a_guardian_serves_without_the_reserve_but_pays_only_after_comparing() {
-        let history = LostHistory::default();
-        for (progress, phase, may_pay) in [
-            (reserve::Progress::Asking, Phase::Comparing, false),
-            (reserve::Progress::Postponed, Phase::Live, false),
-            (reserve::Progress::Compared, Phase::Live, true),
-        ] {
-            history.0.lock().reserve = progress;
-            assert_eq!((history.restrict(Phase::Live), history.may_pay()), (phase, may_pay));
-        }
-    }
-
-    #[test]
-    fn only_a_guardian_that_is_past_all_it_signed_testifies_halted_or_not() {
-        let history = LostHistory::default();
-        let fact = Acceptance { id: RequestId([1; 32]), position: Position(7), payout: None };
-        for proof in [None, Some(Arc::new(Receipt::new(fact, Vec::new()).into()))] {
-            history.0.lock().proof = proof;
-            for allowed in [Phase::Starting, Phase::Live, Phase::Recovering, Phase::Probing] {
-                history.restrict(allowed);
-                assert_eq!(history.may_testify(), allowed == Phase::Live);
-            }
-        }
-        assert_eq!(history.restrict(Phase::Live), Phase::Halted { receipt_position: Position(7) });
     }
 }

@@ -158,7 +158,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Inquirer<E, S> {
     }
 
     fn testimony(&self) -> Option<Position> {
-        self.guardian.lost_history.may_testify().then(|| self.guardian.position())
+        self.guardian.monitor.lifecycle().may_testify().then(|| self.guardian.position())
     }
 
     fn send(&mut self, to: Recipients<PeerKey>, message: &Message) {

@@ -5,24 +5,23 @@
 
 use std::{cmp::Reverse, convert::Infallible, sync::Arc};
 
-use commonware_macros::select;
 use harbormint_reserve::{Reserve, limits::SHOWN_PAYOUTS_MAX};
 
 use crate::{
     Error, Runtime,
     guardian::Guardian,
-    limits::{COMPARE_INTERVAL, COMPARE_PATIENCE, RESERVE_TIMEOUT},
+    limits::{COMPARE_INTERVAL, RESERVE_RETRY_INTERVAL},
 };
 
-/// How far the comparison has come since the guardian started.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Progress {
-    /// The guardian does not serve yet.
+/// How far the first comparison since the start has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Comparison {
+    /// The reserve has not answered.
     #[default]
     Asking,
-    /// The reserve did not answer in time, and the guardian serves all the same.
-    Postponed,
-    Compared,
+    /// It has, and the rest needs only the ledger.
+    Examining,
+    Done,
 }
 
 pub(crate) async fn run<E: Runtime>(
@@ -30,33 +29,22 @@ pub(crate) async fn run<E: Runtime>(
     reserve: impl Reserve,
 ) -> Result<Infallible, Error> {
     let Guardian { context, lost_history, .. } = &*guardian;
-    let postpone = || {
-        let progress = &mut lost_history.0.lock().reserve;
-        if *progress == Progress::Asking {
-            *progress = Progress::Postponed;
-        }
+    let reach = |step: Comparison| {
+        let comparison = &mut lost_history.0.lock().comparison;
+        *comparison = step.max(*comparison);
     };
     loop {
-        let give_up = async {
-            context.sleep(COMPARE_PATIENCE).await;
-            postpone();
-            context.sleep(RESERVE_TIMEOUT).await;
-        };
-        let answer = select! {
-            answer = reserve.latest_payouts() => answer.ok(),
-            () = give_up => None,
-        };
-        let Some(mut receipts) = answer else {
-            postpone();
-            context.sleep(COMPARE_PATIENCE).await;
+        let Ok(mut receipts) = guardian.ask_reserve(reserve.latest_payouts()).await else {
+            context.sleep(RESERVE_RETRY_INTERVAL).await;
             continue;
         };
+        reach(Comparison::Examining);
         receipts.truncate(SHOWN_PAYOUTS_MAX);
         receipts.sort_by_key(|receipt| Reverse(receipt.fact.position));
         for receipt in receipts {
             guardian.examine(Arc::new(receipt.into())).await;
         }
-        lost_history.0.lock().reserve = Progress::Compared;
+        reach(Comparison::Done);
         context.sleep(COMPARE_INTERVAL).await;
     }
 }

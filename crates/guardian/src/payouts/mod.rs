@@ -19,7 +19,7 @@ use harbormint_reserve::{
 pub(crate) use room::PayoutRoom;
 
 use crate::{
-    Error, Phase, Runtime,
+    Error, Runtime,
     guardian::Guardian,
     limits::{
         DELIVERY_PAYOUTS_MIN, PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX, PAYOUT_ORDERING_PATIENCE,
@@ -79,8 +79,7 @@ pub(crate) async fn run<E: Runtime>(
 
 /// To be asked before every call, since a guardian may have halted during the one before.
 fn may_deliver<E: Runtime>(guardian: &Guardian<E>) -> bool {
-    guardian.monitor.read(|status| status.phase == Phase::Live && status.unpaid > 0)
-        && guardian.lost_history.may_pay()
+    guardian.monitor.lifecycle().may_pay() && guardian.monitor.read(|status| status.unpaid > 0)
 }
 
 /// The oldest `size` payouts for which this guardian has no acknowledgement.

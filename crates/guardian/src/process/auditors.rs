@@ -1,28 +1,25 @@
 //! The signed pages that `harbormint audit` reads.
 
-use std::{net::SocketAddr, sync::atomic::Ordering::SeqCst};
+use std::net::SocketAddr;
 
 use axum::{Extension, Router, extract::Path, http::StatusCode, routing::get};
 use harbormint_ledger::Credited;
 use harbormint_protocol::{Nonce, encode, price};
 use harbormint_transport::fair::Allowance;
 
-use crate::{Credits, Phase, Report, Setup, Totals, limits::PAGE_CREDITS_MAX};
+use crate::{Credits, Report, Setup, Totals, limits::PAGE_CREDITS_MAX};
 
 pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
     let monitor = setup.monitor.clone();
     let report = async move |Path(nonce): Path<Nonce>| {
-        let is_settled = monitor.is_settled.load(SeqCst);
-        let (totals, epoch, phase) =
-            monitor.read(|status| (Totals::from(status), status.certified_epoch, status.phase));
+        let lifecycle = monitor.lifecycle();
+        let (totals, epoch) = monitor.read(|status| (Totals::from(status), status.certified_epoch));
         // An auditor relies on a guardian being past all that it has signed. A halted one that has
         // replayed all it can reports too, since an auditor needs to hear of that most of all.
-        let is_halted = matches!(phase, Phase::Halted { .. });
+        let is_halted = lifecycle.halt.is_some();
         let sign = || Report::sign(&keys.identity, &federation, nonce, totals, epoch, is_halted);
-        (phase == Phase::Live || is_halted && is_settled)
-            .then(|| encode(&sign()))
-            .ok_or(StatusCode::SERVICE_UNAVAILABLE)
+        lifecycle.may_testify().then(|| encode(&sign())).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
     let monitor = setup.monitor.clone();
     let checkpoint = async move || monitor.certified.lock().clone().ok_or(StatusCode::NOT_FOUND);

@@ -11,7 +11,7 @@ use std::{
 
 use harbormint_crypto::bls;
 use harbormint_ordering::Timing;
-use harbormint_protocol::{Federation, FederationId};
+use harbormint_protocol::{Federation, FederationId, GuardianId};
 use harbormint_reserve::HttpReserve;
 use harbormint_store::transfer::DONATE_BYTES_PER_S;
 use harbormint_transport::{address::every_interface, descriptors_max};
@@ -23,7 +23,7 @@ use super::{
     secrets::{self, Passphrase},
 };
 use crate::{
-    Error, Folder, Monitor, Setup,
+    Error, Folder, Monitor, RunFile, Setup,
     limits::{FREE_TIME_PER_CORE, OWN_DESCRIPTORS, SESSIONS_MAX},
 };
 
@@ -48,6 +48,11 @@ pub struct Config {
     /// The data folder. If it is empty or old, the guardian catches up from the others.
     #[arg(long, env = "HARBORMINT_DATA", value_name = "FOLDER")]
     pub data: PathBuf,
+
+    /// A folder on a tmpfs for the run file, with which a guardian that was only stopped or killed
+    /// starts without the reserve [default: /dev/shm/harbormint-UID].
+    #[arg(long, env = "HARBORMINT_RUN", value_name = "FOLDER")]
+    pub run: Option<PathBuf>,
 
     /// Where to listen for guardians [default: every interface, on the federation file's port].
     #[arg(long, env = "HARBORMINT_LISTEN_PEERS", value_name = "IP:PORT")]
@@ -112,6 +117,7 @@ impl Config {
             listen_clients: listen(self.listen_clients, &public.client_address, "listen-clients")?,
             peers,
             folder: Folder::at(&self.data),
+            run_file: self.run_file((federation.id(), me))?,
             reserve: HttpReserve::new(&federation, self.reserve_url.as_deref())
                 .of_guardian(me, &keys.identity),
             cores,
@@ -126,6 +132,21 @@ impl Config {
             federation: Arc::new(federation),
         };
         Ok((setup, listen_http))
+    }
+
+    fn run_file(&self, owner: (FederationId, GuardianId)) -> Result<RunFile, Error> {
+        let usual = format!("/dev/shm/harbormint-{}", rustix::process::geteuid().as_raw());
+        let folder = self.run.clone().unwrap_or(usual.into());
+        RunFile::open(&folder, &self.data, owner).or_else(|error| {
+            let why = format!("cannot keep the run file in {}: {error}", folder.display());
+            if self.run.is_some() {
+                return Err(Error::Config(why));
+            }
+            tracing::warn!(
+                "{why}. Every start counts as a reboot until `run` names another folder"
+            );
+            Ok(RunFile::default())
+        })
     }
 
     pub(super) fn door(&self) -> Result<Door, Error> {

@@ -5,7 +5,7 @@ mod roster;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_guardian::secrets::{self, Passphrase};
@@ -39,22 +39,6 @@ pub enum Command {
         /// A gateway for members to use. May be repeated.
         #[arg(long = "gateway", value_name = "URL", value_parser = roster::parse_url)]
         gateways: Vec<String>,
-
-        #[command(flatten)]
-        file: FederationFile,
-    },
-    /// If the first data folders were lost before the mint ever opened: make this guardian's again.
-    FirstFolder {
-        /// Confirms that no member has ever deposited. Otherwise this would begin a second ledger.
-        // Gain: a mint that lost its first folders can open with the keys that it has (not
-        // measured). It is never assumed, since seven lost disks would then begin a second ledger.
-        // Give it only if nobody has ever deposited. See journal/bug-43-three-flipped-bits.md.
-        #[arg(long, required = true)]
-        never_opened: bool,
-
-        /// Where it goes. It must be empty.
-        #[arg(long, env = "HARBORMINT_DATA", value_name = "FOLDER", default_value = "data")]
-        data: PathBuf,
 
         #[command(flatten)]
         file: FederationFile,
@@ -109,14 +93,6 @@ impl Command {
             }
             Self::Run(founder) => founder.run()?,
             Self::Invite { gateways, file } => println!("{}", Invite::new(&file.read()?, gateways)),
-            Self::FirstFolder { data, file, .. } => {
-                ensure!(files::is_empty(&data), "{} is not empty: move it away", data.display());
-                harbormint_guardian::initialize(&data, &file.read()?)?;
-                println!(
-                    "Made {}. The mint opens once a quorum runs on such folders.",
-                    data.display()
-                );
-            }
             Self::Move { name, address, file } => file.move_guardian(&name, &address)?,
         }
         Ok(())

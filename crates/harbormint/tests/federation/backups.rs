@@ -1,4 +1,5 @@
-//! What no operator should do: all guardians are restored from backups, and forget what they signed.
+//! Guardians go back to snapshots that have their run files too, and the reserve loses its rows. So
+//! they pass the gate, and only receipts can show what they have forgotten.
 
 use std::{
     fs,
@@ -20,7 +21,7 @@ use crate::{
     shell::{Shell, wait_until},
 };
 
-const GATEWAY: Node = Node::Gateway(0);
+pub const GATEWAY: Node = Node::Gateway(0);
 
 /// Nobody shows a receipt, so the lost spend is noticed only when the books run out.
 #[test]
@@ -542,10 +543,13 @@ async fn redeem(local: &mut Local, member: &Member, notes: &[OwnedNote]) -> Rece
 fn back_up(local: &mut Local, name: &str) {
     local.settled_status().unwrap();
     stop(local);
-    for node in local.guardians() {
-        let data = local.layout().data(node);
-        copy(data.clone(), data.with_extension(name));
+    for folder in local.guardians().flat_map(|node| folders(local, node)) {
+        copy(folder.clone(), folder.with_extension(name));
     }
+}
+
+fn folders(local: &Local, node: Node) -> impl Iterator<Item = PathBuf> + use<> {
+    [local.layout().data(node)].into_iter().chain(local.run_folder(node))
 }
 
 fn restore(local: &mut Local, name: &str) {
@@ -553,14 +557,29 @@ fn restore(local: &mut Local, name: &str) {
     put_back(local, 0..local.federation().n() as u8, name);
 }
 
-fn put_back(local: &Local, numbers: Range<u8>, name: &str) {
-    empty(local, numbers.clone());
-    for data in numbers.map(|number| local.layout().data(guardian(number))) {
-        copy(data.with_extension(name), data);
+fn put_back(local: &mut Local, numbers: Range<u8>, name: &str) {
+    change_reserve(local, "DELETE FROM guardian_rows");
+    for folder in numbers.flat_map(|number| folders(local, guardian(number))) {
+        fs::remove_dir_all(&folder).unwrap();
+        copy(folder.with_extension(name), folder);
     }
 }
 
-fn empty(local: &Local, numbers: Range<u8>) {
+/// Changes the reserve's database while it is stopped.
+pub fn change_reserve(local: &mut Local, statement: &str) {
+    let was_running = local.pid(Node::Reserve).is_some();
+    if was_running {
+        local.kill(Node::Reserve).unwrap();
+    }
+    let database = local.layout().data(Node::Reserve).join("reserve.sqlite");
+    rusqlite::Connection::open(database).unwrap().execute(statement, ()).unwrap();
+    if was_running {
+        local.start(Node::Reserve).unwrap();
+        local.wait_until_ready(Node::Reserve).unwrap();
+    }
+}
+
+pub fn empty(local: &Local, numbers: Range<u8>) {
     numbers.for_each(|number| fs::remove_dir_all(local.layout().data(guardian(number))).unwrap());
 }
 
@@ -572,7 +591,7 @@ fn latest_term(local: &Local) -> u64 {
 }
 
 /// Stops the gateway, and takes the receipt that it has saved.
-fn lose_gateway(local: &mut Local) {
+pub fn lose_gateway(local: &mut Local) {
     local.kill(GATEWAY).unwrap();
     receipt_files(local).into_iter().for_each(|file| fs::remove_file(file).unwrap());
 }
@@ -582,7 +601,7 @@ fn receipt_files(local: &Local) -> Vec<PathBuf> {
     files.filter(|file| file.extension().is_some_and(|it| it == "receipt")).collect()
 }
 
-fn copy(from: PathBuf, to: PathBuf) {
+pub fn copy(from: PathBuf, to: PathBuf) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
@@ -614,6 +633,6 @@ fn invite(local: &Local) -> Invite {
     Invite::new(local.federation(), vec![local.url(GATEWAY)])
 }
 
-fn log(local: &Local, node: Node) -> String {
+pub fn log(local: &Local, node: Node) -> String {
     fs::read_to_string(local.layout().log(node)).unwrap()
 }

@@ -13,6 +13,7 @@ mod crashes;
 mod crowds;
 mod dashboard;
 mod forgers;
+mod gate;
 mod harness;
 mod line;
 mod link;

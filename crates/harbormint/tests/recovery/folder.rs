@@ -10,7 +10,7 @@ use std::{
 pub const HEADER_BYTES: u64 = 4096;
 
 /// The kinds of file that every guardian has once an epoch has passed.
-pub const KINDS: [&str; 8] = [
+pub const KINDS: [&str; 9] = [
     "checkpoints",
     "segments",
     "ordering-log",
@@ -19,6 +19,7 @@ pub const KINDS: [&str; 8] = [
     "ordering-standing",
     "ordering-peers",
     "federation",
+    "lineage",
 ];
 
 /// Every file below `folder`, by name.

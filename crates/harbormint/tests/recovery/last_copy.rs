@@ -1,8 +1,7 @@
 //! What more than f guardians meet at once. Nobody may then be able to send another copy.
 
-use std::{fs, process::Command};
+use std::fs;
 
-use harbormint_guardian::Phase;
 use harbormint_store::limits::CHUNK_BYTES;
 
 use crate::{
@@ -39,35 +38,5 @@ fn a_segment_that_is_left_only_in_the_quarantines_is_put_together_at_the_start()
         }
         stage.start(&stage.everyone());
         stage.members.spend();
-    });
-}
-
-#[test]
-fn a_new_mint_on_empty_folders_waits_and_says_how_to_open_it() {
-    play(4, SHORT_EPOCHS, |stage| {
-        let everyone = stage.everyone();
-        stage.kill(&everyone);
-        for &guardian in &everyone {
-            fs::remove_dir_all(stage.data(guardian)).unwrap();
-            stage.launch(guardian);
-        }
-        for &guardian in &everyone {
-            stage.wait_for("the advice", |it| it.log(guardian).find("setup first-folder"));
-            assert_ne!(stage.status(guardian).unwrap().phase, Phase::Live);
-        }
-
-        stage.kill(&everyone);
-        for &guardian in &everyone {
-            let make = || {
-                let mut make = Command::new(env!("CARGO_BIN_EXE_harbormint"));
-                make.args(["setup", "first-folder", "--never-opened", "--data"]);
-                make.arg(stage.data(guardian)).arg("--federation");
-                make.arg(stage.local.layout().federation()).output().unwrap().status.success()
-            };
-            assert!(!make(), "a folder that has been used is not written over");
-            fs::remove_dir_all(stage.data(guardian)).unwrap();
-            assert!(make());
-        }
-        stage.start(&everyone);
     });
 }

@@ -53,6 +53,7 @@ pub fn play(n: usize, epochs: EpochRules, story: impl FnOnce(&mut Stage) + Send)
     let layout = Layout::new(root.path().join("mint"));
     let mut local = local::dealt(program, layout, ports, &dealt).unwrap();
     let past = make_up_a_past(&mut local, &dealt, &root.path().join("past"));
+    local.start(Node::Reserve).unwrap();
 
     let config = runtime::Config::new().with_storage_directory(root.path().join("client"));
     runtime::Runner::new(config).start(|context| async move {

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Cut, SignedBatch, SignedHeader, anchor::Place, wire::encode};
+use crate::{Cut, FinalBlock, SignedBatch, SignedHeader, anchor::Place, wire::encode};
 
 const CHECKSUM_BYTES: usize = 16;
 const PREFIX_BYTES: usize = CHECKSUM_BYTES + 8;
@@ -19,8 +19,10 @@ pub(crate) enum Record {
     Batch(SignedHeader),
     /// A block that we vote for. Its batches come earlier in the log.
     Proposal(Cut),
-    /// A final block. Its batches come earlier in the log.
+    /// A final block. Its batches come earlier in the log, and so does a proof at or above it.
     Commit(Commit),
+    /// A certificate for the commits that follow, up to its own block.
+    Proof(FinalBlock),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -93,7 +95,7 @@ impl Frame {
     pub fn payload_is_intact(&self) -> bool {
         match &self.record {
             Record::Batch(signed) => blake3::hash(&self.payload) == signed.header.payload,
-            Record::Proposal(_) | Record::Commit(_) => true,
+            Record::Proposal(_) | Record::Commit(_) | Record::Proof(_) => true,
         }
     }
 
@@ -129,9 +131,11 @@ mod fuzz {
         let cut = Cut { height: 1, parent: [1; 32], tips: vec![Tip::default(); 2] };
         let location = Location { offset: 9, length: 9 };
         let batches = vec![Ordered { author: 1, place: (lane, 1), location }];
+        let era = harbormint_protocol::Era::FIRST;
         let seeds = [
             (Record::Batch(SignedHeader { header, signature: [1; 64] }), &b"batch"[..]),
             (Record::Proposal(cut.clone()), b""),
+            (Record::Proof(FinalBlock { era, cut: cut.clone(), finalization: vec![1; 99] }), b""),
             (Record::Commit(Commit { cut, batches }), b""),
         ];
         assert_eq!(Frame::head(0, &seeds[0].0, 0).len(), BATCH_HEAD_BYTES as usize);

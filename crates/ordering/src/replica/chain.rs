@@ -18,8 +18,10 @@ pub(super) struct Chain {
     /// What each peer sent lately. A block that is not final, logged or pinned lives only here.
     loose: Vec<VecDeque<Digest>>,
     finals: BTreeMap<u64, Digest>,
-    /// Final, but we lack the blocks.
-    unknown_finals: VecDeque<Digest>,
+    /// Final, but we lack the blocks. Each has its finalization.
+    unknown_finals: VecDeque<(Digest, Vec<u8>)>,
+    /// The highest block that a finalization names, with that finalization.
+    certified: Option<(Cut, Vec<u8>)>,
     /// Notarized blocks that the engine waits for, and their parents. No peer can crowd these out.
     pinned: Vec<Digest>,
 }
@@ -39,6 +41,7 @@ impl Chain {
             by_height: BTreeSet::new(),
             finals: BTreeMap::new(),
             unknown_finals: VecDeque::new(),
+            certified: None,
             pinned: Vec::new(),
         }
     }
@@ -69,9 +72,11 @@ impl Chain {
     pub fn add(&mut self, peer: u8, cut: Cut, is_news: bool) {
         let digest = cut.digest();
         let child = cut.height.checked_add(1).and_then(|height| self.final_at(height));
-        let is_final = child.is_some_and(|child| child.parent == digest)
-            || self.unknown_finals.contains(&digest);
-        self.unknown_finals.retain(|unknown| *unknown != digest);
+        let awaited = self.unknown_finals.iter().position(|(unknown, _)| *unknown == digest);
+        let is_final = child.is_some_and(|child| child.parent == digest) || awaited.is_some();
+        if let Some((_, finalization)) = awaited.and_then(|at| self.unknown_finals.remove(at)) {
+            self.certify(cut.clone(), finalization);
+        }
         if cut.height <= self.head.height || !(is_final || is_news) {
             return;
         }
@@ -103,17 +108,32 @@ impl Chain {
     }
 
     /// Takes the newest final digest, whose block `is_known` if it is here or committed.
-    pub fn finalize(&mut self, digest: Digest, is_known: bool) {
+    pub fn finalize(&mut self, digest: Digest, finalization: Vec<u8>, is_known: bool) {
         if is_known {
+            if let Some(block) = self.get(&digest) {
+                self.certify(block.cut.clone(), finalization);
+            }
             // It leads back to all earlier ones that we still need.
             self.unknown_finals.clear();
             self.mark_final(digest);
-        } else if !self.unknown_finals.contains(&digest) {
-            self.unknown_finals.push_back(digest);
+        } else if self.unknown_finals.iter().all(|(unknown, _)| *unknown != digest) {
+            self.unknown_finals.push_back((digest, finalization));
             if self.unknown_finals.len() > FINAL_DIGESTS_MAX {
                 self.unknown_finals.pop_front();
             }
         }
+    }
+
+    /// Keeps a block's finalization, unless a higher one is known.
+    pub fn certify(&mut self, cut: Cut, finalization: Vec<u8>) {
+        if self.certified().is_none_or(|(highest, _)| highest.height < cut.height) {
+            self.certified = Some((cut, finalization));
+        }
+    }
+
+    /// A block with its finalization. No block that is final here is higher.
+    pub fn certified(&self) -> Option<&(Cut, Vec<u8>)> {
+        self.certified.as_ref()
     }
 
     /// Marks a block final, and its ancestors as far as we have them.
@@ -148,7 +168,7 @@ impl Chain {
     pub fn missing_finals(&self) -> impl Iterator<Item = Digest> {
         let lowest = self.finals.keys().next().and_then(|height| self.final_at(*height));
         let hole = lowest.filter(|cut| cut.height > self.head.height + 1).map(|cut| cut.parent);
-        hole.into_iter().chain(self.unknown_finals.back().copied())
+        hole.into_iter().chain(self.unknown_finals.back().map(|(digest, _)| *digest))
     }
 
     /// Moves the head forward, and drops the blocks that it passes.
@@ -160,7 +180,7 @@ impl Chain {
             self.blocks.remove(&digest);
             self.finals.remove(&height);
         }
-        self.unknown_finals.retain(|unknown| *unknown != head.digest);
+        self.unknown_finals.retain(|(unknown, _)| *unknown != head.digest);
         self.head = head;
     }
 

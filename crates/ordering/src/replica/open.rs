@@ -16,7 +16,7 @@ use super::{
     lane::Logged, own_lane::OwnLane, peers::Peers, serve,
 };
 use crate::{
-    Anchor, Config, Cut, Error, Event, Runtime, Tip, Validator,
+    Anchor, Config, Cut, Error, Event, FinalBlock, Runtime, Tip, Validator,
     limits::PEER_REQUESTS_MAX,
     log::{Location, Log, Opened, Record},
     metrics::Metrics,
@@ -87,6 +87,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             lanes: (0..guardians).map(|_| Lane::new()).collect(),
             chain: Chain::new(head),
             archive: found.archive,
+            proof: found.proof,
             pruned_height: 0,
             window: config.window,
             certified_height: config.anchor.height,
@@ -134,6 +135,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
 struct Found {
     archive: Archive,
     greatest_height: u64,
+    proof: Option<(Arc<FinalBlock>, Location)>,
     proposals: Vec<(Cut, Location)>,
     batches: BTreeMap<(u8, Tip), Location>,
 }
@@ -145,6 +147,7 @@ impl Found {
                 self.batches.insert((signed.header.author, signed.header.tip()), location);
             }
             Record::Proposal(cut) => self.proposals.push((cut, location)),
+            Record::Proof(proof) => self.proof = Some((Arc::new(proof), location)),
             Record::Commit(commit) => {
                 let Cut { height, tips, .. } = &commit.cut;
                 self.greatest_height = self.greatest_height.max(*height);

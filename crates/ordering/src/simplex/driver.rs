@@ -20,7 +20,7 @@ use tracing::{info, warn};
 use super::{
     GENESIS,
     engine::{
-        bridge::{Absentees, Progress, Question},
+        bridge::{Absentees, Bridge, Progress, Question},
         clock::Dial,
         questions::Questions,
         reminder::Reminder,
@@ -35,7 +35,7 @@ use super::{
         last_signed::LastSigned,
         standing::{Answer, Fresh, Permit, Standing},
     },
-    votes::{Finalization, leader_of, term_of},
+    votes::{Finalization, finalization_of, leader_of, term_of},
     witness::Witness,
 };
 use crate::{
@@ -58,6 +58,9 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
 
     pub standing: Standing<E>,
     pub permit: Option<oneshot::Sender<Option<Finalization>>>,
+    pub bridge: Bridge,
+    /// Those that have been acted on.
+    pub wishes: Wishes,
     pub witness: Witness,
     pub last_signed: LastSigned,
 
@@ -119,9 +122,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             question = next(&mut inputs.questions) => self.questions.add(question),
             () = self.replica.progress() => {},
             () = changed(&mut inputs.wishes) => {
-                let Wishes { certified, jump, .. } = inputs.wishes.borrow_and_update().clone();
-                self.replica.slide_window(certified);
-                jump.map_or(Ok(()), |anchor| self.replica.jump(&anchor, context.current()))?;
+                let wishes = inputs.wishes.borrow_and_update().clone();
+                self.grant(wishes, context).await?;
             },
             append = async {
                 if has_room { next(&mut inputs.appends).await } else { std::future::pending().await }
@@ -153,7 +155,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             let prune = inputs.wishes.borrow().prune;
             self.replica.prune(prune);
             self.replica.set_ready(inputs.wishes.borrow().ready);
-            self.review_standing(now).await?;
+            let is_open = inputs.wishes.borrow().is_open;
+            self.review_standing(is_open, now).await?;
             self.review_leader(passed, now);
             self.reminder.tick(self.progress.newest(), now);
             if self.standing.role() == Role::Voting {
@@ -165,6 +168,27 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         }
         self.replica.flush();
         self.publish();
+        Ok(())
+    }
+
+    async fn grant(&mut self, wishes: Wishes, context: &mut E) -> Result<(), Error> {
+        let before = std::mem::replace(&mut self.wishes, wishes.clone());
+        self.replica.slide_window(wishes.certified);
+        if let Some(anchor) = &wishes.jump {
+            self.replica.jump(anchor, context.current())?;
+        }
+        // An engine that runs learns of finalizations from its peers.
+        if let Some(block) = wishes.reach.filter(|it| before.reach.as_ref() != Some(it))
+            && self.permit.is_some()
+            && let Some(it) = finalization_of(&block, &self.roster.namespace, &self.roster.keys)
+        {
+            self.bridge.finalized(it);
+        }
+        let is_blank = self.replica.head().height == 0 && self.progress.newest().is_none();
+        if wishes.is_new && !before.is_new && is_blank {
+            self.standing.begin_anew(context.next_u64()).await?;
+            self.status.send_modify(|status| status.lost_disk = false);
+        }
         Ok(())
     }
 
@@ -212,7 +236,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             && before.newest().is_none_or(|known| known.view() < newest.view())
             && newest.proposal.payload.0 != GENESIS
         {
-            self.replica.finalize(newest.proposal.payload.0);
+            self.replica.finalize(newest.proposal.payload.0, newest.encode().to_vec());
         }
         if self.progress.term > before.term {
             self.timeouts.end_term(before.term, now);
@@ -296,14 +320,14 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         }
     }
 
-    async fn review_standing(&mut self, now: SystemTime) -> Result<(), Error> {
+    async fn review_standing(&mut self, is_open: bool, now: SystemTime) -> Result<(), Error> {
         let permit = match self.standing.role() {
-            Role::Probing => {
-                let grace = self.timing.leader_timeout;
-                self.standing.conclude_probe(&self.roster, grace, now).await?
+            Role::Probing | Role::Waiting => {
+                self.standing.review_probe(&self.roster, self.timing.leader_timeout, now).await?;
+                is_open.then(|| self.standing.end_wait(self.progress.newest())).flatten()
             }
-            Role::Recovering => self.review_recovery().await?,
-            Role::Voting => None,
+            Role::Recovering if is_open => self.review_recovery().await?,
+            Role::Recovering | Role::Voting => None,
         };
         if self.replica.fresh_height().is_some_and(|it| it <= self.replica.delivered_height()) {
             self.standing.log_is_refilled().await?;
@@ -440,6 +464,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             leader: (role != Role::Probing).then(|| self.leader()),
             delivered_height: self.replica.delivered_height(),
             finalized_height: self.replica.finalized_height(),
+            proof: self.replica.proof().cloned(),
             fresh_height: self.replica.fresh_height(),
             awaited: self.replica.awaited(),
             needs_jump: self.replica.needs_jump(),

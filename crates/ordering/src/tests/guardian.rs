@@ -149,8 +149,15 @@ impl Guardian {
         let channels = channels.map(|(port, inlet)| {
             (port, policer.guard(machine.child("policer"), tariffs.next().unwrap(), inlet))
         });
+        let Config { namespace, roster, anchor, .. } = config.clone();
         let started = crate::start(machine.child("ordering"), config, checker, channels).await;
         let (handle, mut events) = started.unwrap();
+        // Whatever a crash has cut off the log, it can prove every block that it still has.
+        let proof = handle.status().borrow().proof.clone();
+        let proof =
+            proof.filter(|it| crate::simplex::finalization_of(it, &namespace, &roster).is_some());
+        assert!(handle.recalled_height() <= proof.map_or(0, |it| it.height()).max(anchor.height()));
+        handle.open();
         let (appender, appends) = (self.clone(), handle.clone());
         machine.child("load").spawn(|machine| appender.append(machine, appends));
         handle.set_ready(!is_replaying);

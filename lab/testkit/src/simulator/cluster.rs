@@ -110,6 +110,7 @@ impl Cluster {
         let roster = &federation.charter().guardians;
         let setup = |(keys, me): (&GuardianKeys, &harbormint_protocol::Guardian)| Setup {
             folder: guardian::Folder::default(),
+            run_file: guardian::RunFile::default(),
             federation: federation.clone(),
             keys: Arc::new(GuardianKeys {
                 identity: keys.identity.clone(),
@@ -220,6 +221,9 @@ impl Cluster {
     pub fn stop(&mut self, id: MachineId, how: Stop) {
         self.observe(id);
         let writes = self.machines[usize::from(id)].stop(how);
+        if let (Stop::PowerCut, Some(setup)) = (how, self.setups.get(usize::from(id))) {
+            setup.run_file.clear().expect("it is in memory");
+        }
         if writes > 0 {
             info!(machine = id, writes, "a crash dropped or tore unsynced writes");
         }
@@ -263,6 +267,11 @@ impl Cluster {
     /// Leaves `guardian` switched off, with `image` on its disk.
     pub fn lose_disk(&mut self, guardian: GuardianId, image: &Image, loss: Loss) {
         self.stop(guardian.0, Stop::PowerCut);
+        self.swap_disk(guardian, image, loss);
+    }
+
+    /// Puts `image` on the disk of a guardian that has been stopped.
+    pub fn swap_disk(&mut self, guardian: GuardianId, image: &Image, loss: Loss) {
         self.machine(guardian.0).disk.restore(image);
         self.log.record(Event::LostDisk(guardian));
         self.mark(guardian, Faultiness::Unaware(loss));

@@ -78,6 +78,9 @@ pub enum Fault {
     EvidentRollback,
     /// All start without one of ordering's folders. None may answer until it is put back.
     FolderLostByAll,
+    /// More than f go back to copies that lack a secured block. None of them may answer until its
+    /// true disk is back.
+    RollbackBeyondF,
     /// f keys run twice, and the rest are split for good: t machines on one side, and all others
     /// on the other. With any quorum short of t, both sides can go on. It needs all f to itself.
     SplitBrain,
@@ -96,6 +99,8 @@ pub(super) struct Storm<'a> {
 
 pub(super) enum Step {
     RollBack(Vec<(GuardianId, Image)>, Loss),
+    /// Once a row is above the height, which is that of the ledger when the step is first taken.
+    RollBackBeyondF(Vec<(GuardianId, Image)>, Option<u64>),
     GiveDiskBack(GuardianId, Image),
     Start(MachineId),
     Crash(MachineId, Duration),
@@ -190,7 +195,7 @@ impl<'a> Storm<'a> {
                     cluster.stop(machine, Stop::PowerCut);
                     cluster.start(machine);
                 }
-                Step::RollBack(..) => {}
+                Step::RollBack(..) | Step::RollBackBeyondF(..) => {}
                 step => self.take(cluster, step),
             }
         }
@@ -321,6 +326,10 @@ impl<'a> Storm<'a> {
                 (self.agenda.is_empty() && cluster.is_untroubled()).then_some(())?;
                 self.lose_folder_everywhere(cluster);
             }
+            Fault::RollbackBeyondF => {
+                (self.agenda.is_empty() && cluster.is_untroubled()).then_some(())?;
+                self.copy_more_than_f(cluster);
+            }
             Fault::SplitBrain => self.split_brain(cluster)?,
         }
         Some(victim)
@@ -377,6 +386,7 @@ impl<'a> Storm<'a> {
         match step {
             Step::Start(machine) => cluster.start(machine),
             Step::RollBack(copies, loss) => self.roll_back(cluster, copies, loss),
+            Step::RollBackBeyondF(copies, above) => self.roll_back_beyond_f(cluster, copies, above),
             Step::GiveDiskBack(guardian, image) => {
                 cluster.give_disk_back(guardian, &image);
                 cluster.start(guardian.0);

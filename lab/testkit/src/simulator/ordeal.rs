@@ -40,6 +40,8 @@ pub enum Ordeal {
     Rollback,
     /// All restart together without one of ordering's folders.
     MissingFolder,
+    /// More than f go back to copies together, until their true disks are put back.
+    Backups,
     /// Wall clocks leap by up to a day, again and again. In odd seeds guardians restart as well.
     Leaps,
     /// The first leader shows single guardians false blocks, in a mint that is nearly idle.
@@ -157,6 +159,7 @@ impl Ordeal {
                 scenario.with_omissions(2, &mut ChaCha8Rng::seed_from_u64(!seed))
             }
             Self::MissingFolder => orderly(seed, Fault::FolderLostByAll),
+            Self::Backups => orderly(seed, Fault::RollbackBeyondF),
             Self::SlowReplay => Scenario {
                 epochs: EpochRules {
                     blocks_max: 32,

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use harbormint_protocol::GuardianId;
+use harbormint_reserve::RowKeeper;
 use rand::{RngExt, seq::IteratorRandom};
 use tracing::info;
 
@@ -79,6 +81,38 @@ impl Storm<'_> {
                 info!(%guardian, "a disk was rolled back in a joint restart");
                 cluster.lose_disk(guardian, &image, loss);
             }
+        }
+    }
+
+    /// Copies the disks of f+1 to n guardians, to put them back later.
+    pub fn copy_more_than_f(&mut self, cluster: &Cluster) {
+        let count = self.rng.random_range(cluster.federation.f() + 1..=cluster.federation.n());
+        let copied = cluster.federation.guardian_ids().sample(&mut self.rng, count);
+        let copies = copied.into_iter().map(|id| (id, cluster.machine(id.0).disk.image()));
+        self.later(EVIDENT_AGE, Step::RollBackBeyondF(copies.collect(), None));
+    }
+
+    /// Restarts guardians from `copies`, with or without a reboot, once a row is `above` a height.
+    pub fn roll_back_beyond_f(
+        &mut self,
+        cluster: &mut Cluster,
+        copies: Vec<(GuardianId, Image)>,
+        above: Option<u64>,
+    ) {
+        let heights = cluster.honest().filter_map(|id| Some(cluster.status(id)?.height));
+        let above = above.or(heights.max());
+        let rows = cluster.reserve.local.rows().now_or_never().and_then(Result::ok);
+        if rows.expect("it is local").rows.iter().all(|row| Some(row.block.height()) <= above) {
+            return self.later(Duration::ZERO, Step::RollBackBeyondF(copies, above));
+        }
+        info!(guardians = copies.len(), "more than f disks were rolled back");
+        let how = pick(&mut self.rng, &[Stop::Kill, Stop::PowerCut]);
+        for (guardian, copy) in copies {
+            cluster.stop(guardian.0, how);
+            let true_disk = cluster.machine(guardian.0).disk.image();
+            cluster.swap_disk(guardian, &copy, Loss::Evident);
+            self.later(Duration::ZERO, Step::Start(guardian.0));
+            self.later(LATE, Step::GiveDiskBack(guardian, true_disk));
         }
     }
 

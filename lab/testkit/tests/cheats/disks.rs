@@ -67,7 +67,8 @@ fn a_guardian_with_the_true_history_does_not_give_it_up_for_a_false_checkpoint()
         let (disk, position) = (world.machines[3].disk.clone(), world.status(3).mark.position);
         let before = disk.image();
 
-        // A client that had seen the lost receipts would halt them.
+        // A client that had seen the lost receipts would halt them, and the gate would hold them.
+        world.lose_witnesses();
         world.replace_client().await;
         for (guardian, copy) in (0..).zip(&copies) {
             world.machines[usize::from(guardian)].disk.restore(copy);
@@ -100,22 +101,20 @@ fn a_guardian_with_the_true_history_does_not_give_it_up_for_a_false_checkpoint()
 
 /// Each is in just the state of a guardian that was stopped when its copy was made.
 #[test]
-fn guardians_that_all_go_back_to_copies_halt_though_nobody_shows_a_receipt() {
-    harbormint_known_bug::fails(8, "it serves", || {
-        simulate(4, async |world| {
-            (0..4).for_each(|guardian| world.stop(guardian));
-            let copies = [0, 1, 2, 3].map(|guardian| world.machines[guardian].disk.image());
-            (0..4).for_each(|guardian| world.start(guardian));
-            world.wait_until_live().await;
-            world.deposit(1).await;
-            world.replace_client().await;
-            for (guardian, copy) in (0..).zip(&copies) {
-                world.stop(guardian);
-                world.machines[usize::from(guardian)].disk.restore(copy);
-            }
-            (0..4).for_each(|guardian| world.start(guardian));
-            world.sleep(Duration::from_secs(10)).await;
-            assert!(world.status(0).phase != Phase::Live, "it serves");
-        });
+fn guardians_that_all_go_back_to_copies_wait_though_nobody_shows_a_receipt() {
+    simulate(4, async |world| {
+        (0..4).for_each(|guardian| world.stop(guardian));
+        let copies = [0, 1, 2, 3].map(|guardian| world.machines[guardian].disk.image());
+        (0..4).for_each(|guardian| world.start(guardian));
+        world.wait_until_live().await;
+        world.deposit(1).await;
+        world.replace_client().await;
+        for (guardian, copy) in (0..).zip(&copies) {
+            world.stop(guardian);
+            world.machines[usize::from(guardian)].disk.restore(copy);
+        }
+        (0..4).for_each(|guardian| world.start(guardian));
+        world.sleep(Duration::from_secs(10)).await;
+        assert!((0..4).all(|guardian| world.status(guardian).phase != Phase::Live), "it serves");
     });
 }

@@ -234,7 +234,8 @@ async fn return_with(world: &mut World, pick: Pick, harm: Harm) {
     damage(world, 3, harm);
     let before = world.machines[3].disk.image();
 
-    // A client that had seen the lost receipts would halt them.
+    // A client that had seen the lost receipts would halt them, and the gate would hold them.
+    world.lose_witnesses();
     world.replace_client().await;
     for (guardian, copy) in (0..).zip(&copies) {
         world.machines[usize::from(guardian)].disk.restore(copy);

@@ -39,6 +39,8 @@ const MEMBERS_ACCOUNT: Account = Account([4; 32]);
 pub struct SwitchedReserve {
     pub local: LocalReserve,
     is_down: Arc<AtomicBool>,
+    /// It shows no rows, as if it had lost them.
+    pub hides_rows: Arc<AtomicBool>,
     /// With this clock, a delivery takes 4 s, and 25 ms more for each payout.
     slow_link: Arc<OnceLock<Context>>,
     /// A delivery of more payouts than this is hung up on.
@@ -262,8 +264,8 @@ fn flood_lane(world: &mut World, batches: usize, batch_len: usize) {
 
 impl SwitchedReserve {
     pub fn new(local: LocalReserve) -> Self {
-        let (is_down, slow_link, payouts_max) = Default::default();
-        Self { local, is_down, slow_link, payouts_max }
+        let (is_down, hides_rows, slow_link, payouts_max) = Default::default();
+        Self { local, is_down, hides_rows, slow_link, payouts_max }
     }
 
     fn reach(&self) -> Result<&LocalReserve, Error> {
@@ -303,7 +305,9 @@ impl RowKeeper for SwitchedReserve {
     }
 
     async fn rows(&self) -> Result<Rows, Error> {
-        self.reach()?.rows().await
+        let mut all = self.reach()?.rows().await?;
+        all.rows.retain(|_| !self.hides_rows.load(Relaxed));
+        Ok(all)
     }
 }
 

@@ -268,6 +268,12 @@ impl World {
         self.members = vec![Member::new(home.child("member"), self.client.clone(), reserve, 0)];
     }
 
+    /// Takes the run files, and has the reserve show no rows from now on. Backups then pass the gate.
+    pub fn lose_witnesses(&self) {
+        self.setups.iter().for_each(|setup| setup.run_file.clear().unwrap());
+        self.setups[0].reserve.hides_rows.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
     pub fn reserve(&self) -> &LocalReserve {
         &self.setups[0].reserve.local
     }
@@ -399,6 +405,7 @@ impl World {
             federation: federation.clone(),
             keys: Arc::new(keys),
             folder: Default::default(),
+            run_file: Default::default(),
             reserve: switched.clone(),
             listen_peers: me.peer_address.parse().unwrap(),
             listen_clients: me.client_address.parse().unwrap(),

@@ -1,8 +1,8 @@
 //! Keeps a guardian with an old or empty disk from voting twice in one view (promise 8).
 //!
 //! At boot it asks its peers for the last things that they saw it sign. If its disk accounts for
-//! them all, it votes at once, in the views above the newest finalization that they show. If not,
-//! it may have forgotten votes, and must find a view above them.
+//! them all, it votes once the caller lets it, in the views above the newest finalization that it
+//! knows of. If not, it may have forgotten votes, and must find a view above them.
 //!
 //! A disk that has lost only what no answering peer heard of cannot be told from a whole one. So
 //! clients do not depend on any of this: see [`Status::fresh_height`](crate::Status::fresh_height).
@@ -79,6 +79,7 @@ enum Stage {
     Voting,
 }
 
+#[derive(Default)]
 struct Probe {
     nonce: u64,
     /// The newest finalization that we know of.
@@ -91,6 +92,8 @@ struct Probe {
     forgot: bool,
     /// When we stop waiting for the peers beyond a quorum.
     deadline: Option<SystemTime>,
+    /// Enough peers have answered. The others are still heard until we vote.
+    has_passed: bool,
 }
 
 /// A peer's answer to our probe. See [`Control::Signed`](crate::wire::Control::Signed).
@@ -147,11 +150,8 @@ impl<E: Runtime> Standing<E> {
                     nonce: context.next_u64(),
                     finalized_view: view_of(&floor),
                     floor,
-                    height: 0,
                     votes: journal.votes.clone(),
-                    answered: Vec::new(),
-                    forgot: false,
-                    deadline: None,
+                    ..Probe::default()
                 }));
                 journal
             }
@@ -200,7 +200,8 @@ impl<E: Runtime> Standing<E> {
     }
 
     pub fn role(&self) -> Role {
-        match self.stage {
+        match &self.stage {
+            Stage::Probing(probe) if probe.has_passed => Role::Waiting,
             Stage::Probing(_) => Role::Probing,
             Stage::Recovering(_) | Stage::Announcing { .. } => Role::Recovering,
             Stage::Voting => Role::Voting,
@@ -268,26 +269,39 @@ impl<E: Runtime> Standing<E> {
         }
     }
 
-    /// Ends the probe if it can be ended. Once a quorum has answered, the rest get `grace`.
-    pub async fn conclude_probe(
+    /// Judges the answers to the probe. Once a quorum has answered, the rest get `grace`.
+    pub async fn review_probe(
         &mut self,
         roster: &Roster,
         grace: Duration,
         now: SystemTime,
-    ) -> Result<Option<Permit>, Error> {
-        let Stage::Probing(probe) = &mut self.stage else { return Ok(None) };
+    ) -> Result<(), Error> {
+        let Stage::Probing(probe) = &mut self.stage else { return Ok(()) };
         if probe.forgot {
-            return self.begin_recovery().await.map(|()| None);
+            return self.begin_recovery().await;
         }
         let heard = probe.answered.len() + 1;
-        if heard < roster.committee().quorum()
-            || (heard < roster.size() && now < *probe.deadline.get_or_insert(now + grace))
-        {
-            return Ok(None);
+        probe.has_passed |= roster.committee().is_quorum(heard)
+            && (heard == roster.size() || now >= *probe.deadline.get_or_insert(now + grace));
+        Ok(())
+    }
+
+    /// Votes from now on, if the probe has passed. The log may have gone on to `newest` meanwhile.
+    pub fn end_wait(&mut self, newest: Option<&Finalization>) -> Option<Permit> {
+        let Stage::Probing(probe) = &self.stage else { return None };
+        let floor = probe.floor.iter().chain(newest).max_by_key(|it| it.view()).cloned();
+        probe.has_passed.then(|| self.stage = Stage::Voting).map(|()| Permit(floor))
+    }
+
+    /// Takes an empty disk for a first one, as [`initialize`] would have left it. It is probed too.
+    pub async fn begin_anew(&mut self, nonce: u64) -> Result<(), Error> {
+        if matches!(self.stage, Stage::Recovering(None)) {
+            info!("the mint has never been open, so this empty disk has lost nothing");
+            Journal::create(&self.disk).await?;
+            self.write(Mark::Intact { floor: None }).await?;
+            self.stage = Stage::Probing(Box::new(Probe { nonce, ..Probe::default() }));
         }
-        let floor = probe.floor.take();
-        self.stage = Stage::Voting;
-        Ok(Some(Permit(floor)))
+        Ok(())
     }
 
     /// Ends the recovery if it can be ended. `fresh` describes `latest`, if that is fresh.

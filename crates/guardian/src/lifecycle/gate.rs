@@ -1,0 +1,148 @@
+//! The gate that every start must pass before the guardian signs a vote or an answer.
+//!
+//! No timeout opens it, and nothing in the data folder says that it was passed before.
+
+use std::fmt;
+
+use harbormint_ordering::FinalBlock;
+use harbormint_protocol::Era;
+use harbormint_reserve::Rows;
+use serde::{Deserialize, Serialize};
+
+use super::lineage::{BlockId, Fit, Lineage};
+use crate::Error;
+
+/// Who vouches that a data folder is current, or shows that it is not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Witness {
+    /// A block that was made after this start, and became final without this guardian's vote.
+    FreshBlock,
+    /// The file in the machine's memory that names the last block which it answered from.
+    RunFile,
+    /// The reserve, which has a row with a final block for each guardian.
+    Reserve,
+}
+
+/// What keeps a guardian at the gate. A fresh block would end any of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "for", rename_all = "snake_case")]
+pub enum Wait {
+    /// The reserve has not answered.
+    Reserve,
+    /// The ledger has not reached a block that is final.
+    Block {
+        /// That block's.
+        height: u64,
+        /// Who knows of it.
+        witness: Witness,
+    },
+    /// The ledger has another block in the place of one that is final.
+    OtherHistory {
+        /// That block's.
+        height: u64,
+        /// Who knows of it.
+        witness: Witness,
+    },
+    /// The ledger is empty, and the reserve says that the mint has been open.
+    Ledger,
+    /// The reserve says that the ledger's era has been sealed, or is of another.
+    Era,
+}
+
+/// What the witnesses have said since the start.
+pub(crate) struct Testimony<'a> {
+    pub has_applied_fresh_block: bool,
+    pub run_file: Option<BlockId>,
+    /// Only the valid ones, once the reserve has answered.
+    pub rows: Option<&'a Rows>,
+}
+
+impl Testimony<'_> {
+    /// Whether the gate opens for the ledger whose blocks are `lineage`.
+    pub async fn judge(
+        &self,
+        lineage: &Lineage<impl commonware_runtime::Storage>,
+    ) -> Result<Result<Witness, Wait>, Error> {
+        let opener = match (self.run_file, self.rows) {
+            _ if self.has_applied_fresh_block => return Ok(Ok(Witness::FreshBlock)),
+            (None, None) => return Ok(Err(Wait::Reserve)),
+            (_, Some(rows)) if rows.era != Era::FIRST || rows.is_frozen => {
+                return Ok(Err(Wait::Era));
+            }
+            (None, Some(rows)) if rows.has_opened && lineage.height() == 0 => {
+                return Ok(Err(Wait::Ledger));
+            }
+            (None, Some(_)) => Witness::Reserve,
+            (Some(_), _) => Witness::RunFile,
+        };
+        // One witness is enough, but each that has spoken must agree. The rows trail the answers, and
+        // a run file may be left over from before the guardian ran on another machine.
+        let rows = self.blocks().map(|it| (Witness::Reserve, BlockId::of(&it.anchor())));
+        let mut verdict = Ok(opener);
+        let mut furthest = 0;
+        for (witness, block) in
+            self.run_file.map(|it| (Witness::RunFile, it)).into_iter().chain(rows)
+        {
+            let height = block.height;
+            match lineage.fit(block).await? {
+                Fit::Conflicting => return Ok(Err(Wait::OtherHistory { height, witness })),
+                Fit::Ahead if height > furthest => {
+                    (furthest, verdict) = (height, Err(Wait::Block { height, witness }));
+                }
+                Fit::Ahead | Fit::Contained => {}
+            }
+        }
+        Ok(verdict)
+    }
+
+    /// The highest block in the rows. After a power cut, nobody else may know that it is final.
+    pub fn highest_row(&self) -> Option<&FinalBlock> {
+        self.blocks().max_by_key(|block| block.height())
+    }
+
+    /// Whether an empty data folder is a first one, since there has never been a ledger to lose.
+    pub fn mint_never_opened(&self) -> bool {
+        self.run_file.is_none() && self.rows.is_some_and(|it| !it.has_opened && it.rows.is_empty())
+    }
+
+    fn blocks(&self) -> impl Iterator<Item = &FinalBlock> {
+        self.rows.map_or(&[][..], |it| &it.rows).iter().map(|row| &row.block)
+    }
+}
+
+impl fmt::Display for Witness {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::FreshBlock => "a new block",
+            Self::RunFile => "its run file",
+            Self::Reserve => "the reserve",
+        })
+    }
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Reserve => write!(
+                f,
+                "the reserve must confirm that its data folder is current, unless the other \
+                 guardians order a block without it"
+            ),
+            Self::Block { height, witness } => {
+                write!(f, "{witness} knows of block {height}, which its ledger has not reached")
+            }
+            Self::OtherHistory { height, witness } => {
+                write!(f, "{witness} knows of another block {height} than its ledger has")
+            }
+            Self::Ledger => write!(f, "its ledger is empty, and the mint has been open before"),
+            Self::Era => {
+                write!(f, "the reserve says that the era of its data folder is not the open one")
+            }
+        }?;
+        write!(f, ". If this lasts, see \"A guardian waits\" in the guide for operators")
+    }
+}
+
+#[cfg(test)]
+mod tests;

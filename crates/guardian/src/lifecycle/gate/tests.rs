@@ -1,0 +1,95 @@
+use commonware_runtime::{Runner, deterministic};
+use harbormint_crypto::ed25519::Signature;
+use harbormint_disk::Quarantine;
+use harbormint_ordering::Cut;
+use harbormint_protocol::GuardianId;
+use harbormint_reserve::Row;
+
+use super::{Witness::*, *};
+
+const OURS: u8 = 0;
+const THEIRS: u8 = 1;
+
+fn block((height, branch): (u64, u8)) -> FinalBlock {
+    let cut = Cut { height, parent: [branch; 32], tips: Vec::new() };
+    FinalBlock { era: Era::FIRST, cut, finalization: Vec::new() }
+}
+
+fn id(at: (u64, u8)) -> BlockId {
+    BlockId::of(&block(at).anchor())
+}
+
+fn rows(blocks: &[(u64, u8)]) -> Rows {
+    let signature = Signature([0; 64]);
+    let row = |(id, at): (u8, &_)| Row { guardian: GuardianId(id), block: block(*at), signature };
+    let rows = (0..).zip(blocks).map(row).collect();
+    Rows { era: Era::FIRST, is_frozen: false, has_opened: !blocks.is_empty(), rows }
+}
+
+/// The ledger has `height` blocks, of which the older half are known only from the disk.
+fn judge(height: u64, testimony: Testimony) -> Result<Witness, Wait> {
+    deterministic::Runner::default().start(async |context| {
+        let lineage = Lineage::open(context, Quarantine::default()).await.unwrap();
+        (0..=height).for_each(|height| lineage.extend(id((height, OURS))));
+        lineage.save(height / 2).await.unwrap();
+        testimony.judge(&lineage).await.unwrap()
+    })
+}
+
+fn heard(run_file: Option<(u64, u8)>, rows: Option<&Rows>) -> Testimony<'_> {
+    Testimony { has_applied_fresh_block: false, run_file: run_file.map(id), rows }
+}
+
+#[test]
+fn the_ledger_must_contain_every_row_by_hash() {
+    let witness = Reserve;
+    for (blocks, verdict) in [
+        (&[][..], Ok(Reserve)),
+        (&[(1, OURS), (8, OURS), (10, OURS)], Ok(Reserve)),
+        (&[(10, OURS), (12, OURS), (11, OURS)], Err(Wait::Block { height: 12, witness })),
+        (&[(12, OURS), (10, THEIRS)], Err(Wait::OtherHistory { height: 10, witness })),
+        (&[(10, OURS), (2, THEIRS)], Err(Wait::OtherHistory { height: 2, witness })),
+    ] {
+        assert_eq!(judge(10, heard(None, Some(&rows(blocks)))), verdict, "{blocks:?}");
+    }
+    assert_eq!(judge(10, heard(None, None)), Err(Wait::Reserve));
+    for ended in [Rows { era: Era([1; 32]), ..rows(&[]) }, Rows { is_frozen: true, ..rows(&[]) }] {
+        assert_eq!(judge(10, heard(None, Some(&ended))), Err(Wait::Era));
+    }
+}
+
+#[test]
+fn the_run_file_needs_no_reserve_and_overrules_one_that_trails_it() {
+    let (witness, trailing) = (RunFile, rows(&[(9, OURS)]));
+    for rows in [None, Some(&trailing)] {
+        let with = |file| judge(10, heard(Some(file), rows));
+        assert_eq!(with((10, OURS)), Ok(RunFile));
+        assert_eq!(with((11, OURS)), Err(Wait::Block { height: 11, witness }));
+        assert_eq!(with((10, THEIRS)), Err(Wait::OtherHistory { height: 10, witness }));
+    }
+}
+
+#[test]
+fn rows_that_have_been_heard_overrule_a_stale_run_file() {
+    let verdict = judge(10, heard(Some((3, OURS)), Some(&rows(&[(11, OURS)]))));
+    assert_eq!(verdict, Err(Wait::Block { height: 11, witness: Reserve }));
+}
+
+#[test]
+fn a_fresh_block_needs_no_other_witness() {
+    let testimony = Testimony { has_applied_fresh_block: true, ..heard(None, None) };
+    assert_eq!(judge(10, testimony), Ok(FreshBlock));
+}
+
+#[test]
+fn only_a_mint_that_never_opened_starts_from_nothing() {
+    let (new, upgraded) = (rows(&[]), Rows { has_opened: true, ..rows(&[]) });
+    assert_eq!(judge(0, heard(None, Some(&new))), Ok(Reserve));
+    assert_eq!(judge(0, heard(None, Some(&upgraded))), Err(Wait::Ledger));
+    assert_eq!(judge(10, heard(None, Some(&upgraded))), Ok(Reserve));
+
+    assert!(heard(None, Some(&new)).mint_never_opened());
+    for (file, rows) in [(None, None), (None, Some(&upgraded)), (Some((1, OURS)), Some(&new))] {
+        assert!(!heard(file, rows).mint_never_opened());
+    }
+}

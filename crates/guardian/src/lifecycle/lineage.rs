@@ -1,0 +1,166 @@
+//! Which block the ledger has at each height, long after the blocks themselves are pruned.
+//!
+//! A row at the reserve may be years old, such as a dead guardian's. To compare only its height
+//! would let a ledger of another history pass. So each block that is applied leaves 20 bytes here.
+//!
+//! A guardian has none for the blocks that it jumped over, and takes its certified checkpoint's word
+//! for those. But the t guardians that certified an epoch have applied its blocks, and every quorum
+//! includes an honest one of them.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_runtime::{Blob, Storage, WriteOptions};
+use commonware_utils::sync::Mutex;
+use harbormint_disk::{Error, Partition, Quarantine};
+use harbormint_ordering::{Anchor, Digest};
+use harbormint_protocol::hash;
+use tokio::sync::Mutex as AsyncMutex;
+
+const PARTITION: Partition = Partition::LINEAGE;
+const BLOCKS_PER_FILE: u64 = 1 << 20;
+/// An entry is so much of the block's digest, and then a checksum of that and the height.
+const DIGEST_BYTES: usize = 16;
+const ENTRY_BYTES: usize = DIGEST_BYTES + 4;
+
+/// Names a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlockId {
+    pub height: u64,
+    pub digest: Digest,
+}
+
+/// How a final block stands to the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fit {
+    Contained,
+    Ahead,
+    Conflicting,
+}
+
+pub(crate) struct Lineage<S> {
+    /// Held while a file is open.
+    disk: AsyncMutex<S>,
+    quarantine: Quarantine,
+    /// The last block that was saved, and all since.
+    recent: Mutex<BTreeMap<u64, Digest>>,
+}
+
+impl BlockId {
+    pub fn of(anchor: &Anchor) -> Self {
+        Self { height: anchor.height(), digest: anchor.digest() }
+    }
+}
+
+impl<S: Storage> Lineage<S> {
+    /// Moves aside any file whose header is damaged.
+    pub async fn open(disk: S, quarantine: Quarantine) -> Result<Self, Error> {
+        for name in PARTITION.names(&disk).await? {
+            quarantine.open_or_replace(&disk, PARTITION, &name).await?;
+        }
+        Ok(Self { disk: AsyncMutex::new(disk), quarantine, recent: Mutex::default() })
+    }
+
+    /// Notes that the ledger has applied `block`, or has loaded a checkpoint that ends with it.
+    pub fn extend(&self, block: BlockId) {
+        self.recent.lock().insert(block.height, block.digest);
+    }
+
+    /// The height of the ledger's last block.
+    pub fn height(&self) -> u64 {
+        self.recent.lock().last_key_value().map_or(0, |(height, _)| *height)
+    }
+
+    pub async fn fit(&self, BlockId { height, digest }: BlockId) -> Result<Fit, Error> {
+        if height > self.height() {
+            return Ok(Fit::Ahead);
+        }
+        let recent = self.recent.lock().get(&height).map(|ours| entry(height, ours));
+        let ours = match recent {
+            Some(ours) => Some(ours),
+            None => match self.read(height).await.map_err(|it| self.quarantine.judge(it)) {
+                Err(Error::Damaged { .. }) => None,
+                read => read?,
+            },
+        };
+        let is_ours = ours.is_none_or(|ours| ours == entry(height, &digest));
+        Ok(if is_ours { Fit::Contained } else { Fit::Conflicting })
+    }
+
+    /// Makes the entries up to `height` durable.
+    pub async fn save(&self, height: u64) -> Result<(), Error> {
+        let disk = self.disk.lock().await;
+        let blocks = Vec::from_iter(self.recent.lock().range(..=height).map(|(at, it)| (*at, *it)));
+        for run in blocks.chunk_by(|a, b| a.0 + 1 == b.0 && !b.0.is_multiple_of(BLOCKS_PER_FILE)) {
+            let (name, offset) = locate(run[0].0);
+            let (file, _) = self.quarantine.open_or_replace(&*disk, PARTITION, &name).await?;
+            let entries = Vec::from_iter(run.iter().flat_map(|(at, digest)| entry(*at, digest)));
+            let failed = |cause| PARTITION.error(&name, cause);
+            file.write_at(offset, entries, WriteOptions::default()).await.map_err(failed)?;
+            file.sync().await.map_err(failed)?;
+        }
+        self.recent.lock().retain(|kept, _| *kept >= height);
+        Ok(())
+    }
+
+    /// `None` if the entry was never written, or has rotted.
+    async fn read(&self, height: u64) -> Result<Option<Vec<u8>>, Error> {
+        let (disk, (name, offset)) = (self.disk.lock().await, locate(height));
+        let (file, len) = self.quarantine.open_or_replace(&*disk, PARTITION, &name).await?;
+        if offset + ENTRY_BYTES as u64 > len {
+            return Ok(None);
+        }
+        let found = PARTITION.read(&name, &file, offset, ENTRY_BYTES).await?;
+        Ok(Some(entry(height, &found)).filter(|sound| *sound == found))
+    }
+}
+
+/// The name of a height's file, and its offset there.
+fn locate(height: u64) -> ([u8; 8], u64) {
+    ((height / BLOCKS_PER_FILE).to_be_bytes(), height % BLOCKS_PER_FILE * ENTRY_BYTES as u64)
+}
+
+fn entry(height: u64, digest: &[u8]) -> Vec<u8> {
+    let digest = &digest[..DIGEST_BYTES];
+    let checksum = hash("harbormint/1/lineage", &(height, digest)).0;
+    [digest, &checksum[..ENTRY_BYTES - DIGEST_BYTES]].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::{Runner, Supervisor, deterministic};
+
+    use super::*;
+
+    fn block(height: u64, branch: &str) -> BlockId {
+        BlockId { height, digest: hash(branch, &height).0 }
+    }
+
+    #[test]
+    fn a_later_run_tells_histories_apart_wherever_it_has_a_sound_entry() {
+        deterministic::Runner::default().start(async |context| {
+            let (edge, rotten) = (BLOCKS_PER_FILE, 2);
+            let applied = [1, rotten, 3, 7, edge - 1, edge, edge + 1];
+            let lineage =
+                Lineage::open(context.child("first"), Quarantine::default()).await.unwrap();
+            applied.into_iter().for_each(|height| lineage.extend(block(height, "ours")));
+            lineage.save(edge + 1).await.unwrap();
+            let (name, offset) = locate(rotten);
+            let (file, _) = PARTITION.open(&context, &name).await.unwrap();
+            file.write_at(offset, vec![0; 4], WriteOptions::default()).await.unwrap();
+            file.sync().await.unwrap();
+            drop(file);
+
+            let lineage =
+                Lineage::open(context.child("second"), Quarantine::default()).await.unwrap();
+            lineage.extend(block(edge + 9, "ours"));
+            for height in (1..10).chain(edge - 2..edge + 9) {
+                let is_known = applied.contains(&height) && height != rotten;
+                let other = if is_known { Fit::Conflicting } else { Fit::Contained };
+                assert_eq!(lineage.fit(block(height, "ours")).await, Ok(Fit::Contained));
+                assert_eq!(lineage.fit(block(height, "theirs")).await, Ok(other), "{height}");
+            }
+            assert_eq!(lineage.fit(block(edge + 10, "ours")).await, Ok(Fit::Ahead));
+        });
+    }
+}
