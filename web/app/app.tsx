@@ -1,11 +1,12 @@
 import { useEffect, useState } from "preact/hooks";
 import { BrowserCrew, Code, InviteText, Problem, Wallet, type Overview } from "../core/index.ts";
-import { useInterval, useRegularly, useRoute } from "./hooks.ts";
+import { useInterval, usePersistence, useRegularly, useRoute } from "./hooks.ts";
 import { Details } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
 import { Invited } from "./screens/invited.tsx";
 import { Address, Receive } from "./screens/receive.tsx";
 import { Deposit, Redeem } from "./screens/reserve.tsx";
+import { OtherWords } from "./screens/other-words.tsx";
 import { Send } from "./screens/send.tsx";
 import { Settings } from "./screens/settings.tsx";
 import { Unsaved } from "./screens/unsaved.tsx";
@@ -15,7 +16,12 @@ import type { WatchedStore } from "./watched-store.ts";
 /** What every screen of an open wallet is given. */
 export interface Props extends Overview {
   wallet: Wallet;
+  join: Join;
+  /** The browser has not promised to keep the site's data. */
+  mayBeDeleted: boolean;
 }
+
+export type Join = (invite: string, words?: string) => Promise<void>;
 
 const RESUME_INTERVAL_MS = 3000;
 const crew = new BrowserCrew("crew.js");
@@ -33,25 +39,33 @@ export function App({ store }: { store: WatchedStore }) {
   }, [wallet]);
   useInterval(open, RESUME_INTERVAL_MS, wallet === undefined && !!unopened);
 
-  const join = async (invite: string, words?: string) => {
-    setWallet(await Wallet.join(store, invite, { words, crew }));
-    // Otherwise a browser that is short of space may throw the money away.
-    void navigator.storage?.persist();
+  const [hasJustJoined, setHasJustJoined] = useState(false);
+  const join: Join = async (invite, words) => {
+    const options = { words, crew, feeMax: 0n, replacesEmpty: !!wallet };
+    const joined = await Wallet.join(store, invite, options);
+    setHasJustJoined(!wallet && words === undefined);
+    setWallet(joined);
   };
   if (wallet === undefined) return unopened && <Unsaved error={unopened} retry={open} />;
-  if (wallet === null)
-    return <Welcome invite={InviteText.matches(route) ? route : ""} join={join} />;
-  return <Screens {...{ store, wallet, route, join }} reopen={() => setWallet(undefined)} />;
+  if (wallet === null) return <Welcome link={InviteText.matches(route) ? route : ""} join={join} />;
+  return (
+    <Screens
+      {...{ store, wallet, route, join, hasJustJoined }}
+      reopen={() => setWallet(undefined)}
+    />
+  );
 }
 
 function Screens(given: {
   store: WatchedStore;
   wallet: Wallet;
   route: string;
-  join(invite: string): Promise<void>;
+  join: Join;
+  hasJustJoined: boolean;
   reopen(): void;
 }) {
-  const { store, wallet, route, join, reopen } = given;
+  const { store, wallet, route, join, hasJustJoined, reopen } = given;
+  const mayBeDeleted = !usePersistence();
   const [overview, setOverview] = useState<Overview>();
   const [unsaved, setUnsaved] = useState<Error | null>(null);
   const fail = (error: Error) => {
@@ -66,12 +80,13 @@ function Screens(given: {
     void refresh();
     return store.watch(refresh);
   }, [wallet]);
+  useEffect(() => void wallet.checkOvertaken().catch(() => {}), [wallet]);
   // No write tells of a store that has failed, or of what it holds when it is back.
   useInterval(refresh, RESUME_INTERVAL_MS, true);
   const trouble = useRegularly(() => wallet.resume(), RESUME_INTERVAL_MS, [wallet]);
 
   if (!overview) return unsaved && <Unsaved wallet={wallet} error={unsaved} retry={refresh} />;
-  const props = { wallet, ...overview };
+  const props = { wallet, join, mayBeDeleted, ...overview };
   const [name, number] = route.split("/");
   const operation = overview.operations[Number(number)];
   if (name === "history" && operation)
@@ -81,10 +96,11 @@ function Screens(given: {
   if (name === "address") return <Address {...props} />;
   if (name === "deposit") return <Deposit {...props} />;
   if (name === "redeem") return <Redeem {...props} />;
-  if (name === "settings") return <Settings {...props} join={join} />;
+  if (name === "settings") return <Settings {...props} />;
+  if (name === "words") return <OtherWords {...props} />;
   // A history that may lack a payment would have the member make it again.
   if (unsaved) return <Unsaved wallet={wallet} error={unsaved} retry={refresh} />;
-  const home = <Home {...props} trouble={trouble} />;
+  const home = <Home {...props} {...{ trouble, hasJustJoined }} />;
   if (!InviteText.matches(route)) return home;
   return <Invited key={route} {...{ wallet, join }} invite={route} otherwise={home} />;
 }

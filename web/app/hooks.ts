@@ -9,6 +9,14 @@ export function go(route: string, how: "push" | "replace" = "push"): void {
 export const useRoute = () => useWindow(() => location.hash.slice(1), ["hashchange"]);
 export const useIsOnline = () => useWindow(() => navigator.onLine, ["online", "offline"]);
 
+/** Asks the browser not to delete the site's data when it is short of space. Returns whether it agrees. */
+export function usePersistence(): boolean {
+  const [isGranted, setIsGranted] = useState(false);
+  // A browser decides by how much the site is used, so a refusal is not its last word.
+  useEffect(() => void navigator.storage?.persist().then(setIsGranted, () => {}), []);
+  return isGranted;
+}
+
 /** Does `work` now, and again some time after each end, while the screen shows and is online. */
 export function useRepeatedly(
   work: () => Promise<unknown>,
@@ -60,6 +68,7 @@ export interface Task {
   error: Error | undefined;
   /** The signal is aborted when the member leaves the screen, or the page is hidden. */
   run(work: (signal: AbortSignal) => Promise<unknown>): void;
+  forgetError(): void;
   /** Like `go`, unless the member has left the screen since the task began. */
   go: typeof go;
 }
@@ -71,6 +80,7 @@ export function useTask(): Task {
   return {
     isBusy: state.isBusy,
     error: state.error,
+    forgetError: () => setState(({ isBusy }) => ({ isBusy })),
     go: (...where) => void (guard.isLeft || go(...where)),
     run(work) {
       if (guard.isBusy) return;

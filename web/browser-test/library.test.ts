@@ -122,7 +122,7 @@ describe("the library", () => {
     await assert.rejects(second.accept(token!), { code: 718 });
     assert.equal((await second.recover(token!)).status, "done");
 
-    assert.equal((await first.redeem(96n)).problem?.code, 201);
+    await assert.rejects(first.redeem(96n), { code: 712 });
     await first.faucet(20n);
     assert.equal(
       (await first.deposit(20n)).status,
@@ -132,9 +132,8 @@ describe("the library", () => {
     const balances = async () =>
       (await first.overview()).balance.spendable + (await second.overview()).balance.spendable;
     const together = await balances();
-    await first.restore();
-    const { operations, balance } = await first.overview();
-    assert.equal(balance.spendable + operations.at(-1)!.fee, together);
+    const { fee } = await first.restore();
+    assert.equal((await first.overview()).balance.spendable + fee, together);
   });
 
   test("one token pays only one of the tills that share words", async () => {
@@ -154,8 +153,7 @@ describe("the library", () => {
     // Each wallet must find what the other wrote, on whichever device.
     await mint.restore("heir", words);
     assert.match(await mint.wallet("heir", "balance"), /\b26\b/);
-    await first.restore();
-    assert.equal((await first.overview()).operations.at(-1)?.amount, 26n);
+    assert.equal((await first.restore()).amount, 26n);
   });
 
   test("the words of the command line bring all of its money here", async () => {
@@ -193,7 +191,7 @@ describe("the library", () => {
     });
     const { id, fingerprint } = new Federation(decodeJson(FederationFile, forged));
     assert.equal(id, shop.mint.id);
-    const invite = InviteText.format({ fingerprint, gateways: ["thief"], guardians: [] });
+    const invite = InviteText.format({ fingerprint, gateways: ["https://thief"], guardians: [] });
     const joining = Wallet.join(store, invite, { fetch: async () => new Response(forged) });
     await assert.rejects(joining, { code: 702 });
     await Wallet.join(store, mint.invite, patiently);

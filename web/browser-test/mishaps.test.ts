@@ -30,7 +30,7 @@ describe("mishaps", () => {
     const notes = whole.notes.filter(({ denomination }) => denomination > 0);
     assert.match(await bo("receive", TokenText.format({ ...whole, notes })), /1,?024/);
 
-    await ada.press("See if it is claimed");
+    await ada.press("See if it is collected");
     await ada.sees(/^Nobody ha|spent/);
     const shown = await ada.page.locator("main").innerText();
     assert.match(shown, /1,024 of 1,025 is spent/);
@@ -40,13 +40,7 @@ describe("mishaps", () => {
   test("a redemption that was left while it waited is either shown or dropped", async () => {
     const ada = await member();
     const account = /hmaddr1\w+/.exec(await bo("account"))![0];
-    await leavesAndTriesAgain(ada, "Redemption", async () => {
-      await ada.go("Redeem");
-      await ada.type("Amount", "300");
-      await ada.page.getByText("Pay it to another account").click();
-      await ada.type("Account at the reserve", account);
-      await ada.press("Redeem");
-    });
+    await leavesAndTriesAgain(ada, "Redemption", () => ada.redeem("300", account));
   });
 
   test("a locked payment that was left while it waited is either shown or dropped", async () => {
@@ -58,12 +52,13 @@ describe("mishaps", () => {
       await ada.page.getByRole("checkbox").check();
       await ada.type("The payee's address", address);
       await ada.press("Lock and show the payment");
+      await ada.press("Send it");
     });
   });
 
   test("a payment that waits while the phone is put away is dropped, and says so", async () => {
     const ada = await member();
-    const release = await stall(ada, () => redeem(ada));
+    const release = await stall(ada, () => ada.redeem("300"));
     await ada.page.evaluate(() => {
       Object.defineProperty(document, "hidden", { value: true });
       document.dispatchEvent(new Event("visibilitychange", { bubbles: true }));
@@ -81,7 +76,7 @@ describe("mishaps", () => {
       until(() => !isHeld).then(() => route.continue().catch(() => {})),
     );
     const sent = ada.page.waitForRequest("**/submit");
-    await redeem(ada);
+    await ada.redeem("300");
     await sent;
     await ada.go();
     await ada.sees("Waiting");
@@ -96,6 +91,7 @@ describe("mishaps", () => {
     await shop.go("Backup and settings");
     await shop.page.getByText("Restore this wallet").click();
     await shop.press("Restore");
+    await shop.press("Move it here");
     await shop.go();
     await shop.sees("Asking the reserve about your deposits…");
     await shop.setOffline(true);
@@ -119,8 +115,7 @@ describe("mishaps", () => {
 
   test("a redemption that is made is not shown as an error above its own button", async () => {
     const ada = await member();
-    await ada.go("Redeem");
-    await ada.type("Amount", "300");
+    await ada.askToRedeem("300");
     // The storage fills up after the request has left, and before its receipt is written down.
     await ada.page.route(
       "**/submit",
@@ -136,7 +131,7 @@ describe("mishaps", () => {
       },
       { times: 1 },
     );
-    await ada.press("Redeem");
+    await ada.press("Redeem it");
     await ada.page
       .getByRole("alert")
       .or(ada.page.getByText(/Waiting|Done/))
@@ -159,9 +154,9 @@ describe("mishaps", () => {
         };
       });
     await ada.page.route("**/submit", (route) => fill().then(() => route.continue()), { times: 1 });
-    await redeem(ada);
+    await ada.redeem("300");
     await ada.sees("Waiting");
-    await redeem(ada);
+    await ada.redeem("300");
     await ada.sees(/^The browser cannot save the wallet/);
     await ada.go();
     await ada.sees(/What is waiting goes on once it can/);
@@ -184,7 +179,7 @@ describe("mishaps", () => {
     });
     await ada.setOffline(true);
     await ada.page.reload();
-    await ada.sees(/^The browser cannot save the wallet|^Not seen claimed/);
+    await ada.sees(/^The browser cannot save the wallet|^Not seen collected/);
     assert.equal(await ada.page.getByLabel("Token").count(), 0);
     await ada.press("Show the backup");
     await ada.page.getByLabel("Words").waitFor();
@@ -212,7 +207,7 @@ describe("mishaps", () => {
     await ada.go(/Backup/);
     const words = await showWords(ada);
     await ada.page.evaluate(abortCommits);
-    await redeem(ada);
+    await ada.redeem("300");
     await ada.page.getByRole("alert").waitFor();
     await ada.page.evaluate(() => void (location.hash = ""));
     await ada.sees(/do not clear this site's data/);
@@ -222,7 +217,7 @@ describe("mishaps", () => {
   test("a redemption whose commit is called aborted, and counts, is shown as made", async () => {
     const ada = await member();
     await misreportCommit(ada, "redeem", "counts");
-    await redeem(ada);
+    await ada.redeem("300");
     await ada.sees(/^Done$|^The browser cannot save/);
     assert.equal(await ada.page.getByRole("alert").count(), 0);
     await ada.holds("4,700");
@@ -231,7 +226,7 @@ describe("mishaps", () => {
   test("a redemption whose commit is aborted, and does not count, has failed", async () => {
     const ada = await member();
     await misreportCommit(ada, "redeem", "is lost");
-    await redeem(ada);
+    await ada.redeem("300");
     await ada.sees(/^The browser cannot save/);
     await ada.page.reload();
     await ada.holds("5,000");
@@ -245,7 +240,7 @@ describe("mishaps", () => {
       const ada = await member();
       const token = kind === "receive" ? await ada.send("40") : "";
       await misreportCommit(ada, kind, "counts, and the storage closes");
-      await (kind === "redeem" ? redeem(ada) : ada.receive(token, /storage/));
+      await (kind === "redeem" ? ada.redeem("300") : ada.receive(token, /storage/));
       assert.match(await ada.page.getByRole("alert").innerText(), /Do not repeat it/);
       await ada.page.evaluate(() => void (location.hash = ""));
       await ada.sees(/do not clear this site's data/);
@@ -301,8 +296,7 @@ describe("mishaps", () => {
 
   test("a redemption that has failed with its connection is not written when its turn comes", async () => {
     const ada = await member();
-    await ada.go("Redeem");
-    await ada.type("Amount", "300");
+    await ada.askToRedeem("300");
     await ada.page.evaluate(() => {
       const { transaction } = IDBDatabase.prototype;
       IDBDatabase.prototype.transaction = function (...values) {
@@ -310,7 +304,7 @@ describe("mishaps", () => {
         return transaction.apply(this, values);
       };
     });
-    await ada.press("Redeem");
+    await ada.press("Redeem it");
     await ada.sees(/^The browser cannot save/);
     await ada.page.reload();
     await ada.go();
@@ -348,15 +342,9 @@ describe("mishaps", () => {
     await ada.receive(await ada.send("40"), /Done|Taken back/);
     await ada.go(/^Sent/);
     await ada.page.getByRole("status").first().waitFor();
-    assert.doesNotMatch(await ada.page.locator("main").innerText(), /The payee has claimed it/);
+    assert.doesNotMatch(await ada.page.locator("main").innerText(), /The payee has collected it/);
   });
 });
-
-async function redeem(ada: Phone): Promise<void> {
-  await ada.go("Redeem");
-  await ada.type("Amount", "300");
-  await ada.press("Redeem");
-}
 
 async function showWords(ada: Phone): Promise<string> {
   await ada.press("Show the backup");
@@ -421,7 +409,7 @@ async function leavesAndTriesAgain(ada: Phone, title: string, pay: () => Promise
   release();
 
   await ada.page
-    .getByText(/Receipt signed/)
+    .getByText(/^Receipt$/)
     .or(rows)
     .first()
     .waitFor();
@@ -430,24 +418,14 @@ async function leavesAndTriesAgain(ada: Phone, title: string, pay: () => Promise
   assert.equal(await rows.count(), 1, await ada.page.locator("main").innerText());
 }
 
-async function member(): Promise<Phone> {
-  const phone = await Phone.open(browser, mint.walletUrl);
-  await phone.press("Join the mint");
-  await phone.holds("0");
-  await phone.go("Deposit");
-  await phone.press(/play money/);
-  await phone.sees("10,000");
-  await phone.type("Amount", "5000");
-  await phone.press("Deposit");
-  await phone.sees("Done");
-  await phone.holds("5,000");
-  return phone;
+function member(): Promise<Phone> {
+  return Phone.member(browser, mint.walletUrl, "5,000");
 }
 
 /** Holds back every call to the mint. Returns once `act` has made one, with the way to let them go. */
 async function stall({ page }: Phone, act: () => Promise<void>): Promise<() => void> {
   let [isStalled, calls] = [true, 0];
-  await page.route(/\/(check|submit)$/, async (route) => {
+  await page.route(/\/(check|notices|submit)$/, async (route) => {
     calls++;
     await until(() => !isStalled);
     await route.continue().catch(() => {});

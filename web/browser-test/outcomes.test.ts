@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, describe, test } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Purse } from "../core/index.ts";
-import { SENTINEL_WAIT_MS } from "../core/limits.ts";
+import { NOTICES_WAIT_MS } from "../core/limits.ts";
 import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
 import { launch, Phone, photograph } from "./phone.ts";
 
@@ -21,26 +21,23 @@ describe("what the screens say", () => {
 
   test("a phone that a restore has overtaken says so, and not that it has paid", async () => {
     const [old, bo] = await Promise.all([member("1,000"), member()]);
-    const words = await wordsOf(old);
+    const words = await old.words();
     await old.setOffline(true);
     await mint.restore("new", words);
-    await bo.receive(await old.send("100"), "These notes were already spent.");
+    await bo.receive(await old.send("100"), /^This money was already spent/);
 
     await old.setOffline(false);
-    await old.go();
-    await old.sees(/^It is less if your 12 words/);
-    await old.press("Check");
     await old.holds("0");
-    await old.sees(/Another device with your 12 words has taken 900/);
+    await old.sees(/entered on another device, and 900 has moved there/);
     await photograph(old.page, "overtaken");
     await old.go(/^Sent/);
-    await old.sees(/The mint does not say by whom/);
+    await old.sees("May not be paid");
     await photograph(old.page, "spent");
   });
 
   test("a phone that has been online all along does not pay with spent notes", async () => {
     const old = await member("1,000");
-    await mint.restore("newer", await wordsOf(old));
+    await mint.restore("newer", await old.words());
     // The wallet gives the question only a moment, which a busy machine may not fit into.
     await old.page.evaluate(
       ([moment, patience]) => {
@@ -49,27 +46,28 @@ describe("what the screens say", () => {
           usual(work, ms === moment ? patience : ms, ...values);
         Object.assign(window, { setTimeout: patient });
       },
-      [SENTINEL_WAIT_MS, PATIENCE_MS],
+      [NOTICES_WAIT_MS, PATIENCE_MS],
     );
     await old.go("Send");
     await old.type("Amount", "1");
     await old.press("Show the payment");
     await old.page.getByLabel("Token").or(old.page.getByRole("alert")).waitFor();
     assert.equal(await old.page.getByLabel("Token").count(), 0, "it pays with spent notes");
-    await old.sees(/Another device with your 12 words/);
+    await old.sees(/entered on another device/);
   });
 
-  test("a phone that is opened, deposits and redeems shows no gateway a note that it keeps", async () => {
+  test("a phone that is opened, deposits, redeems and pays shows no gateway a note that it keeps", async () => {
     const ada = await member("1,000");
     const sent: Buffer[] = [];
     ada.page.on("request", (request) => sent.push(request.postDataBuffer() ?? Buffer.of()));
     await ada.page.reload();
-    for (const action of ["Deposit", "Redeem"]) {
-      await ada.go(action);
-      await ada.type("Amount", "64");
-      await ada.press(action);
-      await ada.sees("Done");
-    }
+    await ada.go("Deposit");
+    await ada.type("Amount", "64");
+    await ada.press("Deposit");
+    await ada.sees("Done");
+    await ada.redeem("64");
+    await ada.sees("Done");
+    await ada.send("1");
     const kept = await ada.page.evaluate(async () => {
       const result = <T>(request: IDBRequest<T>) =>
         new Promise<T>((resolve) => (request.onsuccess = () => resolve(request.result)));
@@ -79,29 +77,23 @@ describe("what the screens say", () => {
     });
     const shown = () => kept.filter((serial) => Buffer.concat(sent).includes(serial, "hex"));
     assert.deepEqual(shown(), []);
-
-    await ada.go();
-    await ada.press("Check");
-    await ada.sees("No restore had taken this when you asked.");
-    await until(() => shown().length > 0);
-    assert.deepEqual(shown(), kept.slice(0, 1));
   });
 
   test("the backup has all that a restore needs, and says what it leaves out", async () => {
     const [ada, bo] = await Promise.all([member("1,000"), member()]);
     const address = await bo.address();
     await bo.setOffline(true);
-    await bo.receive(await ada.send("300", address), "Final");
+    await bo.receive(await ada.send("300", address), "Not final");
     await bo.sees(/Your backup does not cover it/);
-    await photograph(bo.page, "final");
+    await photograph(bo.page, "locked");
     await bo.holds("0");
-    await bo.sees(/300 more is locked to you, and not in your backup/);
+    await bo.sees(/300 more is locked to you, and not final/);
     await photograph(bo.page, "home-locked");
-    await wordsOf(bo);
-    await bo.sees(/not cover the 300/);
+    await bo.words();
+    await bo.sees(/not yet cover the 300/);
     await photograph(bo.page, "backup-uncovered");
 
-    const words = await wordsOf(ada);
+    const words = await ada.words();
     const [invite, payee] = [await ada.read("Invite"), await ada.read("Payee")];
     assert.deepEqual([invite, payee], [mint.invite, address]);
     await photograph(ada.page, "backup");
@@ -130,7 +122,7 @@ describe("what the screens say", () => {
     await bo.receive(bad, /had this token before.*got nothing/);
     await photograph(bo.page, "repeated");
     await bo.page.getByRole("link", { name: "See what happened then" }).click();
-    await bo.sees("These notes were already spent.");
+    await bo.sees(/^This money was already spent/);
   });
 
   test("two numbers are not taken for one", async () => {
@@ -147,34 +139,20 @@ describe("what the screens say", () => {
     await ada.page.clock.install();
     await ada.go("Deposit");
     await ada.page.getByLabel("At the reserve").getByText("0").waitFor();
+    await ada.sees(/play money/);
     await ada.page.route(`${mint.node("reserve").url}/**`, (route) => route.abort());
     await ada.press(/play money/);
     await until(async () => {
       await ada.page.clock.fastForward(10_000);
-      return ada.page.getByLabel("At the reserve").getByText("Not known").isVisible();
+      const held = await ada.fact("At the reserve");
+      return held === "Not known" && ada.page.getByRole("alert").isVisible();
     });
-    await ada.go("Play money");
-    await ada.sees(/^No answer has come yet/);
+    await ada.sees(/^The reserve is not answering/);
+    await ada.go();
+    await ada.sees(/^Nothing yet/);
   });
 });
 
-async function member(deposit?: string): Promise<Phone> {
-  const phone = await Phone.open(browser, mint.walletUrl);
-  await phone.press("Join the mint");
-  await phone.holds("0");
-  if (!deposit) return phone;
-  await phone.go("Deposit");
-  await phone.press(/play money/);
-  await phone.sees("10,000");
-  await phone.type("Amount", deposit);
-  await phone.press("Deposit");
-  await phone.sees("Done");
-  return phone;
-}
-
-async function wordsOf(phone: Phone): Promise<string> {
-  await phone.go("Backup and settings");
-  await phone.press(/^Show the/);
-  await phone.page.getByLabel("Words").waitFor();
-  return (await phone.page.getByRole("listitem").allTextContents()).join(" ");
+function member(deposit?: string): Promise<Phone> {
+  return Phone.member(browser, mint.walletUrl, deposit);
 }

@@ -24,7 +24,7 @@ export function launch(): Promise<Browser> {
 /** Saves a picture into the folder `$SCREENSHOTS`, if that is set. */
 export async function photograph(page: Page, name: string): Promise<void> {
   const folder = process.env["SCREENSHOTS"];
-  if (folder) await page.screenshot({ path: join(folder, `${name}.png`) });
+  if (folder) await page.screenshot({ path: join(folder, `${name}.png`), fullPage: true });
 }
 
 export class Phone {
@@ -43,6 +43,18 @@ export class Phone {
     const phone = new Phone(await context.newPage());
     await phone.page.goto(url);
     await phone.page.evaluate(async () => void (await navigator.serviceWorker.ready));
+    return phone;
+  }
+
+  /** A new wallet at a mint with no fee, with a deposit of play money. */
+  static async member(browser: Browser, url: string, deposit?: string): Promise<Phone> {
+    const phone = await Phone.open(browser, url);
+    await phone.press("Join the mint");
+    await phone.holds("0");
+    if (!deposit) return phone;
+    await phone.askToDeposit(deposit);
+    await phone.sees("Done");
+    await phone.holds(deposit);
     return phone;
   }
 
@@ -77,6 +89,7 @@ export class Phone {
     await this.page.evaluate(() => void (location.hash = ""));
     await this.page.getByLabel("Balance").waitFor();
     for (const name of links) await this.page.getByRole("link", { name }).first().click();
+    if (links.length > 0) await this.page.getByLabel("Balance").waitFor({ state: "detached" });
   }
 
   /** Waits until the first screen shows that this much can be spent. */
@@ -95,6 +108,12 @@ export class Phone {
     }
     await photograph(this.page, lockedTo ? "send-locked" : "send");
     await this.press(/how the payment/);
+    const confirmation = this.page.getByLabel("Confirmation");
+    await confirmation.or(this.page.getByLabel("Token")).waitFor();
+    if (await confirmation.isVisible()) {
+      await photograph(this.page, lockedTo ? "confirm-lock" : "confirm-send");
+      await this.press("Send it");
+    }
     return this.read("Token");
   }
 
@@ -103,6 +122,66 @@ export class Phone {
     await this.type("The payer's token", token);
     await this.press("Receive");
     await this.sees(outcome);
+  }
+
+  async askToDeposit(amount: string): Promise<void> {
+    await this.go("Deposit");
+    await this.press(/play money/);
+    await this.sees("10,000");
+    await this.type("Amount", amount);
+    await photograph(this.page, "deposit");
+    await this.press("Deposit");
+  }
+
+  /** Goes as far as the confirmation. */
+  async askToRedeem(amount: string, to?: string): Promise<void> {
+    await this.go("Redeem");
+    await this.type("Amount", amount);
+    if (to) {
+      await this.page.getByRole("checkbox").check();
+      await this.type("Account at the reserve", to);
+    }
+    await photograph(this.page, to ? "redeem-to" : "redeem");
+    await this.press("Redeem");
+    await this.page.getByLabel("Confirmation").waitFor();
+  }
+
+  async redeem(amount: string, to?: string): Promise<void> {
+    await this.askToRedeem(amount, to);
+    await this.press("Redeem it");
+  }
+
+  /** The figure or text beside this name. */
+  fact(name: string): Promise<string> {
+    return this.page.getByRole("status", { name, exact: true }).innerText();
+  }
+
+  async words(): Promise<string> {
+    await this.go("Backup and settings");
+    await this.press("Show the backup");
+    await this.page.getByLabel("Words").waitFor();
+    return (await this.page.getByRole("listitem").allTextContents()).join(" ");
+  }
+
+  /** Does what the request for a backup asks, while it shows the words. */
+  async confirmBackup(): Promise<void> {
+    await this.page.getByLabel("Words").waitFor();
+    const words = await this.page.getByLabel("Words").getByRole("listitem").allTextContents();
+    await this.press("I have written it down");
+    const labels = this.page.getByText(/^Word \d+$/);
+    await labels.first().waitFor();
+    for (const label of await labels.allTextContents())
+      await this.type(label, words[Number(label.split(" ")[1]) - 1]!);
+    await this.press("Confirm the backup");
+    await this.page.getByText("Write down your backup").waitFor({ state: "detached" });
+  }
+
+  /** On the first screen of a browser that has no wallet. */
+  async restore(words: string): Promise<void> {
+    await this.press("I already have 12 words");
+    await this.type("Your 12 words", words);
+    await photograph(this.page, "restore");
+    await this.press("Restore my wallet");
   }
 
   async address(): Promise<string> {

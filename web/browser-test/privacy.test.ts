@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { after, before, describe, test } from "node:test";
 import { MemoryStore, Wallet } from "../core/index.ts";
 import { decode } from "../core/protocol/borsh.ts";
-import { Request } from "../core/protocol/request.ts";
+import { notesIn, Request } from "../core/protocol/request.ts";
 import { LocalFederation, PATIENCE_MS } from "./federation.ts";
 
 const lives = readFileSync("../docs/wallet-vectors.txt", "utf8").split("\nmint ").slice(1);
@@ -118,7 +118,7 @@ async function act(member: Wallet, other: Wallet, verb: string, amount: bigint):
 
 function shape({ inputs, terms }: Request): string {
   assert.notEqual(inputs.kind, "notes", "a request without a salt would stand out");
-  const notes = inputs.kind === "salted" ? inputs.value.notes : [];
+  const notes = notesIn(inputs);
   const serials = notes.map(({ serial }) => serial);
   assert.deepEqual(serials, serials.toSorted());
   const ascending = notes.toSorted((a, b) => a.denomination - b.denomination);

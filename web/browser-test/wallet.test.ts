@@ -31,13 +31,10 @@ test("the web wallet", async (suite) => {
     await Promise.all([ada.press("Join the mint"), bo.press("Join the mint")]);
     await ada.holds("0");
     await photograph(ada.page, "empty");
-    await ada.go("Deposit");
-    await ada.press(/play money/);
-    await ada.sees("10,000");
-    await ada.type("Amount", "5000");
-    await photograph(ada.page, "deposit");
-    await ada.press("Deposit");
-    await ada.page.getByText(/Receipt signed by [34] of 4 guardians/).click();
+    await Promise.all([ada.confirmBackup(), bo.confirmBackup()]);
+    await ada.askToDeposit("5000");
+    await ada.page.getByText("Receipt", { exact: true }).click();
+    await ada.sees(/^Signed by [34] of the 4/);
     await photograph(ada.page, "receipt");
     await ada.holds("5,000");
   });
@@ -53,8 +50,8 @@ test("the web wallet", async (suite) => {
     const token = await ada.send("250");
     assert.match(await cy("receive", token), /250/);
     await ada.setOffline(false);
-    await ada.press("See if it is claimed");
-    await ada.sees("Spent");
+    await ada.press("See if it is collected");
+    await ada.sees("Collected");
     await ada.holds("4,750");
   });
 
@@ -63,7 +60,7 @@ test("the web wallet", async (suite) => {
     await bo.receive(token, "Done");
     await bo.receive(token, /had this token before/);
     await photograph(bo.page, "receive");
-    await ada.receive(token, "These notes were already spent.");
+    await ada.receive(token, /^This money was already spent/);
     await bo.holds("100");
   });
 
@@ -83,18 +80,19 @@ test("the web wallet", async (suite) => {
   await step("takes back a token, which is then worthless", async () => {
     const token = await ada.send("40");
     await ada.press("Take it back");
+    await ada.press("Yes, take it back");
     await ada.sees("Taken back");
     await assert.rejects(cy("receive", token), /201/);
     await ada.holds("4,623");
   });
 
-  await step("a locked payment is final offline, for the payee alone and once", async () => {
+  await step("a locked payment is taken offline, by the payee alone and once", async () => {
     await bo.setOffline(true);
     const token = await ada.send("300", await bo.address());
     await photograph(bo.page, "address");
     await ada.receive(token, /locked to someone else/);
-    await bo.receive(token, "Final");
-    await photograph(bo.page, "final");
+    await bo.receive(token, "Not final");
+    await bo.sees(/^Only you can spend this/);
     await bo.page.reload();
     await bo.receive(token, /had this token before/);
     await bo.setOffline(false);
@@ -112,22 +110,21 @@ test("the web wallet", async (suite) => {
     const shown = () =>
       notes.filter((note) => Buffer.concat(sent).includes(lock(payee, note).serial, "hex"));
     assert.deepEqual(shown(), []);
-    await ada.press("See if it is claimed");
-    await ada.sees("The payee has claimed it.");
+    await ada.press("See if it is collected");
+    await ada.sees("The payee has collected it.");
     assert.deepEqual(shown(), notes.slice(-1), "any but the largest would betray the padding");
     await bo.receive(tokenIn(await cy("lock", "73", "--to", await bo.address())), "Done");
     await bo.holds("600");
   });
 
   await step("a page that dies before the answer comes loses nothing", async () => {
-    await ada.go("Redeem");
-    await ada.type("Amount", "300");
+    await ada.askToRedeem("300");
     // Requests reach the mint, but the page gets no answer for as long as it lives.
     let isDead = false;
     await ada.page.route("**/submit", async (route) => {
       await (isDead ? route.continue() : route.fetch()).catch(() => {});
     });
-    await ada.press("Redeem");
+    await ada.press("Redeem it");
     const status = `${mint.node("guardian-0").url}/status`;
     await until(async () => (await (await fetch(status)).json()).redeemed === 300);
     await ada.go();
@@ -136,12 +133,10 @@ test("the web wallet", async (suite) => {
       isDead = true;
     });
     await ada.page.reload();
-    await ada.go("Redeem");
+    await ada.go("Deposit");
     await ada.sees("5,300");
     await ada.holds("4,000");
     await ada.page.getByText("Waiting").waitFor({ state: "detached" });
-    await ada.press("See which are claimed");
-    await ada.page.getByText("See which are claimed").waitFor({ state: "detached" });
     await photograph(ada.page, "home");
   });
 
@@ -155,18 +150,12 @@ test("the web wallet", async (suite) => {
 
   await step("restores from the 12 words, with an unclaimed token but no spent note", async () => {
     await ada.send("9");
-    await ada.go("Backup and settings");
-    await ada.press("Show the backup");
-    await ada.page.getByLabel("Words").waitFor();
-    const words = (await ada.page.getByRole("listitem").allTextContents()).join(" ");
+    const words = await ada.words();
     await photograph(ada.page, "settings");
     await ada.page.context().close();
 
     const again = await open();
-    await again.press("I already have 12 words");
-    await again.type("Your 12 words", words);
-    await photograph(again.page, "restore");
-    await again.press("Restore my wallet");
+    await again.restore(words);
     await again.holds("4,000");
     await cy("receive", await again.send("4000"));
     await again.page.context().close();

@@ -1,7 +1,14 @@
 // Who does the curve arithmetic. A restore has many seconds of it, which a crew can share among cores.
 
 import { blindAll, serialsOf, unblindAll } from "./protocol/outputs.ts";
-import { readCheck, readFind, readFreeAt, readSpentBy } from "./protocol/readings.ts";
+import {
+  readCheck,
+  readFind,
+  readFreeAt,
+  readMemos,
+  readNotices,
+  readSpentBy,
+} from "./protocol/readings.ts";
 import { signAll } from "./protocol/request.ts";
 import { publicKeys } from "./protocol/signing.ts";
 import { verifyReceipt } from "./protocol/statements.ts";
@@ -13,6 +20,8 @@ export const JOBS = {
   readCheck,
   readFind,
   readFreeAt,
+  readMemos,
+  readNotices,
   readSpentBy,
   serialsOf,
   signAll,

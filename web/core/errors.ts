@@ -9,15 +9,20 @@ export const Code = {
   mistyped: 152,
   newerVersion: 153,
   senselessText: 154,
+  severalTexts: 155,
   spent: 201,
   tagUsed: 202,
   keysetClosed: 203,
   overdraft: 204,
   payoutsBacklogged: 303,
+  paused: 304,
+  insufficientFunds: 602,
+  noFunds: 625,
   noWallet: 701,
   otherMintsWallet: 702,
   storage: 704,
   otherWords: 705,
+  badRoute: 706,
   badAmount: 711,
   notEnough: 712,
   noExactNotes: 713,
@@ -43,7 +48,29 @@ export class Problem extends Error {
   ) {
     super(message);
   }
+
+  /** Whether the call that threw it has started nothing. */
+  get mayRepeat(): boolean {
+    return this.code !== Code.unfinished;
+  }
 }
+
+/** An unsigned word that a call must wait. It settles nothing, so the operation stays pending. */
+export class Delay extends Problem {
+  constructor(override readonly code: DelayCode) {
+    super(code, DELAYS[code]);
+  }
+}
+
+export type DelayCode = keyof typeof DELAYS;
+
+export const DELAYS = {
+  [Code.payoutsBacklogged]:
+    "Too many payouts are waiting for the reserve, which is slow or down. Payments still work.",
+  [Code.paused]:
+    "The reserve has lost part of its records. Deposits and redemptions wait until the operators mend that. Payments still work.",
+  [Code.noFunds]: "Your account at the reserve is empty. This is made as soon as it holds enough.",
+};
 
 /** Guards a conclusion drawn from what another party sent. */
 export function believe(condition: unknown, what: string): asserts condition {

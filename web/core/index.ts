@@ -5,23 +5,23 @@
 
 export { BrowserCrew, serveJobs } from "./browser-crew.ts";
 export type { Crew } from "./crew.ts";
-export { Code, Problem } from "./errors.ts";
+export { Code, DELAYS, Problem } from "./errors.ts";
 export type { Connection } from "./net/http.ts";
 export type { Federation } from "./protocol/federation.ts";
 export { worth } from "./protocol/notes.ts";
 export { Joiner, split } from "./protocol/parts.ts";
+export { findAll } from "./protocol/pasted.ts";
 export { Receipt } from "./protocol/statements.ts";
 export { AccountText, InviteText, PayeeText } from "./protocol/text.ts";
 export type { Backup } from "./wallet/backup.ts";
 export { BrowserStore } from "./wallet/browser-store.ts";
-export {
-  mayBeDoneElsewhere,
-  paidOut,
-  type Balance,
-  type Operation,
-  type Purse,
-} from "./wallet/purse.ts";
+export type { Options } from "./wallet/context.ts";
+export type { JoinOptions } from "./wallet/joining.ts";
+export { cashedOut, mayBeDoneElsewhere, paidOut } from "./wallet/operation.ts";
+export type { Operation, OperationOf, Started } from "./wallet/operation.ts";
+export type { Balance, Purse } from "./wallet/purse.ts";
+export type { Quote } from "./wallet/quotes.ts";
+export { canTakeBack } from "./wallet/receiving.ts";
 export { Repeated } from "./wallet/repeats.ts";
 export { MemoryStore, type Store } from "./wallet/store.ts";
-export { canTakeBack, Wallet, type Options, type Overview } from "./wallet/wallet.ts";
-export { cashedOut } from "./wallet/closed.ts";
+export { Wallet, type Overview } from "./wallet/wallet.ts";

@@ -5,6 +5,7 @@ export const DENOMINATIONS = 40;
 export const REQUEST_NOTES_MAX = 256;
 export const READ_ITEMS_MAX = 256;
 export const TOKEN_NOTES_MAX = 4096;
+export const PAGE_NOTICES = 256;
 export const PATH_DIGESTS_MAX = 12;
 
 // Shared by all wallets, so that any of them can restore what another wrote.
@@ -25,6 +26,7 @@ export const SPLIT_FACTOR = 8n;
 export const LOT_NOTES = 4;
 export const SWEPT_NOTES_MAX = 32;
 export const SPARE_NOTES_MAX = 64;
+export const TOKEN_EXTRA_NOTES_MAX = 20;
 
 // This wallet's own.
 export const ANSWER_BYTES_MAX = 8 * 2 ** 20;
@@ -32,9 +34,14 @@ export const NEXT_GATEWAY_AFTER_MS = 2000;
 export const RETRY_MS_MIN = 250;
 export const RETRY_MS_MAX = 5000;
 export const PATIENCE_MS = 30_000;
-/** How long a payment waits to hear whether its notes are spent, before it is made as if offline. */
-export const SENTINEL_WAIT_MS = 5000;
-export const SENTINEL_ROUNDS_MAX = 3;
+/** A call that is made again later gets this much less patience. */
+export const IMPATIENCE = 6;
+/** How long a payment waits for the restore notices, before it is made as if offline. */
+export const NOTICES_WAIT_MS = 5000;
+/** How often `resume` reads them. */
+export const NOTICES_INTERVAL_MS = 15_000;
+/** Room for the longest token, wrapped and quoted. */
+export const PASTED_CHARACTERS_MAX = 2 ** 21;
 export const STORAGE_OPEN_MS_MAX = 10_000;
 export const READS_AT_ONCE_MAX = 12;
 export const COLLECTIONS_AT_ONCE_MAX = 32;

@@ -1,10 +1,11 @@
 // Holds what the devices of one member show against the ledger of a `MemoryMint`.
 
 import assert from "node:assert/strict";
-import { isWorthShowing, wordingOf } from "../app/wording.ts";
+import { isWorthShowing, wordingOf } from "../app/outcomes.ts";
 import { paidOut, worth, type Operation, type Purse } from "../core/index.ts";
 import type { Hex } from "../core/protocol/borsh.ts";
-import { balanceOf, isPayment } from "../core/wallet/purse.ts";
+import { isPayment } from "../core/wallet/operation.ts";
+import { balanceOf } from "../core/wallet/purse.ts";
 import type { MemoryMint } from "./memory-mint.ts";
 import type { Device } from "./simulation.ts";
 
@@ -19,8 +20,11 @@ export class Auditor {
   readonly #claims = new Map<Hex, string>();
   /** The serials that each operation began with. */
   readonly #inputs = new Map<string, Hex[]>();
+  /** The serials that each payment's token had. */
+  readonly #tokens = new Map<string, Hex[]>();
+  readonly #searches = new Set<string>();
   /** For each device, names for its operations that no other has, unless it is a copy. */
-  readonly #names = new Map<Device, string[]>();
+  readonly #names = new Map<Device, (string | undefined)[]>();
   readonly #endings = new Map<Device, string[]>();
   /** Whether each redemption and lock was made, as the first copy said in which it ended. */
   readonly #outcomes = new Map<string, boolean>();
@@ -30,7 +34,10 @@ export class Auditor {
   constructor(private readonly mint: MemoryMint) {}
 
   noteCopy(original: Device, copy: Device, { operations }: Purse): void {
-    this.#names.set(copy, this.#names.get(original)!.slice(0, operations.length));
+    const names = this.#names.get(original)!.slice(0, operations.length);
+    // Each copy makes a search of its own.
+    const own = operations.map(({ step }, i) => (step === "searching" ? undefined : names[i]));
+    this.#names.set(copy, own);
   }
 
   /** A call that throws must leave no payment, then or later. */
@@ -42,9 +49,9 @@ export class Auditor {
 
   /** What must hold at every moment. */
   audit(device: Device, purse: Purse, isNew = false): void {
-    const { notes, operations, restoring } = purse;
+    const { notes, operations } = purse;
     const aside = operations.flatMap(({ notes, padding = [] }) => [...notes, ...padding]);
-    const all = [...notes, ...aside, ...(restoring?.notes ?? [])].map(({ serial }) => serial);
+    const all = [...notes, ...aside].map(({ serial }) => serial);
     assert.equal(new Set(all).size, all.length, "a note is counted twice");
 
     for (const { status, serials = [] } of operations)
@@ -78,7 +85,7 @@ export class Auditor {
     for (const it of payments) this.#auditOperation(it, this.#names.get(original)![it.number]!);
   }
 
-  /** What must hold once a device has carried on with everything, and has asked about its sentinel. */
+  /** What must hold once a device has carried on with everything, and has read the restore notices. */
   auditAtRest(purse: Purse): void {
     const { spendable, ...others } = balanceOf(purse);
     assert.deepEqual(others, { pending: 0n, locked: 0n, unconfirmed: 0n });
@@ -87,7 +94,7 @@ export class Auditor {
     const own = purse.notes.filter(({ serial }) => !unpaid.has(serial));
     assert(!own.some(({ serial }) => spent.has(serial)), "a note is spent");
     const shown = purse.operations.filter(isWorthShowing);
-    const lines = shown.map((it) => wordingOf(it).change - it.fee);
+    const lines = shown.map((it) => wordingOf(it).change);
     const sum = lines.reduce((sum, change) => sum + change, 0n);
     assert.equal(sum, spendable, "the history does not add up to the balance");
   }
@@ -100,11 +107,13 @@ export class Auditor {
       assert.equal(this.#claims.get(id) ?? name, name, "one request has paid two operations");
       this.#claims.set(id, name);
     }
-    if (!this.#inputs.has(name))
+    // A restore has all of its notes only once it has searched.
+    if (!this.#inputs.has(name) || this.#searches.delete(name))
       this.#inputs.set(
         name,
         operation.notes.map(({ serial }) => serial),
       );
+    if (operation.step === "searching") this.#searches.add(name);
     const worthIf = (isCounted: (serial: Hex) => boolean) =>
       worth(
         this.#inputs
@@ -123,16 +132,18 @@ export class Auditor {
       this.#outcomes.set(name, isMade);
     }
     if (payout) {
-      const paid = this.mint.balance(payout.account);
+      const paid = this.mint.balance(payout.account!);
       isTrue(paidOut(operation) <= paid && paid <= amount);
       if (status === "done") isTrue(paid === amount);
       if (wordingOf(operation).badge === "Failed") isTrue(paid === paidOut(operation));
     } else if (transfer) {
       const made = [...this.mint.transfers].find(([, it]) => it.nonce === transfer.nonce);
       if (status === "done") isTrue(made && (kind === "faucet" || ids[0] === spent.get(made[0])));
-      if (status === "failed") isTrue(operation.problem!.code > 600 ? !made : spent.has(made![0]));
+      if (operation.problem) isTrue(operation.problem.code > 600 ? !made : spent.has(made![0]));
     } else if (kind === "send" || kind === "lock") {
-      if (status === "done") isTrue(serials.every((it) => spent.has(it)));
+      if (status === "unclaimed") this.#tokens.set(name, serials);
+      if (status === "done" || status === "overtaken")
+        isTrue((this.#tokens.get(name) ?? []).every((it) => spent.has(it)));
       if (status === "unclaimed") isTrue(serials.every((it) => this.mint.issued.has(it)));
       isTrue((operation.seenSpent ?? 0n) <= ours + others && lost <= others);
       if (status === "takenBack") isTrue(ours === amount - lost);

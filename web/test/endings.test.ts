@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { wordingOf } from "../app/wording.ts";
+import { wordingOf } from "../app/outcomes.ts";
 import type { Wallet } from "../core/index.ts";
 import { AccountText, TokenText } from "../core/protocol/text.ts";
 import { repeated } from "./example.ts";

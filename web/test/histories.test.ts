@@ -10,7 +10,7 @@ import { decode } from "../core/protocol/borsh.ts";
 import { Request } from "../core/protocol/request.ts";
 import { worth } from "../core/protocol/notes.ts";
 import { AccountText, PayeeText, TokenText } from "../core/protocol/text.ts";
-import { isPayment } from "../core/wallet/purse.ts";
+import { isPayment } from "../core/wallet/operation.ts";
 import { Secrets } from "../core/wallet/secrets.ts";
 import { Auditor } from "./auditor.ts";
 import { SILENCE, Simulation, SOUND, type Call, type Device } from "./simulation.ts";

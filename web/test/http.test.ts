@@ -53,7 +53,7 @@ test("a redemption is told of a backlog of payouts once no gateway is left to as
   const fetch = async (url: unknown) => (url === "full" ? backlog() : new Response("paid"));
   const connection = { fetch, patienceMs: PATIENCE_MS, isOffline: () => false };
   const redeem = (urls: string[]) =>
-    ask(connection, urls, { path: "", hasPayout: true, verify: utf8 });
+    ask(connection, urls, { path: "", delays: [303], verify: utf8 });
   await assert.rejects(redeem(["full"]), { code: 303 });
   assert.equal(await redeem(["full", "honest"]), "paid");
 });

@@ -34,7 +34,7 @@ const FALSE_FILES: Record<string, (length: number) => BodyInit> = {
 for (const words of ["other", "the same"]) {
   test(`a wallet leaves alone one with ${words} words that has taken its place`, async () => {
     const fetch = async () => new Response(json(mint.file));
-    const invite = InviteText.format({ ...mint, gateways: ["honest"], guardians: [] });
+    const invite = InviteText.format({ ...mint, gateways: ["https://honest"], guardians: [] });
     let disk = new MemoryStore();
     const store: Store = { read: () => disk.read(), write: (change) => disk.write(change) };
     const old = await Wallet.join(store, invite, { fetch });
@@ -55,11 +55,11 @@ for (const [name, make] of Object.entries(FALSE_FILES)) {
     // The second is the longest that is read at all.
     for (const lie of [ANSWER_BYTES_MAX, FEDERATION_BYTES_MAX - 20_000].map(make)) {
       const fetch = async (url: unknown) =>
-        new Response(String(url).startsWith("liar") ? lie : json(mint.file));
+        new Response(String(url).startsWith("https://liar") ? lie : json(mint.file));
       const { fingerprint } = mint;
       const invite = InviteText.format({
         fingerprint,
-        gateways: ["liar", "honest"],
+        gateways: ["https://liar", "https://honest"],
         guardians: [],
       });
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { wordingOf } from "../app/wording.ts";
+import { isWorthShowing, wordingOf } from "../app/outcomes.ts";
 import { cashedOut } from "../core/index.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Statement } from "../core/protocol/statements.ts";
@@ -54,10 +54,10 @@ test("so does one whose other notes are paid to the account at a closed keyset",
   };
   await world.run(heir.wallet.resume());
   const first = (await heir.purse()).operations[0]!;
-  assert.deepEqual([wordingOf(first).badge, cashedOut(first)], ["Paid to your account", 84n]);
+  assert.deepEqual([wordingOf(first).badge, cashedOut(first)], ["Sent to your account", 84n]);
   assert.match(wordingOf(first).warning ?? "", /restore again/);
   await world.run(heir.wallet.restore());
-  assert.equal(cashedOut((await heir.purse()).operations.at(-1)!), 6n);
+  assert.equal(cashedOut((await heir.purse()).operations.findLast(isWorthShowing)!), 6n);
 });
 
 test("guardians that are behind do not make a restore succeed without a request's change", async (t) => {
@@ -103,8 +103,10 @@ test("a deposit that a lost device claims during a restore is not passed over", 
   // The gateway has kept the claim until the search is over.
   heir.network = (call) => (call.url.startsWith("reserve") && claim.deliver(), SOUND(call));
   await world.run(heir.wallet.resume());
-  const badges = (await heir.purse()).operations.map((it) => wordingOf(it).badge);
-  assert.deepEqual(badges, ["No notes found", "On another device"]);
+  const badges = (await heir.purse()).operations
+    .filter(isWorthShowing)
+    .map((it) => wordingOf(it).badge);
+  assert.deepEqual(badges, ["No money found", "On another device"]);
   await world.run(heir.wallet.restore());
   assert.equal(await heir.spendable(), 100n);
 });
@@ -118,6 +120,6 @@ test("a deposit that the search has found claimed is not taken up after a reload
   await world.run(heir.wallet.resume()).catch(() => {});
   heir.network = SOUND;
   await world.run((await heir.start()).wallet.resume());
-  const { operations, isSeekingDeposits } = await heir.purse();
+  const { operations, isSeekingDeposits } = await heir.wallet.overview();
   assert(!isSeekingDeposits && operations.every(({ kind }) => kind !== "deposit"));
 });

@@ -6,16 +6,18 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { JOBS, type Crew } from "../core/crew.ts";
 import { Code } from "../core/errors.ts";
-import { Balance, Reserve, Transfer, Transfers, Verdict } from "../core/net/reserve.ts";
-import { bytes32, decode, decodeJson, list, struct, u64, u8 } from "../core/protocol/borsh.ts";
+import { PAGE_NOTICES } from "../core/limits.ts";
+import { Balance, Paid, Reserve, Transfer, Transfers, Verdict } from "../core/net/reserve.ts";
+import { bytes32, decode, decodeJson, list, struct, u32, u64, u8 } from "../core/protocol/borsh.ts";
 import type { Codec, Hex } from "../core/protocol/borsh.ts";
 import { Federation } from "../core/protocol/federation.ts";
 import { lock } from "../core/protocol/locks.ts";
 import { expand, hashToG1, toG1, worth } from "../core/protocol/notes.ts";
 import { Answer, inputsDigest, Issued, Request } from "../core/protocol/request.ts";
-import { requestId, Summary } from "../core/protocol/request.ts";
+import { notesIn, requestId, Summary } from "../core/protocol/request.ts";
 import { hash, publicKey, sign, Signature } from "../core/protocol/signing.ts";
-import { Attested, AttestedDeposit, Statement, type Record } from "../core/protocol/statements.ts";
+import { Attested, AttestedDeposit, Receipt, Statement } from "../core/protocol/statements.ts";
+import type { Record, RestoreNotice } from "../core/protocol/statements.ts";
 import { InviteText } from "../core/protocol/text.ts";
 import { exampleMint, repeated } from "./example.ts";
 
@@ -30,6 +32,11 @@ export class MemoryMint {
   readonly spent = new Map<Hex, Hex>();
   /** Those that were made, by their ids. */
   readonly transfers = new Map<Hex, Transfer>();
+  /** By their tags. */
+  readonly memos = new Map<Hex, Hex>();
+  readonly notices: RestoreNotice[] = [];
+  /** What the reserve takes from a sender, on top of each transfer. */
+  transferFee = 0n;
   /** Whether it issues no more notes. */
   isClosed = false;
   /** What is left to pay out once it is closed, if that may be too little. */
@@ -45,7 +52,11 @@ export class MemoryMint {
     const charter = { ...EXAMPLE.file.charter, reserve, note_fee: noteFee };
     this.federation = new Federation({ ...EXAMPLE.file, charter });
     const { fingerprint } = this.federation;
-    this.invite = InviteText.format({ fingerprint, gateways: ["first", "second"], guardians: [] });
+    this.invite = InviteText.format({
+      fingerprint,
+      gateways: ["https://first", "https://second"],
+      guardians: [],
+    });
   }
 
   balance(account: Hex): bigint {
@@ -56,6 +67,8 @@ export class MemoryMint {
     const [party, path, account, query] = url.split("/");
     if (party === "reserve") {
       if (path === "transfers") return this.#transfer(body as string);
+      if (path === "terms") return json({ faucet: true, transfer_fee: this.transferFee });
+      if (path === "mints") return this.#paid(body as string);
       return query ? this.#page(account!, Number(query.split("=")[1])) : this.#balance(account!);
     }
     const bytes = body as Uint8Array;
@@ -63,11 +76,17 @@ export class MemoryMint {
     if (path === "submit") return Answer.write(this.#submit(decode(Request, bytes)));
     if (path === "collect") return Issued.write(this.#issue(decode(Summary, bytes)));
     if (path === "attest-deposit") return this.#attest(decode(bytes32, bytes));
+    if (path === "notices") return this.#list(bytes);
     const { nonce, keys } = decode(struct({ nonce: bytes32, keys: list(bytes32) }), bytes);
     const reading = <T>(find: (key: Hex) => T) => {
       const items = keys.map((key) => ({ key, answer: find(key) }));
       return { nonce, position: BigInt(this.records.size), items };
     };
+    if (path === "recall")
+      return Statement.write({
+        kind: "recalled",
+        value: reading((tag) => this.memos.get(tag) ?? null),
+      });
     return Statement.write(
       path === "check"
         ? { kind: "checked", value: reading((serial) => this.spent.has(serial)) }
@@ -103,6 +122,11 @@ export class MemoryMint {
       const acceptance = { id, position: BigInt(this.records.size + 1), payout };
       const denominations = outputs.map(({ denomination }) => denomination);
       this.records.set(tag, { ...summary, acceptance, keyset, denominations });
+      if (inputs.kind === "withMemo") this.memos.set(tag, inputs.value.memo);
+      if (inputs.kind === "restoring") {
+        const id = hash("restore-notice", hexToBytes(tag)).slice(0, 32);
+        this.notices.push({ id, mac: inputs.value.mac });
+      }
       for (const it of handedIn) this.spent.set(it, id);
       for (const { denomination, blinded } of outputs)
         this.issued.set(blinded.slice(0, 64), {
@@ -113,6 +137,19 @@ export class MemoryMint {
       if (payout) this.#move(this.federation.id, payout.account, payout.amount);
     }
     return { kind: "issued", value: this.#issue(summary) };
+  }
+
+  #list(bytes: Uint8Array): Uint8Array {
+    const { nonce, page } = decode(struct({ nonce: bytes32, page: u32 }), bytes);
+    const items = this.notices.slice(page * PAGE_NOTICES, (page + 1) * PAGE_NOTICES);
+    const [count, position] = [BigInt(this.notices.length), BigInt(this.records.size)];
+    return Statement.write({ kind: "listed", value: { page, count, nonce, position, items } });
+  }
+
+  #paid(body: string): Uint8Array {
+    const requests = [decode(Receipt, hexToBytes(JSON.parse(body))).fact.id];
+    const digest = hash("paid", Paid.write({ mint: this.federation.id, requests }));
+    return json({ requests, signature: sign(RESERVE_SECRET, digest) });
   }
 
   #issue({ terms }: Summary): Issued {
@@ -141,8 +178,12 @@ export class MemoryMint {
     const id = new Reserve(undefined!, this.federation.charter.reserve).transferId(transfer);
     const { from, to, amount } = transfer;
     if (!this.transfers.has(id) && !this.#refusedTransfers.has(id)) {
-      if (from && this.balance(from) < amount) this.#refusedTransfers.add(id);
-      else (this.transfers.set(id, transfer), this.#move(from, to, amount));
+      if (from && this.balance(from) < amount + this.transferFee) this.#refusedTransfers.add(id);
+      else {
+        this.transfers.set(id, transfer);
+        this.#move(from, to, amount);
+        if (from) this.#balances.set(from, this.balance(from) - this.transferFee);
+      }
     }
     const refusal = this.transfers.has(id) ? null : "insufficient_funds";
     return signedByReserve("verdict", Verdict, { transfer: id, refusal });
@@ -165,10 +206,6 @@ export class MemoryMint {
     const page = { account, after: BigInt(after), transfers, length };
     return signedByReserve("transfers", Transfers, page);
   }
-}
-
-export function notesIn({ kind, value }: Request["inputs"]) {
-  return kind === "salted" ? value.notes : kind === "notes" ? value : [];
 }
 
 /** A crew for this mint alone. It blinds nothing, believes every answer, and signs its own notes. */
@@ -197,6 +234,12 @@ const HASTY_JOBS: typeof JOBS = {
   signAll: (signers) => signers.map(() => "00".repeat(64)),
   readCheck: (_mint, _question, bytes) => answersIn(bytes),
   readFind: (_mint, _question, bytes) => answersIn(bytes),
+  readMemos: (_mint, _question, bytes) => answersIn(bytes),
+  readNotices: (_mint, _question, bytes) => {
+    const { kind, value } = decode(Statement, bytes);
+    assert(kind === "listed");
+    return { notices: value.items, count: Number(value.count) };
+  },
   readSpentBy: (_mint, _question, bytes) => positionIn(bytes),
   readFreeAt: (_mint, _question, bytes) =>
     answersIn(bytes).every(Boolean) ? null : positionIn(bytes),

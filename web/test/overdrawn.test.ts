@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { wordingOf } from "../app/wording.ts";
+import { wordingOf } from "../app/outcomes.ts";
 import { Simulation, type Device } from "./simulation.ts";
 
 test("no other device is blamed for what a payer takes back", async (t) => {
@@ -43,7 +43,7 @@ test("a second device is blamed for just what it has taken", async (t) => {
   await world.run(thief.wallet.resume());
 
   const twin = await world.copyOf(phone);
-  assert.match(wordingOf(await world.run(twin.wallet.redeem(31n))).explanation, BLAME);
+  await assert.rejects(world.run(twin.wallet.redeem(31n)), { code: 712 });
   await world.run(phone.wallet.checkOvertaken());
   assert.deepEqual(await losses(phone), [
     [false, -30n],
@@ -72,6 +72,8 @@ async function withRefusedToken(t: TestContext, own: bigint) {
 
 /** Of each line that drops spent notes, whether it blames another device, and what it took. */
 async function losses(device: Device): Promise<[boolean, bigint][]> {
-  const lines = (await device.purse()).operations.filter(({ kind }) => kind === "overtaken");
+  const lines = (await device.purse()).operations.filter(
+    ({ kind }) => kind === "overtaken" || kind === "gone",
+  );
   return lines.map(wordingOf).map((it) => [BLAME.test(it.title + it.explanation), it.change]);
 }

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { list, u64, u8 } from "../core/protocol/borsh.ts";
-import { readFreeAt, readSpentBy, settleCheck } from "../core/protocol/readings.ts";
+import { readFreeAt, readNotices, readSpentBy, settleCheck } from "../core/protocol/readings.ts";
 import { hash, publicKey, sign } from "../core/protocol/signing.ts";
 import { Attested, Statement } from "../core/protocol/statements.ts";
 import { exampleMint, repeated } from "./example.ts";
@@ -65,6 +65,29 @@ test("a position holds for every note that is spent, and for every tag that is f
   const finds = [reading(9n, null, record), ...[99n, 3n, 2n].map((at) => reading(at, null, null))];
   const found = finds.map((value, guardian) => signed(guardian, { kind: "found", value }));
   assert.equal(readFreeAt(mint, both, list(Attested).write(found)), 3n);
+});
+
+test("one guardian can neither add a notice, nor hide one, nor have a wallet skip any", () => {
+  const [real, false_] = ["11", "22"].map((byte) => ({ id: byte.repeat(16), mac: byte.repeat(8) }));
+  const lists = (guardian: number, items: unknown[], more = {}) => {
+    const value = {
+      page: 0,
+      count: BigInt(items.length),
+      ...question,
+      position: 1n,
+      items,
+      ...more,
+    };
+    return signed(guardian, { kind: "listed", value } as Statement);
+  };
+  const read = (...answers: Attested[]) =>
+    readNotices(mint, { ...question, page: 0 }, list(Attested).write(answers));
+  const honest = [1, 2, 3].map((guardian) => lists(guardian, [real]));
+  for (const liar of [lists(0, []), lists(0, [real, false_]), lists(0, [false_], { count: 999n })])
+    assert.deepEqual(read(liar, ...honest), { notices: [real], count: 1 });
+  assert.throws(() => read(lists(0, []), lists(1, []), honest[1]!), { code: 721 });
+  for (const stale of [{ nonce: repeated("00") }, { page: 1 }])
+    assert.throws(() => read(lists(0, [real], stale), ...honest.slice(1)), { code: 721 });
 });
 
 function says(

@@ -1,21 +1,20 @@
 // After a restore, the balance is money that only this wallet can spend.
 
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
-import { isWorthShowing, wordingOf } from "../app/wording.ts";
+import { test } from "node:test";
+import { isWorthShowing, wordingOf } from "../app/outcomes.ts";
 import type { Purse } from "../core/index.ts";
-import { SENTINEL_WAIT_MS } from "../core/limits.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Statement } from "../core/protocol/statements.ts";
 import { AccountText } from "../core/protocol/text.ts";
 import { startOf } from "../core/wallet/counters.ts";
-import { fails } from "./known-bug.ts";
+import { overtakenInFlight, spentByCopy } from "./overtaking.ts";
 import { SILENCE, Simulation, SOUND, UNANSWERED, without } from "./simulation.ts";
-import type { Device, Network } from "./simulation.ts";
+import type { Device } from "./simulation.ts";
 
 test("a request that was in flight beside a restore elsewhere is counted once", async (t) => {
   const world = new Simulation(t);
-  const [phone] = await overtakenInFlight(world);
+  const [phone, , lost] = await overtakenInFlight(world);
   // The answer is lost once more, so the search ends before the request does.
   phone.network = (call) =>
     call.body instanceof Uint8Array && call.body.join() === lost ? SILENCE : SOUND(call);
@@ -53,174 +52,6 @@ test("a deposit that two restores claim with the same request is counted once", 
   }
   for (const heir of heirs) await world.run(heir.wallet.resume());
   assert.deepEqual(await Promise.all(heirs.map((heir) => heir.spendable())), [100n, 0n]);
-});
-
-test("notes that come after a restore elsewhere has taken them are not counted", async (t) => {
-  const world = new Simulation(t);
-  const [phone, payer] = await overtakenInFlight(world);
-  phone.network = SOUND;
-  await world.run(phone.wallet.receive((await world.run(payer.wallet.send(7n))).token!));
-  await world.run(phone.wallet.resume());
-  assert.equal(await phone.spendable(), 7n);
-});
-
-test("the gateway that carries a wallet's requests is not shown its sentinel", async (t) => {
-  assert.deepEqual(await sentinelAndRequest(t, SOUND), ["second/check", "first/submit"]);
-});
-
-test(
-  "nor is it if it is the only one that answers",
-  fails(30, "sees both", async (t) => {
-    const shown = await sentinelAndRequest(t, without(/^second/));
-    assert(!shown.includes("first/check"), "one gateway sees both");
-  }),
-);
-
-test(
-  "a wallet that makes two tokens cannot be known again by what it asks",
-  fails(30, "the same note", async (t) => {
-    const world = new Simulation(t);
-    const ada = await world.member(100n);
-    const asked: string[] = [];
-    ada.network = (call) => {
-      // The keys follow the nonce.
-      if (call.url.endsWith("/check")) asked.push((call.body as Uint8Array).slice(32).join());
-      return SOUND(call);
-    };
-    for (const amount of [2n, 4n]) await world.run(ada.wallet.send(amount));
-    assert.equal(new Set(asked).size, asked.length, "it asks about the same note");
-  }),
-);
-
-test("a wallet whose own notes are refused finds out what else is gone", async (t) => {
-  const world = new Simulation(t);
-  const phone = await overtaken(world);
-  assert.equal((await world.run(phone.wallet.redeem(16n))).problem?.code, 201);
-  await world.run((await phone.start()).wallet.resume());
-  assert.equal(await phone.spendable(), 0n);
-
-  // Having caught up, it asks no more.
-  await world.run(phone.wallet.faucet(100n));
-  await world.run(phone.wallet.deposit(100n));
-  phone.network = (call) => (world.fail(new Error(`it calls ${call.url}`)), SOUND(call));
-  await world.run(phone.wallet.resume());
-});
-
-for (const silent of [1, 3]) {
-  test(`${silent} silent of ${silent + 1} gateways do not have a wallet pay with spent notes`, async (t) => {
-    const world = new Simulation(t);
-    const phone = await overtaken(world);
-    const gateways = ["first", ...Array.from({ length: silent }, (_, i) => `silent${i}`)];
-    await phone.disk.write((purse) => ({ ...purse!, gateways }));
-    await phone.start();
-    phone.network = (call) =>
-      new Promise((resolve) => setTimeout(resolve, 1500)).then(() => without(/^silent/)(call));
-    await assert.rejects(world.run(phone.wallet.send(16n)), { code: 712 });
-  });
-}
-
-test("a slow network does not hide from a payer that its token is worthless", async (t) => {
-  const world = new Simulation(t);
-  const phone = await overtaken(world);
-  phone.network = (call) =>
-    new Promise((resolve) => setTimeout(resolve, SENTINEL_WAIT_MS)).then(() =>
-      without(/^second/)(call),
-    );
-  const { number } = await world.run(phone.wallet.send(16n));
-  await world.pass(4 * SENTINEL_WAIT_MS);
-  assert.equal(wordingOf((await phone.purse()).operations[number]!).badge, "Spent");
-  assert.equal(await phone.spendable(), 0n);
-});
-
-test("a token whose notes could not be checked comes with a warning", async (t) => {
-  const world = new Simulation(t);
-  const [phone, sound] = [await overtaken(world), await world.member(100n)];
-  phone.network = without(/./);
-  const worthless = await world.run(phone.wallet.send(16n));
-  assert.match(wordingOf(worthless).warning ?? "", /not checked/);
-  assert.equal(wordingOf(await world.run(sound.wallet.send(16n))).warning, undefined);
-});
-
-test("notes that arrive while a token is being made are checked too", async (t) => {
-  const world = new Simulation(t);
-  const [phone] = await overtakenInFlight(world);
-  phone.network = SOUND;
-  await assert.rejects(world.run(phone.wallet.send(100n)), { code: 712 });
-});
-
-test("and so are those that arrive while the spent ones are dropped", async (t) => {
-  const world = new Simulation(t);
-  const [phone, payer] = [await world.member(50n), await world.member(1000n)];
-  const { token } = await world.run(payer.wallet.send(100n));
-  phone.network = UNANSWERED;
-  const pending = await world.run(phone.wallet.receive(token!));
-  await world.run((await world.device(await phone.wallet.words())).wallet.resume());
-  let checks = 0;
-  phone.network = async (call) => {
-    if (/check$/.test(call.url) && ++checks === 2) await phone.wallet.finish(pending);
-    return SOUND(call);
-  };
-  await assert.rejects(world.run(phone.wallet.send(100n)), { code: 712 });
-});
-
-test("a check of a newer note does not cover older ones that arrive meanwhile", async (t) => {
-  const world = new Simulation(t);
-  const [phone, payer] = await overtakenInFlight(world);
-  const [pending] = (await phone.wallet.overview()).operations;
-  phone.network = SOUND;
-  await world.run(phone.wallet.receive((await world.run(payer.wallet.send(1n))).token!));
-  phone.network = async (call) => {
-    if (/check$/.test(call.url)) await phone.wallet.finish(pending!);
-    return SOUND(call);
-  };
-  await assert.rejects(world.run(phone.wallet.send(100n)), { code: 712 });
-});
-
-test("notes of an earlier version, which kept no position, count as the oldest", async (t) => {
-  const world = new Simulation(t);
-  const [phone, payer] = [await overtaken(world), await world.member(100n)];
-  await phone.disk.write((purse) => (purse!.notes.forEach((it) => delete it.position), purse!));
-  await world.run(phone.wallet.receive((await world.run(payer.wallet.send(1n))).token!));
-  await assert.rejects(world.run(phone.wallet.send(64n)), { code: 712 });
-});
-
-test("but they vouch for no other, since they may be newer", async (t) => {
-  const world = new Simulation(t);
-  const [phone, payer] = await overtakenInFlight(world);
-  const [pending] = (await phone.wallet.overview()).operations;
-  phone.network = SOUND;
-  await world.run(phone.wallet.receive((await world.run(payer.wallet.send(1n))).token!));
-  await phone.disk.write((purse) => (purse!.notes.forEach((it) => delete it.position), purse!));
-  await world.run(phone.wallet.finish(pending!));
-  assert.match(wordingOf(await world.run(phone.wallet.send(100n))).warning ?? "", /not checked/);
-});
-
-test("a request that an earlier version drafted without a salt is finished", async (t) => {
-  const world = new Simulation(t);
-  const [phone, payer] = [await world.member(), await world.member(1000n)];
-  const { token } = await world.run(payer.wallet.send(100n));
-  phone.network = without(/submit/);
-  await world.run(phone.wallet.receive(token!));
-  await phone.disk.write((purse) => (delete purse!.operations[0]!.draft!.salt, purse!));
-  phone.network = SOUND;
-  await world.run(phone.wallet.resume());
-  assert.equal(await phone.spendable(), 100n);
-});
-
-test("a spent sentinel that is dropped meanwhile is not taken for unspent", async (t) => {
-  const world = new Simulation(t);
-  const [phone, payer] = [await world.member(50n), await world.member(1000n)];
-  const { token } = await world.run(payer.wallet.send(100n));
-  phone.network = UNANSWERED;
-  const pending = await world.run(phone.wallet.receive(token!));
-  await world.run((await world.device(await phone.wallet.words())).wallet.resume());
-  phone.network = async (call) => {
-    phone.network = SOUND;
-    await phone.wallet.checkOvertaken();
-    await phone.wallet.finish(pending);
-    return SOUND(call);
-  };
-  await assert.rejects(world.run(phone.wallet.send(100n)), { code: 712 });
 });
 
 test("a backup that is restored shares no note with a token that it has forgotten", async (t) => {
@@ -339,9 +170,7 @@ test("guardians that are behind do not make a payout fail that a copy has made",
 
 test("a gateway that backs a guardian's false position does not keep a payment from failing", async (t) => {
   const world = new Simulation(t);
-  const phone = await world.member(100n);
-  const other = await world.device((await phone.purse()).words);
-  await world.run(other.wallet.resume());
+  const phone = await spentByCopy(world);
   phone.network = async ({ url, deliver }) => {
     const said = url === "first/check" && decode(Statement, deliver());
     if (!said || said.kind !== "checked") return deliver();
@@ -353,7 +182,7 @@ test("a gateway that backs a guardian's false position does not keep a payment f
 
 test("guardians that never catch up with a busy mint do not keep a payment from failing", async (t) => {
   const world = new Simulation(t);
-  const phone = await overtaken(world);
+  const phone = await spentByCopy(world);
   // Each look at the tag is behind the check just before it, so only the lowest position can be reached.
   let position = 100n;
   phone.network = async ({ url, deliver }) => {
@@ -501,6 +330,7 @@ test("a restore that is cut short still looks for the locked tokens", async (t) 
   const [ada, bo] = [await world.member(100n), await world.member()];
   const { address } = await bo.wallet.overview();
   const { token } = await world.run(ada.wallet.lock(16n, address));
+  world.mint.memos.clear();
   const heir = await world.device(await ada.wallet.words());
   heir.network = without(/find/);
   await world.run(heir.wallet.restore([address])).catch(() => {});
@@ -513,44 +343,8 @@ test("a restore that finds nothing says so", async (t) => {
   const world = new Simulation(t);
   const ada = await world.member();
   await world.run(ada.wallet.restore());
-  const badges = (await ada.purse()).operations.map((it) => wordingOf(it).badge);
-  assert.deepEqual(badges, ["No notes found"]);
+  const badges = (await ada.purse()).operations
+    .filter(isWorthShowing)
+    .map((it) => wordingOf(it).badge);
+  assert.deepEqual(badges, ["No money found"]);
 });
-
-/** The calls that show the sentinel or a redemption, when a wallet makes a token and redeems. */
-async function sentinelAndRequest(t: TestContext, network: Network): Promise<string[]> {
-  const world = new Simulation(t);
-  const ada = await world.member(100n);
-  const sentinel = Buffer.from((await ada.purse()).notes[0]!.serial, "hex");
-  const shown: string[] = [];
-  ada.network = (call) => {
-    const isSentinel = Buffer.from(call.body as Uint8Array).includes(sentinel);
-    if (isSentinel || call.url.endsWith("/submit")) shown.push(call.url);
-    return network(call);
-  };
-  await world.run(ada.wallet.send(2n));
-  await world.run(ada.wallet.redeem(16n));
-  return shown;
-}
-
-/** A phone that shows 100, which a restore on a laptop has taken. */
-async function overtaken(world: Simulation): Promise<Device> {
-  const phone = await world.member(100n);
-  await world.run((await world.device(await phone.wallet.words())).wallet.resume());
-  return phone;
-}
-
-/** The request whose answer `overtakenInFlight` has lost. */
-let lost: string;
-
-/** A phone has had no answer for a token of 100, and a restore on a laptop has taken the new notes. */
-async function overtakenInFlight(world: Simulation): Promise<[Device, Device]> {
-  const [phone, payer] = [await world.member(), await world.member(1000n)];
-  const { token } = await world.run(payer.wallet.send(100n));
-  phone.network = (call) => ((lost = (call.body as Uint8Array).join()), UNANSWERED(call));
-  assert.equal((await world.run(phone.wallet.receive(token!))).status, "pending");
-  const laptop = await world.device(await phone.wallet.words());
-  await world.run(laptop.wallet.resume());
-  assert.equal(await laptop.spendable(), 100n);
-  return [phone, payer];
-}

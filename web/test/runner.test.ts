@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Runner } from "../core/wallet/runner.ts";
-import type { Context } from "../core/wallet/steps.ts";
+import type { Context } from "../core/wallet/context.ts";
 
 test("those who wait for a slow disk at the start share one write", async () => {
   let writes = 0;

@@ -127,7 +127,8 @@ export class Device {
 
   options(): Options {
     const { simulation } = this;
-    const fetch = async (url: string, { body, signal }: RequestInit) => {
+    const fetch = async (address: string, { body, signal }: RequestInit) => {
+      const url = address.replace("https://", "");
       const deliver = () => simulation.checking(() => simulation.mint.answer(url, body));
       const aborted = new Promise<never>((_, reject) => signal!.addEventListener("abort", reject));
       const chunks = [await Promise.race([this.network({ url, body, deliver }), aborted])];

@@ -2,11 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { wordingOf } from "../app/outcomes.ts";
 import { SERIES_LENGTH } from "../core/limits.ts";
 import { decode } from "../core/protocol/borsh.ts";
 import { Request } from "../core/protocol/request.ts";
 import { startOf } from "../core/wallet/counters.ts";
-import { fails } from "./known-bug.ts";
 import { SILENCE, Simulation, SOUND, without, type Device } from "./simulation.ts";
 
 test("one token pays one of two tills, even if they count alike", async (t) => {
@@ -59,25 +59,22 @@ test("payments that overlap at a restored till take one request each", async (t)
   assert.deepEqual([await till.spendable(), tags.length, new Set(tags).size], [12n, 12, 12]);
 });
 
-test(
-  "a locked token pays one of two copies of a browser's data that are offline",
-  fails(20, "both call it final", async (t) => {
-    const world = new Simulation(t);
-    const [payer, till] = [await world.member(100n), await world.member()];
-    const copy = await world.copyOf(till);
-    const { token } = await world.run(
-      payer.wallet.lock(8n, (await till.wallet.overview()).address),
-    );
-    await till.wallet.accept(token!);
-    assert(
-      await copy.wallet.accept(token!).then(
-        () => false,
-        () => true,
-      ),
-      "both call it final",
-    );
-  }),
-);
+test("a locked token is final in only one of two exact copies, and not before its reissue", async (t) => {
+  const world = new Simulation(t);
+  const [payer, till] = [await world.member(100n), await world.member()];
+  const copy = await world.copyOf(till);
+  const { token } = await world.run(payer.wallet.lock(8n, (await till.wallet.overview()).address));
+  const seen = [];
+  for (const { wallet } of [till, copy]) {
+    const accepted = await wallet.accept(token!);
+    const ended = await world.run(wallet.finish(accepted));
+    seen.push([accepted.progress, wordingOf(accepted).badge, ended.progress]);
+  }
+  assert.deepEqual(seen, [
+    ["pending", "Not final", "done"],
+    ["pending", "Not final", "inDoubt"],
+  ]);
+});
 
 const STUCK: Record<string, (till: Device) => Promise<unknown>> = {
   "a restore without the reserve"(till) {
@@ -88,8 +85,9 @@ const STUCK: Record<string, (till: Device) => Promise<unknown>> = {
     till.network = without(/find/);
     return till.wallet.restore();
   },
-  "many deposits that get no answer"(till) {
-    till.network = without(/^reserve/);
+  async "many deposits that get no answer"(till) {
+    await till.wallet.faucet(100n);
+    till.network = without(/^reserve\/transfers/);
     return Promise.all(Array.from({ length: 20 }, () => till.wallet.deposit(5n)));
   },
   "a redemption that gets no answer"(till) {

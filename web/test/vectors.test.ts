@@ -90,6 +90,14 @@ test("a salted request's id", () => {
   assert.equal(id, vector("salted.id"));
 });
 
+test("requests with a restore notice or a memo, and the statements that show them", () => {
+  for (const [name, kind] of Object.entries({ restoring: "listed", memo: "recalled" })) {
+    const { inputs } = read(Request, `${name}.request`);
+    assert.equal(inputsDigest(inputs), vector(`${name}.inputs_digest`));
+    assert.equal(read(Statement, `${name}.statement`).kind, kind);
+  }
+});
+
 test("a deposit's id and certificate", () => {
   const { inputs, terms } = read(Request, "deposit.request");
   assert.equal(

@@ -60,9 +60,14 @@ export function WordsField({ value, onChange }: Field) {
       <textarea
         {...{ id, value, ...PRIVATE }}
         rows={3}
-        placeholder="In order, with spaces between"
+        placeholder="Type them in order, or paste your backup"
         onInput={(event) => onChange(event.currentTarget.value)}
       />
+      <small>
+        This moves all your money here, and empties any other device with these words. It cancels
+        payments that nobody has collected, unless they are locked. The mint will see that your past
+        payments were one person's.
+      </small>
     </div>
   );
 }

@@ -1,25 +1,43 @@
 // One operation: its token while that is unclaimed, and otherwise its outcome and receipts.
 
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { useState } from "preact/hooks";
+import type { VNode } from "preact";
+import { useEffect, useState } from "preact/hooks";
 import {
   AccountText,
   canTakeBack,
   Receipt,
   type Federation,
   type Operation,
+  type Quote,
+  type Wallet,
 } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useTask } from "../hooks.ts";
 import { Copy, Form, Icon, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
-import { figure, signed, unspentWording, when, wordingOf } from "../wording.ts";
+import { Facts, ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
+import { unspentWording, wordingOf } from "../outcomes.ts";
+import { figure, gains, when } from "../wording.ts";
 
 export function Details({ wallet, operation }: Props & { operation: Operation }) {
-  const { title, badge, tone, explanation, warning, change } = wordingOf(operation);
-  const { status, amount, fee, timeMs, receipts } = operation;
-  const token = status === "unclaimed" ? operation.token : undefined;
-  const [takingBack, checking] = [useTask(), useTask()];
+  const { title, badge, tone, explanation, warning, change, sum } = wordingOf(operation);
+  const { status, amount, fee, timeMs, receipts, token } = operation;
+  const [takingBack, checking] = [useReview(), useTask()];
+  const [hasAskedBack, setHasAskedBack] = useState(false);
+  const takeBack = async (): Promise<Proposal> => ({
+    question: {
+      title: `Take back ${figure(amount)}?`,
+      facts: gains(await wallet.quoteReissue(operation)),
+      caution:
+        "If the payee has scanned it and has not been online since, they will lose the money. Do this only if you have not paid anyone with it.",
+      yes: "Yes, take it back",
+    },
+    carryOut(signal) {
+      setHasAskedBack(true);
+      return wallet.takeBack(operation, signal);
+    },
+  });
   const [isStillThere, setIsStillThere] = useState(false);
   // Asking shows the gateway who paid with these notes, so it is left to the member.
   const check = async () => {
@@ -35,29 +53,34 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
             <Icon name={tone} />
           </span>
         )}
-        <output aria-label="Amount">
-          {token || change === 0n ? figure(amount) : signed(change)}
-        </output>
+        <output aria-label="Amount">{token ? figure(amount) : sum}</output>
         <span role="status" class={`badge ${tone}`}>
           {badge ?? "Done"}
         </span>
+        {fee > 0n && (
+          <small>
+            {figure(amount)}, and a fee of {figure(fee)}
+          </small>
+        )}
+        {status === "pending" && change > 0n && wallet.mint.noteFee > 0n && (
+          <small>The mint's fee is still to be taken from this.</small>
+        )}
         {token && <Qr text={token} />}
         <p>{explanation}</p>
       </section>
       {warning && <p class="notice wait">{warning}</p>}
+      {hasAskedBack && status === "done" && (
+        <p class="notice bad">It was too late to take it back. You got nothing back.</p>
+      )}
+      {status === "offered" && <Offer wallet={wallet} restore={operation} />}
       {token && <Copy label="Token" text={token} />}
       {token && (
-        <Form task={checking} action="See if it is claimed" isMinor onSubmit={check}>
+        <Form task={checking} action="See if it is collected" isMinor onSubmit={check}>
           {isStillThere && <small class="centred">{unspentWording(operation)}</small>}
         </Form>
       )}
       {canTakeBack(operation) && (
-        <Form
-          task={takingBack}
-          action="Take it back"
-          isMinor
-          onSubmit={(signal) => wallet.takeBack(operation, signal)}
-        />
+        <ReviewedForm review={takingBack} action="Take it back" isMinor propose={takeBack} />
       )}
       {receipts.map((receipt) => (
         <ReceiptCard mint={wallet.mint} receipt={receipt} />
@@ -75,15 +98,32 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
   );
 }
 
+/** A restore has found money, and asks before it pays the fee for moving it. */
+export function Offer({ wallet, restore }: { wallet: Wallet; restore: Operation }): VNode | null {
+  const [quote, setQuote] = useState<Quote>();
+  const task = useTask();
+  useEffect(() => void wallet.quoteReissue(restore).then(setQuote, () => {}), [restore]);
+  if (!quote) return null;
+  return (
+    <section class="card urgent">
+      <Form task={task} action="Move it here" onSubmit={() => wallet.approve(restore)}>
+        <h3>Your 12 words have {figure(quote.amount)}</h3>
+        <Facts facts={gains(quote)} />
+        <small>Until you move it, it stays on the device that had it.</small>
+      </Form>
+    </section>
+  );
+}
+
 function ReceiptCard({ mint, receipt }: { mint: Federation; receipt: Receipt }) {
   const { fact, attestations } = receipt;
   return (
     <details class="card">
-      <summary>
-        Receipt signed by {attestations.length} of {mint.n} guardians
-      </summary>
+      <summary>Receipt</summary>
       <dl>
-        <dt>Signatures that this wallet verified</dt>
+        <dt>
+          Signed by {attestations.length} of the {mint.n} who run the mint
+        </dt>
         <dd>
           {attestations
             .map(({ header }) => mint.charter.guardians[header.guardian]?.name)
@@ -93,7 +133,7 @@ function ReceiptCard({ mint, receipt }: { mint: Federation; receipt: Receipt }) 
         <dd>{figure(fact.position)}</dd>
         <dt>Request</dt>
         <dd class="code">{fact.id}</dd>
-        {fact.payout && <dt>Paid to</dt>}
+        {fact.payout && <dt>To the account</dt>}
         {fact.payout && <dd class="code">{AccountText.format(fact.payout.account)}</dd>}
         <dt>The whole receipt, which anyone can check</dt>
       </dl>

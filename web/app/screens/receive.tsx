@@ -1,56 +1,65 @@
 import { useState } from "preact/hooks";
 import { Code, Problem, Repeated, type Operation } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useTask, type Task } from "../hooks.ts";
 import { CodeField } from "../parts/fields.tsx";
-import { Copy, Form, Screen } from "../parts/layout.tsx";
+import { Copy, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
+import { ReviewedForm, useReview, type Proposal, type Review } from "../parts/review.tsx";
+import { figure, gains } from "../wording.ts";
 
 export function Receive({ wallet }: Props) {
   const [token, setToken] = useState("");
-  const [task, recovery] = [useTask(), useTask()];
-  const show = (by: Task, { number }: Operation) => by.go(`history/${number}`, "replace");
-  const receive = async (text: string) => {
-    const operation = await wallet.accept(text);
-    // With a network the member sees the outcome, and not a moment of "not final" before it.
-    await Promise.race([
-      wallet.finish(operation),
-      new Promise((resolve) => setTimeout(resolve, OUTCOME_WAIT_MS)),
-    ]);
-    show(task, operation);
+  const [review, recovery] = [useReview(), useReview()];
+  const { task } = review;
+  const show = (by: Review, { number }: Operation) => by.task.go(`history/${number}`, "replace");
+  const question = async (text: string): Promise<Proposal["question"]> => {
+    if (wallet.mint.noteFee === 0n) return undefined;
+    const quote = await wallet.quoteToken(text);
+    return { title: `Receive ${figure(quote.amount)}?`, facts: gains(quote), yes: "Receive it" };
   };
+  const receive = async (text: string): Promise<Proposal> => ({
+    question: await question(text),
+    async carryOut() {
+      const operation = await wallet.accept(text);
+      // With a network the member sees the outcome, and not a moment of "not final" before it.
+      await Promise.race([
+        wallet.finish(operation),
+        new Promise((resolve) => setTimeout(resolve, OUTCOME_WAIT_MS)),
+      ]);
+      show(review, operation);
+    },
+  });
+  const recover = async (): Promise<Proposal> => ({
+    question: await question(token),
+    carryOut: () => wallet.recover(token).then((it) => show(recovery, it)),
+  });
   const canRecover =
     task.error instanceof Problem && task.error.code === Code.lockedToEarlierAddress;
   return (
     <Screen title="Receive">
-      <Form task={task} action="Receive" onSubmit={() => receive(token)}>
+      <ReviewedForm review={review} action="Receive" propose={() => receive(token)}>
         <CodeField
           label="The payer's token"
           placeholder="Paste it here, or scan it"
           value={token}
           onChange={setToken}
-          onScan={(text) => task.run(() => receive(text))}
+          onScan={(text) => task.run((signal) => review.begin(() => receive(text), signal))}
         />
-      </Form>
+      </ReviewedForm>
       {task.error instanceof Repeated && (
         <a class="button" href={`#history/${task.error.first.number}`}>
           See what happened then
         </a>
       )}
       {canRecover && (
-        <Form
-          task={recovery}
-          action="Recover it"
-          isMinor
-          onSubmit={() => wallet.recover(token).then((it) => show(recovery, it))}
-        >
+        <ReviewedForm review={recovery} action="Recover it" isMinor propose={recover}>
           <small>If it was paid to a device that you have lost, you can still get the money.</small>
-        </Form>
+        </ReviewedForm>
       )}
       <a class="card choice" href="#address">
         <span>
           <b>Show my address</b>
-          <small>A payment that is locked to it is final even while you are offline.</small>
+          <small>The payer cannot take back a payment that is locked to it.</small>
         </span>
       </a>
     </Screen>
@@ -62,8 +71,8 @@ export function Address({ address }: Props) {
     <Screen title="My address">
       <Qr text={address} />
       <p class="quiet">
-        The payer locks a payment to this address while online. You can then receive it anywhere.
-        The address is for this device only, and changes when you restore.
+        The payer locks a payment to this address while online. Only you can then spend it. The
+        address is for this device only, and changes when you restore.
       </p>
       <Copy label="Address" text={address} />
     </Screen>

@@ -1,66 +1,87 @@
 // Money in from the reserve, and out to it.
 
+import type { VNode } from "preact";
 import { useState } from "preact/hooks";
+import { AccountText } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useIsOnline, useRepeatedly, useTask } from "../hooks.ts";
+import { wordingOf } from "../outcomes.ts";
 import { AmountField, CodeField } from "../parts/fields.tsx";
 import { Copy, Form, Screen } from "../parts/layout.tsx";
-import { figure, parseAmount } from "../wording.ts";
+import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
+import { costs, figure, gains, parseAmount } from "../wording.ts";
 
 const PLAY_MONEY = 10_000n;
-const BALANCE_PAUSE_MS = 2000;
+const RESERVE_PAUSE_MS = 2000;
 
 export function Deposit({ wallet, operations }: Props) {
-  const [amount, setAmount] = useState("");
-  const [task, faucet] = [useTask(), useTask()];
-  const deposit = async (signal: AbortSignal) => {
-    const { number } = await wallet.deposit(parseAmount(amount), signal);
-    task.go(`history/${number}`, "replace");
+  const [typed, setTyped] = useState("");
+  const review = useReview();
+  const deposit = async (): Promise<Proposal> => {
+    const amount = parseAmount(typed);
+    const quote = await wallet.quote("deposit", amount);
+    const question = {
+      title: `Deposit ${figure(amount)}?`,
+      facts: gains(quote),
+      yes: "Deposit it",
+    };
+    return {
+      question: quote.fee || quote.reserveFee ? question : undefined,
+      async carryOut(signal) {
+        review.task.go(`history/${(await wallet.deposit(amount, signal)).number}`, "replace");
+      },
+    };
   };
-  const { noteFee } = wallet.mint;
   return (
     <Screen title="Deposit">
       <Account {...{ wallet, operations }} />
-      <Form
-        task={faucet}
-        action={`Get ${figure(PLAY_MONEY)} of play money`}
-        isMinor
-        onSubmit={() => wallet.faucet(PLAY_MONEY)}
-      />
-      <Form task={task} action="Deposit" onSubmit={deposit}>
+      {!review.question && <PlayMoney {...{ wallet, operations }} />}
+      <ReviewedForm review={review} action="Deposit" propose={deposit}>
         <AmountField
-          value={amount}
-          onChange={setAmount}
+          value={typed}
+          onChange={setTyped}
           hint="From your account at the reserve, into this wallet"
         />
-        {noteFee > 0n && (
-          <small>The mint keeps {figure(noteFee)} for the deposit, and for each new note.</small>
-        )}
-      </Form>
+      </ReviewedForm>
     </Screen>
   );
 }
 
-export function Redeem({ wallet, balance, operations }: Props) {
-  const [amount, setAmount] = useState("");
+export function Redeem({ wallet, balance }: Props) {
+  const [typed, setTyped] = useState("");
+  const [isForOther, setIsForOther] = useState(false);
   const [account, setAccount] = useState("");
-  const task = useTask();
-  const redeem = async (signal: AbortSignal) => {
-    const to = account.trim() || wallet.account;
-    const { number } = await wallet.redeem(parseAmount(amount), to, signal);
-    task.go(`history/${number}`, "replace");
+  const review = useReview();
+  const redeem = async (): Promise<Proposal> => {
+    const amount = parseAmount(typed);
+    const to = isForOther ? AccountText.format(AccountText.parse(account)) : undefined;
+    const isOwn = !to || to === wallet.account;
+    const payee = { name: "To", value: isOwn ? "Your account at the reserve" : to, isCode: !isOwn };
+    return {
+      question: {
+        title: isOwn ? `Redeem ${figure(amount)}?` : `Pay ${figure(amount)} to another account?`,
+        facts: [payee, ...costs(await wallet.quote("redeem", amount))],
+        caution: isOwn ? undefined : "You cannot take it back.",
+        yes: "Redeem it",
+      },
+      async carryOut(signal) {
+        review.task.go(`history/${(await wallet.redeem(amount, to, signal)).number}`, "replace");
+      },
+    };
   };
-  const { noteFee } = wallet.mint;
   return (
     <Screen title="Redeem">
-      <Form task={task} action="Redeem" onSubmit={redeem}>
+      <ReviewedForm review={review} action="Redeem" propose={redeem}>
         <AmountField
-          value={amount}
-          onChange={setAmount}
-          hint={`Out of this wallet's ${figure(balance.spendable)}, to the reserve`}
+          value={typed}
+          onChange={setTyped}
+          hint={`Out of this wallet's ${figure(balance.spendable)}, to ${isForOther ? "another" : "your"} account at the reserve`}
         />
-        <details>
-          <summary>Pay it to another account</summary>
+        <label class="card choice">
+          <input type="checkbox" checked={isForOther} onChange={() => setIsForOther(!isForOther)} />
+          <b>Pay it to another account</b>
+        </label>
+        {isForOther && (
           <CodeField
             label="Account at the reserve"
             placeholder="hmaddr1…"
@@ -68,10 +89,8 @@ export function Redeem({ wallet, balance, operations }: Props) {
             onChange={setAccount}
             onScan={setAccount}
           />
-        </details>
-        {noteFee > 0n && <small>Each note of your change costs {figure(noteFee)}.</small>}
-      </Form>
-      <Account {...{ wallet, operations }} />
+        )}
+      </ReviewedForm>
     </Screen>
   );
 }
@@ -80,7 +99,7 @@ function Account({ wallet, operations }: Pick<Props, "wallet" | "operations">) {
   const [held, setHeld] = useState("…");
   const isOnline = useIsOnline();
   const ask = async () => setHeld(await wallet.reserveBalance().then(figure, () => "Not known"));
-  useRepeatedly(ask, BALANCE_PAUSE_MS, [operations.at(-1)?.status]);
+  useRepeatedly(ask, RESERVE_PAUSE_MS, [operations.at(-1)?.status]);
   return (
     <section class="card">
       <p class="pair">
@@ -89,5 +108,30 @@ function Account({ wallet, operations }: Pick<Props, "wallet" | "operations">) {
       </p>
       <Copy label="Your account" text={wallet.account} />
     </section>
+  );
+}
+
+function PlayMoney({ wallet, operations }: Pick<Props, "wallet" | "operations">): VNode | null {
+  const [hasFaucet, setHasFaucet] = useState<boolean>();
+  const [countBefore] = useState(operations.length);
+  const task = useTask();
+  const ask = async () => hasFaucet ?? setHasFaucet((await wallet.reserveTerms()).hasFaucet);
+  useRepeatedly(ask, RESERVE_PAUSE_MS, [hasFaucet]);
+  const last = operations.findLast(({ kind }) => kind === "faucet");
+  const isWaiting = last?.status === "pending";
+  const outcome =
+    last && !task.isBusy && (isWaiting || last.number >= countBefore) && wordingOf(last);
+  return (
+    <>
+      {outcome && <p class={`notice ${outcome.tone}`}>{outcome.explanation}</p>}
+      {hasFaucet && (task.isBusy || !isWaiting) && (
+        <Form
+          task={task}
+          action={`Get ${figure(PLAY_MONEY)} of play money`}
+          isMinor
+          onSubmit={() => wallet.faucet(PLAY_MONEY)}
+        />
+      )}
+    </>
   );
 }

@@ -1,44 +1,67 @@
 import { useState } from "preact/hooks";
+import { PayeeText } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useTask } from "../hooks.ts";
+import { useIsOnline } from "../hooks.ts";
 import { AmountField, CodeField } from "../parts/fields.tsx";
-import { Form, Screen } from "../parts/layout.tsx";
-import { figure, parseAmount } from "../wording.ts";
-import { Overtaken } from "./home.tsx";
+import { Screen } from "../parts/layout.tsx";
+import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
+import { costs, figure, parseAmount } from "../wording.ts";
+import { News } from "./home.tsx";
 
-export function Send({ wallet, balance, operations }: Props) {
-  const [amount, setAmount] = useState("");
+export function Send({ wallet, balance, operations, offlineReach }: Props) {
+  const [typed, setTyped] = useState("");
   const [isLocked, setIsLocked] = useState(false);
   const [address, setAddress] = useState("");
-  const task = useTask();
-  const send = async (signal: AbortSignal) => {
-    const payment = isLocked
-      ? wallet.lock(parseAmount(amount), address, signal)
-      : wallet.send(parseAmount(amount), signal);
-    task.go(`history/${(await payment).number}`, "replace");
+  const [review, isOnline] = [useReview(), useIsOnline()];
+  const show = ({ number }: { number: number }) => review.task.go(`history/${number}`, "replace");
+  const send = async (): Promise<Proposal> => {
+    const amount = parseAmount(typed);
+    const quote = await wallet.quote("send", amount);
+    const question = { title: `Send ${figure(amount)}?`, facts: costs(quote), yes: "Send it" };
+    return {
+      question: quote.fee > 0n ? question : undefined,
+      carryOut: (signal) => wallet.send(amount, signal).then(show),
+    };
   };
-  const { noteFee } = wallet.mint;
+  const lock = async (): Promise<Proposal> => {
+    const [amount, payee] = [parseAmount(typed), PayeeText.format(PayeeText.parse(address))];
+    const quote = await wallet.quote("lock", amount);
+    return {
+      question: {
+        title: `Send ${figure(amount)}?`,
+        facts: [{ name: "To", value: payee, isCode: true }, ...costs(quote)],
+        caution: "You cannot take it back.",
+        yes: "Send it",
+      },
+      carryOut: (signal) => wallet.lock(amount, payee, signal).then(show),
+    };
+  };
   return (
     <Screen title="Send">
-      <Overtaken operations={operations} />
-      <Form
-        task={task}
+      <News operations={operations} />
+      <ReviewedForm
+        review={review}
         action={isLocked ? "Lock and show the payment" : "Show the payment"}
-        onSubmit={send}
+        propose={isLocked ? lock : send}
       >
         <AmountField
-          value={amount}
-          onChange={setAmount}
+          value={typed}
+          onChange={setTyped}
           hint={`You can spend ${figure(balance.spendable)}`}
         />
+        {!isOnline && offlineReach < balance.spendable && (
+          <p class="notice wait">
+            {offlineReach > 0n
+              ? `While offline you can pay any amount up to ${figure(offlineReach)}, and only some larger ones.`
+              : "While offline you can pay only some amounts."}{" "}
+            Type yours, and the wallet will name the nearest.
+          </p>
+        )}
         <label class="card choice">
           <input type="checkbox" checked={isLocked} onChange={() => setIsLocked(!isLocked)} />
           <span>
             <b>Lock it to the payee</b>
-            <small>
-              It is then final even if they are offline. You need a network now, and cannot take it
-              back.
-            </small>
+            <small>Only they can then spend it. You must be online, and cannot take it back.</small>
           </span>
         </label>
         {isLocked && (
@@ -50,10 +73,7 @@ export function Send({ wallet, balance, operations }: Props) {
             onScan={setAddress}
           />
         )}
-        {noteFee > 0n && (
-          <small>Locking or making change costs {figure(noteFee)} for each new note.</small>
-        )}
-      </Form>
+      </ReviewedForm>
     </Screen>
   );
 }

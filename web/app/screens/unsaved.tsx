@@ -3,12 +3,18 @@
 import { Code, Problem, type Wallet } from "../../core/index.ts";
 import { useTask } from "../hooks.ts";
 import { Form } from "../parts/layout.tsx";
-import { BackupCard } from "./settings.tsx";
+import { BackupCard } from "./backup.tsx";
 
 /** There is no `wallet` if it cannot be read either. */
 export function Unsaved(props: { wallet?: Wallet; error: Error; retry(): Promise<unknown> }) {
   const { wallet, error, retry } = props;
   const isGone = error instanceof Problem && error.code === Code.noWallet;
+  if (error instanceof Problem && error.code === Code.newerVersion)
+    return (
+      <main>
+        <p class="notice bad">{error.message}</p>
+      </main>
+    );
   return (
     <main>
       <Form task={useTask()} action="Try again" onSubmit={retry}>
@@ -25,7 +31,7 @@ export function Unsaved(props: { wallet?: Wallet; error: Error; retry(): Promise
           </p>
         )}
       </Form>
-      {wallet && <BackupCard wallet={wallet} uncovered={0n} />}
+      {wallet && <BackupCard wallet={wallet} />}
     </main>
   );
 }

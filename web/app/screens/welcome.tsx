@@ -1,17 +1,18 @@
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
+import type { Join } from "../app.tsx";
 import { go, useTask } from "../hooks.ts";
 import { CodeField, WordsField } from "../parts/fields.tsx";
 import { Form } from "../parts/layout.tsx";
 
-export function Welcome(props: {
-  invite: string;
-  join(invite: string, words?: string): Promise<void>;
-}) {
-  const [invite, setInvite] = useState(props.invite);
+export function Welcome(props: { link: string; join: Join }) {
+  const [invite, setInvite] = useState(props.link);
+  useEffect(() => void (props.link && setInvite(props.link)), [props.link]);
   const [words, setWords] = useState<string>();
   const task = useTask();
   const isRestoring = words !== undefined;
-  const join = () => props.join(invite, words).then(() => go("", "replace"));
+  // A backup that is pasted whole has the invite in it.
+  const source = invite.trim() === "" && /hminvite1/i.test(words ?? "") ? words! : invite;
+  const join = () => props.join(source, words).then(() => go("", "replace"));
   return (
     <main class="welcome">
       <img src="icon.svg" alt="" />
@@ -29,15 +30,7 @@ export function Welcome(props: {
           onChange={setInvite}
           onScan={setInvite}
         />
-        {isRestoring && (
-          <>
-            <WordsField value={words} onChange={setWords} />
-            <small>
-              This moves your money here, and takes back payments that nobody has claimed. The
-              guardians will see that all your past payments were one person's.
-            </small>
-          </>
-        )}
+        {isRestoring && <WordsField value={words} onChange={setWords} />}
       </Form>
       <button class="link" onClick={() => setWords(isRestoring ? undefined : "")}>
         {isRestoring ? "Start a new wallet instead" : "I already have 12 words"}

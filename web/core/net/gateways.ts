@@ -3,14 +3,15 @@
 import { ALONE, atOnce, type Crew } from "../crew.ts";
 import { believe, Code, Problem } from "../errors.ts";
 import { FEDERATION_BYTES_MAX, READ_ITEMS_MAX, READS_AT_ONCE_MAX } from "../limits.ts";
-import { bytes32, decode, list, random32, struct, type Hex } from "../protocol/borsh.ts";
+import { bytes32, decode, list, random32, struct, u32, type Hex } from "../protocol/borsh.ts";
 import { pinnedBy, type Federation } from "../protocol/federation.ts";
-import type { Question } from "../protocol/readings.ts";
+import type { Listing, Question } from "../protocol/readings.ts";
 import { Answer, inputsDigest, Issued, Request, requestId, Summary } from "../protocol/request.ts";
 import { AttestedDeposit, verifyDeposit, verifyRefusal } from "../protocol/statements.ts";
 import type { Deposit, Receipt, Record } from "../protocol/statements.ts";
 import { InviteText } from "../protocol/text.ts";
 import { ask, utf8, type Connection } from "./http.ts";
+import { checkUrl } from "./routes.ts";
 
 /** Turns blind signatures into notes, or throws. A gateway that sends bad ones is passed over. */
 type Open<Notes> = (blindSignatures: Hex[]) => Promise<Notes>;
@@ -37,6 +38,7 @@ export class Gateways {
         "This invite names no gateway, and a browser needs one.",
       );
     }
+    gateways.forEach(checkUrl);
     const mint = await ask(connection, gateways, {
       path: "/federation",
       verify(answer) {
@@ -58,7 +60,11 @@ export class Gateways {
     const call = {
       path: "/submit",
       body: Request.write(request),
-      hasPayout: !!request.terms.payout,
+      delays: request.terms.payout
+        ? [Code.payoutsBacklogged, Code.paused]
+        : request.inputs.kind === "deposit"
+          ? [Code.paused]
+          : [],
     };
     return ask(this.connection, this.urls, {
       ...call,
@@ -78,11 +84,24 @@ export class Gateways {
   }
 
   attest(deposit: Deposit): Promise<AttestedDeposit> {
-    return this.#post("/attest-deposit", bytes32.write(deposit.transfer), (bytes) => {
-      const attested = decode(AttestedDeposit, bytes);
-      verifyDeposit(this.mint, attested, deposit);
-      return attested;
+    return ask(this.connection, this.urls, {
+      path: "/attest-deposit",
+      body: bytes32.write(deposit.transfer),
+      delays: [Code.paused],
+      verify: (bytes) => {
+        const attested = decode(AttestedDeposit, bytes);
+        verifyDeposit(this.mint, attested, deposit);
+        return attested;
+      },
     });
+  }
+
+  /** The question is the same for all wallets that have read as far. */
+  notices(page: number): Promise<Listing> {
+    const question = { nonce: random32(), page };
+    return this.#post("/notices", List.write(question), (bytes) =>
+      this.crew.run("readNotices", this.mint.roster, question, bytes),
+    );
   }
 
   /** Those of the serials that are spent. They are sorted first, so that their order says nothing. */
@@ -100,6 +119,12 @@ export class Gateways {
       believe(freeAt === null || freeAt >= since, "some guardians are behind");
       return crew.run("readFind", mint.roster, question, bytes);
     });
+  }
+
+  memos(tags: Hex[]): Promise<(Hex | null)[]> {
+    return this.#read("/recall", tags, (question, bytes) =>
+      this.crew.run("readMemos", this.mint.roster, question, bytes),
+    );
   }
 
   /**
@@ -190,4 +215,5 @@ function pagesOf(keys: Hex[], size: number): Hex[][] {
   return Array.from({ length }, (_, page) => keys.slice(page * size, (page + 1) * size));
 }
 
+const List = struct({ nonce: bytes32, page: u32 });
 const Read = struct({ nonce: bytes32, keys: list(bytes32) });

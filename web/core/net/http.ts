@@ -1,7 +1,7 @@
 // Asking parties that may be slow, down or lying, until one gives an answer that verifies.
 
 import { concatBytes } from "@noble/hashes/utils.js";
-import { believe, Code, Problem } from "../errors.ts";
+import { believe, Code, Delay, Problem, type DelayCode } from "../errors.ts";
 import { ANSWER_BYTES_MAX, NEXT_GATEWAY_AFTER_MS, RETRY_MS_MAX, RETRY_MS_MIN } from "../limits.ts";
 
 export interface Connection {
@@ -17,8 +17,8 @@ export interface Connection {
 export interface Call<T> {
   /** Who is asked, if not the mint. */
   party?: "reserve";
-  /** It is a redemption, so the mint may have no room for it. */
-  hasPayout?: boolean;
+  /** The errors that tell this call to wait for longer than anyone's patience. */
+  delays?: DelayCode[];
   path: string;
   body?: Uint8Array | string;
   /** What is asked just before, at the same URL. */
@@ -30,7 +30,7 @@ export interface Call<T> {
 /**
  * Makes a call that is safe to repeat. Each URL is tried again and again, and the next joins in when
  * the one before fails or has been silent for a while. The one that answers moves to the front of
- * `urls`. Error 721 says that the outcome is unknown, and 303 that a redemption must wait.
+ * `urls`. Error 721 says that the outcome is unknown, and a `Delay` that the call must wait.
  *
  * A lie can be slow to see through, and holds the processor meanwhile. That time is not taken from the
  * others' patience, and the liar pauses for so long that all lies together leave them half of it.
@@ -47,7 +47,7 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   let tries = 0;
   let quietUntil = 0;
   const answered = new Set<string>();
-  const backlogged = new Set<string>();
+  const delayed = new Map<string, DelayCode>();
   // However many gateways stall or claim to be busy, the last gets its turn in good time.
   const turnMs = Math.min(
     NEXT_GATEWAY_AFTER_MS,
@@ -74,12 +74,12 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
         return answer;
       } catch (error) {
         // All gateways lead to the same mint, so one's overload holds for the others.
-        if (error instanceof Overloaded)
+        if (error instanceof Rejected && error.retryAfterMs !== undefined)
           quietUntil = performance.now() + jitter(error.retryAfterMs);
-        if (call.hasPayout && error instanceof Overloaded && error.code === Code.payoutsBacklogged)
-          backlogged.add(url);
+        const delay = call.delays?.find((code) => error instanceof Rejected && error.code === code);
+        if (delay) delayed.set(url, delay);
         // One gateway's word for that may be a lie, so it takes all to end the wait.
-        if (urls.every((url) => backlogged.has(url))) end.abort();
+        if (urls.every((url) => delayed.has(url))) end.abort();
         onFailure();
       }
       const fairMs = 2 * urls.length * heldMs;
@@ -105,12 +105,12 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
   try {
     return await Promise.any(pursuits);
   } catch {
-    if (backlogged.size > 0)
-      throw new Problem(Code.payoutsBacklogged, "Too many payouts are waiting for the reserve.");
-    throw new Problem(
-      Code.noAnswer,
-      `The ${call.party ?? "mint"} cannot be reached, or gives no answer that can be believed.`,
-    );
+    const [delay] = delayed.values();
+    if (delay) throw new Delay(delay);
+    const cause = connection.isOffline()
+      ? "You are offline"
+      : `The ${call.party ?? "mint"} is not answering`;
+    throw new Problem(Code.noAnswer, `${cause}. No money has moved. Try again later.`);
   } finally {
     clearTimeout(timer);
     end.abort();
@@ -119,10 +119,10 @@ export async function ask<T>(connection: Connection, urls: string[], call: Call<
 
 export const utf8 = (bytes: Uint8Array) => new TextDecoder().decode(bytes);
 
-class Overloaded {
+class Rejected {
   constructor(
     readonly code: number,
-    readonly retryAfterMs: number,
+    readonly retryAfterMs: number | undefined,
   ) {}
 }
 
@@ -147,12 +147,14 @@ async function fetchOnce(
     referrerPolicy: "no-referrer",
   });
   const answer = await readBounded(response);
+  if (response.ok) return answer;
+  const field = (name: string) => new RegExp(`"${name}":\\s*(\\d+)`).exec(utf8(answer))?.[1];
+  const hint = field("retry_after_ms");
   // The hint may be a lie, so it is capped.
-  const hint = response.ok ? null : /"retry_after_ms":\s*(\d+)/.exec(utf8(answer));
-  const code = hint && /"code":\s*(\d+)/.exec(utf8(answer));
-  if (hint) throw new Overloaded(Number(code?.[1]), Math.min(Number(hint[1]), RETRY_MS_MAX));
-  believe(response.ok, "it is an error");
-  return answer;
+  throw new Rejected(
+    Number(field("code")),
+    hint ? Math.min(Number(hint), RETRY_MS_MAX) : undefined,
+  );
 }
 
 async function readBounded(response: Response): Promise<Uint8Array> {

@@ -1,9 +1,13 @@
 // The ledger that holds the backing asset, as in `docs/reserve.md`. Its answers are signed too.
 
-import { believe } from "../errors.ts";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { atOnce } from "../crew.ts";
+import { believe, Code } from "../errors.ts";
+import { IMPATIENCE, READS_AT_ONCE_MAX } from "../limits.ts";
 import {
   bytes32,
   decodeJson,
+  isObject,
   list,
   named,
   option,
@@ -13,6 +17,7 @@ import {
 } from "../protocol/borsh.ts";
 import type { Codec, Hex, Value } from "../protocol/borsh.ts";
 import { hash, isSigned, sign, Signature } from "../protocol/signing.ts";
+import { Receipt, type Deposit } from "../protocol/statements.ts";
 import { ask, utf8, type Connection } from "./http.ts";
 
 export const Transfer = struct({
@@ -30,7 +35,9 @@ const REFUSALS = {
   insufficient_funds: "Your account at the reserve does not hold that much.",
   no_claim_key: "A transfer to a mint must name a claim key.",
   mint_account: "That account is a mint's.",
-  faucet_limit: "The faucet does not give that much.",
+  faucet_limit:
+    "This reserve gives no play money, or not that much. Ask its keeper to credit your account.",
+  expired: "The transfer reached the reserve too late. No money has moved.",
 };
 const REFUSAL_NAMES = Object.keys(REFUSALS) as (keyof typeof REFUSALS)[];
 const PAGE_TRANSFERS_MAX = 256;
@@ -44,21 +51,43 @@ export const Transfers = struct({
   length: u64,
 });
 
+export const Paid = struct({ mint: bytes32, requests: list(bytes32) });
+
+/** Why a transfer is refused for ever. */
+export interface Refusal {
+  code: number;
+  message: string;
+}
+
+/** They are not signed. */
+export interface Terms {
+  hasFaucet: boolean;
+  /** What the sender pays on top of each transfer. */
+  transferFee: bigint;
+}
+
 export class Reserve {
   constructor(
     readonly connection: Connection,
     readonly reserve: { identity: Hex; url: string },
   ) {}
 
+  /** The same, for a call that the member need not wait for, since it is made again later. */
+  get impatient(): Reserve {
+    const patienceMs = this.connection.patienceMs / IMPATIENCE;
+    return new Reserve({ ...this.connection, patienceMs }, this.reserve);
+  }
+
+  depositOf(transfer: Transfer): Deposit {
+    return { transfer: this.transferId(transfer), amount: transfer.amount, claim: transfer.claim! };
+  }
+
   transferId(transfer: Transfer): Hex {
     return hash("reserve/transfer", bytes32.write(this.reserve.identity), Transfer.write(transfer));
   }
 
   /** Returns why the transfer is refused for ever, or nothing if it is made. */
-  async transfer(
-    transfer: Transfer,
-    secret: Hex,
-  ): Promise<{ code: number; message: string } | null> {
+  async transfer(transfer: Transfer, secret: Hex): Promise<Refusal | null> {
     const id = this.transferId(transfer);
     const signed = {
       transfer: { ...transfer, amount: String(transfer.amount) },
@@ -75,13 +104,41 @@ export class Reserve {
     return refusal && { code: 601 + REFUSAL_NAMES.indexOf(refusal), message: REFUSALS[refusal] };
   }
 
-  async balance(account: Hex): Promise<bigint> {
-    return (await this.#balance(account, await this.#length())).amount;
+  /** Returns once the reserve has signed that it has made the receipt's payout, now or earlier. */
+  payOut(mint: Hex, receipt: Receipt): Promise<void> {
+    const body = JSON.stringify(bytesToHex(Receipt.write(receipt)));
+    const digest = hash("paid", Paid.write({ mint, requests: [receipt.fact.id] }));
+    const Answer = struct({ requests: list(bytes32), signature: Signature });
+    return this.#call(`/mints/${mint}/payouts`, body, (answer) => {
+      const { signature } = decodeJson(Answer, utf8(answer));
+      believe(isSigned(this.reserve.identity, digest, signature), "it is not paid");
+    });
   }
 
-  /** Every transfer that was made from the account before this call. */
-  async transfersFrom(account: Hex): Promise<Transfer[]> {
+  terms(): Promise<Terms> {
+    const fromJson = (json: unknown): Terms => {
+      believe(isObject(json), "these are no terms");
+      return {
+        hasFaucet: json["faucet"] === true,
+        transferFee: u64.fromJson(json["transfer_fee"]),
+      };
+    };
+    return this.#call("/terms", undefined, (answer) => decodeJson({ fromJson }, utf8(answer)));
+  }
+
+  async balances(accounts: Hex[]): Promise<bigint[]> {
     const length = await this.#length();
+    const balances = await atOnce(READS_AT_ONCE_MAX, accounts, (it) => this.#balance(it, length));
+    return balances.map(({ amount }) => amount);
+  }
+
+  /** Every transfer that was made from the accounts before this call. */
+  async transfersFrom(accounts: Hex[]): Promise<Transfer[]> {
+    const length = await this.#length();
+    return (await atOnce(READS_AT_ONCE_MAX, accounts, (it) => this.#transfers(it, length))).flat();
+  }
+
+  async #transfers(account: Hex, length: bigint): Promise<Transfer[]> {
     for (const all: Transfer[] = []; ;) {
       const after = BigInt(all.length);
       const path = `/accounts/${account}/transfers?after=${after}`;
@@ -127,6 +184,11 @@ export class Reserve {
       believe(isAnswer(statement), "it is about something else");
       return statement;
     };
-    return ask(this.connection, [this.reserve.url], { party: "reserve", path, body, verify });
+    return this.#call(path, body, verify);
+  }
+
+  #call<T>(path: string, body: string | undefined, verify: (answer: Uint8Array) => T): Promise<T> {
+    const call = { path, body, verify, delays: [Code.noFunds] };
+    return ask(this.connection, [this.reserve.url], { party: "reserve", ...call });
   }
 }

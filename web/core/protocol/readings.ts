@@ -2,9 +2,10 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { believe } from "../errors.ts";
+import { PAGE_NOTICES } from "../limits.ts";
 import { bool, decode, list, option, type Codec, type Hex } from "./borsh.ts";
 import type { Roster } from "./federation.ts";
-import { Attested, isAttested, Record, type Statement } from "./statements.ts";
+import { Attested, isAttested, Memo, Record, RestoreNotice, type Statement } from "./statements.ts";
 
 /** The serials or tags that were asked about, and the nonce that makes the answers fresh. */
 export interface Question {
@@ -30,6 +31,12 @@ export function readCheck(mint: Roster, question: Question, bytes: Uint8Array) {
 /** `settleFind` on the bytes that a gateway sent. */
 export function readFind(mint: Roster, question: Question, bytes: Uint8Array) {
   return settleFind(mint, question, decode(list(Attested), bytes));
+}
+
+/** The memo under each tag, if any. Throws if the answers leave any of them open. */
+export function readMemos(mint: Roster, question: Question, bytes: Uint8Array): (Hex | null)[] {
+  const readings = readingsIn(mint, question, decode(list(Attested), bytes), recalled);
+  return settle(mint, readings, question, option(Memo));
 }
 
 /** A position by which an honest guardian had the first `count` serials spent. Throws if the answers show none. */
@@ -59,6 +66,32 @@ export function readFreeAt(mint: Roster, question: Question, bytes: Uint8Array):
   return freeAt.sort((a, b) => Number(a - b))[0] ?? null;
 }
 
+/** A page of restore notices, and a length that their list has reached. The list ends on a page that is not full. */
+export interface Listing {
+  notices: RestoreNotice[];
+  count: number;
+}
+
+/** Throws unless the answers settle the whole page, or all up to the end of the list. */
+export function readNotices(
+  mint: Roster,
+  { nonce, page }: { nonce: Hex; page: number },
+  bytes: Uint8Array,
+): Listing {
+  const listings = genuine(mint, decode(list(Attested), bytes), ({ kind, value }) =>
+    kind === "listed" && value.nonce === nonce && value.page === page ? value : null,
+  );
+  const notices: RestoreNotice[] = [];
+  while (notices.length < PAGE_NOTICES) {
+    const answers = listings.map(({ items }) => items[notices.length] ?? null);
+    const notice = agreed(mint, answers, option(RestoreNotice));
+    if (!notice) break;
+    notices.push(notice);
+  }
+  const counts = listings.map(({ count }) => Number(count)).sort((a, b) => b - a);
+  return { notices, count: counts[mint.f]! };
+}
+
 interface Reading<Answer> {
   nonce: Hex;
   position: bigint;
@@ -66,6 +99,7 @@ interface Reading<Answer> {
 }
 
 const checked = (it: Statement) => (it.kind === "checked" ? it.value : null);
+const recalled = (it: Statement) => (it.kind === "recalled" ? it.value : null);
 const found = (it: Statement) => (it.kind === "found" ? it.value : null);
 
 /** The genuine answers to this very question, one for each guardian. */
@@ -75,13 +109,25 @@ function readingsIn<Answer>(
   answers: Attested[],
   readingOf: (statement: Statement) => Reading<Answer> | null,
 ): Reading<Answer>[] {
+  return genuine(mint, answers, (statement) => {
+    const reading = readingOf(statement);
+    if (reading?.nonce !== nonce) return null;
+    return reading.items.map(({ key }) => key).join() === keys.join() ? reading : null;
+  });
+}
+
+/** What `read` makes of the statements that are truly signed, one for each guardian. */
+function genuine<T>(
+  mint: Roster,
+  answers: Attested[],
+  read: (statement: Statement) => T | null,
+): T[] {
   believe(answers.length <= mint.n, "more answers than guardians");
-  const byGuardian = new Map<number, Reading<Answer>>();
+  const byGuardian = new Map<number, T>();
   for (const attested of answers) {
-    const reading = readingOf(attested.statement);
-    if (reading?.nonce !== nonce) continue;
-    if (reading.items.map(({ key }) => key).join() !== keys.join()) continue;
-    if (isAttested(mint, attested)) byGuardian.set(attested.attestation.header.guardian, reading);
+    const said = read(attested.statement);
+    if (said && isAttested(mint, attested))
+      byGuardian.set(attested.attestation.header.guardian, said);
   }
   return [...byGuardian.values()];
 }
@@ -93,17 +139,21 @@ function settle<Answer>(
   codec: Codec<Answer>,
 ): Answer[] {
   return keys.map((_, index) => {
-    const votes = new Map<Hex, { answer: Answer; count: number }>();
-    for (const { items } of readings) {
-      const { answer } = items[index]!;
-      const form = bytesToHex(codec.write(answer));
-      votes.set(form, { answer, count: (votes.get(form)?.count ?? 0) + 1 });
-    }
-    // "Yes" needs one honest guardian. "No" must include an honest signer of any receipt.
-    const settled = [...votes.values()].find(
-      ({ answer, count }) => count >= (answer ? mint.f + 1 : mint.t),
-    );
-    believe(settled, "too few guardians agree");
-    return settled.answer;
+    const answers = readings.map(({ items }) => items[index]!.answer);
+    return agreed(mint, answers, codec);
   });
+}
+
+function agreed<Answer>(mint: Roster, answers: Answer[], codec: Codec<Answer>): Answer {
+  const votes = new Map<Hex, { answer: Answer; count: number }>();
+  for (const answer of answers) {
+    const form = bytesToHex(codec.write(answer));
+    votes.set(form, { answer, count: (votes.get(form)?.count ?? 0) + 1 });
+  }
+  // "Yes" needs one honest guardian. "No" must include an honest signer of any receipt.
+  const settled = [...votes.values()].find(
+    ({ answer, count }) => count >= (answer ? mint.f + 1 : mint.t),
+  );
+  believe(settled, "too few guardians agree");
+  return settled.answer;
 }

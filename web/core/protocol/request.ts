@@ -4,15 +4,25 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { bytes, bytes32, list, oneOf, option, struct, type Hex, type Value } from "./borsh.ts";
 import { KeysetId } from "./federation.ts";
 import { signLocked } from "./locks.ts";
-import { Denomination, G1, Note } from "./notes.ts";
+import { Denomination, G1, Note, worth } from "./notes.ts";
 import { hash, sign, Signature } from "./signing.ts";
-import { AttestedDeposit, Deposit, FinalRefusal, Payout, Receipt } from "./statements.ts";
+import {
+  AttestedDeposit,
+  Deposit,
+  FinalRefusal,
+  Memo,
+  NoticeMac,
+  Payout,
+  Receipt,
+} from "./statements.ts";
 
 const Salt = bytes(16);
 const Inputs = oneOf({
   notes: list(Note),
   deposit: AttestedDeposit,
   salted: struct({ notes: list(Note), salt: Salt }),
+  restoring: struct({ notes: list(Note), salt: Salt, mac: NoticeMac }),
+  withMemo: struct({ notes: list(Note), salt: Salt, memo: Memo }),
 });
 const Output = struct({ denomination: Denomination, blinded: G1 });
 const Terms = struct({
@@ -33,14 +43,29 @@ export type Issued = Value<typeof Issued>;
 
 const Spend = struct({ keyset: KeysetId, denomination: Denomination, serial: bytes32 });
 
+export function notesIn({ kind, value }: Inputs): Note[] {
+  return kind === "deposit" ? [] : kind === "notes" ? value : value.notes;
+}
+
+export function worthOf(inputs: Inputs): bigint {
+  return inputs.kind === "deposit" ? inputs.value.fact.amount : worth(notesIn(inputs));
+}
+
 export function inputsDigest(inputs: Inputs): Hex {
-  if (inputs.kind === "salted") {
-    const { notes, salt } = inputs.value;
-    return hash("inputs/salted", list(Spend).write(notes), Salt.write(salt));
+  const { kind, value } = inputs;
+  const spends = list(Spend).write(notesIn(inputs));
+  switch (kind) {
+    case "notes":
+      return hash("inputs/notes", spends);
+    case "deposit":
+      return hash("inputs/deposit", Deposit.write(value.fact));
+    case "salted":
+      return hash("inputs/salted", spends, Salt.write(value.salt));
+    case "restoring":
+      return hash("inputs/restoring", spends, Salt.write(value.salt), NoticeMac.write(value.mac));
+    case "withMemo":
+      return hash("inputs/memo", spends, Salt.write(value.salt), Memo.write(value.memo));
   }
-  return inputs.kind === "notes"
-    ? hash("inputs/notes", list(Spend).write(inputs.value))
-    : hash("inputs/deposit", Deposit.write(inputs.value.fact));
 }
 
 export function requestId(federationId: Hex, summary: Summary): Hex {

@@ -3,7 +3,20 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { believe } from "../errors.ts";
 import { PATH_DIGESTS_MAX, READ_ITEMS_MAX } from "../limits.ts";
-import { bool, bytes32, equal, list, oneOf, option, struct, u64, u8, where } from "./borsh.ts";
+import {
+  bool,
+  bytes,
+  bytes32,
+  equal,
+  list,
+  oneOf,
+  option,
+  struct,
+  u32,
+  u64,
+  u8,
+  where,
+} from "./borsh.ts";
 import type { Codec, Hex, Value } from "./borsh.ts";
 import { KeysetId, type Roster } from "./federation.ts";
 import { Denomination, G1 } from "./notes.ts";
@@ -22,6 +35,9 @@ export const Record = struct({
   keyset: KeysetId,
   denominations: few(Denomination),
 });
+export const Memo = bytes(56);
+export const NoticeMac = bytes(8);
+export const RestoreNotice = struct({ id: bytes(16), mac: NoticeMac });
 export const Statement = oneOf({
   accepted: Acceptance,
   refused: Refusal,
@@ -29,6 +45,14 @@ export const Statement = oneOf({
   deposited: Deposit,
   checked: reading(bool),
   found: reading(option(Record)),
+  listed: struct({
+    page: u32,
+    count: u64,
+    nonce: bytes32,
+    position: u64,
+    items: few(RestoreNotice),
+  }),
+  recalled: reading(option(Memo)),
 });
 
 const Header = struct({ guardian: u8, position: u64, head: bytes32 });
@@ -45,6 +69,7 @@ export const AttestedDeposit = certificate(Deposit);
 export type Payout = Value<typeof Payout>;
 export type Deposit = Value<typeof Deposit>;
 export type Record = Value<typeof Record>;
+export type RestoreNotice = Value<typeof RestoreNotice>;
 export type Statement = Value<typeof Statement>;
 export type Attested = Value<typeof Attested>;
 export type Receipt = Value<typeof Receipt>;

@@ -8,19 +8,18 @@ import { bytes32, decode, list, string, struct, u8, where, type Codec } from "./
 import { KeysetId } from "./federation.ts";
 import { Payee } from "./locks.ts";
 import { Denomination, ShortG1 } from "./notes.ts";
+import { CODE_NAMES, findCode, type Prefix } from "./pasted.ts";
 
 const VERSION = 1;
 
 export const InviteText = textForm(
   "hminvite",
-  "an invite code",
   struct({ fingerprint: bytes32, gateways: list(string), guardians: list(string) }),
 );
-export const AccountText = textForm("hmaddr", "an account at the reserve", bytes32);
-export const PayeeText = textForm("hmpayee", "a payee's address", Payee);
+export const AccountText = textForm("hmaddr", bytes32);
+export const PayeeText = textForm("hmpayee", Payee);
 export const TokenText = textForm(
   "hmtoken",
-  "a token",
   struct({
     federation: bytes32,
     notes: notes(
@@ -30,7 +29,6 @@ export const TokenText = textForm(
 );
 export const LockedTokenText = textForm(
   "hmlocked",
-  "a locked token",
   struct({
     payee: Payee,
     notes: notes(
@@ -39,12 +37,11 @@ export const LockedTokenText = textForm(
   }),
 );
 
-function textForm<T>(prefix: string, name: string, codec: Codec<T>) {
-  const tidy = (text: string) => text.replace(/\s/g, "").toLowerCase();
-  const matches = (text: string) => tidy(text).startsWith(`${prefix}1`);
+function textForm<T>(prefix: Prefix, codec: Codec<T>) {
+  const name = CODE_NAMES[prefix];
   return {
     /** Whether the text starts as this form does. */
-    matches,
+    matches: (text: string) => text.trimStart().toLowerCase().startsWith(`${prefix}1`),
 
     format(value: T): string {
       return bech32m.encode(
@@ -54,12 +51,9 @@ function textForm<T>(prefix: string, name: string, codec: Codec<T>) {
       );
     },
 
+    /** Reads the one code of this form in a text, as a member may have pasted it. */
     parse(text: string): T {
-      if (!matches(text)) throw new Problem(Code.wrongText, `That is not ${name}.`);
-      const checked = bech32m.decodeUnsafe(tidy(text), false);
-      if (!checked || checked.prefix !== prefix) {
-        throw new Problem(Code.mistyped, "That text is mistyped or cut short.");
-      }
+      const checked = bech32m.decode(findCode(text, prefix), false);
       const data = bech32m.fromWordsUnsafe(checked.words) || new Uint8Array();
       if ((data[0] ?? 0) > VERSION)
         throw new Problem(Code.newerVersion, "That was made by a newer wallet.");

@@ -7,18 +7,20 @@ export interface Backup {
   words: string;
   /** The words do not say which mint they were used at, or where it is. */
   invite: string;
-  /** The addresses of unclaimed locked payments, without which their tokens cannot be rebuilt. */
+  /** The addresses of unclaimed locked payments. A restore needs only those that release 977a911 paid. */
   payees: string[];
+  /** Of the empty wallets that this one has replaced. */
+  formerWords: string[];
 }
 
 export function backupOf(mint: Federation, purse: Purse): Backup {
-  const { words, gateways, operations, restoring } = purse;
+  const { words, gateways, operations, formerWords } = purse;
   // One of f+1 guardians is honest and up. A browser cannot use them, but the command line can.
   const guardians = mint.charter.guardians.slice(0, mint.f + 1).map(({ url }) => url);
   const payees = operations.flatMap(({ payee, status }) =>
     payee && (status === "unclaimed" || status === "pending") ? [PayeeText.format(payee)] : [],
   );
-  payees.push(...(restoring?.payees ?? []).map(PayeeText.format));
+  payees.push(...operations.flatMap(({ search }) => search?.payees ?? []).map(PayeeText.format));
   const invite = InviteText.format({ fingerprint: mint.fingerprint, gateways, guardians });
-  return { words, invite, payees: [...new Set(payees)] };
+  return { words, invite, payees: [...new Set(payees)], formerWords };
 }

@@ -80,7 +80,7 @@ class Connection {
   readonly #waiting = new Set<(error: Error) => void>();
 
   constructor(private readonly database: IDBDatabase) {
-    database.onclose = () => this.#close();
+    database.onclose = database.onversionchange = () => this.#close();
   }
 
   /** Rejects at once if the connection ends, though the work may still go on. */
@@ -121,8 +121,11 @@ interface Contents {
 /** After a full disk, Chromium may never answer. */
 function openDatabase(name: string): Promise<IDBDatabase> {
   return new Promise((resolve, reject) => {
-    const opening = indexedDB.open(name, 1);
-    opening.onupgradeneeded = () => opening.result.createObjectStore(TABLE);
+    // Release 977a911 asks for version 1, so it cannot open a purse that it would misread.
+    const opening = indexedDB.open(name, 2);
+    opening.onupgradeneeded = ({ oldVersion }) => {
+      if (oldVersion === 0) opening.result.createObjectStore(TABLE);
+    };
     const timer = setTimeout(() => {
       opening.onsuccess = () => opening.result.close();
       reject(unwritable());

@@ -44,12 +44,16 @@ export function atLeast<T extends Coin>(notes: T[], amount: bigint): T[] | undef
 
 /** The smallest note that must be broken before the notes can pay every amount up to their worth. */
 export function firstTooLarge<T extends Coin>(notes: T[]): T | undefined {
-  let reach = 0n;
-  for (const note of ascending(notes)) {
-    if (value(note.denomination) > reach + 1n) return note;
-    reach += value(note.denomination);
-  }
-  return undefined;
+  const next = reach(notes) + 1n;
+  return ascending(notes).find(({ denomination }) => value(denomination) > next);
+}
+
+/** The notes can pay every amount up to this. */
+export function reach(notes: Coin[]): bigint {
+  let sum = 0n;
+  for (const { denomination } of ascending(notes))
+    if (value(denomination) <= sum + 1n) sum += value(denomination);
+  return sum;
 }
 
 export const value = (denomination: number) => 1n << BigInt(denomination);

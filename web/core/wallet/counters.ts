@@ -59,6 +59,11 @@ export function areScarce(counters: Counters): boolean {
   return last(counters, COUNTER_GAP_MAX) - counters.nextCounter + 1 < FRESH_COUNTERS_MIN;
 }
 
+/** Whether the counter is of this device's series, and past all that it knows to be in the ledger. */
+export function isUnfiled({ nextCounter, filedCounter }: Counters, counter: number): boolean {
+  return seriesOf(counter) === seriesOf(nextCounter) && counter > filedCounter;
+}
+
 /** A request with this counter is in the ledger. It may be from a series that we have left. */
 export function markFiled(counters: Counters, counter: number): void {
   if (seriesOf(counter) !== seriesOf(counters.nextCounter)) return;

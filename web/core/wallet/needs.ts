@@ -1,20 +1,54 @@
 // Getting the notes that a payment needs: choosing them, or else the reissue that comes nearer.
 
 import { Code, Problem } from "../errors.ts";
-import { CHANGE_ROUNDS_MAX, INPUT_NOTES_MAX } from "../limits.ts";
+import {
+  CHANGE_ROUNDS_MAX,
+  INPUT_NOTES_MAX,
+  TOKEN_EXTRA_NOTES_MAX,
+  TOKEN_NOTES_MAX,
+} from "../limits.ts";
 import { worth } from "../protocol/notes.ts";
-import { atLeast, fewest, upTo, type Coin } from "./change.ts";
+import { atLeast, fewest, price, upTo, type Coin } from "./change.ts";
+import type { Operation } from "./operation.ts";
 import { coins, split, without, type Plan } from "./plan.ts";
-import { balanceOf, begin, withdraw, type Held, type Operation, type Purse } from "./purse.ts";
+import { at, balanceOf, begin, withdraw, type Held, type Purse } from "./purse.ts";
 
 export interface Need {
   amount: bigint;
   isExact: boolean;
   /** The exact notes would show which ones have run out, so it takes a few large ones. */
   isDiscreet?: boolean;
+  /** They are for a token, which must be short enough to paste or scan. */
+  isShort?: boolean;
   countMax: number;
-  /** Ends the need, when the member no longer waits. */
-  signal?: AbortSignal;
+}
+
+export type PaymentKind = "send" | "lock" | "redeem";
+
+/** What a payment asks for, and what it makes do with if the mint cannot make that change. */
+export function needsOf(
+  kind: PaymentKind,
+  amount: bigint,
+  { isKeysetClosed }: Purse,
+  fee: bigint,
+): { best: Need; least: Need } {
+  const exact = { amount, isExact: true };
+  switch (kind) {
+    case "send": {
+      const least = { ...exact, countMax: TOKEN_NOTES_MAX };
+      return { best: { ...least, isShort: !isKeysetClosed }, least };
+    }
+    case "lock": {
+      const best = { ...exact, amount: price(amount, fee), countMax: INPUT_NOTES_MAX };
+      return { best, least: best };
+    }
+    case "redeem": {
+      const isDiscreet = fee === 0n && !isKeysetClosed;
+      const countMax = fee === 0n ? INPUT_NOTES_MAX : Infinity;
+      const best = { amount, isExact: false, isDiscreet, countMax };
+      return { best, least: { ...exact, countMax: Infinity } };
+    }
+  }
 }
 
 /**
@@ -25,16 +59,19 @@ export function mayBring(purse: Purse, { amount }: Need): (operation: Operation)
   const { spendable, locked, unconfirmed } = balanceOf(purse);
   const changes = purse.operations.filter((it) => it.kind === "change" && it.status === "pending");
   const own = spendable + worth(changes.flatMap(({ notes }) => notes));
-  return ({ status, kind, transfer, payout }) =>
+  return ({ status, step, kind, transfer, payout }) =>
     status === "pending" &&
+    step !== "searching" &&
+    step !== "delivering" &&
     (kind === "change" || own + (transfer || payout ? locked + unconfirmed : 0n) < amount);
 }
 
 export function choose<T extends Coin>(
   held: T[],
-  { amount, isExact, isDiscreet, countMax }: Need,
+  { amount, isExact, isDiscreet, isShort, countMax }: Need,
 ): T[] | undefined {
   const below = upTo(held, amount);
+  if (isShort && isLong(below, amount)) return undefined;
   const choices = [
     worth(below) === amount && !isDiscreet ? below : undefined,
     isExact ? undefined : atLeast(held, amount),
@@ -48,19 +85,24 @@ export function choose<T extends Coin>(
  */
 export function changeFor(purse: Purse, need: Need, fee: bigint): Operation {
   if (worth(purse.notes) < need.amount) throw notEnough(purse);
-  let held: Coin[] = purse.notes;
+  if (!afterChange(purse.notes, need, fee)) throw noneLeftForFee();
+  return beginChange(purse, nextPlan(purse.notes, need, fee)!);
+}
+
+/** What the wallet would hold once it has made all the change that it needs, if the fees leave enough. */
+export function afterChange(held: Coin[], need: Need, fee: bigint): Coin[] | undefined {
   for (let round = 1; !choose(held, need); round++) {
     const plan = nextPlan(held, need, fee);
-    if (!plan || (fee > 0n && round >= CHANGE_ROUNDS_MAX - 1)) throw noneLeftForFee();
-    if (fee === 0n) break;
+    if (!plan || (fee > 0n && round >= CHANGE_ROUNDS_MAX - 1)) return undefined;
     held = [...without(held, plan.inputs), ...coins(plan.outputs)];
   }
-  return beginChange(purse, nextPlan(purse.notes, need, fee)!);
+  return held;
 }
 
 export function beginChange(purse: Purse, { inputs, outputs }: Plan<Held>): Operation {
   return begin(purse, {
     kind: "change",
+    ...at("spending"),
     amount: worth(inputs),
     notes: withdraw(purse, inputs),
     wanted: outputs,
@@ -78,6 +120,20 @@ export function noneLeftForFee(): Problem {
   return new Problem(Code.notEnough, "You cannot pay that much and the mint's fee as well.");
 }
 
+/** Says what can be paid with no network. */
+export function noExactNotes({ notes }: Purse, amount: bigint): Problem {
+  const [below, all] = [worth(upTo(notes, amount)), worth(notes)];
+  const nearest = [below, all - worth(upTo(notes, all - amount))].filter((it) => it > 0n);
+  return new Problem(
+    Code.noExactNotes,
+    `The wallet has no exact change for that, and cannot reach the mint to get some. Nothing was paid. You can pay ${nearest.join(" or ")} now.`,
+  );
+}
+
+function isLong(token: Coin[], amount: bigint): boolean {
+  return token.length > fewest(amount).length + TOKEN_EXTRA_NOTES_MAX;
+}
+
 function nextPlan<T extends Coin>(held: T[], need: Need, fee: bigint): Plan<T> | undefined {
   const { amount, countMax } = need;
   const merge = (largestFirst: T[]) => {
@@ -87,6 +143,14 @@ function nextPlan<T extends Coin>(held: T[], need: Need, fee: bigint): Plan<T> |
   if (worth(held) < amount) return undefined;
   const below = upTo(held, amount);
   if (below.length >= countMax) return merge(below);
+  if (need.isShort && isLong(below, amount)) {
+    const cost = price(amount, fee);
+    const more = atLeast(without(held, below), cost - worth(below));
+    if (!more) return undefined;
+    const inputs = [...more, ...below];
+    if (inputs.length > INPUT_NOTES_MAX) return merge(inputs);
+    return { inputs, outputs: [...fewest(amount), ...fewest(worth(inputs) - cost, fee)] };
+  }
 
   // It is cheapest to buy only what is missing. But the other notes may not cover its fees.
   for (const [missing, from] of [

@@ -47,6 +47,10 @@ export class Outputs {
     return new Outputs(crew, blinded, { inputsDigest, terms: { tag, keyset, outputs, payout } });
   }
 
+  get serials(): Hex[] {
+    return this.outputs.map(({ serial }) => serial);
+  }
+
   /** Unblinds the notes that are wanted, and throws unless they all verify. */
   async open(
     mint: Federation,

@@ -1,29 +1,37 @@
 // All that a wallet keeps. It is plain data, and changes only as a whole.
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import type { Transfer } from "../net/reserve.ts";
 import { random32, type Hex } from "../protocol/borsh.ts";
 import type { FederationFile } from "../protocol/federation.ts";
-import type { Payee } from "../protocol/locks.ts";
 import { worth, type Note } from "../protocol/notes.ts";
-import type { AttestedDeposit, Payout, Receipt } from "../protocol/statements.ts";
-import { drawSeries, startOf, type Counters } from "./counters.ts";
+import { startOf, type Counters } from "./counters.ts";
+import { paidOut } from "./operation.ts";
+import type { Kind, Line, Operation, State, Subject } from "./operation.ts";
+
+/** Whoever changes what is stored raises this, and adds a step to `migration.ts`. */
+export const PURSE_VERSION = 1;
 
 export interface Purse extends Counters {
+  version: typeof PURSE_VERSION;
   /** Random, to tell it from any that later takes its place, even with the same words. */
   id: Hex;
   words: string;
+  /** The member has shown that the words are written down. */
+  isBackedUp: boolean;
+  /** Those of the empty wallets that this one has replaced. They may own an account at the reserve. */
+  formerWords: string[];
   file: FederationFile;
   gateways: string[];
+  /** A request for new notes has been refused for good, as any other would be. */
+  isKeysetClosed: boolean;
   /** Of this device's address for locked notes. */
   salt: Hex;
-  /** A restore has begun, and has not yet written down the notes that it found. */
-  restoring?: Restoring;
-  /** A restore has yet to learn from the reserve whether a deposit was never claimed. */
-  isSeekingDeposits?: boolean;
-  /** The mint has refused some of the wallet's own notes, and has not yet been asked about the others. */
-  mayBeOvertaken?: boolean;
-  /** What can be spent, oldest first. Every other note belongs to an operation or to `restoring`. */
+  /** The member's payout accounts, each with the inputs digest that gives its key. */
+  accounts: { account: Hex; inputsDigest: Hex }[];
+  notices: Notices;
+  /** The notes may be spent, and the mint has yet to be asked. */
+  doubt?: Doubt;
+  /** What can be spent. Every other note belongs to an operation. */
   notes: Held[];
   /** The serial of every note that this wallet has had. */
   seen: Set<Hex>;
@@ -31,100 +39,40 @@ export interface Purse extends Counters {
   operations: Operation[];
 }
 
-export interface Restoring {
-  /** What the balance held. A copy of this purse may have paid with them, so they are reissued too. */
-  notes: Held[];
-  /** Those whose locked tokens are looked for. */
-  payees: Payee[];
+/** What the wallet knows of the list of restore notices. */
+export interface Notices {
+  /** How many it has tested. */
+  read: number;
+  /** The ids of those that its own accepted requests have filed. */
+  own: Hex[];
+  /** The ids of those with its MAC that a request in flight may have filed. */
+  undecided: Hex[];
+  /** How many operations it had when it last read another device's notice. */
+  operationsOvertaken: number;
 }
+
+/** Its random `id` keeps an answer from ending a doubt that is newer than the question. */
+export type Doubt = { id: Hex } & (
+  | { cause: "restore" | "refusal" }
+  /** A restore before the migration filed no notice. If there was one, it spent one of these. */
+  | { cause: "migration"; serials: Hex[] }
+);
 
 /** A note and the means to spend it. With a tweak it is locked, and the secret is the payee's. */
 export interface Held extends Note {
   secret: Hex;
   tweak?: Hex;
-  /** Of the request that issued it, if that was this wallet's. */
-  position?: bigint;
   /** It has joined the balance from a token without being reissued, so others can still spend it. */
   isExposed?: boolean;
-}
-
-export interface Operation {
-  number: number;
-  /** Counts its changes, so that of two tabs that take the same step only one records it. */
-  revision: number;
-  kind:
-    | "faucet"
-    | "deposit"
-    | "send"
-    | "lock"
-    | "receive"
-    | "receiveLocked"
-    | "redeem"
-    | "change"
-    | "restore"
-    /** Notes were dropped, because they were spent elsewhere: by another device, unless it `isExposed`. */
-    | "overtaken";
-  /**
-   * `unclaimed` is a payment whose token has not been seen spent. A `send` is `done` once it has been,
-   * by the payee or by anyone else, and `returned` if this wallet has received the token itself.
-   */
-  status: "pending" | "unclaimed" | "done" | "takenBack" | "returned" | "failed";
-  /** When it was last tried, the mint had no room for its payout. */
-  isBacklogged?: boolean;
-  /** It was pending when a restore began, so a copy of this purse may know its notes and its draft. */
+  /** It has joined the balance from a restore without being reissued, so another device may hold it. */
   isShared?: boolean;
-  /** The notes that it dropped were exposed, so anyone who had their token can have spent them. */
-  isExposed?: boolean;
-  /** Its token was made with no answer to the question whether the wallet is overtaken. */
-  isUnchecked?: boolean;
-  /** The shared operation whose notes this restore reissues. */
-  sequelOf?: number;
-  /** The part of its amount that did not move the balance when a restore began it. */
-  known?: bigint;
-  timeMs: number;
-  amount: bigint;
-  fee: bigint;
-  /** The worth of those of its notes that turned out to be spent. */
-  lost: bigint;
-  problem?: { code: number; message: string };
-  receipts: Receipt[];
-  /** The notes that it has yet to hand in, or those of its unclaimed token. */
-  notes: Held[];
-  token?: string;
-  /** The serials of the token that show whether it is spent. */
-  serials?: Hex[];
-  /** The worth of those notes of its unclaimed token that have been seen spent. */
-  seenSpent?: bigint;
-  /** Of the token that it received. */
-  tokenId?: Hex;
-  transfer?: Transfer;
-  payout?: Payout;
-  payee?: Payee;
-  /** The denominations that it asks for, if it makes change. */
-  wanted?: number[];
-  /** The wallet's own notes that its draft hands in beside a locked token's. */
-  padding?: Held[];
-  draft?: Draft;
-}
-
-/** With the operation and the 12 words, this fixes every byte of a request. */
-export interface Draft {
-  counter: number;
-  /** It is random, so no other device makes this request, even with the same notes and counter. Earlier versions had none. */
-  salt?: Hex;
-  keyset: Hex;
-  /** Either the deposit, or this many of the operation's first notes, with its padding. */
-  inputs: AttestedDeposit | number;
-  denominations: number[];
-  /** In place of new notes, at a mint that issues none. */
-  payout?: Payout;
 }
 
 export interface Balance {
   spendable: bigint;
   /** Change on its way through the mint, and deposits that the reserve may yet refuse. */
   pending: bigint;
-  /** Locked to this device. It is final, but the 12 words do not cover it until it is reissued. */
+  /** Locked to this device and not yet reissued. Until then it is not final, nor covered by the words. */
   locked: bigint;
   /** Received but not reissued: whoever else knows these notes can still spend them. */
   unconfirmed: bigint;
@@ -132,41 +80,40 @@ export interface Balance {
 
 export const newSalt = (): Hex => bytesToHex(randomBytes(16));
 
-export function newPurse(
-  words: string,
-  file: FederationFile,
-  gateways: string[],
-  isRestoring: boolean,
-): Purse {
-  const counters = isRestoring ? drawSeries(new Set()) : startOf(0);
+export function newPurse(words: string, file: FederationFile, gateways: string[]): Purse {
   return {
+    version: PURSE_VERSION,
     id: random32(),
     words,
+    isBackedUp: false,
+    formerWords: [],
     file,
     gateways,
+    isKeysetClosed: false,
     salt: newSalt(),
-    ...counters,
-    restoring: isRestoring ? { notes: [], payees: [] } : undefined,
+    ...startOf(0),
+    accounts: [],
+    notices: { read: 0, own: [], undecided: [], operationsOvertaken: 0 },
     notes: [],
     seen: new Set(),
     operations: [],
   };
 }
 
-export function begin(
-  purse: Purse,
-  fields: Pick<Operation, "kind" | "amount"> & Partial<Operation>,
-): Operation {
+/** What a new operation is given. */
+export type Beginning = Partial<Line> & { amount: bigint } & {
+    [K in Kind]: Subject<K> & State<K>;
+  }[Kind];
+
+export function begin(purse: Purse, fields: Beginning): Operation {
   const fresh = { revision: 0, timeMs: Date.now(), fee: 0n, lost: 0n, receipts: [], notes: [] };
-  const operation: Operation = {
-    number: purse.operations.length,
-    status: "pending",
-    ...fresh,
-    ...fields,
-  };
+  const operation: Operation = { number: purse.operations.length, ...fresh, ...fields };
   purse.operations.push(operation);
   return operation;
 }
+
+/** The state of an operation that is in this step. */
+export const at = <const Name>(step: Name) => ({ status: "pending", step }) as const;
 
 export function withdraw(purse: Purse, notes: Held[]): Held[] {
   const taken = new Set(notes);
@@ -178,24 +125,27 @@ export function withdraw(purse: Purse, notes: Held[]): Held[] {
 export function release(purse: Purse, { isShared, number }: Operation, notes: Held[]): void {
   if (notes.length === 0) return;
   const amount = worth(notes);
-  if (isShared) begin(purse, { kind: "restore", amount, known: amount, notes, sequelOf: number });
-  else {
-    // An answer may come late, so the order of arrival would not do for the sentinel.
-    purse.notes = [...purse.notes, ...notes].sort((a, b) => issuedAt(a) - issuedAt(b));
+  if (isShared) {
+    const sequel = { amount, known: amount, notes, sequelOf: number };
+    begin(purse, { kind: "restore", ...at("reissuing"), ...sequel });
+    return;
   }
+  purse.notes.push(...notes);
+  // While the answer was late, the restore may have taken these too.
+  if (number < purse.notices.operationsOvertaken) raiseDoubt(purse, "restore");
 }
 
-/** No restore finds a token's notes, so they come last. Earlier versions kept no position for any. */
-export const issuedAt = ({ position, isExposed }: Held) =>
-  Number(position ?? (isExposed ? Number.MAX_SAFE_INTEGER : 0));
+export function raiseDoubt(purse: Purse, cause: "restore" | "refusal"): void {
+  purse.doubt = { id: newSalt(), cause: purse.doubt?.cause === "restore" ? "restore" : cause };
+}
 
 /** Drops spent notes of the balance. The exposed ones get one line in the history, and the others the next. */
-export function writeOff(purse: Purse, gone: Held[]): void {
-  withdraw(purse, gone);
-  for (const isExposed of [true, false]) {
-    const amount = worth(gone.filter((note) => !!note.isExposed === isExposed));
-    if (amount > 0n) begin(purse, { kind: "overtaken", status: "done", amount, isExposed });
-  }
+export function writeOff(purse: Purse, spent: Held[], isByRestore = false): void {
+  withdraw(purse, spent);
+  const exposed = worth(spent.filter(({ isExposed }) => isExposed));
+  const amount = worth(spent) - exposed;
+  if (exposed > 0n) begin(purse, { kind: "gone", status: "done", amount: exposed });
+  if (amount > 0n) begin(purse, { kind: "overtaken", status: "done", amount, isByRestore });
 }
 
 /** Returns the notes that are new to the wallet, and remembers them. */
@@ -203,28 +153,15 @@ export function admit(purse: Purse, notes: Held[]): Held[] {
   return notes.filter(({ serial }) => !purse.seen.has(serial) && purse.seen.add(serial));
 }
 
-/**
- * A token has proved spent, perhaps by this operation's twin in a copy of this purse. A purse cannot tell
- * whether it has been copied, so that goes for every locked token, and after a restore for any.
- */
-export function mayBeDoneElsewhere({ kind, isShared, lost }: Operation): boolean {
-  return lost > 0n && (kind === "receiveLocked" || (kind === "receive" && !!isShared));
-}
-
-/** Whether its requests pay someone, so that a member who hears "failed" will pay again. */
-export function isPayment({ kind }: Operation): boolean {
-  return kind === "redeem" || kind === "lock";
-}
-
-/** What the accepted requests of a redemption have told the reserve to pay. */
-export function paidOut({ receipts }: Operation): bigint {
-  return receipts.reduce((sum, { fact }) => sum + (fact.payout?.amount ?? 0n), 0n);
+/** Whether it has no note, and no request in flight that may bring one. */
+export function holdsNothing({ notes, operations }: Purse): boolean {
+  return notes.length === 0 && operations.every((it) => it.notes.length === 0 && !it.draft);
 }
 
 export function balanceOf(purse: Purse): Balance {
   const balance = { spendable: worth(purse.notes), pending: 0n, locked: 0n, unconfirmed: 0n };
   for (const operation of purse.operations) {
-    const { kind, status, notes, amount } = operation;
+    const { kind, status, notes, amount, padding = [] } = operation;
     if (status !== "pending") continue;
     if (kind === "receive" || kind === "send" || kind === "restore")
       balance.unconfirmed += worth(notes);
@@ -232,8 +169,7 @@ export function balanceOf(purse: Purse): Balance {
     else if (kind === "deposit") balance.pending += amount;
     else if (kind === "redeem") balance.pending += worth(notes) - (amount - paidOut(operation));
     else balance.pending += worth(notes) - (kind === "lock" ? amount : 0n);
+    balance.pending += worth(padding);
   }
-  balance.unconfirmed += worth(purse.restoring?.notes ?? []);
-  for (const { padding = [] } of purse.operations) balance.pending += worth(padding);
   return balance;
 }

@@ -3,7 +3,8 @@
 import { Code, Problem } from "../errors.ts";
 import { bytes32, type Hex } from "../protocol/borsh.ts";
 import { hash } from "../protocol/signing.ts";
-import { mayBeDoneElsewhere, type Held, type Operation, type Purse } from "./purse.ts";
+import { mayBeDoneElsewhere, type Operation } from "./operation.ts";
+import type { Held, Purse } from "./purse.ts";
 
 /** Error 715 for a whole token that the wallet has taken before, with the operation that took it. */
 export class Repeated extends Problem {
@@ -28,10 +29,9 @@ export function refuseRepeat({ operations }: Purse, notes: Held[]): void {
 }
 
 function outcomeOf(first: Operation): string {
-  const { kind, status, amount, lost } = first;
+  const { status, amount, lost } = first;
   if (mayBeDoneElsewhere(first)) return "found it spent, perhaps by a copy of this wallet";
   if (status === "failed") return "got nothing for it";
   if (lost > 0n) return `found ${lost} of its ${amount} already spent`;
-  if (status !== "pending") return "received the money then";
-  return kind === "receiveLocked" ? "accepted it then" : "that payment is not final yet";
+  return status === "pending" ? "that payment is not final yet" : "received the money then";
 }

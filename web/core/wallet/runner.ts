@@ -1,12 +1,12 @@
 // Carrying on with what is pending. Nothing that is stuck holds up what does not depend on it.
 
 import { atOnce } from "../crew.ts";
-import { Code, Problem } from "../errors.ts";
+import { Code, Delay, Problem } from "../errors.ts";
 import { OPERATIONS_AT_ONCE_MAX } from "../limits.ts";
-import type { Outline } from "./outputs.ts";
-import type { Operation, Purse } from "./purse.ts";
-import { findDeposits, findNotes } from "./restore.ts";
-import { step, type Context } from "./steps.ts";
+import type { Context } from "./context.ts";
+import type { Operation } from "./operation.ts";
+import type { Purse } from "./purse.ts";
+import { step } from "./steps.ts";
 import { existing, unwritable, update } from "./store.ts";
 
 export class Runner {
@@ -54,10 +54,7 @@ export class Runner {
         while (current.status === "pending")
           current = await this.record(await step(this.context, current), number);
       } catch (error) {
-        if (error instanceof Problem && error.code === Code.payoutsBacklogged)
-          return this.update((purse) =>
-            Object.assign(purse.operations[number]!, { isBacklogged: true }),
-          );
+        if (error instanceof Delay) return this.update((purse) => delay(purse, number, error));
         if (!(error instanceof Problem && error.code === Code.noAnswer)) throw error;
       }
       return current;
@@ -66,7 +63,9 @@ export class Runner {
 
   /** Gives every pending operation that is wanted its turn. Returns whether all of them ended. */
   async finishAll(isWanted: (operation: Operation) => boolean = () => true): Promise<boolean> {
-    const pending = (await this.read()).operations.filter(
+    const { operations } = await this.read();
+    const count = operations.length;
+    const pending = operations.filter(
       (operation) => operation.status === "pending" && isWanted(operation),
     );
     const queues = [...new Set(pending.map(awaited))].map((party) =>
@@ -75,7 +74,11 @@ export class Runner {
     const errors: unknown[] = [];
     const finish = async (operation: Operation) => {
       const { status, isShared, number } = await this.finish(operation);
-      const haveEnded = !isShared || (await this.finishAll((it) => it.sequelOf === number));
+      // A search leaves further operations, and a shared one leaves the reissue of its notes.
+      const isSearch = operation.step === "searching";
+      const isSequel = (it: Operation) =>
+        it.sequelOf === number || (isSearch && it.number >= count);
+      const haveEnded = !(isShared || isSearch) || (await this.finishAll(isSequel));
       return haveEnded && status !== "pending";
     };
     const haveEnded = await Promise.all(
@@ -87,23 +90,6 @@ export class Runner {
     );
     if (errors.length > 0) throw errors[0];
     return haveEnded.flat().every(Boolean);
-  }
-
-  /** Carries on with a restore, if one has begun: its notes first, and its deposits beside their reissue. */
-  async restore(): Promise<void> {
-    const { restoring, isSeekingDeposits, operations } = await this.read();
-    if (!restoring && !isSeekingDeposits) return;
-    await this.sync();
-    let filed: Outline[] = [];
-    while ((await this.read()).restoring)
-      filed = await this.once("notes", () => findNotes(this.context));
-    const isNew = ({ number }: Operation) => number >= operations.length;
-    const claimDeposits = async () => {
-      while ((await this.read()).isSeekingDeposits)
-        await this.once("deposits", () => findDeposits(this.context, filed));
-      await this.finishAll(isNew);
-    };
-    await allOf([this.finishAll(isNew), claimDeposits()]);
   }
 
   /** Does the work, or joins it if it is under way. */
@@ -154,8 +140,16 @@ export class Runner {
 }
 
 /** Whose silence would keep an operation waiting. A redemption needs room for its payout. */
-export function awaited({ transfer, payout }: Operation): "reserve" | "payouts" | "mint" {
-  return transfer ? "reserve" : payout ? "payouts" : "mint";
+export function awaited(operation: Operation): "search" | "reserve" | "payouts" | "mint" {
+  const { step, transfer, payout } = operation;
+  if (step === "searching") return "search";
+  return transfer || step === "delivering" ? "reserve" : payout ? "payouts" : "mint";
+}
+
+function delay({ operations }: Purse, number: number, { code }: Delay): Operation {
+  const operation = operations[number]!;
+  if (operation.status === "pending") operation.delay = code;
+  return operation;
 }
 
 /** Unlike `Promise.all`, it throws only once all have ended. */

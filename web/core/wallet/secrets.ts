@@ -2,24 +2,10 @@
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { generateMnemonic, mnemonicToSeedSync, validateMnemonic } from "@scure/bip39";
-import { wordlist } from "@scure/bip39/wordlists/english.js";
-import { Code, Problem } from "../errors.ts";
+import { mnemonicToSeedSync } from "@scure/bip39";
 import { string, u32, u64, type Hex } from "../protocol/borsh.ts";
 import { Payee } from "../protocol/locks.ts";
-import { publicKey } from "../protocol/signing.ts";
-
-export const newWords = () => generateMnemonic(wordlist, 128);
-
-/** Returns the words as they are stored, or throws. */
-export function parseWords(typed: string): string {
-  const words = typed.trim().toLowerCase().split(/\s+/);
-  if (words.length === 12 && validateMnemonic(words.join(" "), wordlist)) return words.join(" ");
-  throw new Problem(
-    Code.badWords,
-    "These are not the 12 words of a wallet. Check their spelling and order.",
-  );
-}
+import { hash, publicKey } from "../protocol/signing.ts";
 
 export class Secrets {
   readonly #root: Uint8Array;
@@ -33,6 +19,26 @@ export class Secrets {
 
   account(): Hex {
     return this.#derive("account");
+  }
+
+  /** Of the account that the request with this digest pays out to. */
+  payout(inputsDigest: Hex): Hex {
+    return this.#derive("payout", hexToBytes(inputsDigest));
+  }
+
+  /** Of the restore notice that a request with this counter files. */
+  noticeId(counter: number): Hex {
+    return hash("restore-notice", hexToBytes(publicKey(this.tag(counter)))).slice(0, 2 * 16);
+  }
+
+  noticeMac(id: Hex): Hex {
+    return this.#derive("restore-notice", hexToBytes(id)).slice(0, 2 * 8);
+  }
+
+  /** The 48 bytes that hide the payee in a memo. */
+  memoPad(nonce: Hex): Uint8Array {
+    const block = (index: number) => this.#derive("memo", hexToBytes(nonce), Uint8Array.of(index));
+    return hexToBytes(block(0) + block(1)).subarray(0, 48);
   }
 
   claim(nonce: Hex): Hex {

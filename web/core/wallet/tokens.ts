@@ -5,13 +5,15 @@ import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import { lock, type Payee } from "../protocol/locks.ts";
 import { lengthen, shorten, verifyNotes } from "../protocol/notes.ts";
+import { findCode } from "../protocol/pasted.ts";
 import { publicKey } from "../protocol/signing.ts";
 import { LockedTokenText, PayeeText, TokenText } from "../protocol/text.ts";
-import type { Held, Operation } from "./purse.ts";
+import type { Unclaimed } from "./operation.ts";
+import type { Held } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
 
-/** The fields of a payment whose token holds these notes. Locked ones have a nonce as their `secret`. */
-export function handOver(mint: Federation, notes: Held[], payee?: Payee) {
+/** The state of a payment whose token holds these notes. Locked ones have a nonce as their `secret`. */
+export function handOver(mint: Federation, notes: Held[], payee?: Payee): Unclaimed {
   const short = notes.map((note) => ({
     ...note,
     nonce: note.secret,
@@ -24,8 +26,7 @@ export function handOver(mint: Federation, notes: Held[], payee?: Payee) {
       : TokenText.format({ federation: mint.id, notes: short }),
     // A payee spends locked notes all at once, and any but the largest would be told from its padding.
     serials: (payee ? notes.slice(-1) : notes).map(({ serial }) => serial),
-    notes: payee ? [] : notes,
-  } satisfies Partial<Operation>;
+  };
 }
 
 /**
@@ -37,9 +38,10 @@ export function openToken(
   secrets: Secrets,
   text: string,
 ): { notes: Held[]; salt?: Hex } {
-  const opened = LockedTokenText.matches(text)
-    ? openLocked(mint, secrets, text)
-    : openPlain(mint, text);
+  const token = findCode(text, "hmtoken", "hmlocked");
+  const opened = LockedTokenText.matches(token)
+    ? openLocked(mint, secrets, token)
+    : openPlain(mint, token);
   if (new Set(opened.notes.map(({ serial }) => serial)).size < opened.notes.length) {
     throw new Problem(Code.duplicateNote, "This token holds the same note twice.");
   }

@@ -1,0 +1,97 @@
+// A form whose button first shows what it would do, and does it only once the member agrees.
+
+import type { ComponentChildren, VNode } from "preact";
+import { useState } from "preact/hooks";
+import { useTask, type Task } from "../hooks.ts";
+import { Form } from "./layout.tsx";
+
+export interface Proposal {
+  /** Without one, it is carried out at once. */
+  question?: Question;
+  carryOut(signal: AbortSignal): Promise<unknown>;
+}
+
+export interface Question {
+  title: string;
+  facts: { name: string; value: string; isCode?: boolean }[];
+  caution?: string;
+  yes: string;
+}
+
+export interface Review {
+  task: Task;
+  question: Question | undefined;
+  /** Asks the proposal's question, or carries it out if there is none. */
+  begin(propose: Propose, signal: AbortSignal): Promise<void>;
+  agree(signal: AbortSignal): Promise<void>;
+  cancel(): void;
+}
+
+type Propose = () => Promise<Proposal>;
+
+export function useReview(): Review {
+  const task = useTask();
+  const [asked, setAsked] = useState<{ question: Question; propose: Propose }>();
+  const advance = async (propose: Propose, signal: AbortSignal, agreed?: Question) => {
+    const { question, carryOut } = await propose();
+    // Another tab may have changed the fee or the balance since the member was asked.
+    if (question && JSON.stringify(question) !== JSON.stringify(agreed))
+      return setAsked({ question, propose });
+    await carryOut(signal);
+  };
+  return {
+    task,
+    question: asked?.question,
+    begin: (propose, signal) => advance(propose, signal),
+    agree: (signal) => advance(asked!.propose, signal, asked!.question),
+    cancel() {
+      task.forgetError();
+      setAsked(undefined);
+    },
+  };
+}
+
+export function ReviewedForm(props: {
+  review: Review;
+  action: string;
+  isMinor?: boolean;
+  propose: Propose;
+  children?: ComponentChildren;
+}): VNode {
+  const { review, action, isMinor, propose, children } = props;
+  const { task, question } = review;
+  if (!question) {
+    return (
+      <Form {...{ task, action, isMinor }} onSubmit={(signal) => review.begin(propose, signal)}>
+        {children}
+      </Form>
+    );
+  }
+  return (
+    <section class="card" aria-label="Confirmation">
+      <Form task={task} action={question.yes} onSubmit={review.agree}>
+        <h3>{question.title}</h3>
+        <Facts facts={question.facts} />
+        {question.caution && <p class="notice wait">{question.caution}</p>}
+      </Form>
+      <button disabled={task.isBusy} onClick={review.cancel}>
+        Go back
+      </button>
+    </section>
+  );
+}
+
+export function Facts({ facts }: Pick<Question, "facts">): VNode {
+  return (
+    <>
+      {facts.map(({ name, value, isCode }) => (
+        <p class="pair">
+          <span class="quiet">{name}</span>
+          <output aria-label={name} class={isCode ? "code" : ""}>
+            {value}
+          </output>
+        </p>
+      ))}
+    </>
+  );
+}

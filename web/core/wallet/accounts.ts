@@ -1,0 +1,139 @@
+// The member's accounts. See "Accounts at the reserve" in `docs/wallet.md`.
+
+import { Code, Problem } from "../errors.ts";
+import type { Refusal, Transfer } from "../net/reserve.ts";
+import { random32, type Hex } from "../protocol/borsh.ts";
+import { publicKey } from "../protocol/signing.ts";
+import type { Context } from "./context.ts";
+import type { Operation } from "./operation.ts";
+import type { Outline } from "./outputs.ts";
+import { at, begin, type Purse } from "./purse.ts";
+import type { Secrets } from "./secrets.ts";
+import { existing } from "./store.ts";
+
+interface Holding {
+  account: Hex;
+  amount: bigint;
+}
+
+/** How a deposit is paid for. */
+export interface Funding {
+  /** The account that makes the deposit. */
+  from: Hex;
+  /** What is left there afterwards. */
+  spare: bigint;
+  /** What is first moved there from the others. */
+  moves: Holding[];
+  /** What the reserve takes for all of that. */
+  fees: bigint;
+}
+
+/** Keeps the account of an accepted request's payout, if it is one of the member's own. */
+export function rememberAccount(
+  secrets: Secrets,
+  { accounts }: Purse,
+  { payout, inputsDigest }: Pick<Outline, "payout" | "inputsDigest">,
+): void {
+  if (!payout || accounts.some(({ account }) => account === payout.account)) return;
+  if (payout.account === publicKey(secrets.payout(inputsDigest)))
+    accounts.push({ account: payout.account, inputsDigest });
+}
+
+/** The standing account, and then the payout accounts. */
+export function accountsOf(secrets: Secrets, { accounts }: Purse): Hex[] {
+  return [publicKey(secrets.account()), ...accounts.map(({ account }) => account)];
+}
+
+/** Signs with the key of the account that it is from. Returns why it is refused, if it is. */
+export async function makeTransfer(context: Context, transfer: Transfer): Promise<Refusal | null> {
+  const { store, secrets, reserve } = context;
+  const own = existing(await store.read()).accounts.find((it) => it.account === transfer.from);
+  return reserve.transfer(transfer, own ? secrets.payout(own.inputsDigest) : secrets.account());
+}
+
+/** Asks the reserve. There is none if the accounts hold too little. */
+export async function fundingFor(
+  { secrets, reserve }: Context,
+  purse: Purse,
+  amount: bigint,
+): Promise<Funding | undefined> {
+  const accounts = accountsOf(secrets, purse);
+  const [amounts, { transferFee }] = await Promise.all([
+    reserve.balances(accounts),
+    reserve.terms(),
+  ]);
+  const waiting = purse.operations.filter(({ step }) => step === "transferring");
+  const [standing, ...others] = accounts.map((account, i) => ({
+    account,
+    amount: amounts[i]! - drawnFrom(account, waiting),
+  }));
+  return planFunding(standing!, others, amount, transferFee);
+}
+
+/** What the deposits among these operations take from the account. */
+function drawnFrom(account: Hex, operations: Operation[]): bigint {
+  return operations
+    .filter(({ transfer, status }) => transfer?.from === account && status !== "failed")
+    .reduce((sum, { amount }) => sum + amount, 0n);
+}
+
+/** Brings the money into one account, and returns the write that begins its deposit. */
+export async function prepareDeposit(
+  context: Context,
+  amount: bigint,
+  signal: AbortSignal | undefined,
+): Promise<(purse: Purse) => Operation> {
+  const { store, secrets, mint } = context;
+  const before = existing(await store.read());
+  const funding = await fundingFor(context, before, amount);
+  const from = funding?.from ?? publicKey(secrets.account());
+  // The moves are no operation, since the money stays the member's whatever becomes of them.
+  for (const { account, amount } of funding?.moves ?? []) {
+    signal?.throwIfAborted();
+    const move = { from: account, to: from, amount, claim: null, nonce: random32() };
+    const refusal = await makeTransfer(context, move);
+    if (refusal) throw new Problem(refusal.code, refusal.message);
+  }
+  const nonce = random32();
+  const transfer = { from, to: mint.id, amount, claim: publicKey(secrets.claim(nonce)), nonce };
+  const deposit = { kind: "deposit", amount, transfer } as const;
+  return (purse) => {
+    // An empty account gets no verdict, so a transfer from it would wait until money arrives.
+    const meanwhile = drawnFrom(from, purse.operations.slice(before.operations.length));
+    if (funding && meanwhile <= funding.spare)
+      return begin(purse, { ...deposit, ...at("transferring") });
+    const { code, message } = tooLittleAtReserve();
+    return begin(purse, { ...deposit, status: "failed", problem: { code, message } });
+  };
+}
+
+export function tooLittleAtReserve(): Problem {
+  return new Problem(
+    Code.insufficientFunds,
+    "Your account at the reserve does not hold that much.",
+  );
+}
+
+function planFunding(
+  standing: Holding,
+  others: Holding[],
+  amount: bigint,
+  fee: bigint,
+): Funding | undefined {
+  const ascending = others.toSorted((a, b) => Number(a.amount - b.amount));
+  const enough = [standing, ...ascending].find((it) => it.amount >= amount + fee);
+  if (enough)
+    return { from: enough.account, spare: enough.amount - amount - fee, moves: [], fees: fee };
+
+  const [fullest, ...rest] = [...ascending.reverse(), standing];
+  const moves: Holding[] = [];
+  let missing = amount + fee - fullest.amount;
+  for (const { account, amount: held } of rest) {
+    const moved = held - fee < missing ? held - fee : missing;
+    if (moved <= 0n) continue;
+    moves.push({ account, amount: moved });
+    missing -= moved;
+  }
+  const fees = fee * BigInt(moves.length + 1);
+  return missing > 0n ? undefined : { from: fullest.account, spare: 0n, moves, fees };
+}

@@ -1,0 +1,199 @@
+// Writing down an operation's next request.
+
+import { INPUT_NOTES_MAX } from "../limits.ts";
+import type { Hex } from "../protocol/borsh.ts";
+import { worth } from "../protocol/notes.ts";
+import { inputsDigest, notesIn, type Inputs } from "../protocol/request.ts";
+import { publicKey } from "../protocol/signing.ts";
+import type { AttestedDeposit, Payout } from "../protocol/statements.ts";
+import { fewest } from "./change.ts";
+import type { Context } from "./context.ts";
+import { takeAfter, takeContested, takeOwn } from "./counters.ts";
+import { couldBeLocked, memoOf } from "./memos.ts";
+import { isPayment, paidOut, type Operation } from "./operation.ts";
+import type { Outline } from "./outputs.ts";
+import { outputsFor } from "./plan.ts";
+import { begin, newSalt, type Beginning, type Held, type Purse } from "./purse.ts";
+
+/** With the words, this fixes every byte of a request. */
+export interface Draft {
+  counter: number;
+  /** It is random, so no other device makes this request, even with the same notes and counter. */
+  salt: Hex;
+  keyset: Hex;
+  inputs: Inputs;
+  denominations: number[];
+  payout: Payout | null;
+}
+
+/** Writes down a redemption or a lock, with its first request. */
+export function beginPayment(context: Context, purse: Purse, fields: Beginning): Operation {
+  const payment = begin(purse, fields);
+  payment.draft = nextDraft(context, purse, payment);
+  // The counters of its later parts are kept from other requests, which could be linked by them.
+  let { counter } = payment.draft;
+  for (let left = payment.notes.length; left > INPUT_NOTES_MAX; left -= INPUT_NOTES_MAX)
+    counter = takeAfter(purse, counter);
+  return payment;
+}
+
+/** A request for the deposit, or else for the operation's first notes and its padding. */
+export function nextDraft(
+  context: Context,
+  purse: Purse,
+  operation: Operation,
+  deposit?: AttestedDeposit,
+): Draft {
+  const { keyset, noteFee } = context.mint;
+  const source = deposit ?? nextNotes(operation);
+  const total = Array.isArray(source) ? worth(source) : source.fact.amount - noteFee;
+  const owed = owedOf(operation, total);
+  // Where change is free, a redemption shows nothing of what the wallet holds.
+  const kept = operation.payout && noteFee === 0n ? [] : purse.notes;
+  // A request that locks notes has no other outputs, since a restore could not tell which are which.
+  const denominations = operation.payee
+    ? fewest(operation.amount)
+    : (operation.wanted ?? outputsFor(total - owed, noteFee, kept));
+  // Notes that are too few to buy a new one can still be paid out, which costs no fee.
+  const paid = denominations.length === 0 && operation.step !== "spending" ? total : owed;
+  const recipe = { keyset, source, denominations, paid };
+  return compose(context, operation, { ...recipe, ...distinction(purse, operation) });
+}
+
+/** The part of a redemption that follows the accepted one with this draft and id. */
+export function nextPart(
+  context: Context,
+  purse: Purse,
+  operation: Operation,
+  last: Draft,
+  id: Hex,
+): Draft {
+  const source = nextNotes(operation);
+  const paid = owedOf(operation, worth(source));
+  return compose(context, operation, {
+    counter: takeAfter(purse, last.counter),
+    salt: id.slice(0, last.salt.length),
+    keyset: last.keyset,
+    source,
+    denominations: fewest(worth(source) - paid, context.mint.noteFee),
+    paid,
+  });
+}
+
+/** The same under another tag. Every copy of the purse comes to the same one for a payment. */
+export function retagged(
+  context: Context,
+  purse: Purse,
+  operation: Operation,
+  draft: Draft,
+): Draft {
+  const recipe = recipeOf(operation, draft);
+  if (!isPayment(operation))
+    return compose(context, operation, { ...recipe, ...distinction(purse, operation) });
+  return withCounter(context, operation, draft, takeAfter(purse, draft.counter));
+}
+
+/** The same inputs, less any padding, for a payout to the member in place of new notes. */
+export function cashingOut(
+  context: Context,
+  purse: Purse,
+  operation: Operation,
+  draft: Draft,
+): Draft {
+  const { keyset, source } = recipeOf(operation, draft);
+  const paid = Array.isArray(source) ? worth(source) : source.fact.amount - context.mint.noteFee;
+  const recipe = { keyset, source, denominations: [], paid };
+  return compose(context, operation, { ...recipe, ...distinction(purse, operation) });
+}
+
+/** The operation's notes and padding that the draft names, in the draft's order. */
+export function handedIn({ notes, padding = [] }: Operation, { inputs }: Draft): Held[] {
+  const held = new Map([...notes, ...padding].map((note) => [note.serial, note]));
+  return notesIn(inputs).flatMap(({ serial }) => held.get(serial) ?? []);
+}
+
+/** Whether the record is of the operation's draft, or of a payment's as a copy made it under a later tag. */
+export function isInFlight(context: Context, operation: Operation, record: Outline): boolean {
+  const { draft } = operation;
+  if (!draft || !(draft.counter === record.counter || isPayment(operation))) return false;
+  const { inputs, denominations } = withCounter(context, operation, draft, record.counter);
+  return (
+    inputsDigest(inputs) === record.inputsDigest &&
+    denominations.join() === record.denominations.join()
+  );
+}
+
+interface Recipe extends Pick<Draft, "counter" | "salt" | "keyset" | "denominations"> {
+  source: Held[] | AttestedDeposit;
+  /** The payout's amount, or 0 for none. */
+  paid: bigint;
+}
+
+function compose(context: Context, operation: Operation, recipe: Recipe): Draft {
+  const { counter, salt, keyset, paid } = recipe;
+  const inputs = inputsOf(context, operation, recipe);
+  const account = () =>
+    operation.payout?.account ?? publicKey(context.secrets.payout(inputsDigest(inputs)));
+  return {
+    counter,
+    salt,
+    keyset,
+    inputs,
+    // Any other order could show which outputs are the payment and which the change.
+    denominations: recipe.denominations.toSorted((a, b) => a - b),
+    payout: paid > 0n ? { account: account(), amount: paid } : null,
+  };
+}
+
+function inputsOf({ secrets }: Context, operation: Operation, recipe: Recipe): Inputs {
+  const { source, salt, counter } = recipe;
+  if (!Array.isArray(source)) return { kind: "deposit", value: source };
+  // Any other order could show which are padding.
+  const notes = source
+    .map(({ keyset, denomination, serial, signature }) => ({
+      keyset,
+      denomination,
+      serial,
+      signature,
+    }))
+    .sort((a, b) => (a.serial < b.serial ? -1 : 1));
+  if (operation.kind === "restore" || source.some(({ isShared }) => isShared)) {
+    const mac = secrets.noticeMac(secrets.noticeId(counter));
+    return { kind: "restoring", value: { notes, salt, mac } };
+  }
+  // A lock must not stand out by its memo.
+  if (recipe.paid === 0n && couldBeLocked(recipe.denominations))
+    return {
+      kind: "withMemo",
+      value: { notes, salt, memo: memoOf(secrets, salt, operation.payee) },
+    };
+  return { kind: "salted", value: { notes, salt } };
+}
+
+function recipeOf(operation: Operation, draft: Draft): Recipe {
+  const { inputs, payout } = draft;
+  const source = inputs.kind === "deposit" ? inputs.value : handedIn(operation, draft);
+  return { ...draft, source, paid: payout?.amount ?? 0n };
+}
+
+/** Of all inputs, only a restore notice depends on the tag. */
+function withCounter(context: Context, operation: Operation, draft: Draft, counter: number): Draft {
+  if (draft.inputs.kind !== "restoring") return { ...draft, counter };
+  return compose(context, operation, { ...recipeOf(operation, draft), counter });
+}
+
+/** What sets a new draft apart from every other request. */
+function distinction(purse: Purse, { kind }: Operation): Pick<Draft, "counter" | "salt"> {
+  const isContested = kind === "receive" || kind === "send" || kind === "restore";
+  return { counter: isContested ? takeContested(purse) : takeOwn(purse), salt: newSalt() };
+}
+
+function nextNotes({ notes, padding = [] }: Operation): Held[] {
+  return [...notes.slice(0, INPUT_NOTES_MAX), ...padding];
+}
+
+/** A redemption of several requests pays out each one's whole worth, until the last pays the rest. */
+function owedOf(operation: Operation, total: bigint): bigint {
+  const rest = operation.payout ? operation.amount - paidOut(operation) : 0n;
+  return rest < total ? rest : total;
+}

@@ -1,0 +1,67 @@
+// Putting a wallet into a store, from an invite and perhaps a backup.
+
+import { Code, Problem } from "../errors.ts";
+import { Gateways } from "../net/gateways.ts";
+import { connectionTo } from "../net/routes.ts";
+import { Federation } from "../protocol/federation.ts";
+import { findAll } from "../protocol/pasted.ts";
+import { InviteText } from "../protocol/text.ts";
+import { contextOf, type Options } from "./context.ts";
+import { drawSeries } from "./counters.ts";
+import { holdsNothing, newPurse, type Purse } from "./purse.ts";
+import { checkFeeMax } from "./quotes.ts";
+import { beginRestore, hasPast } from "./restore.ts";
+import type { Store } from "./store.ts";
+import { parsePayee } from "./tokens.ts";
+import { newWords, parseWords, WORDS_COUNT } from "./words.ts";
+
+export interface JoinOptions extends Options {
+  /** The words, or a whole backup. The next `resume` restores what they own. */
+  words?: string;
+  /** A restore whose fee is higher stops as `offered`, until `approve`. */
+  feeMax?: bigint;
+  /** A wallet with other words makes way for these, if it is empty. */
+  replacesEmpty?: boolean;
+}
+
+export async function join(store: Store, invite: string, options: JoinOptions): Promise<void> {
+  const { words: backup, feeMax, replacesEmpty } = options;
+  checkFeeMax(feeMax);
+  const words = backup === undefined ? undefined : parseWords(backup);
+  const connection = connectionTo(InviteText.parse(invite).gateways, options);
+  const { mint, urls } = await Gateways.invitedBy(connection, invite);
+  const payees = findAll(backup ?? "", "hmpayee").map((address) => parsePayee(mint, address));
+  const fresh = newPurse(words ?? newWords(), mint.file, urls);
+  if (words) Object.assign(fresh, drawSeries(new Set()));
+  const count = fresh.words.split(" ").length;
+  if (count > WORDS_COUNT && !(await hasPast(contextOf(store, fresh, options)))) {
+    throw new Problem(
+      Code.badWords,
+      `These ${count} words have never been used at this mint. Its backups have ${WORDS_COUNT} words.`,
+    );
+  }
+
+  await store.write((stored) => {
+    // The id leaves out later keysets, and an invite must not bring in keys of its own.
+    if (stored && !new Federation(stored.file).hasKeysOf(mint))
+      throw new Problem(Code.otherMintsWallet, "The wallet here belongs to another mint.");
+    let purse = stored ?? fresh;
+    if (words && words !== purse.words) {
+      if (!replacesEmpty) throw new Problem(Code.otherWords, "The wallet here has other words.");
+      if (!isEmpty(purse)) throw new Problem(Code.otherWords, NOT_EMPTY);
+      purse = { ...fresh, formerWords: [...purse.formerWords, purse.words] };
+    }
+    if (words) beginRestore(purse, { payees, feeMax });
+    return { ...purse, file: mint.file, gateways: urls };
+  });
+}
+
+/** Whether nothing but its history would be lost with it. */
+export function isEmpty(purse: Purse): boolean {
+  const isOver = ({ status, step }: Purse["operations"][0]) =>
+    status !== "unclaimed" && (status !== "pending" || step === "searching");
+  return holdsNothing(purse) && purse.operations.every(isOver);
+}
+
+const NOT_EMPTY =
+  "The wallet here has other words, and money or payments of its own. Empty it first, or use another browser.";

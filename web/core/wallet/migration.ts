@@ -1,0 +1,159 @@
+// Opening what an earlier release has stored. No other file knows of the old forms.
+
+import { Code, Problem } from "../errors.ts";
+import type { Hex } from "../protocol/borsh.ts";
+import type { Payee } from "../protocol/locks.ts";
+import { worth } from "../protocol/notes.ts";
+import { worthOf, type Inputs } from "../protocol/request.ts";
+import type { AttestedDeposit, Payout } from "../protocol/statements.ts";
+import type { Counters } from "./counters.ts";
+import type { Draft } from "./drafts.ts";
+import { cashedOut, mayBeDoneElsewhere, paidOut, type Line, type Operation } from "./operation.ts";
+import { at, begin, newPurse, PURSE_VERSION } from "./purse.ts";
+import type { Doubt, Held, Purse } from "./purse.ts";
+import type { Store } from "./store.ts";
+
+/** The store, showing its purse in today's form. The next write stores that. */
+export function migrating(store: Store): Store {
+  return {
+    read: async () => migrate(await store.read()),
+    write: (change) => store.write((purse) => change(migrate(purse))),
+  };
+}
+
+function migrate(stored: Purse | Unversioned | undefined): Purse | undefined {
+  if (stored && !("version" in stored)) return fromUnversioned(stored);
+  if (!stored || stored.version === PURSE_VERSION) return stored;
+  throw new Problem(
+    Code.newerVersion,
+    "A newer version of the wallet has been used here. Close all its tabs, and open it again while online.",
+  );
+}
+
+/** What release 977a911 stored. Those before it lacked the optional fields, and had `isRestoring`. */
+interface Unversioned
+  extends Counters, Pick<Purse, "words" | "file" | "gateways" | "salt" | "seen"> {
+  id?: Hex;
+  isRestoring?: boolean;
+  restoring?: { notes: Held[]; payees: Payee[] };
+  isSeekingDeposits?: boolean;
+  mayBeOvertaken?: boolean;
+  /** Oldest first. */
+  notes: (Held & { position?: bigint })[];
+  operations: OldOperation[];
+}
+
+interface OldOperation extends Line {
+  kind: keyof typeof FIRST_STEPS | "overtaken";
+  status: "pending" | "unclaimed" | "done" | "takenBack" | "returned" | "failed";
+  isBacklogged?: boolean;
+  isExposed?: boolean;
+  isUnchecked?: boolean;
+  problem?: { code: number };
+  token?: string;
+  serials?: Hex[];
+  seenSpent?: bigint;
+  payout?: Payout;
+  padding?: Held[];
+  draft?: OldDraft;
+}
+
+interface OldDraft extends Pick<Draft, "counter" | "keyset" | "denominations"> {
+  salt?: Hex;
+  /** Either the deposit, or this many of the operation's first notes, with its padding. */
+  inputs: AttestedDeposit | number;
+  payout?: Payout;
+}
+
+function fromUnversioned(old: Unversioned): Purse {
+  const { id = old.salt, words, file, gateways, salt, nextCounter, filedCounter, seen } = old;
+  const operations = old.operations.map(operationOf);
+  const purse: Purse = {
+    ...newPurse(words, file, gateways),
+    id,
+    salt,
+    nextCounter,
+    filedCounter,
+    isKeysetClosed: operations.some(
+      (it) => it.problem?.code === Code.keysetClosed || cashedOut(it) > 0n,
+    ),
+    doubt: doubtOf(old),
+    notes: old.notes.map(({ position: _, ...note }) => note),
+    seen,
+    operations,
+  };
+  // A restore that filed no notice may have taken what these requests bring.
+  if (operations.some(({ draft }) => draft)) purse.notices.operationsOvertaken = operations.length;
+  if (old.isSeekingDeposits)
+    begin(purse, { kind: "findDeposits", ...at("searching"), amount: 0n, claimed: [] });
+  if (old.restoring || old.isRestoring) {
+    const { notes = [], payees = [] } = old.restoring ?? {};
+    const [amount, search] = [worth(notes), { payees, feeMax: undefined }];
+    begin(purse, { kind: "restore", ...at("searching"), amount, known: amount, notes, search });
+  }
+  return purse;
+}
+
+/** A restore that found any of the notes found the oldest. One with no position may be of any age. */
+function doubtOf({ mayBeOvertaken, notes, salt }: Unversioned): Doubt {
+  if (mayBeOvertaken) return { id: salt, cause: "refusal" };
+  const oldest = notes.find(({ position }) => position !== undefined);
+  const asked = notes.filter((it) => it === oldest || (it.position === undefined && !it.isExposed));
+  return { id: salt, cause: "migration", serials: asked.map(({ serial }) => serial) };
+}
+
+function operationOf(old: OldOperation): Operation {
+  const {
+    isBacklogged,
+    isExposed,
+    isUnchecked: _,
+    draft,
+    token,
+    serials,
+    seenSpent,
+    ...kept
+  } = old;
+  const changes = (): object => {
+    const { kind, status, problem } = old;
+    if (kind === "overtaken") return isExposed ? { kind: "gone" } : { isByRestore: false };
+    if (status === "unclaimed") return { token, serials, seenSpent };
+    if (status === "failed" && mayBeDoneElsewhere(old)) return { status: "unknown" };
+    if (kind === "deposit" && problem?.code === Code.spent) return { status: "elsewhere" };
+    if (status !== "pending") return {};
+    return {
+      step: kind === "deposit" && draft ? "claiming" : FIRST_STEPS[kind],
+      delay: isBacklogged ? Code.payoutsBacklogged : undefined,
+      draft: draft && draftOf(old, draft),
+    };
+  };
+  return { ...kept, ...changes() } as Operation;
+}
+
+const FIRST_STEPS = {
+  faucet: "transferring",
+  deposit: "transferring",
+  send: "returning",
+  lock: "spending",
+  redeem: "spending",
+  change: "spending",
+  receive: "reissuing",
+  receiveLocked: "reissuing",
+  restore: "reissuing",
+} satisfies Record<string, Operation["step"]>;
+
+/** The mint may have accepted it, so not a byte of its request may change. */
+function draftOf(operation: OldOperation, old: OldDraft): Draft {
+  const { counter, keyset, denominations, salt = "00".repeat(16) } = old;
+  const inputs = inputsOf(operation, old);
+  const [rest, whole] = [operation.amount - paidOut(operation), worthOf(inputs)];
+  const part = operation.payout && { ...operation.payout, amount: rest < whole ? rest : whole };
+  return { counter, salt, keyset, inputs, denominations, payout: old.payout ?? part ?? null };
+}
+
+function inputsOf({ notes, padding = [] }: OldOperation, { inputs, salt }: OldDraft): Inputs {
+  if (typeof inputs !== "number") return { kind: "deposit", value: inputs };
+  const first = notes.slice(0, inputs);
+  if (!salt) return { kind: "notes", value: first };
+  const sorted = [...first, ...padding].sort((a, b) => (a.serial < b.serial ? -1 : 1));
+  return { kind: "salted", value: { notes: sorted, salt } };
+}

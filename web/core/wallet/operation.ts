@@ -1,0 +1,213 @@
+// A line of the history, and the steps that each kind takes. See "Operations" in `docs/wallet.md`.
+
+import type { DelayCode } from "../errors.ts";
+import type { Transfer } from "../net/reserve.ts";
+import type { Hex } from "../protocol/borsh.ts";
+import type { Payee } from "../protocol/locks.ts";
+import type { Receipt } from "../protocol/statements.ts";
+import type { Draft } from "./drafts.ts";
+import type { Held } from "./purse.ts";
+
+/** A field that an operation's kind or step does not have reads as `undefined`. */
+export type Operation = Padded<{ [K in Kind]: Line & Subject<K> & State<K> }[Kind]>;
+export type OperationOf<K extends Kind> = Extract<Operation, { kind: K }>;
+export type Pending = Extract<Operation, { status: "pending" }>;
+export type Kind = keyof Kinds;
+
+interface Kinds {
+  faucet: {
+    subject: { transfer: Transfer };
+    state: Step<"transferring"> | Ended<"done"> | Stopped<"failed">;
+  };
+  deposit: {
+    subject: { transfer: Transfer };
+    /** It is `elsewhere` if another device with these words has claimed it. */
+    state:
+      | Step<"transferring">
+      | (Step<"claiming"> & { draft: Draft })
+      | Ended<"done">
+      | Stopped<"elsewhere" | "failed">;
+  };
+  send: {
+    subject: object;
+    /**
+     * It is `done` once its token is spent, by the payee or by anyone else, and `overtaken` if a restore
+     * may have done that. It is `returned` if this wallet has received the token in another operation.
+     */
+    state:
+      | Unclaimed
+      | AtMint<"returning">
+      | Ended<"done" | "takenBack" | "returned" | "overtaken">
+      | Stopped<"failed">;
+  };
+  lock: {
+    subject: { payee: Payee };
+    state: AtMint<"spending"> | Unclaimed | Ended<"done"> | Stopped<"failed">;
+  };
+  receive: Receiving;
+  receiveLocked: Receiving;
+  redeem: {
+    /** With no account, each of its requests pays a fresh one of the member's own. */
+    subject: { payout: { account: Hex | null; amount: bigint } };
+    state: AtMint<"spending"> | Step<"delivering"> | Ended<"done"> | Stopped<"failed">;
+  };
+  change: {
+    /** The denominations that it asks for. */
+    subject: { wanted: number[] };
+    state: AtMint<"spending"> | Ended<"done"> | Stopped<"failed">;
+  };
+  restore: {
+    subject: {
+      /** Of the token that it recovers. */
+      tokenId?: Hex;
+      /** The shared operation whose notes it reissues. */
+      sequelOf?: number;
+      /** The sum of the locked payments that it found no payee for. They may be claimed or not. */
+      untraced?: bigint;
+    };
+    /** It is `offered` while its fee is more than the member has agreed to. */
+    state:
+      | (Step<"searching"> & { search: { payees: Payee[]; feeMax: bigint | undefined } })
+      | Ended<"offered" | "done">
+      | AtMint<"reissuing">
+      | Stopped<"failed">;
+  };
+  /** Looks at the reserve for deposits that no request with one of these inputs digests has claimed. */
+  findDeposits: {
+    subject: object;
+    state: (Step<"searching"> & { claimed: Hex[] }) | Ended<"done">;
+  };
+  /** Drops notes that another device with these words has spent. */
+  overtaken: { subject: { isByRestore: boolean }; state: Ended<"done"> };
+  /** Drops spent notes of a token that was never reissued. Anyone who had it can have spent them. */
+  gone: { subject: object; state: Ended<"done"> };
+}
+
+interface Receiving {
+  subject: { tokenId?: Hex };
+  /** It is `unknown` if the token proved spent, and a copy of this wallet may have received it. */
+  state: AtMint<"reissuing"> | Ended<"done"> | Stopped<"unknown" | "failed">;
+}
+
+export interface Line {
+  number: number;
+  /** Counts its changes, so that of two tabs that take the same step only one records it. */
+  revision: number;
+  timeMs: number;
+  amount: bigint;
+  fee: bigint;
+  /** The worth of those of its notes that turned out to be spent. */
+  lost: bigint;
+  receipts: Receipt[];
+  /** The notes that it has yet to hand in, or those of its unclaimed token. */
+  notes: Held[];
+  /** It was pending when a restore began, so a copy of this purse may know its notes and its draft. */
+  isShared?: boolean;
+  /** The part of its amount that did not move the balance when a restore began it. */
+  known?: bigint;
+}
+
+interface Step<Name> {
+  status: "pending";
+  step: Name;
+  /** Why it was last told to wait. */
+  delay?: DelayCode;
+}
+
+/** A step that makes requests. It has no draft between two of them. */
+interface AtMint<Name> extends Step<Name> {
+  draft?: Draft;
+  /** The wallet's own notes that the draft hands in beside a locked token's. */
+  padding?: Held[];
+}
+
+/** A payment whose token has not been seen spent. */
+export interface Unclaimed {
+  status: "unclaimed";
+  token: string;
+  /** Those that show whether the token is spent. */
+  serials: Hex[];
+  /** The worth of those of its notes that have been seen spent. */
+  seenSpent?: bigint;
+}
+
+type Ended<Status> = { status: Status };
+type Stopped<Status> = { status: Status; problem: { code: number; message: string } };
+export type Subject<K extends Kind> = { kind: K } & Kinds[K]["subject"];
+export type State<K extends Kind> = Kinds[K]["state"];
+
+type KeysOf<Union> = Union extends unknown ? keyof Union : never;
+type Padded<Case, Union = Case> = Case extends unknown
+  ? Case & { [Key in Exclude<KeysOf<Union>, keyof Case>]?: undefined }
+  : never;
+
+/** Ends the operation's step, and drops all that belonged to that step alone. */
+export function moveTo<O extends Operation>(operation: O, state: State<O["kind"]>): void {
+  for (const field of Object.keys(STATE_FIELDS)) Reflect.deleteProperty(operation, field);
+  Object.assign(operation, state);
+}
+
+const STATE_FIELDS: Record<KeysOf<State<Kind>>, true> = {
+  status: true,
+  step: true,
+  delay: true,
+  draft: true,
+  padding: true,
+  search: true,
+  claimed: true,
+  token: true,
+  serials: true,
+  seenSpent: true,
+  problem: true,
+};
+
+/**
+ * What a call that moves money returns. Only one that has `failed` may be made again, and then less what
+ * `paidOut` says. The wallet carries on with one that is `pending`. Another device has or may have
+ * finished one that is `inDoubt`.
+ */
+export type Started = Operation & { progress: "done" | "failed" | "pending" | "inDoubt" };
+
+export function started(operation: Operation): Started {
+  return { ...operation, progress: PROGRESS[operation.status] };
+}
+
+const PROGRESS: Record<Operation["status"], Started["progress"]> = {
+  pending: "pending",
+  offered: "pending",
+  unclaimed: "done",
+  done: "done",
+  takenBack: "done",
+  returned: "done",
+  failed: "failed",
+  elsewhere: "inDoubt",
+  unknown: "inDoubt",
+  overtaken: "inDoubt",
+};
+
+/**
+ * A token has proved spent, perhaps by this operation's twin in a copy of this purse. A purse cannot tell
+ * whether it has been copied, so that goes for every locked token, and after a restore for any.
+ */
+export function mayBeDoneElsewhere({
+  kind,
+  isShared,
+  lost,
+}: Pick<Operation, "kind" | "isShared" | "lost">): boolean {
+  return lost > 0n && (kind === "receiveLocked" || (kind === "receive" && !!isShared));
+}
+
+/** Whether its requests pay someone, so that a member who hears "failed" will pay again. */
+export function isPayment({ kind }: Operation): boolean {
+  return kind === "redeem" || kind === "lock";
+}
+
+/** What its accepted requests have told the reserve to pay. */
+export function paidOut({ receipts }: Pick<Line, "receipts">): bigint {
+  return receipts.reduce((sum, { fact }) => sum + (fact.payout?.amount ?? 0n), 0n);
+}
+
+/** What went to an account of the member's at the reserve, because it could not become new notes. */
+export function cashedOut(operation: Operation): bigint {
+  return operation.kind === "redeem" ? 0n : paidOut(operation);
+}

@@ -1,0 +1,104 @@
+// Noticing that another device has taken the money. See "Overtaken" in `docs/wallet.md`.
+
+import { NEXT_GATEWAY_AFTER_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../limits.ts";
+import { Gateways } from "../net/gateways.ts";
+import { checkPayment, dropSpent } from "./checks.ts";
+import type { Context } from "./context.ts";
+import { holdsNothing, raiseDoubt, type Purse } from "./purse.ts";
+import type { Secrets } from "./secrets.ts";
+import { existing, update } from "./store.ts";
+
+/**
+ * Reads the new restore notices, and drops what another device has spent. It names a note only if it has
+ * a reason to. It throws unless a quorum answers.
+ */
+export async function catchUp(context: Context): Promise<void> {
+  await readNotices(context);
+  await settleDoubt(context);
+}
+
+/** Before a token is made. Returns whether the mint answered in time. If not, it goes on asking. */
+export async function catchUpBriefly(context: Context): Promise<boolean> {
+  // The last gateway must have time to answer, whatever the others do.
+  const { connection, mint, urls, crew } = context.gateways;
+  const allAskedWithinMs = NOTICES_WAIT_MS - NEXT_GATEWAY_AFTER_MS;
+  const gateways = new Gateways({ ...connection, allAskedWithinMs }, mint, urls, crew);
+  const reading = readNotices({ ...context, gateways });
+  const settling = succeeds(reading.then(() => settleDoubt(context)));
+  let timer;
+  const late = new Promise<false>((end) => (timer = setTimeout(end, NOTICES_WAIT_MS, false)));
+  const isAnswered = await Promise.race([succeeds(reading), late]);
+  clearTimeout(timer);
+  return isAnswered && settling;
+}
+
+/** Raises a doubt if another device has filed one with this wallet's MAC. */
+export async function readNotices({ store, gateways, secrets }: Context): Promise<void> {
+  for (let isAtEnd = false; !isAtEnd;) {
+    const before = existing(await store.read()).notices;
+    const page = Math.floor(before.read / PAGE_NOTICES);
+    const { notices, count } = await gateways.notices(page);
+    const start = page * PAGE_NOTICES;
+    isAtEnd = notices.length < PAGE_NOTICES;
+    if (start + notices.length <= before.read && before.undecided.length === 0) return;
+    await update(store, (purse) => {
+      const known = purse.notices;
+      const fresh = notices.filter((_, place) => start + place >= known.read);
+      known.read = Math.max(known.read, start + notices.length);
+      if (holdsNothing(purse)) {
+        known.read = Math.max(known.read, count);
+        known.undecided = [];
+        return;
+      }
+      const matches = fresh.filter(({ id, mac }) => secrets.noticeMac(id) === mac);
+      known.undecided.push(...matches.map(({ id }) => id));
+      sortOutNotices(secrets, purse);
+    });
+  }
+}
+
+/** Asks about the notes that are in doubt, and drops the spent ones. */
+export async function settleDoubt(context: Context): Promise<void> {
+  const { store, gateways } = context;
+  for (;;) {
+    const { doubt, notes, operations, notices } = existing(await store.read());
+    if (!doubt) return;
+    const isOvertaken =
+      doubt.cause === "migration" && (await gateways.spent(doubt.serials)).size > 0;
+    if (doubt.cause !== "migration") await dropSpent(context, notes, doubt.cause === "restore");
+    if (doubt.cause === "restore") {
+      // The restore has shown the mint these tokens already.
+      for (const payment of operations.slice(0, notices.operationsOvertaken)) {
+        if (payment.kind === "send" && payment.status === "unclaimed")
+          await checkPayment(context, payment, "overtaken");
+      }
+    }
+    await update(store, (purse) => {
+      if (isOvertaken) noticeRestore(purse);
+      else if (purse.doubt?.id === doubt.id) delete purse.doubt;
+    });
+  }
+}
+
+/** Another device may have used the tag of a request in flight, so only its answer tells whose notice that is. */
+function sortOutNotices(secrets: Secrets, purse: Purse): void {
+  const { notices, operations } = purse;
+  const inFlight = operations.flatMap(({ draft }) =>
+    draft?.inputs.kind === "restoring" ? secrets.noticeId(draft.counter) : [],
+  );
+  const strange = notices.undecided.filter((id) => !notices.own.includes(id));
+  notices.undecided = strange.filter((id) => inFlight.includes(id));
+  if (notices.undecided.length < strange.length) noticeRestore(purse);
+}
+
+function noticeRestore(purse: Purse): void {
+  purse.notices.operationsOvertaken = purse.operations.length;
+  raiseDoubt(purse, "restore");
+}
+
+function succeeds(work: Promise<void>): Promise<boolean> {
+  return work.then(
+    () => true,
+    () => false,
+  );
+}

@@ -1,0 +1,109 @@
+// Making the change that a payment needs, and the small notes that paying offline needs.
+
+import { Code, Problem } from "../errors.ts";
+import { CHANGE_ROUNDS_MAX, INPUT_NOTES_MAX } from "../limits.ts";
+import { worth } from "../protocol/notes.ts";
+import { dropSpent } from "./checks.ts";
+import type { Context } from "./context.ts";
+import { beginChange, changeFor, choose, mayBring, needsOf } from "./needs.ts";
+import { noExactNotes, notEnough, type Need, type PaymentKind } from "./needs.ts";
+import type { Operation } from "./operation.ts";
+import { settleDoubt } from "./overtaken.ts";
+import { toTidy } from "./plan.ts";
+import { balanceOf, withdraw, type Held, type Purse } from "./purse.ts";
+import type { Runner } from "./runner.ts";
+
+export interface Payment {
+  kind: PaymentKind;
+  amount: bigint;
+  /** Whether the mint has just answered. */
+  isOnline: boolean;
+  /** Ends it, when the member no longer waits. */
+  signal: AbortSignal | undefined;
+  /** Writes it down, with notes that have left the balance. */
+  begin(purse: Purse, notes: Held[]): Operation;
+}
+
+/** Begins the payment, after making change or merging notes if it must. If it throws, it has not begun. */
+export async function pay(context: Context, runner: Runner, payment: Payment): Promise<Operation> {
+  const { kind, amount, isOnline } = payment;
+  const { best, least } = needsOf(kind, amount, await runner.read(), context.mint.noteFee);
+  const need = isOnline ? best : least;
+  return withNotes(context, runner, payment, need).catch((error: unknown) => {
+    if (need === least || !(error instanceof Problem && NO_CHANGE.includes(error.code)))
+      throw error;
+    return withNotes(context, runner, payment, least);
+  });
+}
+
+/** Breaks the notes that stand in the way of paying offline, and merges spare ones. */
+export async function tidy({ mint, gateways }: Context, runner: Runner): Promise<void> {
+  // Where notes cost a fee, the wallet does not spend it unasked.
+  if (mint.noteFee > 0n || (await runner.read()).isKeysetClosed) return;
+  while (toTidy((await runner.read()).notes)) {
+    await gateways.ping();
+    const change = await runner.update((purse) => {
+      const plan = toTidy(purse.notes);
+      return plan && beginChange(purse, plan);
+    });
+    if (!change || (await runner.finish(change)).status !== "done") return;
+  }
+}
+
+const NO_CHANGE: number[] = [Code.keysetClosed, Code.notEnough, Code.noExactNotes];
+
+async function withNotes(
+  context: Context,
+  runner: Runner,
+  { kind, signal, begin }: Payment,
+  need: Need,
+): Promise<Operation> {
+  // No part of a redemption is paid if a later one is bound to fail. The payouts link these notes anyway.
+  const chosen = kind === "redeem" ? choose((await runner.read()).notes, need) : undefined;
+  if (chosen && chosen.length > INPUT_NOTES_MAX) await dropSpent(context, chosen);
+  let mayWait = true;
+  for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
+    const operation = await runner.record((purse) => {
+      signal?.throwIfAborted();
+      const { spendable, pending, locked, unconfirmed } = balanceOf(purse);
+      if (spendable + pending + locked + unconfirmed < need.amount) throw notEnough(purse);
+      const notes = mayBeSpent(purse) ? undefined : choose(purse.notes, need);
+      return notes && begin(purse, withdraw(purse, notes));
+    });
+    if (operation) return operation;
+
+    await context.gateways.ping().catch(async () => {
+      const purse = await runner.read();
+      if (mayBeSpent(purse)) throw new Problem(Code.noAnswer, MUST_CHECK);
+      throw worth(purse.notes) < need.amount ? notEnough(purse) : noExactNotes(purse, need.amount);
+    });
+    await settleDoubt(context);
+    const isAwaited = mayBring(await runner.read(), need);
+    const change = await runner.update((purse) => {
+      signal?.throwIfAborted();
+      const shouldWait = mayWait && purse.operations.some(isAwaited);
+      return shouldWait || choose(purse.notes, need)
+        ? undefined
+        : changeFor(purse, need, context.mint.noteFee);
+    });
+    if (!change) {
+      mayWait &&= await runner.finishAll(isAwaited);
+      continue;
+    }
+    const { status, problem } = await runner.finish(change).catch(() => change);
+    if (problem) throw new Problem(problem.code, problem.message);
+    if (status === "pending") break;
+  }
+  throw new Problem(
+    Code.changeUnfinished,
+    "The mint has not made change yet, so nothing was paid. Try again later.",
+  );
+}
+
+/** Whether the wallet has seen another device at work, and does not know yet what is left. */
+function mayBeSpent({ doubt }: Purse): boolean {
+  return doubt !== undefined && doubt.cause !== "migration";
+}
+
+const MUST_CHECK =
+  "Your 12 words have been used on another device, and the wallet must reach the mint to learn what is left. Nothing was paid.";

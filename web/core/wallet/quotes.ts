@@ -1,0 +1,95 @@
+// Which amounts an operation may have, and what it would cost. None of it needs a network.
+
+import { Code, Problem } from "../errors.ts";
+import { AMOUNT_MAX, INPUT_NOTES_MAX } from "../limits.ts";
+import { worth } from "../protocol/notes.ts";
+import { fewest, type Coin } from "./change.ts";
+import { afterChange, choose, needsOf, noneLeftForFee, notEnough } from "./needs.ts";
+import type { PaymentKind } from "./needs.ts";
+import { coins, outputsFor, paddingFor, without } from "./plan.ts";
+import type { Purse } from "./purse.ts";
+
+/** What an operation would do if it began now, and nothing else did. */
+export interface Quote {
+  amount: bigint;
+  /** All that the mint would take, also for making change. */
+  fee: bigint;
+  /** What the reserve would take from the member's accounts, on top of the amount. */
+  reserveFee?: bigint;
+  /** What could be spent afterwards. */
+  spendable: bigint;
+}
+
+/** It is called before anything is written, since plain JavaScript can pass any value. */
+export function checkAmount(
+  kind: PaymentKind | "deposit" | "faucet",
+  amount: bigint,
+  fee: bigint,
+): void {
+  if (typeof amount !== "bigint") throw notBigint();
+  const least = { faucet: 0n, redeem: 0n, send: fee, lock: fee, deposit: 2n * fee }[kind] + 1n;
+  if (amount < least) throw new Problem(Code.badAmount, `The amount must be at least ${least}.`);
+  if (amount > AMOUNT_MAX)
+    throw new Problem(Code.badAmount, `The amount must be at most ${AMOUNT_MAX}.`);
+}
+
+export function checkFeeMax(feeMax: bigint | undefined): void {
+  if (feeMax !== undefined && typeof feeMax !== "bigint") throw notBigint();
+}
+
+export function quotePayment(
+  kind: PaymentKind,
+  amount: bigint,
+  purse: Purse,
+  noteFee: bigint,
+): Quote {
+  // A payment waits for change that is under way.
+  const coming = purse.operations.flatMap((it) => (it.status === "pending" && it.wanted) || []);
+  const notes = [...purse.notes, ...coins(coming)];
+  if (worth(notes) < amount) throw notEnough(purse);
+  const { best, least } = needsOf(kind, amount, purse, noteFee);
+  for (const need of [best, least]) {
+    const held = afterChange(notes, need, noteFee);
+    if (!held) continue;
+    const paid = choose(held, need)!;
+    const [kept, budget] = [without(held, paid), worth(paid) - need.amount];
+    const isInParts = paid.length > INPUT_NOTES_MAX;
+    const change = isInParts ? fewest(budget, noteFee) : outputsFor(budget, noteFee, kept);
+    const spendable = worth(kept) + worth(coins(change));
+    return { amount, fee: worth(notes) - amount - spendable, spendable };
+  }
+  throw noneLeftForFee();
+}
+
+export function quoteDeposit(amount: bigint, { notes }: Purse, noteFee: bigint): Quote {
+  const gained = worth(coins(outputsFor(amount - noteFee, noteFee, notes)));
+  return { amount, fee: amount - gained, spendable: worth(notes) + gained };
+}
+
+/** For the notes of a token or of a restore, in a wallet that also has `held`. */
+export function quoteReissue(
+  notes: Coin[],
+  held: Coin[],
+  noteFee: bigint,
+  isLocked = false,
+): Quote {
+  const padding = isLocked ? paddingFor(notes, held, noteFee) : [];
+  const fee = feeToReissue([...notes, ...padding], without(held, padding), noteFee);
+  return { amount: worth(notes), fee, spendable: worth(held) + worth(notes) - fee };
+}
+
+export function feeToReissue(notes: Coin[], held: Coin[], noteFee: bigint): bigint {
+  let fee = 0n;
+  for (let from = 0; from < notes.length; from += INPUT_NOTES_MAX) {
+    const budget = worth(notes.slice(from, from + INPUT_NOTES_MAX));
+    const outputs = coins(outputsFor(budget, noteFee, held));
+    // What buys no note is paid out, for nothing.
+    if (outputs.length > 0) fee += budget - worth(outputs);
+    held = [...held, ...outputs];
+  }
+  return fee;
+}
+
+function notBigint(): Problem {
+  return new Problem(Code.badAmount, "An amount must be a bigint, such as 250n.");
+}

@@ -1,0 +1,63 @@
+// Taking a verified token into the purse.
+
+import { Code, Problem } from "../errors.ts";
+import type { Hex } from "../protocol/borsh.ts";
+import { worth } from "../protocol/notes.ts";
+import { closePayment } from "./checks.ts";
+import { moveTo, type Operation } from "./operation.ts";
+import { admit, at, begin, type Held, type Purse } from "./purse.ts";
+import { refuseRepeat, tokenId } from "./repeats.ts";
+
+/** A locked token has the salt of the address that it is for. */
+export function beginReceiving(
+  purse: Purse,
+  { notes, salt }: { notes: Held[]; salt?: Hex },
+  noteFee: bigint,
+): Operation {
+  refuseRepeat(purse, notes);
+  if (salt && salt !== purse.salt) {
+    const message = "This token is for another address of your 12 words. It is no new payment.";
+    throw new Problem(Code.lockedToEarlierAddress, message);
+  }
+  const serials = notes.map(({ serial }) => serial).join();
+  const own = purse.operations.find((it) => canTakeBack(it) && it.serials?.join() === serials);
+  if (own) closePayment(own, "returned");
+  else admitToken(purse, notes, noteFee);
+  return beginReissuing(purse, salt ? "receiveLocked" : "receive", notes);
+}
+
+export function beginRecovering(purse: Purse, notes: Held[], noteFee: bigint): Operation {
+  refuseRepeat(purse, notes);
+  admitToken(purse, notes, noteFee);
+  return beginReissuing(purse, "restore", notes);
+}
+
+export function canTakeBack(operation: Operation): boolean {
+  return operation.kind === "send" && operation.status === "unclaimed";
+}
+
+export function beginReturning(operation: Operation): Operation {
+  if (!canTakeBack(operation))
+    throw new Problem(Code.notUnclaimed, "That payment cannot be taken back.");
+  moveTo(operation, at("returning"));
+  return operation;
+}
+
+function admitToken(purse: Purse, notes: Held[], noteFee: bigint): void {
+  if (worth(notes) <= noteFee)
+    throw new Problem(Code.badAmount, "The mint's fee would take all of this token.");
+  if (admit(purse, notes).length < notes.length)
+    throw new Problem(
+      Code.seenBefore,
+      "This wallet has had this token before. It is no new payment.",
+    );
+}
+
+function beginReissuing(
+  purse: Purse,
+  kind: "receive" | "receiveLocked" | "restore",
+  notes: Held[],
+): Operation {
+  const token = { amount: worth(notes), notes, tokenId: tokenId(notes) };
+  return begin(purse, { kind, ...at("reissuing"), ...token });
+}

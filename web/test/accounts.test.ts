@@ -1,0 +1,74 @@
+// Money at the reserve: fresh payout accounts, deposits from them, and payouts that are late.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { wordingOf } from "../app/outcomes.ts";
+import { AccountText } from "../core/index.ts";
+import { Simulation, SOUND, without, type Device } from "./simulation.ts";
+
+test("each payout has a fresh account, and a restore finds them all", async (t) => {
+  const world = new Simulation(t);
+  const [ada, bo] = [await withPayouts(world, 10n, 20n), await world.member(100n)];
+  const { token } = await world.run(bo.wallet.send(7n));
+  world.mint.isClosed = true;
+  await world.run(ada.wallet.receive(token!));
+  const paid = [...world.mint.records.values()].flatMap(
+    (it) => it.acceptance.payout?.account ?? [],
+  );
+  assert.equal(new Set([...paid, AccountText.parse(ada.wallet.account)]).size, 4);
+  const heir = await world.device(await ada.wallet.words());
+  await world.run(heir.wallet.resume());
+  for (const { wallet } of [ada, heir]) assert.equal(await world.run(wallet.reserveBalance()), 37n);
+});
+
+test("a deposit takes the smallest account that covers it, and links others only if it must", async (t) => {
+  const world = new Simulation(t);
+  const ada = await withPayouts(world, 40n, 10n, 20n);
+  const held = async () => (await ada.purse()).accounts.map((it) => world.mint.balance(it.account));
+  await world.run(ada.wallet.deposit(15n));
+  assert.deepEqual(await held(), [40n, 10n, 5n]);
+
+  world.mint.transferFee = 1n;
+  assert.equal((await world.run(ada.wallet.deposit(53n))).problem?.code, 602);
+  assert.equal((await world.run(ada.wallet.quote("deposit", 51n))).reserveFee, 3n);
+  await world.run(ada.wallet.deposit(51n));
+  assert.deepEqual([await held(), await ada.spendable()], [[0n, 0n, 1n], 66n]);
+});
+
+test("no transfer is sent that the account cannot cover, even of two at once", async (t) => {
+  const world = new Simulation(t);
+  const ada = await withPayouts(world, 10n);
+  let transfers = 0;
+  ada.network = (call) => ((transfers += +(call.url === "reserve/transfers")), SOUND(call));
+  const both = await world.run(Promise.all([ada.wallet.deposit(10n), ada.wallet.deposit(10n)]));
+  assert.deepEqual([both.map((it) => it.progress), transfers], [["done", "failed"], 1]);
+});
+
+test("a restore claims a deposit from a payout account that was cut short", async (t) => {
+  const world = new Simulation(t);
+  const ada = await withPayouts(world, 10n, 20n);
+  ada.network = without(/attest/);
+  await world.run(ada.wallet.deposit(30n));
+  const heir = await world.device(await ada.wallet.words());
+  await world.run(heir.wallet.resume());
+  assert.equal(await heir.spendable(), 30n);
+});
+
+test("a redemption is not done until the reserve has paid", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member(100n);
+  ada.network = without(/^reserve/);
+  const late = await world.run(ada.wallet.redeem(30n));
+  assert.deepEqual([late.progress, wordingOf(late).badge], ["pending", "On its way"]);
+  const { spendable, pending } = (await ada.wallet.overview()).balance;
+  assert.deepEqual([spendable, pending], [70n, 0n]);
+  ada.network = SOUND;
+  await world.run(ada.wallet.resume());
+  assert.equal((await ada.purse()).operations[late.number]!.status, "done");
+});
+
+async function withPayouts(world: Simulation, ...amounts: bigint[]): Promise<Device> {
+  const member = await world.member(amounts.reduce((sum, amount) => sum + amount));
+  for (const amount of amounts) await world.run(member.wallet.redeem(amount));
+  return member;
+}
