@@ -25,3 +25,5 @@ A fourth reran all those cases, which held. It found that notes from before posi
 And a sound wallet warned if older notes came during its question. It now asks again.
 A fifth found that such a note then vouched for others that were really older. One of unknown age now vouches for none, so such a wallet warns for as long as it holds one: `but they vouch for no other…` failed before.
 Its cases were run again, but that last change had no review of its own.
+
+**Since then** [restore notices](web-wallet-steps.md#noticing-another-device) have replaced the sentinel, with its ages of notes and this warning, which every offline payment showed. A wallet that has read a notice makes no token until it knows what is left. One that is offline still cannot know, and marks the payment "May not be paid" once it does. The tests are in `web/test/notices.test.ts`.

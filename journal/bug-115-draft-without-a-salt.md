@@ -13,3 +13,5 @@
 **The test.** `a request that an earlier version drafted without a salt is finished`, in `web/test/restores.test.ts`, failed before the fix. The tester's case was run again, but the fix had no review of its own.
 
 **What it cost.** Nothing. Pending redemptions, locks and restores of that version have not been tried across the upgrade.
+
+**Since then** the data has a version, and that branch is part of [one migration](web-wallet-steps.md#data). The test is in `web/test/migration.test.ts`.

@@ -192,7 +192,7 @@ function redeemStory(operation: OperationOf<"redeem">): Story {
   const account = operation.payout.account ? "the account" : "your account";
   if (operation.step !== "delivering")
     return usual(operation, `The reserve has paid ${figure(operation.amount)} into ${account}.`);
-  const explanation = `The money has left your wallet, and is not in ${account} yet. It will arrive when the reserve answers, so do not do it again.`;
+  const explanation = `The money has left your wallet, but the reserve has not confirmed that it is in ${account}. It will get there by itself, so do not do it again.`;
   return { badge: "On its way", tone: "wait", explanation };
 }
 

@@ -83,7 +83,8 @@ export class LocalFederation {
 
   /** Starts a process that ends when this one does. */
   spawn(...command: string[]) {
-    const child = spawn(PROGRAM, [...command, "--tethered"], {
+    const program = command[0] === "cheat" ? `${PROGRAM}-lab` : PROGRAM;
+    const child = spawn(program, [...command, "--tethered"], {
       cwd: this.folder,
       stdio: ["pipe", "pipe", "inherit"],
     });

@@ -288,7 +288,15 @@ describe("the library", () => {
     const { token } = await ada.lock(16n, address);
     await ada.faucet(36n);
     const { spendable } = (await ada.overview()).balance;
-    assert(await crashes(store, 1, false, (doomed) => doomed.deposit(36n)));
+    let isCut = false;
+    const cutting: typeof fetch = (url, options) =>
+      (isCut ||= String(url).endsWith("/attest-deposit")) ? Promise.reject() : fetch(url, options);
+    const doomed = await Wallet.open(store, {
+      ...patiently,
+      fetch: cutting,
+      isOffline: () => isCut,
+    });
+    assert.equal((await doomed!.deposit(36n)).step, "transferring");
 
     const again = await Wallet.join(new MemoryStore(), mint.invite, {
       ...patiently,

@@ -23,7 +23,7 @@ describe("what the screens say", () => {
     const [old, bo] = await Promise.all([member("1,000"), member()]);
     const words = await old.words();
     await old.setOffline(true);
-    await mint.restore("new", words);
+    await restoreElsewhere(words);
     await bo.receive(await old.send("100"), /^This money was already spent/);
 
     await old.setOffline(false);
@@ -37,7 +37,7 @@ describe("what the screens say", () => {
 
   test("a phone that has been online all along does not pay with spent notes", async () => {
     const old = await member("1,000");
-    await mint.restore("newer", await old.words());
+    await restoreElsewhere(await old.words());
     // The wallet gives the question only a moment, which a busy machine may not fit into.
     await old.page.evaluate(
       ([moment, patience]) => {
@@ -83,7 +83,8 @@ describe("what the screens say", () => {
     const [ada, bo] = await Promise.all([member("1,000"), member()]);
     const address = await bo.address();
     await bo.setOffline(true);
-    await bo.receive(await ada.send("300", address), "Not final");
+    const token = await ada.send("300", address);
+    await bo.receive(token, "Not final");
     await bo.sees(/Your backup does not cover it/);
     await photograph(bo.page, "locked");
     await bo.holds("0");
@@ -94,8 +95,8 @@ describe("what the screens say", () => {
     await photograph(bo.page, "backup-uncovered");
 
     const words = await ada.words();
-    const [invite, payee] = [await ada.read("Invite"), await ada.read("Payee")];
-    assert.deepEqual([invite, payee], [mint.invite, address]);
+    const invite = await ada.read("Invite");
+    assert.equal(invite, mint.invite);
     await photograph(ada.page, "backup");
     const heir = await Phone.open(browser, mint.walletUrl.split("#")[0]!);
     await heir.press("I already have 12 words");
@@ -103,6 +104,8 @@ describe("what the screens say", () => {
     await heir.type("Your 12 words", words);
     await heir.press("Restore my wallet");
     await heir.holds("700");
+    await heir.go(/^Sent, locked/);
+    assert.equal(await heir.read("Token"), token);
   });
 
   test("a token that is shown again is no payment, and leads to the first", async () => {
@@ -155,4 +158,10 @@ describe("what the screens say", () => {
 
 function member(deposit?: string): Promise<Phone> {
   return Phone.member(browser, mint.walletUrl, deposit);
+}
+
+async function restoreElsewhere(words: string): Promise<void> {
+  const heir = await Phone.open(browser, mint.walletUrl);
+  await heir.restore(words);
+  await heir.holds("1,000");
 }

@@ -18,6 +18,9 @@ test("those with no memo are summed up, and found with the payees of a whole bac
   const world = new Simulation(t);
   const { ada, tokens } = await withLocks(world);
   world.mint.memos.clear();
+  await ada.disk.write(
+    (purse) => (purse!.operations.forEach((it) => (it.lacksMemo = true)), purse!),
+  );
   const { words, invite, payees } = await ada.wallet.backup();
   const [restore] = (await (await restored(world, words)).purse()).operations;
   assert.match(wordingOf(restore!).warning!, /700 in all.*give the address/);

@@ -37,6 +37,8 @@ for (const [name, old] of Object.entries(RELEASED)) {
     const { balance, address } = await (await phone.start()).wallet.overview();
     assert.deepEqual([balance, address], [old.balance, old.address]);
     assert.equal((await phone.purse()).version, 1);
+    const hasLock = old.purse.operations.some(({ kind }) => kind === "lock");
+    assert.equal((await phone.wallet.backup()).payees.length, Number(hasLock));
 
     await world.run(phone.wallet.resume());
     const purse = await phone.purse();

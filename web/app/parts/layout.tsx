@@ -1,5 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
+import { Problem } from "../../core/index.ts";
 import { useIsOnline, type Task } from "../hooks.ts";
 
 export function Screen({ title, children }: { title: string; children: ComponentChildren }) {
@@ -30,6 +31,7 @@ export function Form(props: {
   children?: ComponentChildren;
 }) {
   const { task, action, isMinor, onSubmit, children } = props;
+  const mayBeDone = task.error instanceof Problem && !task.error.mayRepeat;
   return (
     <form onSubmit={(event) => (event.preventDefault(), task.run(onSubmit))}>
       {children}
@@ -38,7 +40,7 @@ export function Form(props: {
           {task.error.message}
         </p>
       )}
-      <button class={isMinor ? "" : "primary"} disabled={task.isBusy}>
+      <button class={isMinor ? "" : "primary"} disabled={task.isBusy || mayBeDone}>
         {task.isBusy && <span class="spinner" />}
         {action}
       </button>

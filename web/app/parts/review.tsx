@@ -68,7 +68,7 @@ export function ReviewedForm(props: {
     );
   }
   return (
-    <section class="card" aria-label="Confirmation">
+    <section class="card" aria-label="Confirmation" ref={reveal}>
       <Form task={task} action={question.yes} onSubmit={review.agree}>
         <h3>{question.title}</h3>
         <Facts facts={question.facts} />
@@ -94,4 +94,8 @@ export function Facts({ facts }: Pick<Question, "facts">): VNode {
       ))}
     </>
   );
+}
+
+function reveal(card: HTMLElement | null): void {
+  card?.scrollIntoView({ block: "nearest" });
 }

@@ -64,7 +64,7 @@ function Contents({ backup }: { backup: Backup }): VNode {
       <small>You also need the mint's invite code. It is no secret, so send yourself a copy.</small>
       <Copy label="Invite" text={backup.invite} />
       {backup.payees.length > 0 && (
-        <small>If an older wallet locked payments to these addresses, keep them too.</small>
+        <small>Keep these addresses too, until your locked payments to them are collected.</small>
       )}
       {backup.payees.map((payee) => (
         <Copy label="Payee" text={payee} />

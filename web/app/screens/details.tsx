@@ -59,7 +59,7 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
         </span>
         {fee > 0n && (
           <small>
-            {figure(amount)}, and a fee of {figure(fee)}
+            {token ? "You also paid a" : "After a"} fee of {figure(fee)}
           </small>
         )}
         {status === "pending" && change > 0n && wallet.mint.noteFee > 0n && (
@@ -85,10 +85,7 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
       {receipts.map((receipt) => (
         <ReceiptCard mint={wallet.mint} receipt={receipt} />
       ))}
-      <small class="centred">
-        {when(timeMs)}
-        {fee > 0n && `. The mint's fee was ${figure(fee)}.`}
-      </small>
+      <small class="centred">{when(timeMs)}</small>
       {!token && (
         <a class="button primary" href="#">
           Back to the wallet

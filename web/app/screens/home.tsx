@@ -62,17 +62,17 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
       )}
       <News operations={operations} />
       {offer && <Offer wallet={wallet} restore={offer} />}
+      {isEmpty && (
+        <a class="centred" href="#words">
+          Use other 12 words
+        </a>
+      )}
       {!isBackedUp && !isRestoring && (
         <BackupCard
           {...{ wallet, mayBeDeleted }}
           isAsking
           isOpen={hasJustJoined && history.length === 0}
         />
-      )}
-      {isEmpty && (
-        <a class="centred" href="#words">
-          Use other 12 words
-        </a>
       )}
       <h2>History</h2>
       {history.length === 0 ? (

@@ -7,7 +7,7 @@ export interface Backup {
   words: string;
   /** The words do not say which mint they were used at, or where it is. */
   invite: string;
-  /** The addresses of unclaimed locked payments. A restore needs only those that release 977a911 paid. */
+  /** The addresses of the unclaimed locked payments that the words alone do not find. */
   payees: string[];
   /** Of the empty wallets that this one has replaced. */
   formerWords: string[];
@@ -17,8 +17,10 @@ export function backupOf(mint: Federation, purse: Purse): Backup {
   const { words, gateways, operations, formerWords } = purse;
   // One of f+1 guardians is honest and up. A browser cannot use them, but the command line can.
   const guardians = mint.charter.guardians.slice(0, mint.f + 1).map(({ url }) => url);
-  const payees = operations.flatMap(({ payee, status }) =>
-    payee && (status === "unclaimed" || status === "pending") ? [PayeeText.format(payee)] : [],
+  const payees = operations.flatMap(({ payee, status, lacksMemo }) =>
+    payee && lacksMemo && (status === "unclaimed" || status === "pending")
+      ? [PayeeText.format(payee)]
+      : [],
   );
   payees.push(...operations.flatMap(({ search }) => search?.payees ?? []).map(PayeeText.format));
   const invite = InviteText.format({ fingerprint: mint.fingerprint, gateways, guardians });

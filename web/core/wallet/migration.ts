@@ -78,7 +78,7 @@ function fromUnversioned(old: Unversioned): Purse {
       (it) => it.problem?.code === Code.keysetClosed || cashedOut(it) > 0n,
     ),
     doubt: doubtOf(old),
-    notes: old.notes.map(({ position: _, ...note }) => note),
+    notes: old.notes.map(({ position: _position, ...note }) => note),
     seen,
     operations,
   };
@@ -126,7 +126,7 @@ function operationOf(old: OldOperation): Operation {
       draft: draft && draftOf(old, draft),
     };
   };
-  return { ...kept, ...changes() } as Operation;
+  return { ...kept, ...changes(), ...(old.kind === "lock" && { lacksMemo: true }) } as Operation;
 }
 
 const FIRST_STEPS = {

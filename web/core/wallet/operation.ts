@@ -41,7 +41,8 @@ interface Kinds {
       | Stopped<"failed">;
   };
   lock: {
-    subject: { payee: Payee };
+    /** Release 977a911 wrote no memo, so a restore must be given the payee of a lock that it made. */
+    subject: { payee: Payee; lacksMemo?: boolean };
     state: AtMint<"spending"> | Unclaimed | Ended<"done"> | Stopped<"failed">;
   };
   receive: Receiving;
