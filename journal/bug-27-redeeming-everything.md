@@ -9,7 +9,7 @@ The tests are in [`fees.rs`](../crates/wallet/tests/wallet/fees.rs). The probe's
 `a_payment_that_has_paid_for_change_is_made`, which tries each of the 26 prices just below the balance of a till with 260 notes. It passed with no further fix.
 
 A separate review searched more wallets, and found that the bound missed a split whose pieces make a merge necessary. With 252 notes of 128 and a fee of 1, a lock of 32,240 paid 18 and then
-failed with error 712. The wallet now plays all splits and merges through on denominations before it pays for one ([`begin.rs`](../crates/wallet/src/begin.rs)), as the web wallet does.
+failed with error 712. The wallet now plays all splits and merges through on denominations before it pays for one ([`gather.rs`](../crates/wallet/src/gather.rs)), as the web wallet does.
 `no_split_is_paid_for…` failed before that. It costs nothing, and lets through the few payments that the bound refused for no reason.
 
 A redemption in parts can stop halfway, if another device spends a note between two parts or the keyset is closed. Error 723 then says how much was paid.

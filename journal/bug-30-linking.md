@@ -50,9 +50,8 @@ must name a key again, or show a note that it will pay with, or make new notes. 
 ## What is left
 
 The experiment still finds 99 in 100 who lock to an empty wallet or redeem all the rest, 61 at a fee of 10, and 52 by an odd deposit and ten payments. The test
-`some_leaks_stay_open` holds these figures. No choice of notes helps the first two: the amounts that go in and out of an account are public and differ by the price, and an empty wallet has nothing to hide a token among.
+`amounts_link_requests_as_often_as_documented` holds these figures. No choice of notes helps the first two: the amounts that go in and out of an account are public and differ by the price, and an empty wallet has nothing to hide a token among.
 Under a fee, more padding or a redemption's change would spend the member's money unasked. We tried nothing for the odd deposit.
-Two tests are expected to fail: `redeeming_all_the_rest…` in [`linking.rs`](../crates/wallet/src/linking.rs), and `asking_whether_it_is_overtaken…` in [`open.rs`](../crates/wallet/tests/wallet/open.rs).
 [Security](../docs/security.md#what-can-still-be-learned) has the list.
 
 ## The web wallet

@@ -10,7 +10,7 @@ use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, NoticePage, Proof, Request, Serial, Summary, Tag,
     TransferId, decode, encode,
 };
-use harbormint_transport::{read_body, tls, version::VERSION};
+use harbormint_transport::{proxy::Proxy, read_body, version::VERSION};
 use reqwest::{Client, RequestBuilder};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
@@ -45,7 +45,13 @@ pub struct Response {
 impl Gateway {
     /// Uses HTTP/1.1, with a connection for each call under way. `url` is like `https://host:port`.
     pub fn new(url: &str) -> Result<Self, Error> {
-        let pool = tls::client_for([url])
+        Self::via(url, &Proxy::default())
+    }
+
+    /// [`Self::new`], through a member's proxy.
+    pub fn via(url: &str, proxy: &Proxy) -> Result<Self, Error> {
+        let pool = proxy
+            .client_for(url)
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(POOL_TIMEOUT)
             .build()

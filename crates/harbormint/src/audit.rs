@@ -7,6 +7,7 @@ use clap::Args;
 use harbormint_audit::{Findings, Reckoning, audit};
 use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve::HttpReserve;
+use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::fetch_federation;
 
 /// Check that the reserve covers all that a mint owes. Anyone can.
@@ -47,7 +48,7 @@ impl Command {
         let invite: Invite = self.invite.parse()?;
         let timeout = Duration::from_secs(self.timeout.into());
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let federation = fetch_federation(&invite, timeout).await?;
+            let federation = fetch_federation(&invite, &Proxy::default(), timeout).await?;
             let findings =
                 audit(&federation, &HttpReserve::new(&federation, None), timeout).await?;
             Ok((federation, findings))

@@ -15,7 +15,10 @@ use harbormint_devnet::{Layout, Local, Node, Ports, draft::Draft};
 use harbormint_protocol::{Address, Amount, GuardianId, Invite, Token};
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime as runtime;
-use harbormint_wallet::{Error, Network, Route, Seed, Wallet, fetch_federation};
+use harbormint_transport::proxy::Proxy;
+use harbormint_wallet::{
+    Destination, Failure, Network, Progress, Route, Seed, Wallet, Written, fetch_federation,
+};
 
 /// Start seven guardians on this machine, and show what the mint does.
 #[derive(Args)]
@@ -73,21 +76,21 @@ struct Story {
 impl Story {
     async fn join(local: Local, folder: &Path) -> Result<Self> {
         let invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
-        let federation = Arc::new(fetch_federation(&invite, PATIENCE).await?);
+        let federation = Arc::new(fetch_federation(&invite, &Proxy::default(), PATIENCE).await?);
         let join = |name| {
             let seed = Seed::random(&mut rand::rng());
             Wallet::join(&folder.join(name), &federation, &invite.gateways, &seed)
         };
         let (alice, bob) = (join("alice")?, join("bob")?);
         done(format!("Alice and Bob joined with the invite code {}", abridged(&invite)));
-        let network = Network::over(&federation, &invite.gateways, PATIENCE);
+        let network = Network::over(&federation, &invite.gateways, &Proxy::default(), PATIENCE);
         Ok(Self { local, network, alice, bob })
     }
 
     async fn deposit(&mut self) -> Result<()> {
         chapter("Alice deposits 1000");
-        self.alice.faucet(&self.network, Amount(1000)).await?;
-        self.alice.deposit(&self.network, Amount(1000)).await?;
+        finished(self.alice.faucet(&self.network, Amount(1000)).await?)?;
+        finished(self.alice.deposit(&self.network, Amount(1000)).await?)?;
         check(
             self.backing().await? == Amount(1000),
             "The mint's account at the reserve holds 1000.",
@@ -99,7 +102,7 @@ impl Story {
     async fn pay_offline(&mut self) -> Result<Token> {
         chapter("She pays Bob 300, with no network");
         self.alice.make_change(&self.network, Amount(300)).await?;
-        let text = self.alice.send(Amount(300))?.1.to_string();
+        let text = saved(self.alice.send(Amount(300))?)?.1.to_string();
         done(format!("She hands him the token {}", abridged(&text)));
         let token: Token = text.parse()?;
 
@@ -108,7 +111,7 @@ impl Story {
         let Err(error) = self.bob.verify(&forged) else { bail!("a forged token passed") };
         done(format!("A doctored copy gets error {}: {error}.", error.code()));
 
-        self.bob.receive_offline(&token)?;
+        saved(self.bob.receive_offline(&token)?)?;
         let says = "Bob verifies the real one from public keys alone. Alice could still spend it.";
         check(self.bob.balance()?.unconfirmed == Amount(300), says)?;
         Ok(token)
@@ -122,7 +125,8 @@ impl Story {
         let says = "He has 300 in new notes, and a receipt that five guardians signed.";
         check(saved && spendable(&self.bob)? == 300, says)?;
 
-        let Err(error @ Error::Spent { .. }) = self.alice.receive(&self.network, token).await
+        let Progress::Failed(_, error @ Failure::Spent { .. }) =
+            self.alice.receive(&self.network, token).await?
         else {
             bail!("Alice was not refused the notes that she had paid away");
         };
@@ -134,7 +138,7 @@ impl Story {
         chapter("Alice sends one note to three guardians at once");
         let federation = guardians.federation();
         self.alice.make_change(&self.network, Amount(1)).await?;
-        let (_, Token { notes, .. }) = self.alice.send(Amount(1))?;
+        let (_, Token { notes, .. }) = saved(self.alice.send(Amount(1))?)?;
         let drafts =
             [0, 3, 6].map(|number| (GuardianId(number), Draft::replacing(federation, &notes)));
         guardians.wait_connected(GUARDIANS).await?;
@@ -156,9 +160,11 @@ impl Story {
             println!("    The request to guardian {guardian} is {verdict}.");
         }
         check(won.len() == 1, "Exactly one wins, and she has gained nothing.")?;
-        self.alice
-            .receive(&self.network, &Token { federation: federation.id(), notes: won })
-            .await?;
+        finished(
+            self.alice
+                .receive(&self.network, &Token { federation: federation.id(), notes: won })
+                .await?,
+        )?;
         Ok(())
     }
 
@@ -177,7 +183,9 @@ impl Story {
             }
             let began = Instant::now();
             self.alice.make_change(&self.network, Amount(10)).await?;
-            self.bob.receive(&self.network, &self.alice.send(Amount(10))?.1).await?;
+            finished(
+                self.bob.receive(&self.network, &saved(self.alice.send(Amount(10))?)?.1).await?,
+            )?;
             times.push(began.elapsed().as_millis());
         }
         times.sort_unstable();
@@ -190,10 +198,10 @@ impl Story {
 
     async fn redeem(&mut self) -> Result<()> {
         chapter("Bob redeems 450");
-        let account = self.bob.address();
-        self.bob.redeem(&self.network, Amount(450), account).await?;
-        let says = "On five guardians' signatures, the reserve paid 450 into his account.";
-        check(self.network.reserve_balance(account).await? == Amount(450), says)
+        finished(self.bob.redeem(&self.network, Amount(450), Destination::Own).await?)?;
+        let says = "On five guardians' signatures, the reserve paid 450 into a new account of his.";
+        let held = self.network.reserve_balances(&self.bob.accounts()?).await?;
+        check(held == [Amount::ZERO, Amount(450)], says)
     }
 
     async fn audit(&mut self, dead: [Node; 2]) -> Result<()> {
@@ -216,8 +224,17 @@ impl Story {
     }
 
     async fn backing(&self) -> Result<Amount> {
-        Ok(self.network.reserve_balance(Address(self.local.federation().account())).await?)
+        Ok(self.network.reserve_balances(&[Address(self.local.federation().account())]).await?[0])
     }
+}
+
+fn finished(progress: Progress) -> Result<()> {
+    let Progress::Done(_) = progress else { bail!("{progress}") };
+    Ok(())
+}
+
+fn saved<T>(written: Written<T>) -> Result<T> {
+    written.saved().or_else(|in_doubt| bail!("{in_doubt}"))
 }
 
 fn spendable(wallet: &Wallet) -> Result<u64> {

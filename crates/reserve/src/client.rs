@@ -7,7 +7,7 @@ use harbormint_protocol::{
     Account, Amount, Bulletin, Deposit, Federation, GuardianId, Nonce, Paid, Receipt, RequestId,
     TransferId,
 };
-use harbormint_transport::{read_body, tls};
+use harbormint_transport::{proxy::Proxy, read_body, tls};
 use reqwest::{Client, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -34,10 +34,16 @@ pub struct HttpReserve {
 impl HttpReserve {
     /// Connects to nothing yet. `url` is for a reserve that is not where the federation file says.
     pub fn new(federation: &Federation, url: Option<&str>) -> Self {
+        Self::via(federation, url, &Proxy::default())
+    }
+
+    /// [`Self::new`], through a member's proxy.
+    pub fn via(federation: &Federation, url: Option<&str>, proxy: &Proxy) -> Self {
         let url: Arc<str> =
             url.unwrap_or(&federation.charter().reserve.url).trim_end_matches('/').into();
         // On a system that knows no authorities, each call fails and says so.
-        let http = tls::client_for([&*url]).build().or_else(|_| tls::client_for([]).build());
+        let client = || proxy.client_for(&url);
+        let http = client().build().or_else(|_| client().tls_certs_only([]).build());
         let http = http.expect("plain HTTP needs no set-up");
         Self { federation: Arc::new(federation.clone()), url, http, pass: None }
     }

@@ -1,11 +1,23 @@
 //! Addresses as operators write them.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use commonware_p2p::Ingress;
 use commonware_utils::Hostname;
 
-use crate::Error;
+use crate::{Error, proxy::Proxy};
+
+/// Why members must not be sent to a gateway's URL.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadGateway {
+    #[error("the gateway {0:?} is not a URL such as https://mint.example.org")]
+    NoUrl(String),
+    #[error("the gateway {0:?} needs https://, or anyone on the way could read what members send")]
+    InTheClear(String),
+    #[error("the gateway {0:?} needs Tor: set ALL_PROXY to its SOCKS port")]
+    NeedsTor(String),
+}
 
 /// Reads `10.0.0.1:7000`, `[::1]:7000` or `mint.example.org:7000`. Names resolve at each dial.
 pub(crate) fn parse(address: &str) -> Result<Ingress, Error> {
@@ -42,6 +54,34 @@ pub fn is_base_url(url: &str) -> bool {
         && url.parse().is_ok_and(is_base)
 }
 
+/// Fails unless members can call `url` in private: with TLS, through Tor, or on a local network.
+pub fn check_gateway(url: &str) -> Result<(), BadGateway> {
+    let host = host_of(url).ok_or_else(|| BadGateway::NoUrl(url.into()))?;
+    let is_off_the_internet = match host.trim_matches(['[', ']']).parse() {
+        Ok(IpAddr::V4(ip)) => ip.is_loopback() || ip.is_private(),
+        Ok(IpAddr::V6(ip)) => ip.is_loopback() || ip.is_unique_local(),
+        Err(_) => (host.rsplit_once('.')).is_none_or(|(_, top)| {
+            ["onion", "localhost", "local", "internal", "test"].contains(&top)
+        }),
+    };
+    let is_private = is_off_the_internet || url.starts_with("https://");
+    is_private.then_some(()).ok_or_else(|| BadGateway::InTheClear(url.into()))
+}
+
+/// [`check_gateway`] for a member who is about to call. Without Tor, the name of an onion service
+/// would go to the member's resolver.
+pub fn check_gateway_via(url: &str, proxy: &Proxy) -> Result<(), BadGateway> {
+    if host_of(url).is_some_and(|host| host.ends_with(".onion")) && !proxy.covers(url) {
+        return Err(BadGateway::NeedsTor(url.into()));
+    }
+    check_gateway(url)
+}
+
+fn host_of(url: &str) -> Option<String> {
+    let parsed = reqwest::Url::parse(url).ok().filter(|_| is_base_url(url))?;
+    parsed.host_str().map(String::from)
+}
+
 /// Where to listen in order to be reached at `public`, which is `host:port` or a URL with a port.
 pub fn every_interface(public: &str) -> Option<SocketAddr> {
     let (host, port) = public.trim_end_matches('/').rsplit_once(':')?;
@@ -57,6 +97,20 @@ pub fn every_interface(public: &str) -> Option<SocketAddr> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_gateway_that_is_off_the_internet_may_lack_tls() {
+        for host in ["127.0.0.1:1", "[::1]", "10.1.2.3", "[fd00::1]", "node0", "a.local", "a.onion"]
+        {
+            assert!(check_gateway(&format!("http://{host}")).is_ok(), "{host}");
+        }
+        for host in ["mint.example", "192.0.2.1", "[2001:db8::1]", "localhost.example"] {
+            let plain = check_gateway(&format!("http://{host}"));
+            assert!(matches!(plain, Err(BadGateway::InTheClear(_))), "{host}");
+            assert!(check_gateway(&format!("https://{host}")).is_ok(), "{host}");
+        }
+        assert!(check_gateway_via("http://a.onion", &Proxy::default()).is_err());
+    }
 
     #[test]
     fn an_ipv6_address_is_listened_for_on_ipv6() {

@@ -18,6 +18,7 @@ pub mod http;
 pub mod keys;
 mod limits;
 mod peer;
+pub mod proxy;
 pub mod session;
 pub mod tls;
 pub mod version;

@@ -12,7 +12,10 @@ use std::{
 };
 
 use harbormint_protocol::{Amount, Invite};
-use harbormint_wallet::{Network, Seed, Wallet, fetch_federation};
+use harbormint_transport::proxy::Proxy;
+use harbormint_wallet::{
+    Destination, Network, Operation, Progress, Seed, Wallet, fetch_federation,
+};
 
 const REQUESTS: u64 = 1000;
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -21,19 +24,19 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 async fn main() -> Result<(), Box<dyn Error>> {
     let invite: Invite = env::args().nth(1).ok_or("give an invite code")?.parse()?;
     let is_given = |word: &str| env::args().any(|argument| argument == word);
-    let federation = fetch_federation(&invite, TIMEOUT).await?;
+    let federation = fetch_federation(&invite, &Proxy::default(), TIMEOUT).await?;
     let (folder, seed) = (tempfile::tempdir()?, Seed::random(&mut rand::rng()));
 
     let mut wallet = Wallet::join(&folder.path().join("old"), &federation, &[], &seed)?;
-    let network = Network::over(wallet.federation(), &invite.gateways, TIMEOUT);
-    wallet.faucet(&network, Amount(REQUESTS << 20)).await?;
-    wallet.deposit(&network, Amount(REQUESTS << 16)).await?;
+    let network = Network::over(wallet.federation(), &invite.gateways, &Proxy::default(), TIMEOUT);
+    done(wallet.faucet(&network, Amount(REQUESTS << 20)).await?)?;
+    done(wallet.deposit(&network, Amount(REQUESTS << 16)).await?)?;
     for _ in 1..REQUESTS {
         let price = Amount(rand::random_range(100..1 << 16));
         if is_given("saver") {
-            wallet.deposit(&network, price).await?;
+            done(wallet.deposit(&network, price).await?)?;
         } else {
-            wallet.redeem(&network, price, wallet.address()).await?;
+            done(wallet.redeem(&network, price, Destination::Own).await?)?;
         }
     }
     if is_given("--words") {
@@ -43,9 +46,14 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
     let began = Instant::now();
     let mut restored = Wallet::recall(&folder.path().join("new"), &federation, &[], &seed)?;
-    let network = Network::over(restored.federation(), &invite.gateways, TIMEOUT);
-    let reissues = restored.restore(&network, None).await?.receipts.len();
+    let network =
+        Network::over(restored.federation(), &invite.gateways, &Proxy::default(), TIMEOUT);
+    let reissues = done(restored.restore(&network, &[]).await?)?.receipts.len();
     println!("{:.2?}, with {reissues} reissues", began.elapsed());
     assert_eq!(restored.balance()?, wallet.balance()?);
     Ok(())
+}
+
+fn done(progress: Progress) -> Result<Operation, String> {
+    if let Progress::Done(operation) = progress { Ok(operation) } else { Err(progress.to_string()) }
 }

@@ -3,7 +3,7 @@
 use std::iter;
 
 use harbormint_protocol::{
-    Amount, Denomination, Inputs, Note, NoteFee, Overflow, Payout, limits::INPUTS_MAX,
+    Amount, Denomination, Inputs, Note, NoteFee, Overflow, limits::INPUTS_MAX,
 };
 
 use crate::limits::AMOUNT_MAX;
@@ -27,6 +27,17 @@ pub(crate) fn select(mut notes: Vec<Note>, amount: Amount) -> Selection {
         missing.try_sub(note.denomination.amount()).map(|rest| missing = rest).is_ok()
     });
     Selection { taken, left, missing }
+}
+
+/// The amounts next to `amount` that at most `notes_max` of `notes` make: one below, and one above.
+pub(crate) fn nearest(notes: &[Note], amount: Amount, notes_max: usize) -> [Option<Amount>; 2] {
+    let payable = |amount| {
+        let taken = select(notes.to_vec(), amount).taken;
+        Amount(taken.iter().take(notes_max).map(|note| note.denomination.amount().0).sum())
+    };
+    // The least sum above is the amount, rounded up to a multiple of that sum's smallest note.
+    let mut rounded = Denomination::all().map(|d| Amount(amount.0.next_multiple_of(d.amount().0)));
+    [Some(payable(amount)).filter(|below| below.0 > 0), rounded.find(|it| payable(*it) == *it)]
 }
 
 /// Takes from `notes` a few that are worth at least `amount`, or else all of them.
@@ -68,13 +79,9 @@ pub(crate) fn reach(mut notes: Vec<Note>) -> Result<Amount, Overflow> {
 }
 
 /// What a request has to buy its new notes with. This is the one place where it is balanced.
-pub(crate) fn surplus(
-    inputs: &Inputs,
-    payout: Option<Payout>,
-    fee: NoteFee,
-) -> Result<Amount, Overflow> {
+pub(crate) fn surplus(inputs: &Inputs, paid_out: Amount, fee: NoteFee) -> Result<Amount, Overflow> {
     let for_deposit = fee.times(matches!(inputs, Inputs::Deposit(_)).into())?;
-    inputs.amount()?.try_sub(for_deposit)?.try_sub(payout.map_or(Amount::ZERO, |p| p.amount))
+    inputs.amount()?.try_sub(for_deposit)?.try_sub(paid_out)
 }
 
 /// What it costs to have exactly `amount` in new notes.
@@ -135,6 +142,14 @@ pub(crate) mod tests {
             let Selection { left, missing, .. } = select(notes(held.clone()), Amount(amount));
             prop_assert_eq!(missing == Amount::ZERO, exists);
             prop_assert!(left.iter().all(|note| note.denomination.amount() > missing));
+        }
+
+        #[test]
+        fn no_payable_amount_is_nearer_than_those_named(held in denominations(10, 6), amount in 1..200u64) {
+            let is_payable = |price: &Amount| select(notes(held.clone()), *price).missing.0 == 0;
+            let below = (1..=amount).map(Amount).rfind(is_payable);
+            let above = (amount..999).map(Amount).find(is_payable);
+            prop_assert_eq!(nearest(&notes(held.clone()), Amount(amount), 10), [below, above]);
         }
 
         #[test]

@@ -1,102 +1,94 @@
 //! Asking the mint which notes are spent.
 //!
-//! The guardians learn that the notes in one question belong together, so each token gets its own.
+//! Whoever hears the question can tie its notes to the asker, and to the requests that spend them.
+//! So each of these is asked only at the member's wish.
+
+use std::collections::BTreeSet;
 
 use harbormint_client::Mint;
-use harbormint_protocol::{Amount, LockedToken, Note, Serial, Token};
+use harbormint_protocol::{Amount, LockedToken, Note, Serial};
 use harbormint_reserve::{Accounts, Reserve};
 
-use crate::{Error, Kind, Network, Operation, Status, Wallet, store::State, wallet::worth};
+use crate::{
+    AnyToken, Error, Kind, Network, Operation, Status, Wallet, store::State, wallet::worth,
+};
 
 impl Wallet {
     /// How much of a genuine token is spent. It takes nothing, so the rest may be spent next.
+    ///
+    /// If the token is a payment of this wallet's, that is brought up to date.
     pub async fn check_token(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
-        token: &Token,
+        token: &AnyToken,
     ) -> Result<Amount, Error> {
-        self.verify(token)?;
-        Ok(worth(&spent(network, &token.plain_notes()).await?)?)
+        match token {
+            AnyToken::Open(token) => self.verify(token)?,
+            AnyToken::Locked(token) => self.verify_locked(token)?,
+        };
+        let mut notes = token.plain_notes();
+        let spent = network.for_questions().spent_of(notes.iter().map(|it| it.serial)).await?;
+        self.store.transact(|| self.update_payments(&spent, Status::Spent))?;
+        notes.retain(|note| spent.contains(&note.serial));
+        Ok(worth(&notes)?)
     }
 
-    /// [`Self::check_token`] for a locked token, whoever its payee.
-    pub async fn check_locked(
+    /// Asks whether the payment with this number is claimed, and returns it as it then stands.
+    pub async fn check_payment(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
-        token: &LockedToken,
-    ) -> Result<Amount, Error> {
-        self.verify_locked(token)?;
-        Ok(worth(&spent(network, &token.plain_notes()).await?)?)
-    }
-
-    /// Finds the payments of whose tokens more is spent than the last time, by whomever.
-    pub async fn check_sent(
-        &mut self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-    ) -> Result<Vec<Operation>, Error> {
-        let mut claimed = Vec::new();
-        for (mut payment, token) in self.unclaimed_locks()? {
-            // A payee spends them all at once, and the others would be told from its padding.
-            let largest = token.plain_notes().into_iter().max_by_key(|note| note.denomination);
-            if !spent(network, largest.as_slice()).await?.is_empty() {
-                self.end(&mut payment, Status::Done)?;
-                claimed.push(payment);
-            }
-        }
-        for Operation { number, lost, status, .. } in self.store.operations(Status::Unclaimed)? {
-            let notes = self.store.notes_of(number, State::Sent)?;
-            let gone = spent(network, &notes).await?;
-            let payment = self.store.transact(|| {
-                self.count_as_paid(&gone)?;
-                if gone.len() == notes.len() {
-                    self.forget(&notes)?;
-                    self.close_payments(Status::Done)?;
+        number: u64,
+    ) -> Result<Operation, Error> {
+        let payment = || {
+            let is_payment = |op: &Operation| matches!(op.kind, Kind::Send | Kind::Lock(_));
+            self.store.operation(number)?.filter(is_payment).ok_or(Error::NoToken(number))
+        };
+        if payment()?.status == Status::Unclaimed {
+            let serials: Vec<_> = match self.store.locked_token(number)? {
+                Some(token) => telltale(&token).into_iter().collect(),
+                None => {
+                    self.store.notes_of(number, State::Sent)?.iter().map(|n| n.serial).collect()
                 }
-                Ok(self.store.operation(number)?)
-            })?;
-            claimed.extend(payment.filter(|now| (now.lost, now.status) != (lost, status)));
+            };
+            let spent = network.for_questions().spent_of(serials).await?;
+            self.store.transact(|| self.update_payments(&spent, Status::Spent))?;
         }
-        Ok(claimed)
+        payment()
     }
 
-    /// Whether another device has spent this one's notes, as a restore does. If it has,
-    /// [`Self::check_held`] and [`Self::check_sent`] show the mint nothing that a restore has not.
+    /// Asks about the whole balance and every unclaimed payment, as after an exact copy was used.
+    /// Returns the operations that it has added or changed.
     ///
-    /// It asks about one note, the sentinel, and so shows no two notes to be one member's.
-    pub async fn is_overtaken(
+    /// This lets the guardians link all those payments, and the wallet's next ones.
+    pub async fn check_all(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
-    ) -> Result<bool, Error> {
-        Ok(network.check(self.sentinel()?.as_slice()).await? == [true])
-    }
-
-    /// Drops the spent notes of the balance, and says so in the history. Returns the line for those
-    /// that only another device can have spent.
-    ///
-    /// This lets the guardians link the later spends of all the others.
-    pub async fn check_held(
-        &mut self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-    ) -> Result<Option<Operation>, Error> {
-        let lines = self.drop_spent(network, &self.store.notes(State::Held)?).await?;
-        Ok(lines.into_iter().find(|line| line.kind == Kind::Overtaken))
-    }
-
-    /// Asks about some notes of the balance, and writes off those that are spent.
-    pub(crate) async fn drop_spent(
-        &mut self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        held: &[Note],
     ) -> Result<Vec<Operation>, Error> {
-        let gone = spent(network, held).await?;
-        self.store.transact(|| self.write_off(&gone))
+        let mut serials = self.notes_at_risk()?;
+        serials.extend(self.unclaimed_locks()?.iter().filter_map(|(_, token)| telltale(token)));
+        let spent = network.for_questions().spent_of(serials).await?;
+        self.store.transact(|| self.drop_all(&spent, Status::Spent))
+    }
+
+    /// Takes `spent` notes out of the balance and of unclaimed payments.
+    pub(crate) fn drop_all(
+        &self,
+        spent: &BTreeSet<Serial>,
+        tokens_end_as: Status,
+    ) -> Result<Vec<Operation>, Error> {
+        let mut gone = self.store.notes(State::Held)?;
+        gone.retain(|note| spent.contains(&note.serial));
+        Ok([self.write_off(&gone)?, self.update_payments(spent, tokens_end_as)?].concat())
     }
 
     /// Drops spent notes of the balance. Returns the new lines of the history, which cover them all.
     pub(crate) fn write_off(&self, gone: &[Note]) -> Result<Vec<Operation>, Error> {
         let (mut exposed, mut own) = (Vec::new(), Vec::new());
         for note in gone {
-            if self.store.is_exposed(note.serial)? { exposed.push(*note) } else { own.push(*note) }
+            match self.store.exposure(note.serial)? {
+                crate::store::Exposure::Token => exposed.push(*note),
+                _ => own.push(*note),
+            }
         }
         self.forget(gone)?;
         self.count_as_paid(gone)?;
@@ -111,21 +103,41 @@ impl Wallet {
         Ok(lines)
     }
 
-    /// The oldest note. A restore that found any of the wallet's notes found this one.
-    pub(crate) fn sentinel(&self) -> Result<Option<Serial>, Error> {
-        Ok(self.store.oldest(State::Held)?)
+    /// Returns the unclaimed payments of which more is `spent` than was known.
+    fn update_payments(
+        &self,
+        spent: &BTreeSet<Serial>,
+        tokens_end_as: Status,
+    ) -> Result<Vec<Operation>, Error> {
+        let mut changed = Vec::new();
+        for before in self.store.operations(Status::Unclaimed)? {
+            let notes = self.store.notes_of(before.number, State::Sent)?;
+            let gone: Vec<_> =
+                notes.iter().filter(|n| spent.contains(&n.serial)).copied().collect();
+            self.count_as_paid(&gone)?;
+            let Some(mut payment) = self.store.operation(before.number)? else { continue };
+            if let Some(token) = self.store.locked_token(payment.number)? {
+                if telltale(&token).is_some_and(|serial| spent.contains(&serial)) {
+                    self.end(&mut payment, Status::Done)?;
+                }
+            } else if payment.lost == payment.amount {
+                self.forget(&notes)?;
+                self.end(&mut payment, tokens_end_as)?;
+            }
+            if (payment.lost, payment.status) != (before.lost, before.status) {
+                changed.push(payment);
+            }
+        }
+        Ok(changed)
     }
 
-    pub(crate) fn forget(&self, notes: &[Note]) -> Result<(), Error> {
+    fn forget(&self, notes: &[Note]) -> Result<(), Error> {
         Ok(notes.iter().try_for_each(|note| self.store.move_note(note.serial, State::Spent, 0))?)
     }
 }
 
-async fn spent(
-    network: &Network<impl Mint, impl Accounts + Reserve>,
-    notes: &[Note],
-) -> Result<Vec<Note>, Error> {
-    let serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
-    let spent = network.check(&serials).await?;
-    Ok(notes.iter().zip(spent).filter(|(_, spent)| *spent).map(|(note, _)| *note).collect())
+/// The largest note. A payee spends all at once, and to name the others would tell them from its padding.
+fn telltale(token: &LockedToken) -> Option<Serial> {
+    let largest = token.notes.iter().max_by_key(|note| note.lock.denomination)?;
+    Some(token.payee.serial(&largest.lock))
 }

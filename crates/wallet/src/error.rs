@@ -2,11 +2,15 @@
 
 use std::{fmt, io, path::PathBuf};
 
-use harbormint_protocol::{Amount, Conflict, Overflow, Rejection, TextError};
+use harbormint_protocol::{Amount, Overflow, Rejection, TextError};
+use harbormint_reserve::Refusal;
+use harbormint_transport::{address::BadGateway, proxy::BadProxy};
 
-use crate::{Kind, Operation, Status, limits::AMOUNT_MAX};
+use crate::{Failure, Kind, Operation, Status, WordsError, limits::AMOUNT_MAX};
 
-/// Why the wallet did not do what was asked.
+/// Why a call did not start its operation. It has paid nobody, and may be repeated.
+///
+/// Inside a [`Progress`](crate::Progress), it says what holds up an operation that has started.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Error {
@@ -15,22 +19,16 @@ pub enum Error {
     #[error(transparent)]
     Rejected(#[from] Rejection),
     #[error(transparent)]
-    Reserve(#[from] harbormint_reserve::Refusal),
-    #[error("{}", spent(*lost, *kept))]
-    Spent { lost: Amount, kept: Amount },
-    #[error("another device with your 12 words has claimed this deposit")]
-    ClaimedElsewhere,
-    #[error(
-        "the restore lacks a deposit of {0}, which another device with your 12 words has claimed \
-         meanwhile. Restore again to bring it here"
-    )]
-    DepositMissed(Amount),
-    #[error(
-        "{0}. The wallet has kept the notes. From now on, those in its balance can be redeemed in \
-         amounts that need no change, for as long as the mint has money left. If this was the first \
-         refusal, try to redeem again"
-    )]
-    Closed(Conflict),
+    Words(#[from] WordsError),
+    #[error(transparent)]
+    Gateway(#[from] BadGateway),
+    #[error(transparent)]
+    Proxy(#[from] BadProxy),
+    /// The change, or the transfer between own accounts, that had to come first was refused.
+    #[error(transparent)]
+    Preparing(Failure),
+    #[error("your accounts at the reserve can pay only {0}")]
+    AccountsShort(Amount),
     #[error("there is no wallet in {}: give a mint's invite code to `join`, or to `restore`", .0.display())]
     NoWallet(PathBuf),
     #[error("the wallet in {} belongs to another mint: use another folder", .0.display())]
@@ -51,8 +49,13 @@ pub enum Error {
     NoneLeftForMerging(Amount),
     #[error("the mint's fee would take all of it: the amount must be more than {0}")]
     BelowFee(Amount),
-    #[error("the wallet lacks the exact notes, and needs the mint to make change")]
-    NoChange,
+    #[error("the wallet needs the mint to make change for that. {}", payable(*below, *above))]
+    NoChange { below: Option<Amount>, above: Option<Amount> },
+    #[error(
+        "these files are a copy or a backup, so their money may have been spent since. The wallet \
+         must reach the mint once before it can pay"
+    )]
+    StaleCopy,
     #[error("the token or address is from another mint")]
     OtherMint,
     #[error("this wallet has had notes of this token before, and cannot receive them again")]
@@ -69,47 +72,19 @@ pub enum Error {
          It can be recovered, but do not take it as a payment"
     )]
     OtherAddress,
-    #[error("these are not the 12 words of a wallet: check their spelling and order")]
-    BadWords,
-    #[error("{party} gave no answer that can be believed ({cause})")]
+    #[error("{party} is not answering ({cause})")]
     NoAnswer { party: Party, cause: String },
-    #[error(
-        "operation {number} is not finished, because {party} gave no answer that can be believed \
-         ({cause}). Do not repeat it: the wallet carries on when it is next used"
-    )]
-    Unfinished { number: u64, party: Party, cause: String },
-    #[error(
-        "operation {number} is not finished, because {cause}. Do not repeat it: the wallet carries \
-         on when it is next used"
-    )]
-    Interrupted { number: u64, cause: String },
-    #[error(
-        "operation {number} may have been written down, although {cause}. Do not repeat it unless \
-         the history lacks it"
-    )]
-    MaybeBegun { number: u64, cause: String },
-    #[error("the command was stopped, and no payment had been written down")]
+    #[error("the command was stopped")]
     Stopped,
-    #[error("{}", harbormint_client::Error::PayoutsBacklogged)]
+    #[error(
+        "too many payouts are waiting for the reserve, which is slow or down. Payments still work"
+    )]
     PayoutsBacklogged,
     #[error(
-        "operation {number} is not finished, because too many payouts are waiting for the reserve, \
-         which is slow or down. Payments still work. Do not repeat it: the wallet carries on when \
-         it is next used"
-    )]
-    RedemptionWaits { number: u64 },
-    #[error("only {paid} is paid, and the rest will not be: {cause}")]
-    PartlyPaid { paid: Amount, cause: Box<Error> },
-    #[error(
-        "nothing was paid, because the mint has not made change yet ({cause}). Operation {number} \
+        "nothing was paid, because the change for it is not made yet: {cause}. Operation {number} \
          will finish the change, but not the payment: try that again later"
     )]
-    ChangeUnfinished { number: u64, cause: String },
-    #[error(
-        "it is not known whether operation {number} is a new payment: another device with your 12 \
-         words has taken this token. Look there before you ask the payer to pay again"
-    )]
-    TakenElsewhere { number: u64 },
+    ChangeUnfinished { number: u64, cause: Box<Error> },
 }
 
 /// Whom the wallet talks to.
@@ -122,36 +97,14 @@ pub enum Party {
 }
 
 impl Error {
-    /// The number of the operation that may yet succeed, if this is no failure but a delay.
-    pub fn unfinished(&self) -> Option<u64> {
-        match *self {
-            Self::Unfinished { number, .. }
-            | Self::RedemptionWaits { number }
-            | Self::Interrupted { number, .. }
-            | Self::MaybeBegun { number, .. } => Some(number),
-            _ => None,
-        }
-    }
-
-    /// What this error means for an operation that is on disk, and so will be carried on.
-    pub(crate) fn delaying(self, number: u64) -> Self {
-        match self {
-            Self::NoAnswer { party, cause } => Self::Unfinished { number, party, cause },
-            Self::PayoutsBacklogged => Self::RedemptionWaits { number },
-            other => Self::Interrupted { number, cause: other.to_string() },
-        }
-    }
-
     /// The number by which documents and other programs know it.
     pub fn code(&self) -> u16 {
         match self {
             Self::Text(error) => error.code(),
             Self::Rejected(rejection) => rejection.code(),
-            Self::Reserve(refusal) => harbormint_reserve::Error::from(*refusal).code(),
-            Self::Spent { .. } | Self::ClaimedElsewhere | Self::DepositMissed(_) => {
-                Conflict::InputSpent.code()
-            }
-            Self::Closed(why) => why.code(),
+            Self::Words(WordsError::Several) => 155,
+            Self::Preparing(failure) => failure.code(),
+            Self::AccountsShort(_) => Failure::Reserve(Refusal::InsufficientFunds).code(),
             Self::NoWallet(_) => 701,
             Self::OtherWallet(_) => 702,
             Self::InUse(_) => 703,
@@ -161,32 +114,26 @@ impl Error {
             Self::BadAmount => 711,
             Self::InsufficientFunds(_) | Self::NoneLeftForFee(_) => 712,
             Self::NoneLeftForMerging(_) => 712,
-            Self::NoChange => 713,
+            Self::NoChange { .. } => 713,
             Self::OtherMint => 714,
             Self::SeenBefore | Self::Repeated(_) => 715,
             Self::NoToken(_) => 716,
             Self::OtherPayee => 717,
             Self::OtherAddress => 718,
-            Self::BadWords => 719,
+            Self::Words(_) => 719,
             Self::NoAnswer { .. } => 721,
-            Self::Unfinished { .. } | Self::RedemptionWaits { .. } => 722,
-            Self::Interrupted { .. } | Self::MaybeBegun { .. } => 722,
             Self::PayoutsBacklogged => harbormint_client::Error::PAYOUTS_BACKLOGGED,
-            Self::PartlyPaid { .. } => 723,
             Self::ChangeUnfinished { .. } => 724,
             Self::Stopped => 725,
-            Self::TakenElsewhere { .. } => 726,
+            Self::StaleCopy => 727,
+            Self::Gateway(_) | Self::Proxy(_) => 728,
         }
     }
 }
 
-fn spent(lost: Amount, kept: Amount) -> String {
-    match kept {
-        Amount::ZERO => format!("notes worth {lost} were already spent"),
-        _ => {
-            format!("notes worth {lost} were already spent, and only the other {kept} is received")
-        }
-    }
+fn payable(below: Option<Amount>, above: Option<Amount>) -> String {
+    let nearest: Vec<_> = below.iter().chain(&above).map(Amount::to_string).collect();
+    format!("The nearest that it can pay offline is {}", nearest.join(" or "))
 }
 
 fn first_outcome(first: &Operation) -> String {

@@ -4,21 +4,19 @@
 //! transaction. Only a signed answer changes anything. Without one, notes stay set aside and the same
 //! request is sent next time, because a cheat may say no today and have it ordered tomorrow.
 
-use std::mem;
+use std::{future::pending, mem, time::Duration};
 
 use harbormint_client::{Answer, Issued, Mint};
-use harbormint_crypto::ed25519::Signature;
-use harbormint_protocol::{
-    Conflict, Denomination, Inputs, LockedSecret, Note, OutputSecret, Payout, Request, RequestId,
-    Salt, Serial, Tag, Terms,
-};
+use harbormint_protocol::{Amount, Conflict, Inputs, Note, Request};
 use harbormint_reserve::{Accounts, Reserve, SignedTransfer};
+use tokio::time::sleep;
 
 use crate::{
-    Error, Kind, Network, Operation, Status, Wallet,
+    Cause, DepositStep, Destination, Error, Kind, Network, Operation, Progress, RedeemStep,
+    RestoreStep, Status, Wallet, Written,
     change::{portions, surplus},
-    counters::Counters,
-    limits::QUESTIONS_AT_ONCE_MAX,
+    draft::Wanted,
+    limits::{QUESTIONS_AT_ONCE_MAX, RETRY_DELAY_MS},
     locked,
     network::at_once,
     operation::InFlight,
@@ -27,86 +25,31 @@ use crate::{
 };
 
 impl Wallet {
-    /// Whatever stops it, the operation is on disk, so every error is [`Error::unfinished`].
+    /// Carries an operation that was just written down as far as it goes.
+    pub(crate) async fn run(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        written: Written,
+    ) -> Progress {
+        let operation = match written.saved() {
+            Ok(operation) => operation,
+            Err(in_doubt) => return *in_doubt,
+        };
+        let number = operation.number;
+        let ended = self.finish(network, operation).await;
+        ended.map_or_else(|why| Progress::Pending { number, why }, Progress::of)
+    }
+
+    /// Returns the operation once it has ended. An error leaves it pending.
     pub(crate) async fn finish(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         mut operation: Operation,
     ) -> Result<Operation, Error> {
-        let number = operation.number;
         while operation.status == Status::Pending {
-            self.step(network, &mut operation).await.map_err(|error| error.delaying(number))?;
+            self.step(network, &mut operation).await?;
         }
         Ok(operation)
-    }
-
-    /// Signs `operation`'s next request under a new tag. The caller saves it before it is sent.
-    pub(crate) fn draft(
-        &self,
-        operation: &mut Operation,
-        inputs: Inputs,
-        wanted: Vec<Denomination>,
-        payout: Option<Payout>,
-    ) -> Result<(), Error> {
-        let is_contested = operation.kind.is_contested();
-        let take = if is_contested { Counters::take_contested } else { Counters::take_own };
-        // A token pays once: no other operation can make a request with this salt, and share its receipt.
-        let salt = Salt(rand::random());
-        self.draft_as(operation, (self.store.count(take)?, salt), inputs, wanted, payout)
-    }
-
-    /// [`Self::draft`], with a given counter and salt.
-    pub(crate) fn draft_as(
-        &self,
-        operation: &mut Operation,
-        (counter, salt): (u64, Salt),
-        inputs: Inputs,
-        mut wanted: Vec<Denomination>,
-        payout: Option<Payout>,
-    ) -> Result<(), Error> {
-        // Any other order could show which outputs are the payment and which the change, or which
-        // inputs are padding.
-        wanted.sort_unstable();
-        let inputs = match inputs {
-            Inputs::Notes(mut notes)
-            | Inputs::Salted(mut notes, _)
-            | Inputs::Restoring(mut notes, ..)
-            | Inputs::WithMemo(mut notes, ..) => {
-                notes.sort_unstable_by_key(|note| note.serial);
-                Inputs::Salted(notes, salt)
-            }
-            deposit @ Inputs::Deposit(_) => deposit,
-        };
-        let (digest, keyset) = (inputs.digest(), self.federation.active_keyset().id());
-        let outputs = if let Kind::Lock(payee) = operation.kind {
-            let secrets = self.keys.locked(counter, digest, &payee, keyset, wanted);
-            secrets.iter().map(LockedSecret::output).collect()
-        } else {
-            self.keys.outputs(counter, digest, wanted).iter().map(OutputSecret::output).collect()
-        };
-        let tag = self.keys.tag(counter);
-        let terms = Terms { tag: Tag::of(&tag), keyset, outputs, payout };
-
-        let id = terms.id(self.federation.id(), digest);
-        let mut witnesses = vec![tag.sign(&id.0)];
-        if let Kind::Deposit(SignedTransfer { transfer, .. }) = operation.kind {
-            witnesses.push(self.keys.claim(transfer.nonce).sign(&id.0));
-        }
-        for note in inputs.notes() {
-            witnesses.push(self.witness(note.serial, id)?);
-        }
-        let request = Request { inputs, terms, witnesses };
-        // A request that no guardian would take could never be refused either, nor its notes freed.
-        request.check_shape(&self.federation)?;
-        operation.in_flight.push(InFlight { counter, request });
-        Ok(())
-    }
-
-    fn witness(&self, serial: Serial, RequestId(id): RequestId) -> Result<Signature, Error> {
-        Ok(match self.store.lock(serial)? {
-            Some((payee, lock)) => payee.unlock(&lock, &self.keys.payee_key(payee.salt)).sign(&id),
-            None => self.store.key(serial)?.sign(&id),
-        })
     }
 
     async fn step(
@@ -120,68 +63,83 @@ impl Wallet {
         }
         match operation.kind {
             Kind::Faucet(transfer) => {
+                let refusal = network.transfer(transfer).await?.map(Cause::Reserve);
+                self.end(operation, refusal.map_or(Status::Done, Status::Failed))
+            }
+            Kind::Deposit(transfer, DepositStep::Transferring) => {
                 let refusal = network.transfer(transfer).await?;
-                self.end(operation, refusal.map_or(Status::Done, Status::Refused))
-            }
-            Kind::Deposit(transfer) if operation.receipts.is_empty() => {
-                if let Some(refusal) = network.transfer(transfer).await? {
-                    return self.end(operation, Status::Refused(refusal));
-                }
-                let inputs = Inputs::Deposit(network.attest(&transfer.transfer).await?);
-                self.commit(operation, |op| self.exchange(op, inputs))
-            }
-            Kind::Restore(paid) if operation.is_searching() => {
-                self.search(network, operation, paid).await
-            }
-            Kind::FindDeposits => self.find_deposits(network, operation).await,
-            kind @ (Kind::Receive | Kind::Accept | Kind::Restore(_)) => {
-                let notes = self.store.notes_of(operation.number, State::incoming(kind))?;
-                if notes.is_empty() {
-                    let whole = operation.lost.0 == 0;
-                    // Only these words can spend a locked token, so its payer has paid them.
-                    let is_ours = kind == Kind::Accept && operation.receipts.is_empty();
-                    let otherwise = if is_ours { Status::Unknown } else { Status::Spent };
-                    return self.end(operation, if whole { Status::Done } else { otherwise });
-                }
-                if kind == Kind::Receive && self.store.count(|counters| counters.are_scarce())? {
-                    let serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
-                    let spent = network.check(&serials).await?;
-                    if spent.contains(&true) {
-                        let inputs = Inputs::Notes(notes);
-                        return self.commit(operation, |op| self.release(op, &inputs, &spent));
-                    }
-                }
-                if kind == Kind::Accept && operation.receipts.is_empty() {
-                    network.ping().await?;
-                    let padding = padding(&notes, &self.store.notes(State::Held)?, self.fee())?;
-                    if !padding.is_empty() {
-                        return self.commit(operation, |op| self.pad(op, notes, padding));
-                    }
-                }
-                // The first goes alone, or each would make up the same stock of small notes.
-                let room = self.store.count(|counters| counters.room())?.min(QUESTIONS_AT_ONCE_MAX);
-                let mut wave =
-                    portions(&notes).take(if operation.receipts.is_empty() { 1 } else { room });
                 self.commit(operation, |op| {
-                    wave.try_for_each(|notes| self.exchange(op, Inputs::Notes(notes.to_vec())))
+                    match refusal {
+                        Some(refusal) => op.status = Status::Failed(Cause::Reserve(refusal)),
+                        None => op.kind = Kind::Deposit(transfer, DepositStep::Claiming),
+                    }
+                    Ok(())
                 })
             }
-            // Only the files of an earlier version can stop between two parts.
-            Kind::Redeem(account) if operation.paid_out() < operation.amount => {
-                self.commit(operation, |op| self.draft_first_part(op, account))
+            Kind::Deposit(signed, DepositStep::Claiming) => {
+                let attested = renewing(network, signed, network.attest(&signed.transfer)).await?;
+                self.commit(operation, |op| self.exchange(op, Inputs::Deposit(attested)))
             }
-            Kind::Redeem(_) => {
+            Kind::Restore(RestoreStep::Searching) => {
+                self.search(&network.for_questions(), operation).await
+            }
+            Kind::FindDeposits => self.find_deposits(&network.for_questions(), operation).await,
+            Kind::Receive | Kind::Accept | Kind::Restore(RestoreStep::Reissuing { .. }) => {
+                self.reissue(network, operation).await
+            }
+            Kind::Redeem(to, RedeemStep::Spending) => {
+                self.commit(operation, |op| self.draft_first_part(op, to))
+            }
+            Kind::Redeem(_, RedeemStep::Delivering) => {
                 // The guardians deliver the receipt too. Doing it here tells us when it is paid.
                 for receipt in &operation.receipts {
                     network.deliver(receipt).await?;
                 }
                 self.end(operation, Status::Done)
             }
-            Kind::Deposit(_) | Kind::Change | Kind::Overtaken | Kind::Gone => {
-                self.end(operation, Status::Done)
-            }
+            Kind::Change | Kind::Overtaken | Kind::Gone => self.end(operation, Status::Done),
             Kind::Send | Kind::Lock(_) => self.end(operation, Status::Unclaimed),
         }
+    }
+
+    /// Drafts the next requests for the notes that `operation` brings in, or ends it if none is left.
+    async fn reissue(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        operation: &mut Operation,
+    ) -> Result<(), Error> {
+        let (kind, is_first) = (operation.kind, operation.receipts.is_empty());
+        let notes = self.store.notes_of(operation.number, State::incoming(kind))?;
+        if notes.is_empty() {
+            let status = match kind {
+                _ if operation.lost == Amount::ZERO => Status::Done,
+                // Only these words can spend a locked token, so its payer has paid them.
+                Kind::Accept if is_first => Status::Unknown,
+                _ => Status::Failed(Cause::Spent),
+            };
+            return self.end(operation, status);
+        }
+        if kind == Kind::Receive && self.store.count(|counters| counters.are_scarce())? {
+            let serials: Vec<_> = notes.iter().map(|note| note.serial).collect();
+            let spent = network.check(&serials).await?;
+            if spent.contains(&true) {
+                let inputs = Inputs::Notes(notes);
+                return self.commit(operation, |op| self.release(op, &inputs, &spent));
+            }
+        }
+        if kind == Kind::Accept && is_first {
+            network.ping().await?;
+            let padding = padding(&notes, &self.store.notes(State::Held)?, self.fee())?;
+            if !padding.is_empty() {
+                return self.commit(operation, |op| self.pad(op, notes, padding));
+            }
+        }
+        // The first goes alone, or each would make up the same stock of small notes.
+        let room = self.store.count(|counters| counters.room())?.min(QUESTIONS_AT_ONCE_MAX);
+        let mut wave = portions(&notes).take(if is_first { 1 } else { room });
+        self.commit(operation, |op| {
+            wave.try_for_each(|notes| self.exchange(op, Inputs::Notes(notes.to_vec())))
+        })
     }
 
     /// Acts on the [`outcomes`] of `operation`'s requests in flight.
@@ -204,6 +162,10 @@ impl Wallet {
     /// Stores the notes of an accepted request.
     fn keep(&self, operation: &mut Operation, sent: InFlight, issued: Issued) -> Result<(), Error> {
         operation.fee = operation.fee.try_add(sent.request.fee()?)?;
+        if let Some(notice) = sent.request.restore_notice() {
+            self.store.add_own_notice(notice.id)?;
+        }
+        self.note_payout(sent.request.inputs.digest(), sent.request.terms.payout)?;
         let InFlight { counter, request: Request { inputs, terms, .. } } = sent;
         let denominations = terms.outputs.iter().map(|output| output.denomination);
         if let Kind::Lock(payee) = operation.kind {
@@ -220,8 +182,7 @@ impl Wallet {
                 // A good signature on our own blinded message unblinds to a good note.
                 let note =
                     secret.unblind(terms.keyset, signature).filter(|_| secret.output() == *output);
-                let (note, at) = (note.ok_or_else(foreign)?, issued.receipt.fact.position);
-                self.store.add_note(&note, State::Held, operation.number, Some(at))?;
+                self.store.add_note(&note.ok_or_else(foreign)?, State::Held, operation.number)?;
             }
         }
         for note in inputs.notes() {
@@ -231,11 +192,14 @@ impl Wallet {
         operation.receipts.push(issued.receipt);
         self.store.count(|counters| counters.mark_recorded(counter))?;
         match operation.kind {
-            Kind::Redeem(account) if operation.paid_out() < operation.amount => {
-                self.draft_part_after(operation, account, counter, id)
+            Kind::Redeem(to, _) if operation.paid_out() < operation.amount => {
+                self.draft_part_after(operation, to, counter, id)?;
             }
-            _ => Ok(()),
+            Kind::Redeem(to, _) => operation.kind = Kind::Redeem(to, RedeemStep::Delivering),
+            Kind::Deposit(..) | Kind::Change => operation.status = Status::Done,
+            _ => {}
         }
+        Ok(())
     }
 
     /// Asks for the same again, under another tag than the one that another request took.
@@ -246,14 +210,22 @@ impl Wallet {
             // Its notes still wait, and the next step knows how many counters there is room for.
             return Ok(());
         }
-        let wanted = terms.outputs.iter().map(|output| output.denomination).collect();
+        let to = if let Kind::Redeem(to, _) = operation.kind { to } else { Destination::Own };
+        let wanted = Wanted {
+            notes: terms.outputs.iter().map(|output| output.denomination).collect(),
+            payout: terms.payout.map(|payout| (to, payout.amount)),
+        };
         match inputs {
             // Every copy of the files must come to the same request: see `outcome`.
-            Inputs::Salted(_, salt) if operation.kind.is_payment() => {
+            Inputs::Salted(_, salt)
+            | Inputs::WithMemo(_, salt, _)
+            | Inputs::Restoring(_, salt, _)
+                if operation.kind.is_payment() =>
+            {
                 let counter = self.store.count(|counters| counters.take_after(counter))?;
-                self.draft_as(operation, (counter, salt), inputs, wanted, terms.payout)
+                self.draft_as(operation, (counter, salt), inputs, wanted)
             }
-            _ => self.draft(operation, inputs, wanted, terms.payout),
+            _ => self.draft(operation, inputs, wanted),
         }
     }
 
@@ -266,6 +238,8 @@ impl Wallet {
     ) -> Result<(), Error> {
         if let Inputs::Deposit(attested) = inputs {
             operation.lost = attested.fact.amount;
+            operation.status = Status::Elsewhere;
+            return Ok(());
         }
         let padding = self.padding_of(operation)?;
         let gone = inputs.notes().iter().zip(spent).filter(|(_, spent)| **spent);
@@ -282,7 +256,7 @@ impl Wallet {
         }
         // What is left of a token is still to be reissued.
         if !operation.kind.is_incoming() {
-            operation.status = Status::Spent;
+            operation.status = Status::Failed(Cause::Spent);
         }
         // If another device has spent this padding, it has probably spent the next as well.
         let locked = self.store.notes_of(operation.number, State::Locked)?;
@@ -314,10 +288,13 @@ impl Wallet {
     }
 
     /// Drafts a request that turns all of `inputs` into notes.
+    ///
+    /// If they are too little to buy one, they are paid out. That is free, and the fee would take them all.
     fn exchange(&self, operation: &mut Operation, inputs: Inputs) -> Result<(), Error> {
-        let fee = self.fee();
-        let wanted = restock(surplus(&inputs, None, fee)?, &self.store.notes(State::Held)?, fee);
-        self.draft(operation, inputs, wanted, None)
+        let budget = surplus(&inputs, Amount::ZERO, self.fee())?;
+        let notes = restock(budget, &self.store.notes(State::Held)?, self.fee());
+        let wanted = if notes.is_empty() { Wanted::cash(budget) } else { Wanted::notes(notes) };
+        self.draft(operation, inputs, wanted)
     }
 
     pub(crate) fn end(&self, operation: &mut Operation, status: Status) -> Result<(), Error> {
@@ -359,7 +336,32 @@ pub(crate) async fn outcomes(
     operation: &Operation,
 ) -> Result<Vec<Outcome>, Error> {
     let each = operation.in_flight.iter();
-    at_once(each.map(|sent| outcome(network, operation.kind, &sent.request))).await
+    let all = at_once(each.map(|sent| outcome(network, operation.kind, &sent.request)));
+    match operation.kind {
+        Kind::Deposit(transfer, _) => renewing(network, transfer, all).await,
+        _ => all.await,
+    }
+}
+
+/// Waits for the mint's `answer` about a deposit, and sends its transfer again if that takes a while.
+///
+/// A reserve that was put back from a backup may have lost the transfer, and the mint then waits for it.
+async fn renewing<T>(
+    network: &Network<impl Mint, impl Accounts + Reserve>,
+    transfer: SignedTransfer,
+    answer: impl Future<Output = T>,
+) -> T {
+    let renew = async {
+        sleep(Duration::from_millis(RETRY_DELAY_MS)).await;
+        // Only the mint's answer settles the claim.
+        let _ = network.transfer(transfer).await;
+        pending().await
+    };
+    tokio::select! {
+        biased;
+        answer = answer => answer,
+        never = renew => never,
+    }
 }
 
 /// A payment's notes may have been spent by this very payment, which a copy of the files has made under

@@ -3,18 +3,22 @@
 use std::time::Duration;
 
 use harbormint_protocol::{Digest, Federation, Invite, UncheckedFederation};
-use harbormint_transport::{read_body, tls};
+use harbormint_transport::{proxy::Proxy, read_body};
 
 use crate::{Error, Miss, Party, Routes, limits::FEDERATION_BYTES_MAX};
 
 /// Fetches the file from the first place that has the right one. None of them is trusted.
-pub async fn fetch_federation(invite: &Invite, timeout: Duration) -> Result<Federation, Error> {
+pub async fn fetch_federation(
+    invite: &Invite,
+    proxy: &Proxy,
+    timeout: Duration,
+) -> Result<Federation, Error> {
     let urls = Routes::new(Party::Mint, invite.urls().collect());
-    urls.ask(timeout, |url| fetch(url, invite.fingerprint)).await
+    urls.ask(timeout, |url| fetch(url, proxy, invite.fingerprint)).await
 }
 
-async fn fetch(url: &str, fingerprint: Digest) -> Result<Federation, Miss> {
-    let http = tls::client_for([url]).build()?;
+async fn fetch(url: &str, proxy: &Proxy, fingerprint: Digest) -> Result<Federation, Miss> {
+    let http = proxy.client_for(url).build()?;
     let url = format!("{}/federation", url.trim_end_matches('/'));
     let mut response = http.get(url).send().await?.error_for_status()?;
     let file = read_body(&mut response, FEDERATION_BYTES_MAX).await?;

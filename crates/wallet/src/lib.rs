@@ -5,29 +5,36 @@
 //!
 //! Whatever moves money is an [`Operation`], written down before anything is sent. So the process
 //! may die, and any future may be dropped, at any moment: [`Wallet::resume`] carries on from there.
+//! A call that returns an [`Error`] has paid nobody, and may be repeated. See [`Progress`] for the rest.
 //! `finish.rs` has the steps, and `docs/wallet.md` describes how secrets are derived.
 
-mod anchor;
-mod begin;
+mod accounts;
 mod change;
 mod check;
 mod closed;
 mod counters;
+mod draft;
 mod error;
 mod finish;
+mod gather;
 mod join;
 pub mod limits;
 #[cfg(test)]
 mod linking;
 mod locked;
 mod network;
+mod notices;
 mod operation;
+mod pasted;
 mod plan;
+mod progress;
+mod receive;
 mod redeem;
 mod restore;
 mod resume;
 mod retries;
 mod route;
+mod search;
 mod seed;
 mod sent;
 mod store;
@@ -36,7 +43,11 @@ mod wallet;
 pub use error::{Error, Party};
 pub use join::fetch_federation;
 pub use network::Network;
-pub use operation::{Kind, Operation, Status};
+pub use operation::{
+    Cause, DepositStep, Destination, Kind, Operation, RedeemStep, RestoreStep, Status,
+};
+pub use pasted::{AnyToken, Backup, WordsError};
+pub use progress::{Doubt, Failure, Progress, Written};
 pub use retries::{Miss, Routes};
 pub use route::Route;
 pub use seed::{Keys, Seed};

@@ -24,6 +24,13 @@ pub const SWEPT_NOTES_MAX: usize = 32;
 /// So many spare notes are worth a request of their own, which merges up to twice as many.
 pub const SPARE_NOTES_MAX: usize = 64;
 
+/// A wallet that is online merges first if a token would have more notes than this beyond the
+/// fewest. Each adds about 140 characters.
+pub const TOKEN_EXTRA_NOTES_MAX: usize = 20;
+
+/// Twelve words of which more are not in the list are taken for a sentence, and not for a backup.
+pub const MISSPELT_WORDS_MAX: usize = 2;
+
 /// Tags in a row that must have no record before a restore stops looking.
 pub const ABSENT_TAGS_MIN: u64 = 100;
 

@@ -77,9 +77,9 @@ fn padding_shows_little_of_what_was_locked() {
     }
 }
 
-/// `docs/security.md` quotes these figures.
+/// Fixed denominations cannot hide amounts. `docs/security.md` states that limit with these figures.
 #[test]
-fn some_leaks_stay_open() {
+fn amounts_link_requests_as_often_as_documented() {
     let all: Show = |member, _| member.redeem(worth(&member.held).unwrap());
     let with_fee = |fee| Rules { fee: NoteFee(Amount(fee)), ..OURS };
     let nothing: Show = |_, _| Shape::default();
@@ -102,15 +102,6 @@ fn some_leaks_stay_open() {
 fn a_redemption_shows_nothing_of_what_was_paid() {
     let found = payers_found(OURS, |_| DEPOSIT, 3, Member::redeem);
     assert!(found <= 3.0, "{found:.1} of {CROWD} are found, which is more than by guessing");
-}
-
-#[test]
-fn redeeming_all_the_rest_shows_nothing_of_what_was_paid() {
-    harbormint_known_bug::fails(30, "more than by guessing", || {
-        let all: Show = |member, _| member.redeem(worth(&member.held).unwrap());
-        let found = payers_found(OURS, |_| DEPOSIT, 1, all);
-        assert!(found <= 3.0, "{found:.1} of {CROWD} are found, which is more than by guessing");
-    });
 }
 
 /// What the rules cost a member who pays four times for each time that it is paid, and never tidies.
@@ -214,7 +205,7 @@ fn mean_of_crowds(crowd: impl Fn(&mut ChaCha8Rng) -> f64) -> f64 {
     (0..CROWDS).map(|seed| crowd(&mut ChaCha8Rng::seed_from_u64(seed))).sum::<f64>() / CROWDS as f64
 }
 
-/// A wallet that has only denominations, and does with them what `begin.rs` and `finish.rs` do.
+/// A wallet that has only denominations, and does with them what `gather.rs` and `finish.rs` do.
 #[derive(Clone)]
 struct Member {
     held: Vec<Note>,

@@ -1,19 +1,19 @@
-//! Payments that are final without a network: notes that only the payee can spend.
+//! Payments that can be taken without a network: notes that only the payee can spend.
 //!
 //! The mathematics is in `protocol`. What is left is memory. A payer can show one token many times,
 //! so an address is paid only at the device that knows all that it has accepted.
 
 use harbormint_client::Mint;
 use harbormint_crypto::bls::EncodedPoint;
-use harbormint_protocol::{
-    Amount, LockedSecret, LockedToken, Payee, Salt, Terms, limits::INPUTS_MAX,
-};
+use harbormint_protocol::{Amount, LockedSecret, LockedToken, Payee, Salt, Terms};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Error, Kind, Network, Operation, Status, Wallet,
+    Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
     change::price,
+    draft::Wanted,
     finish::foreign,
+    gather::Fit,
     store::State,
     wallet::{check_amount, worth},
 };
@@ -22,9 +22,7 @@ impl Wallet {
     /// The address to which payers lock notes. It is this device's: a restore changes it, and a copy
     /// of the files gets another.
     pub fn payee(&self) -> Result<Payee, Error> {
-        if !self.store.is_anchored()? {
-            self.store.transact(|| self.draw_address())?;
-        }
+        self.part_from_original()?;
         Ok(self.keys.payee(self.store.salt()?))
     }
 
@@ -34,29 +32,34 @@ impl Wallet {
     }
 
     /// Makes a token for exactly `amount` that only `payee` can spend. It cannot be taken back.
+    ///
+    /// Once it is done, [`Self::locked_token`] gives the token.
     pub async fn lock(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         amount: Amount,
         payee: Payee,
-    ) -> Result<(Operation, LockedToken), Error> {
+    ) -> Result<Progress, Error> {
         if payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
         }
+        self.quote_lock(amount)?;
+        let exact = self.gather(network, price(amount, self.fee())?, Fit::Request).await?;
+        let wanted = Wanted::notes(amount.denominations().collect());
+        let written = self.spend(Kind::Lock(payee), amount, &exact, wanted)?;
+        Ok(self.run(network, written).await)
+    }
+
+    /// What [`Self::lock`] would pay the mint, with the change that it must make first.
+    pub fn quote_lock(&self, amount: Amount) -> Result<Amount, Error> {
         self.check_outlasts_fees(amount, 1)?;
         check_amount(amount)?;
-        // Change in the same request could not be restored without the payee's address.
         let cost = price(amount, self.fee())?;
+        let fees = cost.try_sub(amount)?;
         if worth(&self.spendable(amount)?)? < cost {
-            return Err(Error::NoneLeftForFee(cost.try_sub(amount)?));
+            return Err(Error::NoneLeftForFee(fees));
         }
-        let exact = self.gather(network, cost, INPUTS_MAX).await?;
-        let wanted = |_| Ok(amount.denominations().collect());
-        let operation = self.spend(Kind::Lock(payee), amount, &exact, wanted, None)?;
-        let operation = self.succeed(network, operation).await?;
-        let number = operation.number;
-        let token = self.locked_token(number).map_err(|error| error.delaying(number))?;
-        Ok((operation, token))
+        Ok(fees.try_add(self.rehearse(cost, Fit::Request)?)?)
     }
 
     /// The token of a locked payment, again.
@@ -69,10 +72,11 @@ impl Wallet {
         self.verify_notes(token.payee.federation, &token.plain_notes())
     }
 
-    /// Takes a token that is locked to this device and new to it. The payment is then final.
+    /// Takes a token that is locked to this device and new to it. No other words can spend it.
     ///
-    /// [`Self::resume`] reissues the notes, which makes them spendable.
-    pub fn accept_offline(&mut self, token: &LockedToken) -> Result<Operation, Error> {
+    /// The payment is final once [`Self::resume`] has reissued the notes. Until then, an exact copy of
+    /// these files may have taken the same token.
+    pub fn accept_offline(&mut self, token: &LockedToken) -> Result<Written, Error> {
         self.check_payee(&token.payee)?;
         self.refuse_repeat(&token.plain_notes())?;
         // The device that had the address may have given goods for this token already.
@@ -87,9 +91,9 @@ impl Wallet {
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         token: &LockedToken,
-    ) -> Result<Operation, Error> {
-        let operation = self.accept_offline(token)?;
-        self.succeed(network, operation).await
+    ) -> Result<Progress, Error> {
+        let written = self.accept_offline(token)?;
+        Ok(self.run(network, written).await)
     }
 
     /// Reissues a token that is locked to any address of these words, such as a lost device's.
@@ -99,14 +103,16 @@ impl Wallet {
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         token: &LockedToken,
-    ) -> Result<Operation, Error> {
+    ) -> Result<Progress, Error> {
         self.check_payee(&token.payee)?;
         self.refuse_repeat(&token.plain_notes())?;
-        let operation = self.take_locked(token, Kind::Receive)?;
-        self.succeed(network, operation).await
+        let written = self.take_locked(token, Kind::Receive)?;
+        Ok(self.run(network, written).await)
     }
 
-    /// The payees of the locked payments that are not seen claimed. Restoring a token takes its payee.
+    /// The payees of the locked payments that are not seen claimed.
+    ///
+    /// A restore needs them for the locks of releases that wrote no memo.
     pub fn open_payees(&self) -> Result<Vec<Payee>, Error> {
         let open = self.pending()?.into_iter().chain(self.store.operations(Status::Unclaimed)?);
         let payee =
@@ -130,12 +136,11 @@ impl Wallet {
         (*payee == self.keys.payee(payee.salt)).then_some(()).ok_or(Error::OtherPayee)
     }
 
-    fn take_locked(&self, token: &LockedToken, kind: Kind) -> Result<Operation, Error> {
+    fn take_locked(&self, token: &LockedToken, kind: Kind) -> Result<Written, Error> {
         let amount = self.verify_locked(token)?;
         self.check_outlasts_fees(amount, 1)?;
         let state = State::incoming(kind);
-        let is_for_this_device = token.payee == self.payee()?;
-        let operation = self.begin(kind, amount, |operation| {
+        self.begin(kind, amount, |operation| {
             for locked in &token.notes {
                 // By serial alone: signatures have other forms, and tokens can be regrouped.
                 let note = token.payee.note(locked);
@@ -145,18 +150,13 @@ impl Wallet {
                 let lock = (token.payee, locked.lock);
                 self.store.add_locked_note(&note, &lock, state, operation.number)?;
             }
-            if is_for_this_device {
-                self.store.anchor_anew()?;
-            }
             // A member may pay itself, and the money must not count twice.
             for (mut payment, _) in self.unclaimed_locks()?.into_iter().filter(|(_, t)| t == token)
             {
                 self.end(&mut payment, Status::Done)?;
             }
             Ok(())
-        })?;
-        self.store.remove_old_anchors();
-        Ok(operation)
+        })
     }
 }
 

@@ -1,12 +1,12 @@
-//! One thing that a member asked for, and how far it has come.
+//! One thing that a member asked for, and how far it has come. `docs/wallet.md` has the table.
 
-use std::{io, time::SystemTime};
+use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_protocol::{Account, Amount, Conflict, Payee, Receipt, Request, TrySum};
+use harbormint_protocol::{Account, Amount, Conflict, Payee, Payout, Receipt, Request, TrySum};
 use harbormint_reserve::{Refusal, SignedTransfer};
 
-use crate::Error;
+use crate::Failure;
 
 /// A line of the wallet's history.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -15,11 +15,11 @@ pub struct Operation {
     pub number: u64,
     /// When it began, in Unix time.
     pub began_at_s: u64,
-    /// What it does.
+    /// What it does, and the step that it has reached.
     pub kind: Kind,
     /// How much it is meant to move. A restore knows this only once it has searched.
     pub amount: Amount,
-    /// How far it has come.
+    /// Whether it has ended, and how.
     pub status: Status,
     /// What it handed in that turned out to be spent already. Of a [`Kind::Send`], how much of the
     /// token is known to be spent by others.
@@ -29,33 +29,32 @@ pub struct Operation {
     /// One for each of its requests that was accepted.
     pub receipts: Vec<Receipt>,
     /// The requests whose outcome is unknown. Only one that brings notes in may have several.
-    #[borsh(serialize_with = "write_few", deserialize_with = "read_few")]
     pub(crate) in_flight: Vec<InFlight>,
     /// A restore has met it unfinished, so another device may know the notes that it ends with.
     pub(crate) is_shared: bool,
 }
 
-/// What an operation does.
+/// What an operation does. One that has several steps holds the step that it has reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Kind {
-    /// Fills the member's account at the simulated reserve.
+    /// Fills the member's account at a reserve that has a faucet.
     Faucet(SignedTransfer),
     /// Turns money at the reserve into notes.
-    Deposit(SignedTransfer),
+    Deposit(SignedTransfer, DepositStep),
     /// Puts notes in a token.
     Send,
     /// Reissues a token's notes, so that the payer can no longer spend them.
     Receive,
-    /// Turns notes into money in this account at the reserve.
-    Redeem(Account),
+    /// Turns notes into money at the reserve.
+    Redeem(Destination, RedeemStep),
     /// Splits or merges the wallet's own notes.
     Change,
     /// Turns notes into a token that only this payee can spend.
     Lock(Payee),
     /// Reissues the notes of a token that was locked to this device, which makes them spendable.
     Accept,
-    /// Finds and reissues the notes of these words, and finds the tokens locked to this payee.
-    Restore(Option<Payee>),
+    /// Finds and reissues the notes of these words, and finds their unclaimed locked payments.
+    Restore(RestoreStep),
     /// Drops notes that another device has spent, as a restore does.
     Overtaken,
     /// Looks for unclaimed deposits, which a restore could not do while the reserve was silent.
@@ -65,29 +64,80 @@ pub enum Kind {
     Gone,
 }
 
-/// How far an operation has come.
+/// The steps of a deposit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DepositStep {
+    /// The reserve is asked to move the money to the mint.
+    Transferring,
+    /// The reserve has moved it, and the mint is asked for notes.
+    Claiming,
+}
+
+/// The steps of a redemption.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RedeemStep {
+    /// The mint is asked to take the notes.
+    Spending,
+    /// The mint has taken them, and the reserve is asked to pay on its receipts.
+    Delivering,
+}
+
+/// The steps of a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RestoreStep {
+    /// The ledger is searched for the records of these words.
+    Searching,
+    /// The notes that were found are reissued.
+    Reissuing {
+        /// What was locked to payees whose addresses are not known. It may or may not be claimed.
+        untraced: Amount,
+    },
+}
+
+/// Where a payout goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Destination {
+    /// To the member, in a fresh account for each request.
+    Own,
+    /// To this account.
+    Account(Account),
+}
+
+/// Whether an operation has ended, and how.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Status {
     /// The wallet has more to do.
     Pending,
     /// The token is made, and the wallet has not seen all of its notes spent.
     Unclaimed,
-    /// It has succeeded. Of a [`Kind::Send`] this says only that the token is spent: by the payee,
-    /// by anyone else who saw it, or by a restore on another device.
+    /// It has succeeded.
     Done,
-    /// The mint refused it, or a part of it: see [`Operation::lost`].
+    /// It was refused for good, or a part of it was. See [`Operation::failure`].
+    Failed(Cause),
+    /// The token is spent: by the payee, or by anyone else who saw it.
     Spent,
-    /// The reserve refused it.
-    Refused(Refusal),
-    /// The token came back, and the wallet's operation with this number received what was left.
-    Returned(u64),
-    /// The mint refused it, because a keyset is closed. Its notes are not spent.
-    Closed(Conflict),
+    /// The token was found spent after a restore on another device, which may have taken it back.
+    Overtaken,
     /// The operation with this number is taking the token back. Its payee may still be quicker.
     Returning(u64),
+    /// The token came back, and the wallet's operation with this number received what was left.
+    Returned(u64),
+    /// The deposit was made, and another device with these words has its notes.
+    Elsewhere,
     /// A locked token has proved spent, which only a device with these words can have done. A copy of
     /// the files may have finished this very operation, or the payer may have paid with it before.
     Unknown,
+}
+
+/// Who refused an operation, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Cause {
+    /// The mint did, since some of its notes were spent: see [`Operation::lost`].
+    Spent,
+    /// The reserve did.
+    Reserve(Refusal),
+    /// The mint did, since a keyset is closed. The notes are not spent.
+    Closed(Conflict),
 }
 
 /// A request, and the counter from which its secrets follow.
@@ -99,42 +149,46 @@ pub(crate) struct InFlight {
 
 impl Operation {
     /// Why it failed, if it is known to have.
-    pub fn failure(&self) -> Option<Error> {
-        let cause = self.cause_of_failure()?;
+    pub fn failure(&self) -> Option<Failure> {
+        let Status::Failed(cause) = self.status else { return None };
+        let failure = match cause {
+            Cause::Reserve(refusal) => Failure::Reserve(refusal),
+            Cause::Closed(why) => Failure::Closed(why),
+            Cause::Spent => {
+                let kept = self.amount.try_sub(self.lost).ok().filter(|_| self.kind.is_incoming());
+                Failure::Spent { lost: self.lost, kept: kept.unwrap_or_default() }
+            }
+        };
         Some(match self.paid_out() {
-            Amount::ZERO => cause,
-            paid => Error::PartlyPaid { paid, cause: cause.into() },
+            Amount::ZERO => failure,
+            paid => Failure::PartlyPaid { paid, cause: failure.into() },
         })
     }
 
-    /// What its accepted requests have told the reserve to pay.
+    /// What its accepted requests have told the reserve to pay, and to whom.
+    pub fn payouts(&self) -> impl Iterator<Item = Payout> {
+        self.receipts.iter().filter_map(|receipt| receipt.fact.payout)
+    }
+
+    /// The sum of its [payouts](Self::payouts).
     pub fn paid_out(&self) -> Amount {
-        let payouts = self.receipts.iter().filter_map(|receipt| receipt.fact.payout);
-        payouts.map(|payout| payout.amount).try_sum().unwrap_or(self.amount)
+        self.payouts().map(|payout| payout.amount).try_sum().unwrap_or(self.amount)
     }
 
-    fn cause_of_failure(&self) -> Option<Error> {
-        match (self.status, self.kind) {
-            (Status::Refused(refusal), _) => Some(refusal.into()),
-            (Status::Spent, Kind::Deposit(_)) => Some(Error::ClaimedElsewhere),
-            (Status::Closed(why), _) => Some(Error::Closed(why)),
-            (Status::Spent, kind) if kind.is_incoming() => {
-                let kept = self.amount.try_sub(self.lost).unwrap_or_default();
-                Some(Error::Spent { lost: self.lost, kept })
-            }
-            (Status::Spent, _) => Some(Error::Spent { lost: self.lost, kept: Amount::ZERO }),
-            _ => None,
-        }
-    }
-
-    /// What went to the member's account at the reserve, because the mint issues no notes for it.
+    /// What went to the member's accounts at the reserve in place of notes.
     pub fn cashed_out(&self) -> Amount {
-        if matches!(self.kind, Kind::Redeem(_)) { Amount::ZERO } else { self.paid_out() }
+        if matches!(self.kind, Kind::Redeem(..)) { Amount::ZERO } else { self.paid_out() }
     }
 
-    /// Whether it is a restore that has yet to find its notes.
-    pub(crate) fn is_searching(&self) -> bool {
-        matches!(self.kind, Kind::Restore(_)) && self.amount == Amount::ZERO
+    /// What has reached the member after fees and losses, if it brings money in and has ended.
+    pub fn net(&self) -> Option<Amount> {
+        let comes_in = self.kind.is_incoming() || matches!(self.kind, Kind::Deposit(..));
+        match self.status {
+            Status::Pending => None,
+            _ if !comes_in => None,
+            Status::Failed(Cause::Reserve(_) | Cause::Closed(_)) => Some(self.cashed_out()),
+            _ => self.amount.try_sub(self.lost).and_then(|rest| rest.try_sub(self.fee)).ok(),
+        }
     }
 
     pub(crate) fn new(number: u64, kind: Kind, amount: Amount) -> Self {
@@ -155,6 +209,9 @@ impl Operation {
 }
 
 impl Kind {
+    /// A restore that has yet to find its notes.
+    pub const SEARCHING: Self = Self::Restore(RestoreStep::Searching);
+
     /// Whether it reissues notes that are new to the wallet, keeping those that are not spent.
     pub(crate) fn is_incoming(self) -> bool {
         matches!(self, Self::Receive | Self::Accept | Self::Restore(_))
@@ -162,21 +219,11 @@ impl Kind {
 
     /// Whether its requests pay someone, so that a member who hears "failed" will pay again.
     pub(crate) fn is_payment(self) -> bool {
-        matches!(self, Self::Redeem(_) | Self::Lock(_))
+        matches!(self, Self::Redeem(..) | Self::Lock(_))
     }
 
     /// Whether someone else may hold the keys of its inputs, and so can have it refused at will.
     pub(crate) fn is_contested(self) -> bool {
         matches!(self, Self::Receive | Self::Restore(_))
     }
-}
-
-/// With a count of one byte, so that none or one are stored as an `Option` is.
-fn write_few(requests: &[InFlight], writer: &mut impl io::Write) -> io::Result<()> {
-    u8::try_from(requests.len()).map_err(io::Error::other)?.serialize(writer)?;
-    requests.iter().try_for_each(|request| request.serialize(writer))
-}
-
-fn read_few(reader: &mut impl io::Read) -> io::Result<Vec<InFlight>> {
-    (0..u8::deserialize_reader(reader)?).map(|_| InFlight::deserialize_reader(reader)).collect()
 }

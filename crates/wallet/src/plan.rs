@@ -6,13 +6,16 @@
 
 use std::collections::BTreeSet;
 
-use harbormint_protocol::{Amount, Denomination, Note, NoteFee, Overflow, limits::OUTPUTS_MAX};
+use harbormint_protocol::{
+    Amount, Denomination, Note, NoteFee, Overflow,
+    limits::{INPUTS_MAX, OUTPUTS_MAX},
+};
 
 use crate::{
     change::{Selection, buy, cover, fewest, price, reach, select},
     limits::{
         LOT_NOTES, REORDER_PAYMENTS, SPARE_NOTES_MAX, SPLIT_FACTOR, STOCK_FEE_PARTS, STOCK_NOTES,
-        SWEPT_NOTES_MAX,
+        SWEPT_NOTES_MAX, TOKEN_EXTRA_NOTES_MAX,
     },
     wallet::worth,
 };
@@ -77,6 +80,30 @@ pub(crate) fn split(
         outputs.extend(missing.denominations());
     }
     Ok(Some(Plan { inputs, outputs }))
+}
+
+/// Turns as many of `notes` as one request can take into fewer.
+pub(crate) fn merge(mut notes: Vec<Note>, fee: NoteFee) -> Result<Plan, Overflow> {
+    notes.truncate(INPUTS_MAX);
+    Ok(Plan { outputs: fewest(worth(&notes)?, fee), inputs: notes })
+}
+
+/// Makes the fewest notes for `amount`, if `selection` has far more and its others cover the fees.
+pub(crate) fn shorten(
+    Selection { taken, left, .. }: &Selection,
+    amount: Amount,
+    fee: NoteFee,
+) -> Result<Option<Plan>, Overflow> {
+    if taken.len() <= amount.denominations().count() + TOKEN_EXTRA_NOTES_MAX {
+        return Ok(None);
+    }
+    let price = price(amount, fee)?;
+    let inputs = [taken.clone(), cover(&mut left.clone(), price.try_sub(worth(taken)?)?)].concat();
+    let Ok(rest) = worth(&inputs)?.try_sub(price) else { return Ok(None) };
+    if inputs.len() > INPUTS_MAX {
+        return merge(inputs, fee).map(Some);
+    }
+    Ok(Some(Plan { inputs, outputs: amount.denominations().chain(fewest(rest, fee)).collect() }))
 }
 
 /// What to reissue unasked at a mint with no fee: a note that stands in the way of paying every

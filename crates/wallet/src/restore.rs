@@ -4,28 +4,20 @@
 //! notes are reissued as a token's are, since a payee or another device may have them too. That goes
 //! for the notes that the wallet held as well, and for those that its unfinished operations end with.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    iter,
-    ops::Range,
-    path::Path,
-};
+use std::{collections::BTreeSet, path::Path};
 
 use harbormint_client::Mint;
-use harbormint_protocol::{
-    Amount, Deposit, Digest, Federation, LockedSecret, LockedToken, Output, OutputSecret,
-    OwnedNote, Payee, Position, Receipt, Record, Serial, Summary, Tag, Terms,
-};
-use harbormint_reserve::{Accounts, Reserve, Transfer};
+use harbormint_protocol::{Amount, Deposit, Digest, Federation, Payee, Serial};
+use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 
 use crate::{
-    Error, Keys, Kind, Network, Operation, Seed, Status, Wallet,
-    counters::{Counters, first_of, series_of},
-    finish::foreign,
-    limits::{ABSENT_TAGS_MIN, SERIES_COUNT},
-    locked,
-    network::{aside, at_once},
+    Cause, DepositStep, Error, Failure, Kind, Network, Operation, Progress, RestoreStep, Seed,
+    Status, Wallet, Written,
+    accounts::account_of,
+    counters::{Counters, series_of},
+    network::at_once,
     resume::Round,
+    search::{Collecting, Found, Past, look_up},
     store::State,
     wallet::worth,
 };
@@ -39,59 +31,84 @@ impl Wallet {
         seed: &Seed,
     ) -> Result<Self, Error> {
         let wallet = Self::join_at(folder, federation, gateways, seed, Counters::draw(&[].into()))?;
-        let is_same = wallet.seed().words() == seed.words();
-        is_same.then_some(wallet).ok_or_else(|| Error::OtherWords(folder.into()))
+        match wallet.confirm_backup(seed) {
+            Err(Error::Words(_)) => Err(Error::OtherWords(folder.into())),
+            confirmed => confirmed.map(|()| wallet),
+        }
     }
 
     /// Finds all that these words own, and reissues it, so that only this device can spend it.
     ///
-    /// It also brings back any unclaimed token that was locked to `paid`. It is safe to repeat.
+    /// It also brings back unclaimed locked payments. For those of releases that wrote no memo, it
+    /// needs the addresses that were `paid`. Unlike a payment it may be repeated, however it ends.
     /// It shows the guardians the member's whole past: see `docs/wallet.md`.
     pub async fn restore(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
-        paid: Option<Payee>,
-    ) -> Result<Operation, Error> {
-        if self.sentinel()?.is_some() {
-            network.ping().await?;
+        paid: &[Payee],
+    ) -> Result<Progress, Error> {
+        if !self.store.notes(State::Held)?.is_empty() {
+            network.for_questions().ping().await?;
         }
         self.settle(network).await?;
-        let kind = Kind::Restore(paid);
-        let begun = self.pending()?.into_iter().find(|op| op.kind == kind && op.is_searching());
-        let operation = match begun {
-            None => self.begin(kind, Amount::ZERO, |op| self.distrust_files(op))?,
-            Some(mut op) => self.commit(&mut op, |op| self.distrust_files(op)).map(|()| op)?,
+        let prepare = |restore: &mut Operation| {
+            paid.iter().try_for_each(|payee| self.store.add_named_payee(payee))?;
+            self.distrust_files(restore)
         };
-        let operation = self.finish(network, operation).await?;
+        let written = match self.pending()?.into_iter().find(|op| op.kind == Kind::SEARCHING) {
+            None => self.begin(Kind::SEARCHING, Amount::ZERO, prepare)?,
+            Some(mut begun) => self.commit(&mut begun, prepare).map(|()| Written::Saved(begun))?,
+        };
+        Ok(match self.run(network, written).await {
+            Progress::Done(restore) | Progress::Failed(restore, _) => {
+                let number = restore.number;
+                let whole = self.finish_parts(network, restore).await;
+                whole.unwrap_or_else(|why| Progress::Pending { number, why })
+            }
+            unfinished => unfinished,
+        })
+    }
 
+    /// Carries on the other operations that belong to a `restore`, and says how the whole stands.
+    async fn finish_parts(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        restore: Operation,
+    ) -> Result<Progress, Error> {
         let Round { mut delays, ended } = self.carry_on(network).await?;
         let is_part = |op: &Operation| {
             op.is_shared || matches!(op.kind, Kind::Restore(_) | Kind::FindDeposits)
         };
-        // Another request may have taken a part's inputs after the search, which then lacks its notes.
-        let missed = ended.iter().find(|op| is_part(op) && op.status == Status::Spent);
-        let missed = missed.and_then(|op| match op.kind {
-            Kind::Deposit(_) => Some(Error::DepositMissed(op.amount)),
-            _ => op.failure(),
-        });
         let parts: Vec<_> = self.pending()?.into_iter().filter(is_part).collect();
         // A part that had no turn is waiting for what has failed another operation.
-        delays.sort_by_key(|delay| parts.iter().any(|op| delay.unfinished() == Some(op.number)));
-        let delay = delays.pop().filter(|_| !parts.is_empty());
-        delay.or(operation.failure()).or(missed).map_or(Ok(operation), Err)
+        delays.sort_by_key(|(number, _)| parts.iter().any(|op| op.number == *number));
+        if let Some((number, why)) = delays.pop().filter(|_| !parts.is_empty()) {
+            return Ok(Progress::Pending { number, why });
+        }
+        // Another request may have taken a part's inputs after the search, which then lacks its notes.
+        let missed = ended.iter().filter(|op| is_part(op)).find_map(|op| match op.status {
+            Status::Elsewhere => Some(Failure::DepositMissed(op.amount)),
+            Status::Failed(Cause::Spent) => op.failure(),
+            _ => None,
+        });
+        Ok(match restore.failure().or(missed) {
+            Some(failure) => Progress::Failed(restore, failure),
+            None => Progress::Done(restore),
+        })
     }
 
     /// These files may be a backup or a copy. Then their notes may be in tokens that they have forgotten
     /// or on another device, which may also have their requests, and has used their address.
     fn distrust_files(&self, restore: &Operation) -> Result<(), Error> {
         self.draw_address()?;
+        self.store.mark_copy(false)?;
         for note in self.store.notes(State::Held)? {
             self.store.move_note(note.serial, State::Received, restore.number)?;
         }
         for mut operation in self.pending()? {
             // A request that is yet to be drafted gets a salt of its own, unless it claims a deposit.
             operation.is_shared |= !operation.in_flight.is_empty()
-                || matches!(operation.kind, Kind::Deposit(_))
+                || matches!(operation.kind, Kind::Deposit(..))
                 || !self.store.notes_of(operation.number, State::Pending)?.is_empty();
             self.store.save(&operation)?;
         }
@@ -102,7 +119,8 @@ impl Wallet {
     pub(crate) fn reissue_notes_of(&self, operation: &Operation) -> Result<(), Error> {
         let notes = self.store.notes_of(operation.number, State::Held)?;
         if !notes.is_empty() {
-            let restore = self.store.add_operation(Kind::Restore(None), worth(&notes)?)?;
+            let kind = Kind::Restore(RestoreStep::Reissuing { untraced: Amount::ZERO });
+            let restore = self.store.add_operation(kind, worth(&notes)?)?;
             for note in notes {
                 self.store.move_note(note.serial, State::Received, restore.number)?;
             }
@@ -115,19 +133,23 @@ impl Wallet {
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
         operation: &mut Operation,
-        paid: Option<Payee>,
     ) -> Result<(), Error> {
-        // Before the records, so that a deposit which is claimed meanwhile is seen to be.
-        let transfers = network.transfers(self.address()).await.ok();
-        let mut past = self.look_up(network, &[], None).await?;
-        let serials: BTreeSet<_> = past.iter().flat_map(|past| past.serials.clone()).collect();
-        let mut unspent = unspent_of(network, &serials).await?;
+        // Otherwise earlier restores would later be taken for news.
+        self.read_notices(network).await?;
+        let mut past = look_up(network, &self.keys, &[], None).await?;
+        // Before the second look, so that a deposit which is claimed meanwhile is seen to be.
+        let transfers = match self.transfers(network, &past).await {
+            Err(Error::NoAnswer { .. }) => None,
+            answered => Some(answered?),
+        };
+        let mut spent = network.spent_of(serials_of(&past)).await?;
         // A lost device's request may be ordered between the two reads. Its inputs then show as spent,
         // and only a second look finds its record, by guardians that have come as far.
-        let spent: Vec<_> = serials.difference(&unspent).copied().collect();
-        let more = self.look_up(network, &past, network.spent_by(&spent).await?).await?;
-        unspent.extend(unspent_of(network, more.iter().flat_map(|past| &past.serials)).await?);
+        let since = network.spent_by(&Vec::from_iter(spent.clone())).await?;
+        let more = look_up(network, &self.keys, &past, since).await?;
+        spent.extend(network.spent_of(serials_of(&more)).await?);
         past.extend(more);
+        let unspent = &serials_of(&past) - &spent;
         let unknown = self.unknown(&unspent)?;
         // An operation of this wallet will collect these by itself.
         let pending = self.pending()?;
@@ -138,22 +160,31 @@ impl Wallet {
         let paying: Vec<_> = (pending.iter().filter(|op| op.kind.is_payment()))
             .flat_map(|op| op.in_flight.iter().map(|sent| sent.request.inputs.digest()))
             .collect();
+        // To ask about a locked payment that the wallet knows would tie it to its payee's request.
+        let locks = self.store.locks()?.into_iter().flat_map(|lock| lock.receipts);
+        let locks: BTreeSet<_> = locks.map(|receipt| receipt.fact.id).collect();
         let wanted = past.iter().filter(|past| {
             past.serials.iter().any(|serial| unknown.contains(serial))
                 && !in_flight.contains(&past.record.acceptance.id)
+                && !locks.contains(&past.record.acceptance.id)
                 && !paying.contains(&past.record.inputs_digest)
         });
+        let paid = &self.store.named_payees()?;
         let collecting = Collecting { federation: &self.federation, keys: &self.keys, paid };
-        let found = at_once(wanted.map(|past| collecting.collect(network, past, &unknown))).await?;
+        let accepted: Vec<_> =
+            wanted.clone().map(|it| (it.tag, it.record.acceptance.position)).collect();
+        let each = wanted.zip(network.memos(&accepted).await?);
+        let found =
+            at_once(each.map(|(past, memo)| collecting.collect(network, past, memo, &unknown)))
+                .await?;
 
         self.commit(operation, |operation| {
             // Even a wallet that is in use moves on: the search has shown its next tags.
             let taken = past.iter().map(|past| series_of(past.counter)).collect();
             self.store.count(|counters| *counters = Counters::draw(&taken))?;
-            let asked: BTreeSet<_> = past.iter().flat_map(|past| &past.serials).collect();
             let mut gone = self.store.notes_of(operation.number, State::Received)?;
             gone.extend(self.store.notes(State::Held)?);
-            gone.retain(|note| asked.contains(&note.serial) && !unspent.contains(&note.serial));
+            gone.retain(|note| spent.contains(&note.serial));
             self.write_off(&gone)?;
             let others = past.iter().filter(|it| !in_flight.contains(&it.record.acceptance.id));
             self.end_deposits(&others.map(|it| it.record.inputs_digest).collect())?;
@@ -162,7 +193,12 @@ impl Wallet {
                 None if self.pending()?.iter().any(|op| op.kind == Kind::FindDeposits) => {}
                 None => _ = self.store.add_operation(Kind::FindDeposits, Amount::ZERO)?,
             }
-            found.into_iter().try_for_each(|found| self.add_found(operation.number, found))?;
+            self.note_payouts(&past)?;
+            let mut untraced = Amount::ZERO;
+            for found in found {
+                untraced = untraced.try_add(self.add_found(operation.number, found)?)?;
+            }
+            operation.kind = Kind::Restore(RestoreStep::Reissuing { untraced });
             operation.amount = worth(&self.store.notes_of(operation.number, State::Received)?)?;
             if operation.amount == Amount::ZERO {
                 operation.status = Status::Done;
@@ -177,13 +213,14 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
         operation: &mut Operation,
     ) -> Result<(), Error> {
-        let transfers = network.transfers(self.address()).await?;
-        let digests: BTreeSet<_> = transfers.iter().map(|it| self.claim_digest(it)).collect();
-        let mut past = self.look_up(network, &[], None).await?;
+        let transfers = self.transfers(network, &[]).await?;
+        let digests: BTreeSet<_> =
+            transfers.iter().map(|it| self.claim_digest(&it.transfer)).collect();
+        let mut past = look_up(network, &self.keys, &[], None).await?;
         past.retain(|past| digests.contains(&past.record.inputs_digest));
         // A claim that came after the search is taken up all the same, so that the member hears of it.
-        let serials = past.iter().flat_map(|past| past.serials.iter().copied()).collect();
-        let missed = unspent_of(network, &self.unknown(&serials)?).await?;
+        let unknown = self.unknown(&serials_of(&past))?;
+        let missed = &unknown - &network.spent_of(unknown.clone()).await?;
         past.retain(|past| !past.serials.iter().any(|serial| missed.contains(serial)));
         self.commit(operation, |operation| {
             operation.status = Status::Done;
@@ -191,53 +228,43 @@ impl Wallet {
         })
     }
 
-    /// Every request that the ledger has accepted from these words, but for those that are `known`.
-    async fn look_up(
+    /// Every transfer from the member's accounts, with those that `past` has paid into.
+    async fn transfers(
         &mut self,
         network: &Network<impl Mint, impl Accounts + Reserve>,
-        known: &[Past],
-        since: Option<Position>,
-    ) -> Result<Vec<Past>, Error> {
-        // No tag is shown before it must be: the guardians will know it when it is used.
-        let others = (1..SERIES_COUNT).map(first_of).map(|first| first..first + 1);
-        let mut ranges: Vec<_> = iter::once(0..ABSENT_TAGS_MIN).chain(others).collect();
-        let known: BTreeSet<_> = known.iter().map(|past| past.counter).collect();
-        for &counter in &known {
-            ranges[series_of(counter) as usize].end = counter + 1 + ABSENT_TAGS_MIN;
-        }
-        let mut past = Vec::new();
-        while !ranges.is_empty() {
-            let mut counters: Vec<_> = ranges.iter().cloned().flatten().collect();
-            counters.retain(|counter| !known.contains(counter));
-            let tags: Vec<_> = counters.iter().map(|c| Tag::of(&self.keys.tag(*c))).collect();
-            let (records, mut ends) = (network.find(&tags, since).await?, BTreeMap::new());
-            for ((counter, tag), record) in counters.into_iter().zip(tags).zip(records) {
-                let Some(record) = record else { continue };
-                let denominations = record.denominations.iter().copied();
-                let secrets = self.keys.outputs(counter, record.inputs_digest, denominations);
-                let serials = secrets.iter().map(OutputSecret::serial).collect();
-                past.push(Past { counter, tag, record, serials });
-                ends.insert(series_of(counter), counter + 1 + ABSENT_TAGS_MIN);
-            }
-            let further = |range: &Range<_>| Some(range.end..*ends.get(&series_of(range.start))?);
-            ranges = ranges.iter().filter_map(further).collect();
-        }
-        Ok(past)
+        past: &[Past],
+    ) -> Result<Vec<SignedTransfer>, Error> {
+        self.store.transact(|| self.note_payouts(past))?;
+        let keys = self.account_keys()?;
+        let lists = at_once(keys.iter().map(|key| network.transfers(account_of(key)))).await?;
+        let each = keys
+            .iter()
+            .zip(lists)
+            .flat_map(|(key, list)| list.into_iter().map(move |it| (it, key)));
+        Ok(each.map(|(transfer, key)| self.sign(transfer, key)).collect())
+    }
+
+    fn note_payouts(&self, past: &[Past]) -> Result<(), Error> {
+        past.iter().try_for_each(|Past { record, .. }| {
+            self.note_payout(record.inputs_digest, record.acceptance.payout)
+        })
     }
 
     /// Takes up the deposits among `transfers` that no request has claimed, and no operation is claiming.
-    fn add_deposits(&self, mut transfers: Vec<Transfer>, past: &[Past]) -> Result<(), Error> {
+    fn add_deposits(&self, mut transfers: Vec<SignedTransfer>, past: &[Past]) -> Result<(), Error> {
         let claimed: BTreeSet<_> = past.iter().map(|past| past.record.inputs_digest).collect();
         let pending = self.pending()?;
-        transfers.retain(|&transfer| {
+        transfers.retain(|&SignedTransfer { transfer, .. }| {
             let claim = self.keys.claim(transfer.nonce).public();
             (transfer.to, transfer.claim) == (self.federation.account(), Some(claim))
                 && !claimed.contains(&self.claim_digest(&transfer))
-                && !pending.iter().any(|op| op.kind == Kind::Deposit(self.sign(transfer)))
+                && !pending
+                    .iter()
+                    .any(|op| matches!(op.kind, Kind::Deposit(it, _) if it.transfer == transfer))
         });
-        for transfer in transfers {
-            let kind = Kind::Deposit(self.sign(transfer));
-            let deposit = self.store.add_operation(kind, transfer.amount)?;
+        for signed in transfers {
+            let kind = Kind::Deposit(signed, DepositStep::Claiming);
+            let deposit = self.store.add_operation(kind, signed.transfer.amount)?;
             // A claim has no salt, so another device may make the very same one.
             self.store.save(&Operation { is_shared: true, ..deposit })?;
         }
@@ -247,13 +274,12 @@ impl Wallet {
     /// Ends the pending deposits that another device has `claimed`, so that none is said to be missed.
     fn end_deposits(&self, claimed: &BTreeSet<Digest>) -> Result<(), Error> {
         for mut operation in self.pending()? {
-            if let Kind::Deposit(signed) = operation.kind
-                && operation.receipts.is_empty()
+            if let Kind::Deposit(signed, _) = operation.kind
                 && claimed.contains(&self.claim_digest(&signed.transfer))
             {
                 operation.in_flight.clear();
                 operation.lost = operation.amount;
-                self.end(&mut operation, Status::Spent)?;
+                self.end(&mut operation, Status::Elsewhere)?;
             }
         }
         Ok(())
@@ -276,112 +302,28 @@ impl Wallet {
         Ok(unknown)
     }
 
-    fn add_found(&self, restore: u64, found: Found) -> Result<(), Error> {
+    /// Returns what stays untraced.
+    fn add_found(&self, restore: u64, found: Found) -> Result<Amount, Error> {
         match found {
             Found::Notes(notes) => {
                 for owned in &notes {
-                    self.store.add_note(owned, State::Received, restore, None)?;
+                    self.store.add_note(owned, State::Received, restore)?;
                 }
             }
             Found::Locked(token, receipt) => {
-                if self.unclaimed_locks()?.iter().all(|(_, known)| *known != token) {
-                    let kind = Kind::Lock(token.payee);
-                    let mut payment = self.store.add_operation(kind, token.amount()?)?;
-                    payment.receipts.push(receipt);
-                    self.store.add_locked_token(payment.number, &token)?;
-                    self.end(&mut payment, Status::Unclaimed)?;
-                }
+                let mut payment =
+                    self.store.add_operation(Kind::Lock(token.payee), token.amount()?)?;
+                payment.receipts.push(receipt);
+                self.store.add_locked_token(payment.number, &token)?;
+                self.end(&mut payment, Status::Unclaimed)?;
             }
-            Found::Nothing => {}
+            Found::Claimed => {}
+            Found::Untraced(amount) => return Ok(amount),
         }
-        Ok(())
+        Ok(Amount::ZERO)
     }
 }
 
-/// An accepted request, as far as the ledger and the words tell.
-struct Past {
-    counter: u64,
-    tag: Tag,
-    record: Record,
-    /// Those of its new notes, unless it locked them to a payee. Then no note has these.
-    serials: Vec<Serial>,
-}
-
-/// What is left of one request.
-enum Found {
-    Notes(Vec<OwnedNote>),
-    Locked(LockedToken, Receipt),
-    Nothing,
-}
-
-/// What many calls share while they run at once.
-struct Collecting<'a> {
-    federation: &'a Federation,
-    keys: &'a Keys,
-    paid: Option<Payee>,
-}
-
-impl Collecting<'_> {
-    async fn collect(
-        &self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        past: &Past,
-        wanted: &BTreeSet<Serial>,
-    ) -> Result<Found, Error> {
-        let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
-        let secrets = self.keys.outputs(past.counter, inputs_digest, denominations.clone());
-        let blind = || (secrets.iter().map(OutputSecret::output).collect::<Vec<_>>(), secrets);
-        let (outputs, secrets) = aside(blind).await;
-        let Some(summary) = self.summary(past, outputs.into_iter()) else {
-            return self.collect_locked(network, past).await;
-        };
-        let mut signed: Vec<_> =
-            secrets.into_iter().zip(network.collect(&summary).await?.signatures).collect();
-        signed.retain(|(secret, _)| wanted.contains(&secret.serial()));
-        let unblind =
-            move || signed.iter().map(|(secret, it)| secret.unblind(keyset, it)).collect();
-        let notes: Option<_> = aside(unblind).await;
-        notes.map(Found::Notes).ok_or_else(foreign)
-    }
-
-    async fn collect_locked(
-        &self,
-        network: &Network<impl Mint, impl Accounts + Reserve>,
-        past: &Past,
-    ) -> Result<Found, Error> {
-        let Some(payee) = self.paid else { return Ok(Found::Nothing) };
-        let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
-        let secrets =
-            self.keys.locked(past.counter, inputs_digest, &payee, keyset, denominations.clone());
-        let Some(summary) = self.summary(past, secrets.iter().map(LockedSecret::output)) else {
-            return Ok(Found::Nothing);
-        };
-        let serials: Vec<_> = secrets.iter().map(LockedSecret::serial).collect();
-        if unspent_of(network, &serials).await?.is_empty() {
-            return Ok(Found::Nothing);
-        }
-        let issued = network.collect(&summary).await?;
-        let token = locked::unblind(payee, &secrets, &summary.terms, &issued.signatures)?;
-        Ok(Found::Locked(token, issued.receipt))
-    }
-
-    /// What the request asked for, if that was `outputs`.
-    fn summary(&self, past: &Past, outputs: impl Iterator<Item = Output>) -> Option<Summary> {
-        let Record { acceptance, inputs_digest, keyset, .. } = past.record;
-        let (outputs, payout) = (outputs.collect(), acceptance.payout);
-        let terms = Terms { tag: past.tag, keyset, outputs, payout };
-        Some(Summary { inputs_digest, terms })
-            .filter(|s| s.id(self.federation.id()) == acceptance.id)
-    }
-}
-
-async fn unspent_of(
-    network: &Network<impl Mint, impl Accounts + Reserve>,
-    serials: impl IntoIterator<Item = &Serial>,
-) -> Result<BTreeSet<Serial>, Error> {
-    // In the order of their requests, they would show which request made which.
-    let mut serials: Vec<_> = serials.into_iter().copied().collect();
-    serials.sort_unstable();
-    let spent = network.check(&serials).await?;
-    Ok(serials.into_iter().zip(spent).filter(|(_, spent)| !spent).map(|(s, _)| s).collect())
+fn serials_of(past: &[Past]) -> BTreeSet<Serial> {
+    past.iter().flat_map(|past| past.serials.iter().copied()).collect()
 }

@@ -4,7 +4,10 @@ use futures::future::join_all;
 use harbormint_client::Mint;
 use harbormint_reserve::{Accounts, Reserve};
 
-use crate::{Error, Kind, Network, Operation, Party, Status, Wallet, finish::outcomes};
+use crate::{
+    DepositStep, Error, Kind, Network, Operation, Party, RedeemStep, RestoreStep, Status, Wallet,
+    finish::outcomes,
+};
 
 /// What an operation needs next. Each can be out of order while the others work.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,8 +24,8 @@ enum Service {
 #[derive(Default)]
 pub(crate) struct Round {
     pub ended: Vec<Operation>,
-    /// Why operations are not finished. Those that need what failed another are left out.
-    pub delays: Vec<Error>,
+    /// The numbers of operations that are not finished, and why. Those that need what failed another are left out.
+    pub delays: Vec<(u64, Error)>,
 }
 
 impl Wallet {
@@ -34,8 +37,10 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Vec<Operation>, Error> {
         let Round { ended, delays } = self.carry_on(network).await?;
-        for delay in delays.iter().filter(|delay| matches!(delay, Error::Interrupted { .. })) {
-            tracing::warn!("{delay}");
+        for (number, why) in delays {
+            if !matches!(why, Error::NoAnswer { .. } | Error::PayoutsBacklogged) {
+                tracing::warn!("operation {number} is not finished, because {why}");
+            }
         }
         Ok(ended)
     }
@@ -45,7 +50,7 @@ impl Wallet {
         network: &Network<impl Mint, impl Accounts + Reserve>,
     ) -> Result<Round, Error> {
         let mut round = self.settle(network).await?;
-        let mut tried: Vec<_> = round.delays.iter().filter_map(Error::unfinished).collect();
+        let mut tried: Vec<_> = round.delays.iter().map(|(number, _)| *number).collect();
         let (mut stuck, mut has_pinged) = (Vec::new(), false);
         // Operations add others, and a restore changes them, so the list is read anew each time.
         while let Some(operation) = (self.pending()?.into_iter())
@@ -62,16 +67,17 @@ impl Wallet {
                     continue;
                 }
             }
-            tried.push(operation.number);
+            let number = operation.number;
+            tried.push(number);
             match self.finish(network, operation).await {
                 Ok(operation) => round.ended.push(operation),
                 Err(delay) => {
                     match delay {
-                        Error::Unfinished { party: Party::Mint, .. } => stuck.extend(service),
-                        Error::Unfinished { .. } => stuck.push(Service::Reserve),
+                        Error::NoAnswer { party: Party::Mint, .. } => stuck.extend(service),
+                        Error::NoAnswer { .. } => stuck.push(Service::Reserve),
                         _ => {}
                     }
-                    round.delays.push(delay);
+                    round.delays.push((number, delay));
                 }
             }
         }
@@ -90,7 +96,7 @@ impl Wallet {
             match outcomes.and_then(|outcomes| self.apply(&mut operation, outcomes)) {
                 Ok(()) if operation.status == Status::Pending => {}
                 Ok(()) => round.ended.push(operation),
-                Err(error) => round.delays.push(error.delaying(operation.number)),
+                Err(error) => round.delays.push((operation.number, error)),
             }
         }
         Ok(round)
@@ -101,17 +107,20 @@ impl Wallet {
 fn needs(operation: &Operation) -> impl Iterator<Item = Service> + use<> {
     use Service::*;
     let services: &[Service] = match operation.kind {
-        Kind::Redeem(_) if operation.paid_out() < operation.amount => &[Redeeming],
-        Kind::Faucet(_) | Kind::Redeem(_) => &[Reserve],
+        Kind::Redeem(_, RedeemStep::Spending) => &[Redeeming],
+        _ if !operation.in_flight.is_empty() => &[Reissuing],
+        Kind::Faucet(_) | Kind::Redeem(_, RedeemStep::Delivering) => &[Reserve],
+        Kind::Deposit(_, DepositStep::Transferring | DepositStep::Claiming) => {
+            &[Attesting, Reserve]
+        }
         Kind::FindDeposits => &[Searching, Reserve],
-        _ if operation.is_searching() => &[Searching],
-        kind if kind.is_incoming() || !operation.in_flight.is_empty() => &[Reissuing],
-        Kind::Deposit(_) if operation.receipts.is_empty() => &[Attesting, Reserve],
-        _ => &[],
+        Kind::Restore(RestoreStep::Searching) => &[Searching],
+        Kind::Restore(RestoreStep::Reissuing { .. }) | Kind::Receive | Kind::Accept => &[Reissuing],
+        Kind::Send | Kind::Lock(_) | Kind::Change | Kind::Overtaken | Kind::Gone => &[],
     };
     services.iter().copied()
 }
 
-fn is_for_the_mint(delay: &Error) -> bool {
-    matches!(delay, Error::Unfinished { party: Party::Mint, .. })
+fn is_for_the_mint((_, delay): &(u64, Error)) -> bool {
+    matches!(delay, Error::NoAnswer { party: Party::Mint, .. })
 }

@@ -2,7 +2,10 @@
 
 use std::{
     collections::VecDeque,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -19,9 +22,11 @@ use crate::{
 /// Ways to one party, and the rules for trying them.
 pub struct Routes<T> {
     party: Party,
-    routes: Vec<T>,
+    routes: Arc<[T]>,
+    /// Only so many of the routes are tried.
+    usable: usize,
     /// The route that answered last, which is tried first.
-    best: AtomicUsize,
+    best: Arc<AtomicUsize>,
 }
 
 /// Why one try failed.
@@ -39,7 +44,13 @@ const ROUTE_PATIENCE: Duration = Duration::from_millis(ROUTE_PATIENCE_MS);
 impl<T> Routes<T> {
     /// They are tried in the order given.
     pub fn new(party: Party, routes: Vec<T>) -> Self {
-        Self { party, routes, best: AtomicUsize::new(0) }
+        Self { party, usable: routes.len(), routes: routes.into(), best: Arc::default() }
+    }
+
+    /// The first `count` of these routes. Both remember which answered last.
+    pub(crate) fn first(&self, count: usize) -> Self {
+        let (routes, best) = (self.routes.clone(), self.best.clone());
+        Self { party: self.party, usable: count.min(self.usable), routes, best }
     }
 
     /// Asks by one route, and by the next as well whenever one fails or is slow, until `timeout`.
@@ -68,12 +79,12 @@ impl<T> Routes<T> {
             (all_tried_by - now).checked_div(untried as u32).unwrap_or(Duration::MAX)
         };
         // Each with the time before which it is left alone.
-        let mut idle: VecDeque<_> = (0..self.routes.len()).map(|index| (index, next_at)).collect();
-        idle.rotate_left(self.best.load(Relaxed));
+        let mut idle: VecDeque<_> = (0..self.usable).map(|index| (index, next_at)).collect();
+        idle.rotate_left(self.best.load(Relaxed).min(self.usable));
         let (mut asking, mut cause, mut was_busy) = (FuturesUnordered::new(), None, false);
-        let mut untried = self.routes.len();
+        let mut untried = self.usable;
         // One route's word for a backlog of payouts may be a lie, so it takes all to end the wait.
-        let mut backlogged = vec![false; self.routes.len()];
+        let mut backlogged = vec![false; self.usable];
         loop {
             let now = Instant::now();
             if let Some((index, _)) = idle.pop_front_if(|(_, at)| now >= next_at.max(*at)) {

@@ -15,6 +15,7 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime as runtime;
+use harbormint_transport::{address::check_gateway_via, proxy::Proxy};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -26,13 +27,41 @@ use crate::{
 pub struct Route(Way);
 
 impl Network<Route, HttpReserve> {
-    /// Goes through `gateways`, and to the guardians if none serves. It connects to nothing yet.
-    pub fn over(federation: &Arc<Federation>, gateways: &[String], timeout: Duration) -> Self {
-        let gateways = gateways.iter().filter_map(|url| Gateway::new(url).ok());
-        let direct = Way::Direct(Config::new(federation.clone()), OnceLock::new());
-        let ways = gateways.take(GATEWAYS_MAX).map(Way::Gateway).chain([direct]);
-        let reserve = HttpReserve::new(federation, None);
-        Self::new(federation.clone(), ways.map(Route).collect(), reserve, timeout)
+    /// Goes through `gateways`, or to the guardians if there are none. It connects to nothing yet.
+    ///
+    /// Promise 7: a payment that no gateway serves goes to the guardians too, unless that would
+    /// take it round the `proxy`. Tell the member if it [has](Self::went_direct).
+    pub fn over(
+        federation: &Arc<Federation>,
+        gateways: &[String],
+        proxy: &Proxy,
+        timeout: Duration,
+    ) -> Self {
+        let gateway = |url: &String| {
+            check_gateway_via(url, proxy).map_err(|bad| Error::Unknown(bad.to_string()))?;
+            Gateway::via(url, proxy).map(Way::Gateway)
+        };
+        let mut ways: Vec<_> = gateways
+            .iter()
+            .take(GATEWAYS_MAX)
+            .map(|url| gateway(url).unwrap_or_else(Way::Barred))
+            .collect();
+        let question_routes = ways.len().max(1);
+        let mut guardians = federation.charter().guardians.iter();
+        if !guardians.any(|it| proxy.covers(&format!("http://{}", it.client_address))) {
+            ways.push(Way::Direct(Config::new(federation.clone()), OnceLock::new()));
+        } else if ways.is_empty() {
+            let why = "the guardians cannot be reached through a proxy: name a gateway";
+            ways.push(Way::Barred(Error::Unknown(why.into())));
+        }
+        let reserve = HttpReserve::via(federation, None, proxy);
+        Self::new(federation.clone(), ways.into_iter().map(Route).collect(), reserve, timeout)
+            .with_fallbacks_after(question_routes)
+    }
+
+    /// Whether it has gone past its gateways, so that the guardians have seen the member's address.
+    pub fn went_direct(&self) -> bool {
+        matches!(self.routes(), [_, .., Route(Way::Direct(_, sessions))] if sessions.get().is_some())
     }
 
     /// Takes a moment to hand the guardians any proof that one of them lied to this wallet.
@@ -53,6 +82,8 @@ enum Way {
     Gateway(Gateway),
     /// Dialled when first used, so that guardians do not see members whom a gateway serves.
     Direct(Config, OnceLock<io::Result<Sessions>>),
+    /// It would expose the member, so every call fails with this.
+    Barred(Error),
 }
 
 /// A [`Quorum`], with a thread for the runtime that it needs.
@@ -96,6 +127,7 @@ macro_rules! by_way {
     ($route:expr, $($call:tt)*) => {
         match &$route.0 {
             Way::Gateway(gateway) => gateway.$($call)*.await,
+            Way::Barred(why) => Err(why.clone()),
             Way::Direct(config, cell) => match cell.get_or_init(|| Sessions::start(config.clone())) {
                 Ok(sessions) => sessions.quorum.$($call)*.await,
                 Err(error) => Err(Error::Unknown(format!("cannot dial the guardians: {error}"))),

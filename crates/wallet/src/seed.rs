@@ -1,11 +1,13 @@
 //! Every secret of a wallet follows from its 12 words.
 
+use std::array;
+
 use bip39::Mnemonic;
 use borsh::BorshSerialize;
 use harbormint_crypto::{ed25519::SigningKey, tweak::BaseKey};
 use harbormint_protocol::{
-    Denomination, Digest, FederationId, KeysetId, LockedSecret, Nonce, OutputSecret, Payee, Salt,
-    encode,
+    Denomination, Digest, FederationId, KeysetId, LockedSecret, Memo, Nonce, NoticeId, NoticeMac,
+    OutputSecret, Payee, Salt, decode, encode,
 };
 use rand::CryptoRng;
 use zeroize::Zeroizing;
@@ -38,6 +40,11 @@ impl Seed {
         Zeroizing::new(self.0.to_string())
     }
 
+    /// How many words there are. Only a wallet that was made from another program's has more than 12.
+    pub fn word_count(&self) -> usize {
+        self.0.word_count()
+    }
+
     /// The secrets for use at `federation`.
     pub fn keys(&self, federation: FederationId) -> Keys {
         let seed = Zeroizing::new(self.0.to_seed(""));
@@ -46,9 +53,32 @@ impl Seed {
 }
 
 impl Keys {
-    /// Owns the member's account at the reserve.
+    /// Owns the member's standing account at the reserve.
     pub fn account(&self) -> SigningKey {
         SigningKey::from_seed(*self.derive("account", ()))
+    }
+
+    /// Owns the account to which the request with this inputs digest pays the member.
+    pub fn payout(&self, inputs_digest: Digest) -> SigningKey {
+        SigningKey::from_seed(*self.derive("payout", inputs_digest))
+    }
+
+    /// The MAC by which devices on these words know a restore notice.
+    pub fn notice(&self, id: NoticeId) -> NoticeMac {
+        let mac = self.derive("restore-notice", id);
+        NoticeMac(array::from_fn(|at| mac[at]))
+    }
+
+    /// The memo of the request with this salt. Without the words it is random bytes.
+    pub fn memo(&self, Salt(salt): Salt, payee: Option<&Payee>) -> Memo {
+        let address = payee.map_or(vec![0; 48], |payee| encode(&(payee.salt, payee.key.encode())));
+        let plain = [&salt[..8], &address].concat();
+        Memo(self.mask(array::from_fn(|at| plain[at])))
+    }
+
+    /// The payee in a memo. Zeros are no key, so a blank one has none.
+    pub fn read_memo(&self, Memo(memo): Memo) -> Option<Payee> {
+        decode(&[&self.federation.0, &self.mask(memo)[8..]].concat()).ok()
     }
 
     /// Claims the deposit with this nonce, which the reserve's journal keeps for a restore.
@@ -101,6 +131,17 @@ impl Keys {
     /// Unlocks the notes that are locked to that address.
     pub fn payee_key(&self, salt: Salt) -> SigningKey {
         SigningKey::from_seed(*self.derive("payee", salt))
+    }
+
+    /// Encrypts or decrypts all but the first 8 bytes, which are the nonce. The request's id
+    /// covers the memo, so it needs no MAC.
+    fn mask(&self, mut memo: [u8; 56]) -> [u8; 56] {
+        let nonce: [u8; 8] = array::from_fn(|at| memo[at]);
+        for (index, block) in (0u8..).zip(memo[8..].chunks_mut(32)) {
+            let pad = self.derive("memo", (nonce, index));
+            block.iter_mut().zip(pad.iter()).for_each(|(byte, pad)| *byte ^= pad);
+        }
+        memo
     }
 
     fn derive(&self, purpose: &str, which: impl BorshSerialize) -> Zeroizing<[u8; 32]> {

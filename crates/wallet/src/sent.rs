@@ -12,7 +12,7 @@ impl Wallet {
                 payment.lost = payment.lost.try_add(note.denomination.amount())?;
                 // An overdrawn mint leaves the notes of a returned token as they were.
                 if matches!(payment.status, Status::Returned(_)) && payment.lost == payment.amount {
-                    payment.status = Status::Done;
+                    payment.status = Status::Spent;
                 }
                 self.store.save(&payment)?;
                 self.store.set_payment(note.serial, None)?;
@@ -36,7 +36,7 @@ impl Wallet {
     pub(crate) fn end_returns(&self, number: u64) -> Result<(), Error> {
         for mut payment in self.store.operations(Status::Returning(number))? {
             let Operation { lost, amount, .. } = payment;
-            let status = if lost == amount { Status::Done } else { Status::Returned(number) };
+            let status = if lost == amount { Status::Spent } else { Status::Returned(number) };
             self.end(&mut payment, status)?;
         }
         Ok(())

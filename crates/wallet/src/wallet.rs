@@ -4,13 +4,13 @@ use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use harbormint_crypto::bls;
 use harbormint_protocol::{
-    Account, Address, Amount, Federation, FederationId, Note, NoteFee, Overflow, OwnedNote,
-    Rejection, Token, TrySum, limits::TOKEN_NOTES_MAX,
+    Amount, Federation, FederationId, Note, NoteFee, Overflow, OwnedNote, Rejection, Token, TrySum,
+    limits::TOKEN_NOTES_MAX,
 };
 
 use crate::{
-    Error, Keys, Kind, Operation, Seed, Status,
-    change::{Selection, reach, select},
+    Error, Keys, Kind, Operation, Seed, Status, WordsError, Written,
+    change::{Selection, nearest, reach, select},
     counters::Counters,
     limits::AMOUNT_MAX,
     store::{Membership, State, Store},
@@ -32,9 +32,9 @@ pub struct Balance {
     pub spendable: Amount,
     /// In unfinished deposits, and handed in by requests whose outcome is unknown.
     pub pending: Amount,
-    /// Received or restored but not yet reissued, so someone else can still spend it.
+    /// Received, restored or in a [copy](Wallet::is_copy) but not yet reissued, so someone else can still spend it.
     pub unconfirmed: Amount,
-    /// Locked to this device. It is final, and becomes spendable when it is reissued.
+    /// Locked to this device. It becomes final and spendable when it is reissued.
     pub locked: Amount,
     /// In tokens that the wallet has not seen claimed.
     pub unclaimed: Amount,
@@ -80,6 +80,11 @@ impl Wallet {
         Self::load(store, folder)
     }
 
+    /// Whether `folder` has a wallet's files.
+    pub fn exists(folder: &Path) -> bool {
+        Store::exists(folder)
+    }
+
     /// Opens the wallet in `folder`.
     pub fn open(folder: &Path) -> Result<Self, Error> {
         if !Store::exists(folder) {
@@ -108,22 +113,38 @@ impl Wallet {
         &self.seed
     }
 
-    /// The member's account at the reserve.
-    pub fn address(&self) -> Address {
-        Address(Account(self.keys.account().public().0))
+    /// Whether the member has shown that the words are written down.
+    pub fn is_backed_up(&self) -> Result<bool, Error> {
+        Ok(self.store.is_backed_up()?)
+    }
+
+    /// Records that the member has a backup, if `written` are this wallet's words.
+    pub fn confirm_backup(&self, written: &Seed) -> Result<(), Error> {
+        if written.words() != self.seed.words() {
+            return Err(WordsError::NotOurs.into());
+        }
+        Ok(self.store.set_backed_up()?)
+    }
+
+    /// Whether these files are a copy, or a backup that was put back. Their notes may have been paid
+    /// away since, so the wallet pays nobody until [`Self::restore`] has reissued them.
+    pub fn is_copy(&self) -> Result<bool, Error> {
+        Ok(self.store.is_marked_copy()? || !self.store.is_anchored()?)
     }
 
     /// What it holds, as far as it knows.
     pub fn balance(&self) -> Result<Balance, Error> {
         let total = |state| Ok::<_, Error>(worth(&self.store.notes(state)?)?);
         let is_awaited =
-            |op: &Operation| matches!(op.kind, Kind::Deposit(_)) && op.receipts.is_empty();
+            |op: &Operation| matches!(op.kind, Kind::Deposit(..)) && op.receipts.is_empty();
         let deposits = self.pending()?.into_iter().filter(is_awaited);
         let locks = self.unclaimed_locks()?.into_iter().map(|(op, _)| op.amount);
+        let held = total(State::Held)?;
+        let stale = if self.is_copy()? { held } else { Amount::ZERO };
         Ok(Balance {
-            spendable: total(State::Held)?,
+            spendable: held.try_sub(stale)?,
             pending: deposits.map(|op| op.amount).try_sum()?.try_add(total(State::Pending)?)?,
-            unconfirmed: total(State::Received)?,
+            unconfirmed: total(State::Received)?.try_add(stale)?,
             locked: total(State::Locked)?,
             unclaimed: locks.try_sum()?.try_add(worth(&self.store.unclaimed_notes()?)?)?,
         })
@@ -131,7 +152,7 @@ impl Wallet {
 
     /// The wallet can pay any one price up to this without a network.
     pub fn reach(&self) -> Result<Amount, Error> {
-        Ok(reach(self.store.notes(State::Held)?)?)
+        Ok(if self.is_copy()? { Amount::ZERO } else { reach(self.store.notes(State::Held)?)? })
     }
 
     /// The last `count` operations, newest first.
@@ -144,15 +165,17 @@ impl Wallet {
         Ok(self.store.operations(Status::Pending)?)
     }
 
-    /// Puts exactly `amount` in a token. After [`Error::NoChange`], call [`Self::make_change`].
-    pub fn send(&mut self, amount: Amount) -> Result<(Operation, Token), Error> {
+    /// Whether [`Self::send`] has the notes for `amount`.
+    pub fn can_send(&self, amount: Amount) -> bool {
+        self.notes_for_token(amount).is_ok()
+    }
+
+    /// Puts exactly `amount` in a token. With a network, call [`Self::make_change`] first.
+    pub fn send(&mut self, amount: Amount) -> Result<Written<(Operation, Token)>, Error> {
         self.check_outlasts_fees(amount, 1)?;
-        let Selection { taken, missing, .. } = select(self.spendable(amount)?, amount);
-        if missing > Amount::ZERO || taken.len() > TOKEN_NOTES_MAX {
-            return Err(Error::NoChange);
-        }
+        let taken = self.notes_for_token(amount)?;
         let mut token = Token { federation: self.federation.id(), notes: Vec::new() };
-        let operation = self.begin(Kind::Send, amount, |operation| {
+        let written = self.begin(Kind::Send, amount, |operation| {
             for note in &taken {
                 self.store.move_note(note.serial, State::Sent, operation.number)?;
                 self.store.set_payment(note.serial, Some(operation.number))?;
@@ -160,7 +183,7 @@ impl Wallet {
             token = self.token(operation.number)?;
             Ok(())
         })?;
-        Ok((operation, token))
+        Ok(written.map(|operation| (operation, token)))
     }
 
     /// The token of an unclaimed payment, again. Receiving it takes the payment back.
@@ -183,44 +206,6 @@ impl Wallet {
             return Err(Rejection::BadWitness.into());
         }
         self.verify_notes(token.federation, &token.plain_notes())
-    }
-
-    /// Verifies a token and keeps it, to be reissued by [`Self::resume`].
-    ///
-    /// Until then the payer can still spend its notes, and may have done so already. A token that the
-    /// wallet has taken before gives [`Error::Repeated`], which has the first operation.
-    pub fn receive_offline(&mut self, token: &Token) -> Result<Operation, Error> {
-        let amount = self.verify(token)?;
-        self.check_outlasts_fees(amount, 1)?;
-        self.refuse_repeat(&token.plain_notes())?;
-        self.begin(Kind::Receive, amount, |operation| {
-            for owned in &token.notes {
-                // A payee has the key of a note that we sent, and can have its serial signed again.
-                if self.store.is_known_unless(&owned.note, State::Sent)? {
-                    return Err(Error::SeenBefore);
-                }
-                self.store.add_note(owned, State::Received, operation.number, None)?;
-                self.store.move_note(owned.note.serial, State::Received, operation.number)?;
-            }
-            self.close_payments(Status::Returning(operation.number))
-        })
-    }
-
-    /// Refuses `notes` if they are all of a token that one earlier operation took in.
-    pub(crate) fn refuse_repeat(&self, notes: &[Note]) -> Result<(), Error> {
-        let mut first: Option<Operation> = None;
-        for note in notes {
-            match self.store.holder(note.serial)? {
-                Some(holder) if first.as_ref().is_none_or(|op| op.number == holder.number) => {
-                    first = Some(holder);
-                }
-                _ => return Ok(()),
-            }
-        }
-        let amount = worth(notes)?;
-        let first = first
-            .filter(|op| matches!(op.kind, Kind::Receive | Kind::Accept) && op.amount == amount);
-        first.map_or(Ok(()), |first| Err(Error::Repeated(first.into())))
     }
 
     /// What `notes` are worth, if they are all different and this mint has signed them.
@@ -254,10 +239,10 @@ impl Wallet {
     /// All the notes that are free to spend, if they are worth at least `amount`.
     pub(crate) fn spendable(&self, amount: Amount) -> Result<Vec<Note>, Error> {
         check_amount(amount)?;
-        let mut notes = self.store.notes(State::Held)?;
-        // The mint may have been shown the sentinel, so of its denomination it is the last to be paid.
-        let sentinel = self.sentinel()?;
-        notes.sort_by_key(|note| Some(note.serial) == sentinel);
+        if self.is_copy()? {
+            return Err(Error::StaleCopy);
+        }
+        let notes = self.store.notes(State::Held)?;
         match worth(&notes)? {
             total if total < amount => Err(Error::InsufficientFunds(total)),
             _ => Ok(notes),
@@ -265,28 +250,54 @@ impl Wallet {
     }
 
     /// Writes down a new operation, with all that `prepare` does for it.
-    ///
-    /// Unless the error is [`Error::unfinished`], nothing has changed.
     pub(crate) fn begin(
         &self,
         kind: Kind,
         amount: Amount,
         prepare: impl FnOnce(&mut Operation) -> Result<(), Error>,
-    ) -> Result<Operation, Error> {
+    ) -> Result<Written, Error> {
         let mut prepared = None;
         let begun = self.store.transact(|| {
+            self.part_from_original()?;
+            // A backup from before this operation must not pass for these files.
+            self.store.anchor_anew()?;
             let mut operation = self.store.add_operation(kind, amount)?;
             self.commit(&mut operation, prepare)?;
             prepared = Some(operation.number);
             Ok(operation)
         });
-        // A commit can fail in its last sync, and count all the same.
-        begun.map_err(|error| match prepared {
-            Some(number) if !matches!(self.store.operation(number), Ok(None)) => {
-                Error::MaybeBegun { number, cause: error.to_string() }
+        match (begun, prepared) {
+            (Ok(operation), _) => {
+                self.store.remove_old_anchors();
+                Ok(Written::Saved(operation))
             }
-            _ => error,
+            // A commit can fail in its last sync, and count all the same.
+            (Err(why), Some(number)) if !matches!(self.store.operation(number), Ok(None)) => {
+                Ok(Written::InDoubt { number, why })
+            }
+            (Err(error), _) => Err(error),
+        }
+    }
+
+    /// If the files prove to be a copy, remembers that, and leaves the address to the original.
+    pub(crate) fn part_from_original(&self) -> Result<(), Error> {
+        if self.store.is_anchored()? {
+            return Ok(());
+        }
+        self.store.transact(|| {
+            self.store.mark_copy(true)?;
+            self.draw_address()
         })
+    }
+
+    fn notes_for_token(&self, amount: Amount) -> Result<Vec<Note>, Error> {
+        let held = self.spendable(amount)?;
+        let Selection { taken, missing, .. } = select(held.clone(), amount);
+        if missing > Amount::ZERO || taken.len() > TOKEN_NOTES_MAX {
+            let [below, above] = nearest(&held, amount, TOKEN_NOTES_MAX);
+            return Err(Error::NoChange { below, above });
+        }
+        Ok(taken)
     }
 
     fn load(store: Store, folder: &Path) -> Result<Self, Error> {

@@ -18,7 +18,7 @@ use harbormint_testkit::{
     attackers::{Attack, GatewayLie, LyingGateway},
     local::{Cheats, Layout, Local, Node, Ports, companion},
 };
-use harbormint_wallet::{Network, Seed, Wallet};
+use harbormint_wallet::{Destination, Network, Progress, Seed, Wallet};
 
 const CHEAT: GuardianId = GuardianId(2);
 const JUDGE: Node = Node::Guardian(GuardianId(0));
@@ -122,20 +122,22 @@ async fn a_lying_gateway_only_delays_a_wallet() {
     let mut wallet = Wallet::join(&folder.path().join("wallet"), &federation, &[], &seed).unwrap();
     let liar = gateway();
     let honest = network(vec![liar.clone()], PATIENCE);
-    wallet.faucet(&honest, Amount(1000)).await.unwrap();
-    wallet.deposit(&honest, Amount(500)).await.unwrap();
+    assert!(matches!(wallet.faucet(&honest, Amount(1000)).await.unwrap(), Progress::Done(_)));
+    assert!(matches!(wallet.deposit(&honest, Amount(500)).await.unwrap(), Progress::Done(_)));
 
     let mut balance = 500;
     for lie in GatewayLie::ALL {
         // A wallet prefers the route that last answered, so each call starts afresh at the liar.
         let both = || network(vec![liar.clone(), gateway()], PATIENCE);
         liar.turn_on(lie, 1.0);
-        wallet.deposit(&both(), Amount(30)).await.unwrap();
-        wallet.check_held(&both()).await.unwrap();
+        assert!(matches!(wallet.deposit(&both(), Amount(30)).await.unwrap(), Progress::Done(_)));
+        wallet.check_all(&both()).await.unwrap();
 
         // With nowhere else to go, it gives up for now and loses nothing.
         let (told, alone) = (liar.lies_told(), network(vec![liar.clone()], Duration::from_secs(1)));
-        assert!(wallet.redeem(&alone, Amount(7), wallet.address()).await.is_err(), "{lie:?}");
+        let redeemed =
+            wallet.redeem(&alone, Amount(7), Destination::Account(wallet.address().0)).await;
+        assert!(matches!(redeemed, Ok(Progress::Pending { .. })), "{lie:?}");
         while liar.lies_told() == told {
             drop(wallet.resume(&alone).await);
         }
@@ -144,7 +146,10 @@ async fn a_lying_gateway_only_delays_a_wallet() {
         balance += 30 - 7;
         assert_eq!(wallet.balance().unwrap().spendable, Amount(balance), "{lie:?}");
     }
-    assert_eq!(honest.reserve_balance(wallet.address()).await.unwrap(), Amount(1000 - balance));
+    assert_eq!(
+        honest.reserve_balances(&[wallet.address()]).await.unwrap(),
+        [Amount(1000 - balance)]
+    );
 }
 
 /// A rule with a mistyped name never fires. Some metrics appear only with traffic and a conviction.

@@ -37,7 +37,7 @@ pub enum Command {
     /// Step 3: print the invite code with which members join.
     Invite {
         /// A gateway for members to use. May be repeated.
-        #[arg(long = "gateway", value_name = "URL", value_parser = roster::parse_url)]
+        #[arg(long = "gateway", value_name = "URL", value_parser = crate::wallet::gateway_url)]
         gateways: Vec<String>,
 
         #[command(flatten)]

@@ -1,48 +1,65 @@
-//! What the wallet's commands read. Secrets can come by standard input, where others cannot see.
+//! What the wallet's commands read. Secrets come by standard input, where other users cannot see.
 
 use std::io::{self, BufRead, IsTerminal, Read, Write};
 
-use harbormint_protocol::{LockedToken, TextError, Token, limits::TEXT_CHARS_MAX};
-use harbormint_wallet::{Error, Seed};
+use harbormint_protocol::{TextError, limits::PASTED_BYTES_MAX};
+use harbormint_wallet::{AnyToken, Backup, Error, WordsError};
+use rustix::process::{getpgrp, getpid};
 use zeroize::Zeroizing;
 
-/// What a payer may hand over.
-pub enum AnyToken {
-    Open(Token),
-    Locked(LockedToken),
-}
-
-pub fn parse_token(text: &str) -> Result<AnyToken, Error> {
-    match text.parse() {
-        Err(TextError::WrongKind(_)) => Ok(AnyToken::Open(text.parse()?)),
-        locked => Ok(AnyToken::Locked(locked?)),
-    }
-}
-
 /// The argument, or standard input if it is `-`.
-pub fn read_text(argument: &str) -> io::Result<String> {
+pub fn read_token(argument: &str) -> Result<String, Error> {
     if argument != "-" {
         return Ok(argument.into());
     }
-    // Twice the limit leaves room for line breaks.
-    let mut text = Vec::new();
-    io::stdin().take(2 * TEXT_CHARS_MAX as u64).read_to_end(&mut text)?;
-    Ok(String::from_utf8_lossy(&text).into())
+    Ok(read("Paste the token: ", |text| text.parse::<AnyToken>().is_ok())?.to_string())
 }
 
-/// One line from a terminal, or all of a file. That may be a whole backup, as `words` prints it.
-pub fn read_words() -> Result<Seed, Error> {
-    let (mut input, mut words) =
-        (io::stdin().lock().take(WORDS_BYTES_MAX), Zeroizing::<String>::default());
-    let read = if io::stdin().is_terminal() {
-        let _ = write!(io::stderr(), "Your 12 words: ");
-        input.read_line(&mut words)
+/// The words, or a whole backup as `words` prints it.
+pub fn read_backup() -> Result<Zeroizing<String>, Error> {
+    read("Your 12 words: ", |text| {
+        !matches!(text.parse::<Backup>(), Err(Error::Words(WordsError::Count(..12))))
+    })
+}
+
+/// Reads a whole number, which may be in groups of three as the web wallet shows it.
+pub fn amount(text: &str) -> Result<u64, &'static str> {
+    let groups: Vec<_> = text.trim().split(|c: char| c == ',' || c.is_whitespace()).collect();
+    let is_grouped = groups.len() == 1
+        || (1..=3).contains(&groups[0].len()) && groups[1..].iter().all(|it| it.len() == 3);
+    groups
+        .concat()
+        .parse()
+        .ok()
+        .filter(|_| is_grouped)
+        .ok_or("expected a whole number, such as 1250")
+}
+
+/// Whether a person has typed this very command, and so can be asked.
+///
+/// A script may have the terminal too. But only a shell that takes commands from a person makes each
+/// the leader of a process group.
+pub fn is_typed() -> bool {
+    io::stdin().is_terminal() && io::stderr().is_terminal() && getpgrp() == getpid()
+}
+
+/// Asks a person whether to go on. Ctrl-C is heard meanwhile.
+pub async fn confirms() -> bool {
+    let answer = tokio::task::spawn_blocking(|| read("Go on? [y/N] ", |_| true)).await;
+    matches!(answer, Ok(Ok(text)) if ["y", "yes"].contains(&text.trim().to_lowercase().as_str()))
+}
+
+/// All of a file or a pipe. From a terminal, lines until the text `is_whole` or one is empty.
+fn read(prompt: &str, is_whole: impl Fn(&str) -> bool) -> Result<Zeroizing<String>, Error> {
+    let mut input = io::stdin().lock().take(PASTED_BYTES_MAX as u64 + 1);
+    let mut bytes = Zeroizing::new(Vec::new());
+    // This follows a byte-order mark, with which Windows saves text as UTF-16.
+    let decode = |bytes: &[u8]| Zeroizing::new(encoding_rs::UTF_8.decode(bytes).0.into_owned());
+    if io::stdin().is_terminal() {
+        let _ = write!(io::stderr(), "{prompt}");
+        while input.read_until(b'\n', &mut bytes)? > 1 && !is_whole(&decode(&bytes)) {}
     } else {
-        input.read_to_string(&mut words)
-    };
-    words.make_ascii_lowercase();
-    let codes = words.find("hminvite1").unwrap_or(words.len());
-    read.ok().and_then(|_| Seed::from_words(&words[..codes])).ok_or(Error::BadWords)
+        input.read_to_end(&mut bytes)?;
+    }
+    if input.limit() == 0 { Err(TextError::TooLong.into()) } else { Ok(decode(&bytes)) }
 }
-
-const WORDS_BYTES_MAX: u64 = 1024;

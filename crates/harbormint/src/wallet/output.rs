@@ -7,19 +7,63 @@ use std::{
 
 use harbormint_wallet::{Error, Operation};
 
-use super::report::{self, Report};
+use super::{
+    report::{self, Ending, Report},
+    wording,
+};
 
 /// The exit status of an operation that may yet succeed, and so must not be repeated.
 const UNFINISHED: u8 = 3;
 
-/// Prints a command's outcome, after the earlier operations that it `finished` on its way.
-pub fn print(outcome: Result<Report, Error>, finished: &[Operation], as_json: bool) -> ExitCode {
-    let is_ok = outcome.is_ok();
-    let Report { text, aside, mut json, unfinished, deed } =
-        outcome.unwrap_or_else(|error| report::error(&error));
-    let tell_news = || finished.iter().for_each(|operation| tell(&report::news(operation)));
+/// What a command has done or found on its way, however it ends.
+#[derive(Default)]
+pub struct News {
+    /// Earlier operations that have ended.
+    pub finished: Vec<Operation>,
+    pub has_gateways: bool,
+    pub went_direct: bool,
+    pub was_copy: bool,
+    pub needs_backup: bool,
+}
+
+/// Prints a command's outcome, with its `news`.
+pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> ExitCode {
+    let mut report = outcome.unwrap_or_else(|error| report::error(&error));
+    if report.is_mint_silent && news.has_gateways && !news.went_direct {
+        report = report.adding(
+            "If only the gateway is down, `--direct` asks the guardians. They then see your network address.",
+        );
+    }
+    for (is_so, key, words) in [
+        (
+            news.was_copy,
+            "was_copy",
+            "These files were a copy or a backup, so the wallet has restored itself. That moves the \
+             money here from any other copy, takes back unclaimed tokens that were made since the \
+             copy, and changes your address for locked notes.",
+        ),
+        (
+            news.went_direct,
+            "went_direct",
+            "No gateway answered in time, so the wallet went direct. The guardians have seen your \
+             network address.",
+        ),
+        (
+            news.needs_backup,
+            "needs_backup",
+            "If this folder is lost, only your 12 words bring the money back. Write down what \
+             `harbormint wallet words` prints, and then run `harbormint wallet words --confirm`.",
+        ),
+    ] {
+        if is_so {
+            report.json[key] = true.into();
+            report = report.adding(words);
+        }
+    }
+    let Report { text, aside, mut json, ending, deed, .. } = report;
+    let tell_news = || news.finished.iter().for_each(|operation| tell(&wording::news(operation)));
     let printed = if as_json {
-        json["finished"] = finished.iter().map(report::operation_json).collect();
+        json["finished"] = news.finished.iter().map(wording::operation_json).collect();
         write_line(io::stdout(), &json.to_string()).inspect_err(|_| tell_news())
     } else {
         tell_news();
@@ -32,16 +76,15 @@ pub fn print(outcome: Result<Report, Error>, finished: &[Operation], as_json: bo
     if !as_json || printed.is_err() {
         tell(&aside);
     }
-    if unfinished {
-        UNFINISHED.into()
-    } else if is_ok && (printed.is_ok() || deed.is_some()) {
-        ExitCode::SUCCESS
-    } else {
-        ExitCode::FAILURE
+    match ending {
+        Ending::Unfinished => UNFINISHED.into(),
+        Ending::Success if printed.is_ok() || deed.is_some() => ExitCode::SUCCESS,
+        Ending::Success | Ending::Failure => ExitCode::FAILURE,
     }
 }
 
-fn tell(text: &str) {
+/// Writes a line for people, on standard error.
+pub fn tell(text: &str) {
     // There is nowhere left to complain.
     let _ = write_line(io::stderr(), text);
 }

@@ -1,12 +1,20 @@
 //! What the wallet's commands print, for people and as JSON.
 
-use std::{collections::BTreeSet, fmt::Display, time::SystemTime};
+use std::{collections::BTreeSet, fmt::Display};
 
-use harbormint_protocol::{Address, Amount, Invite, LockedToken, Payee, Token, encode};
-use harbormint_wallet::{Balance, Error, Kind, Operation, Status, Wallet};
+use harbormint_protocol::{Address, Amount, Invite, Payee, Token, TrySum};
+use harbormint_wallet::{
+    Balance, Error, Failure, Kind, Operation, Party, Progress, Status, Wallet,
+};
 use serde_json::{Value, json};
 
-const TAKEN_ELSEWHERE: &str = "another device with your 12 words has taken it";
+use super::{
+    consent::Audience,
+    wording::{self, failure_json, operation_json, sentence},
+};
+
+const COPY_IN_USE: &str = "Another copy of this wallet may be in use. `harbormint wallet check --all` \
+                           finds all that it has spent.";
 
 /// One command's result, in both forms.
 #[derive(Default)]
@@ -15,58 +23,139 @@ pub struct Report {
     /// For people only. It goes to standard error, so that `text` can be piped.
     pub aside: String,
     pub json: Value,
-    /// An operation may yet succeed, or may have elsewhere, and so must not be repeated.
-    pub unfinished: bool,
+    pub ending: Ending,
+    pub is_mint_silent: bool,
     /// What the command has done with money. That stands even if the report cannot be printed.
     pub deed: Option<String>,
 }
 
+/// What the exit status says.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Ending {
+    #[default]
+    Success,
+    Failure,
+    /// An operation may yet succeed, or may have elsewhere, and so must not be repeated.
+    Unfinished,
+}
+
+impl Report {
+    /// Adds a line for people.
+    pub fn adding(self, line: &str) -> Self {
+        Self {
+            aside: lines([self.aside, line.into()].into_iter().filter(|it| !it.is_empty())),
+            ..self
+        }
+    }
+
+    /// For a command that could not learn whether a restore elsewhere has taken the money.
+    pub fn unchecked(mut self, silence: &Error) -> Self {
+        if self.ending == Ending::Failure || self.is_mint_silent {
+            return self;
+        }
+        let warning = format!(
+            "This is as of the wallet's last contact, since {silence}. If you have restored your 12 \
+             words on another device since, the money is there, and a token from here is worthless."
+        );
+        self.json["warning"] = warning.as_str().into();
+        Self { is_mint_silent: true, ..self.adding(&warning) }
+    }
+
+    pub fn of_restore(mut self, with_own_words: bool) -> Self {
+        if with_own_words {
+            self = self.adding(
+                "That was with this wallet's own words: none were read. For those of a backup, run \
+                 `harbormint wallet --folder NEW restore < BACKUP`.",
+            );
+        }
+        self.adding(
+            "Your address for locked notes is new: give payers what `harbormint wallet address` \
+             prints now.",
+        )
+    }
+
+    fn of_error(error: Value, ending: Ending, cause: Option<&Error>) -> Self {
+        let aside =
+            format!("error {}: {}", error["code"], error["message"].as_str().unwrap_or_default());
+        let is_mint_silent = matches!(cause, Some(Error::NoAnswer { party: Party::Mint, .. }));
+        Self { aside, json: json!({ "error": error }), ending, is_mint_silent, ..Self::default() }
+    }
+}
+
+/// For a command that has started no operation of its own.
 pub fn error(error: &Error) -> Report {
-    let mut json = json!({ "error": error_json(error) });
-    if let Error::Repeated(first) = error {
-        json["operation"] = operation_json(first);
+    let json = match error {
+        Error::Preparing(failure) => failure_json(failure),
+        _ => json!({ "code": error.code(), "message": error.to_string() }),
+    };
+    let mut report = Report::of_error(json, Ending::Failure, Some(error));
+    match error {
+        Error::Repeated(first) => report.json["operation"] = operation_json(first),
+        Error::Preparing(Failure::Spent { .. }) => report = report.adding(COPY_IN_USE),
+        Error::NoAnswer { .. } | Error::Stopped => {
+            report = report.adding("This command has paid nothing. You can run it again.");
+        }
+        _ => {}
     }
-    let aside = format!("error {}: {error}", error.code());
-    let unfinished = error.unfinished().is_some()
-        || matches!(error, Error::TakenElsewhere { .. } | Error::ClaimedElsewhere);
-    Report { aside, json, unfinished, ..Report::default() }
+    report
 }
 
-/// How an earlier operation has ended on the way of a command.
-pub fn news(operation: &Operation) -> String {
-    let doubt = doubt(operation).map(|doubt| format!(" {doubt}")).unwrap_or_default();
-    format!("Operation {}: {}{doubt}", operation.number, sentence(operation))
-}
-
-/// An operation that was left pending can be in a copy of the files, which may have completed it.
-fn doubt(operation: &Operation) -> Option<&'static str> {
-    match (operation.kind, operation.status) {
-        (_, Status::Unknown) => Some(
-            "If this wallet is a backup or has a copy, that may have finished this very payment: \
-             look there before you ask the payer to pay again.",
-        ),
-        (Kind::Receive | Kind::Accept, Status::Spent) => Some(
-            "If this wallet is a backup or has a copy, that may have received this very token.",
-        ),
-        (Kind::Deposit(_), Status::Spent) => Some("If that device is lost, restore this one."),
-        _ => None,
+/// For a command whose operation has started. This cannot fail: what cannot be read is left out.
+pub fn progress(wallet: &Wallet, progress: &Progress) -> Report {
+    let unfinished = |number: &u64, cause| {
+        let error = json!({ "code": progress.code(), "message": progress.to_string(), "operation": number });
+        Report::of_error(error, Ending::Unfinished, cause)
+    };
+    match progress {
+        Progress::Done(op) if matches!(op.kind, Kind::Lock(_)) => locked(wallet, op),
+        Progress::Done(op) => operation(wallet, op),
+        Progress::Failed(op, failure) => {
+            let mut report = Report::of_error(failure_json(failure), Ending::Failure, None);
+            report.json["operation"] = operation_json(op);
+            match op.kind {
+                Kind::Lock(_) | Kind::Redeem(..) | Kind::Change if op.lost > Amount::ZERO => {
+                    report.adding(COPY_IN_USE)
+                }
+                Kind::Restore(_) => report.adding(&wording::doubt(op).unwrap_or_default()),
+                _ => report,
+            }
+        }
+        Progress::Pending { number, why } => unfinished(number, Some(why)),
+        Progress::InDoubt { number, .. } => unfinished(number, None),
     }
 }
 
-pub fn joined(wallet: &Wallet) -> Report {
+/// Only a person is shown the words, since the output of a script may go to a log.
+pub fn joined(wallet: &Wallet, audience: Audience) -> Result<Report, Error> {
     let (federation, address) = (wallet.federation(), wallet.address().to_string());
     let (name, n, t) = (&federation.charter().name, federation.n(), federation.t());
-    Report {
+    let fee = wallet.fee().0;
+    let report = Report {
         text: format!(
             "Joined {name:?}: {n} guardians, of which any {t} can issue notes.\n\
              Your address at the reserve is {address}"
         ),
-        aside: "\nTo get some notes:\n  harbormint wallet faucet 1000\n  harbormint wallet deposit 1000"
-            .into(),
+        aside: format!(
+            "The mint's fee is {fee} for each new note.\n\n\
+             To get some notes, have money paid to that address, and deposit it. At a mint with play money:\n  \
+             harbormint wallet faucet 1000\n  harbormint wallet deposit 1000\n"
+        ),
         json: json!({
             "federation": federation.id(), "name": name, "guardians": n, "threshold": t,
-            "address": address,
-        }), ..Report::default() }
+            "address": address, "note_fee": fee,
+        }),
+        ..Report::default()
+    };
+    if audience != Audience::Person || wallet.is_backed_up()? {
+        return Ok(report);
+    }
+    let Report { text, aside, .. } = backup(wallet)?;
+    Ok(report.adding(&format!("This is your backup:\n\n{text}\n\n{aside}")))
+}
+
+pub fn backed_up() -> Report {
+    let text = "Those are the right words. Keep them safe, with the invite code.".into();
+    Report { text, json: json!({ "confirmed": true }), ..Report::default() }
 }
 
 pub fn backup(wallet: &Wallet) -> Result<Report, Error> {
@@ -76,13 +165,18 @@ pub fn backup(wallet: &Wallet) -> Result<Report, Error> {
     let balance = wallet.balance()?;
     let not_covered = balance.locked.try_add(balance.unconfirmed)?;
     let asides = [
-        Some("Keep both the words and the invite code: `harbormint wallet restore` needs them. \
-              Whoever has the words can take your money.".into()),
+        Some(
+            "Keep both the words and the invite code: `harbormint wallet restore` needs them. \
+              Whoever has the words can take your money."
+                .into(),
+        ),
         (!paid.is_empty()).then(|| {
-            "To get back a locked token that is not claimed, give its payee's address to `--paid`.".into()
+            "The other lines are the payees of locked payments that may be unclaimed.".into()
         }),
         (not_covered > Amount::ZERO).then(|| {
-            format!("Until `harbormint wallet check` reissues it, this may not cover {not_covered}.")
+            format!(
+                "Until `harbormint wallet check` reissues it, this may not cover {not_covered}."
+            )
         }),
     ];
     Ok(Report {
@@ -96,24 +190,32 @@ pub fn backup(wallet: &Wallet) -> Result<Report, Error> {
 pub fn payee(payee: Payee) -> Report {
     Report {
         text: payee.to_string(),
-        aside: "Notes that are locked to this address are final even offline. It belongs to this \
-                folder alone, and a restore changes it."
-            .into(),
+        aside:
+            "Only you can spend notes that are locked to this address. It belongs to this folder \
+                alone, and a restore changes it."
+                .into(),
         json: json!({ "address": payee.to_string() }),
         ..Report::default()
     }
 }
 
-pub fn account(address: Address, held: Result<Amount, Error>) -> Report {
-    Report {
-        text: address.to_string(),
-        json: json!({ "address": address.to_string(), "amount": held.as_ref().ok() }),
-        aside: match held {
-            Ok(amount) => format!("This account at the reserve holds {amount}."),
-            Err(error) => format!("What it holds is not known: {error}."),
-        },
-        ..Report::default()
-    }
+/// The first of `accounts` is the standing one. Of the others, only those that hold money are shown.
+pub fn account(accounts: &[Address], held: Result<Vec<Amount>, Error>) -> Result<Report, Error> {
+    let text = accounts[0].to_string();
+    let mut json = json!({ "address": text, "amount": null });
+    let aside = match held {
+        Ok(held) => {
+            let total = held.iter().copied().try_sum()?;
+            let rows = accounts.iter().zip(held).filter(|(_, amount)| *amount > Amount::ZERO);
+            let row_json = |(address, amount): (&Address, _)| json!({ "address": address.to_string(), "amount": amount });
+            (json["amount"], json["accounts"]) =
+                (json!(total), rows.clone().map(row_json).collect());
+            let rows = rows.map(|(address, amount)| format!("  {address} {amount}"));
+            lines([format!("Your accounts at the reserve hold {total}.")].into_iter().chain(rows))
+        }
+        Err(error) => format!("What your accounts hold is not known: {error}."),
+    };
+    Ok(Report { text, json, aside, ..Report::default() })
 }
 
 pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
@@ -124,7 +226,7 @@ pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
             balance.unconfirmed,
             "unconfirmed: not yet reissued, so a payer or another device can still spend it",
         ),
-        (balance.locked, "locked to you: final, but not spendable or in your backup until `check`"),
+        (balance.locked, "locked to you: final, spendable and in your backup after `check`"),
         (balance.unclaimed, "sent, and not yet seen spent"),
     ];
     let shown = others.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
@@ -135,11 +237,8 @@ pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
         aside: lines(
             unfinished
                 .iter()
-                .map(|operation| {
-                    let (number, kind, amount) =
-                        (operation.number, kind(operation), operation.amount);
-                    format!("Operation {number} ({kind} {amount}) is not finished.")
-                })
+                .map(wording::unfinished)
+                .chain(wallet.is_copy()?.then(|| format!("Note that {}.", Error::StaleCopy)))
                 .chain(short_of_change(wallet)?),
         ),
         json: json!({
@@ -152,7 +251,18 @@ pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
 }
 
 pub fn checked(wallet: &Wallet) -> Result<Report, Error> {
-    Ok(Report { unfinished: !wallet.pending()?.is_empty(), ..balance(wallet)? })
+    let ending = if wallet.pending()?.is_empty() { Ending::Success } else { Ending::Unfinished };
+    Ok(Report { ending, ..balance(wallet)? })
+}
+
+pub fn checked_payment(wallet: &Wallet, payment: &Operation) -> Report {
+    let text = match payment.status {
+        Status::Unclaimed if payment.lost == Amount::ZERO => {
+            format!("The token for {} is not claimed yet.", payment.amount)
+        }
+        _ => wording::news(payment),
+    };
+    Report { text, json: operation(wallet, payment).json, ..Report::default() }
 }
 
 pub fn checked_token(amount: Amount, spent: Amount, is_for_another: bool) -> Report {
@@ -171,8 +281,7 @@ pub fn checked_token(amount: Amount, spent: Amount, is_for_another: bool) -> Rep
     }
 }
 
-/// The operation is on disk, so this cannot fail. A balance that cannot be read is left out.
-pub fn operation(wallet: &Wallet, operation: &Operation) -> Report {
+fn operation(wallet: &Wallet, operation: &Operation) -> Report {
     let balance = wallet.balance().ok().map(balance_json);
     let mut json = json!({ "operation": operation_json(operation), "balance": balance });
     let text = match (operation.kind, operation.status) {
@@ -188,19 +297,21 @@ pub fn operation(wallet: &Wallet, operation: &Operation) -> Report {
             )
         }
         (Kind::Accept, Status::Pending) => {
-            json["final"] = true.into();
-            json["warning"] = "The backup does not cover it until it is reissued.".into();
+            json["final"] = false.into();
+            json["warning"] = "It is final, and in the backup, only once it is reissued.".into();
             format!(
-                "Accepted {}. The payment is final: nobody else can spend it.\n\
-                 Run `harbormint wallet check` when you are online. Until then you cannot spend it, \
-                 and your backup does not cover it: keep the token.",
+                "Accepted {}. Only you can spend it.\n\
+                 Run `harbormint wallet check` when you are online. That makes it final and spendable, \
+                 unless an exact copy of this wallet has taken the same token. Until then your backup \
+                 does not cover it: keep the token.",
                 operation.amount
             )
         }
         _ => format!("{}{}", sentence(operation), what_is_left(wallet)),
     };
     let deed = Some(format!("Operation {}: {text}", operation.number));
-    Report { text, json, deed, ..Report::default() }
+    let aside = wording::doubt(operation).unwrap_or_default();
+    Report { text, aside, json, deed, ..Report::default() }
 }
 
 pub fn sent(wallet: &Wallet, payment: &Operation, token: &Token) -> Report {
@@ -210,19 +321,13 @@ pub fn sent(wallet: &Wallet, payment: &Operation, token: &Token) -> Report {
     with_token(operation(wallet, payment), token, aside)
 }
 
-pub fn locked(wallet: &Wallet, payment: &Operation, token: &LockedToken) -> Report {
+fn locked(wallet: &Wallet, payment: &Operation) -> Report {
     let (amount, left) = (payment.amount, what_is_left(wallet));
     let aside = format!("Only the payee can take the {amount}, with this token.{left}");
-    with_token(operation(wallet, payment), token, aside)
-}
-
-/// For a balance or a token, if the question whether the wallet is overtaken got no answer.
-pub fn unchecked(mut report: Report) -> Report {
-    let warning = "The mint did not answer, so these notes are not checked. They are worthless if \
-                   your 12 words have been restored on another device.";
-    report.json["warning"] = warning.into();
-    report.aside = lines([report.aside, warning.into()].into_iter().filter(|it| !it.is_empty()));
-    report
+    match wallet.locked_token(payment.number) {
+        Ok(token) => with_token(operation(wallet, payment), &token, aside),
+        Err(why) => progress(wallet, &Progress::Pending { number: payment.number, why }),
+    }
 }
 
 fn with_token(mut report: Report, token: &impl Display, aside: String) -> Report {
@@ -232,21 +337,6 @@ fn with_token(mut report: Report, token: &impl Display, aside: String) -> Report
 
 fn what_is_left(wallet: &Wallet) -> String {
     wallet.balance().map(|it| format!(" You can spend {}.", it.spendable)).unwrap_or_default()
-}
-
-pub fn restored(wallet: &Wallet, restore: &Operation, own_words: bool) -> Report {
-    let asides = [
-        own_words.then_some(
-            "That was with this wallet's own words: none were read. For those of a backup, run \
-             `harbormint wallet --folder NEW restore INVITE`.",
-        ),
-        Some(
-            "Your address for locked notes is new: give payers what `harbormint wallet address` \
-             prints now.",
-        ),
-    ];
-    let aside = lines(asides.into_iter().flatten().map(String::from));
-    Report { aside, ..operation(wallet, restore) }
 }
 
 pub fn token(token: &impl Display, amount: Amount) -> Report {
@@ -259,29 +349,14 @@ pub fn history(newest_first: &[Operation]) -> Report {
         format!("{number:>4}  {when:<12}{kind:<10}{amount:>15}  {status}")
     };
     let rows = newest_first.iter().rev().map(|op| {
-        let status = match (op.failure(), op.status) {
-            (Some(error @ Error::ClaimedElsewhere), _) => format!("made: {error}"),
-            (Some(error), _) => match doubt(op) {
-                Some(doubt) => format!("failed: {error}. {doubt}"),
-                None => format!("failed: {error}"),
-            },
-            (None, Status::Unknown) => {
-                format!("not known: {TAKEN_ELSEWHERE}. {}", doubt(op).unwrap_or_default())
-            }
-            (None, Status::Returning(number)) => format!("being taken back: see {number}"),
-            (None, Status::Returned(number)) if is_partly_spent(op) => {
-                format!("{} spent, the rest returned: see {number}", op.lost)
-            }
-            (None, Status::Returned(number)) => format!("returned: see {number}"),
-            (None, _) if is_partly_spent(op) => format!("{} of it spent", op.lost),
-            (None, _) if op.kind == Kind::Gone => "a token's notes, spent elsewhere".into(),
-            (None, Status::Unclaimed) => "not seen spent".into(),
-            (None, Status::Done) if op.cashed_out() > Amount::ZERO => "paid to your account".into(),
-            (None, _) => status(op).into(),
-        };
-        let status =
-            if op.fee == Amount::ZERO { status } else { format!("{status}, fee {}", op.fee) };
-        row(&op.number.to_string(), &ago(op.began_at_s), kind(op), &op.amount.to_string(), &status)
+        let (number, amount) = (op.number.to_string(), wording::amount(op).to_string());
+        row(
+            &number,
+            &wording::ago(op.began_at_s),
+            wording::kind(op),
+            &amount,
+            &wording::standing(op),
+        )
     });
     Report {
         text: lines([row("#", "when", "what", "amount", "status")].into_iter().chain(rows)),
@@ -302,134 +377,8 @@ fn short_of_change(wallet: &Wallet) -> Result<Option<String>, Error> {
     }))
 }
 
-/// Whether it is a token of which others have spent some, but not all.
-fn is_partly_spent(operation: &Operation) -> bool {
-    operation.kind == Kind::Send && (1..operation.amount.0).contains(&operation.lost.0)
-}
-
-/// How an operation stands.
-fn sentence(operation: &Operation) -> String {
-    let amount = operation.amount;
-    match operation.failure() {
-        Some(error @ Error::ClaimedElsewhere) => {
-            return format!("Deposited {amount}, but {error}.");
-        }
-        Some(error) => return format!("FAILED to {} {amount}: {error}.", kind(operation)),
-        None => {}
-    }
-    let cashed_out = operation.cashed_out();
-    let what = match operation.kind {
-        _ if operation.status == Status::Unknown => format!(
-            "It is NOT KNOWN whether the token for {amount} was a new payment: {TAKEN_ELSEWHERE}."
-        ),
-        _ if cashed_out > Amount::ZERO => format!(
-            "The mint has stopped issuing notes, so {cashed_out} goes to your account at the reserve \
-             instead. That is not private: whoever knows the amount can find your account."
-        ),
-        Kind::Faucet(_) => format!("The faucet put {amount} in your account at the reserve."),
-        Kind::Deposit(_) => format!("Deposited {amount}."),
-        Kind::Lock(_) if operation.status == Status::Unclaimed => {
-            format!("Locked {amount}. `harbormint wallet token {}` prints it.", operation.number)
-        }
-        Kind::Lock(_) => format!("The payee has claimed the token for {amount}."),
-        Kind::Send if is_partly_spent(operation) => format!(
-            "Of the token for {amount}, {} is spent. The mint does not say by whom.",
-            operation.lost
-        ),
-        Kind::Send if operation.status == Status::Unclaimed => {
-            format!(
-                "Put {amount} in a token. `harbormint wallet token {}` prints it.",
-                operation.number
-            )
-        }
-        Kind::Send => format!(
-            "The token for {amount} is spent. The mint does not say by whom: the payee, anyone \
-             else who saw it, or a restore with your 12 words."
-        ),
-        Kind::Overtaken => format!(
-            "Another device with your 12 words has taken {amount}, by a restore or a payment. If \
-             that was not you, someone else has your words."
-        ),
-        Kind::Gone => format!(
-            "Notes worth {amount} have left your balance. They were in a token that the mint did not \
-             reissue, and are now spent. Anyone who had that token can have done it."
-        ),
-        Kind::Restore(_) => format!("Restored notes worth {amount}."),
-        Kind::FindDeposits => "The reserve has answered, and any deposit is taken up.".into(),
-        Kind::Receive | Kind::Accept => format!("Received {amount}."),
-        Kind::Redeem(account) => format!("The reserve paid {amount} to {}.", Address(account)),
-        Kind::Change => format!("Made change for {amount}."),
-    };
-    match operation.fee {
-        Amount::ZERO => what,
-        fee => format!("{what} The mint's fee was {fee}."),
-    }
-}
-
-fn kind(operation: &Operation) -> &'static str {
-    match operation.kind {
-        Kind::Faucet(_) => "faucet",
-        Kind::Deposit(_) => "deposit",
-        Kind::Send => "send",
-        Kind::Lock(_) => "lock",
-        Kind::Receive | Kind::Accept => "receive",
-        Kind::Restore(_) | Kind::FindDeposits => "restore",
-        Kind::Redeem(_) => "redeem",
-        Kind::Change => "change",
-        Kind::Overtaken => "overtaken",
-        Kind::Gone => "gone",
-    }
-}
-
-fn status(operation: &Operation) -> &'static str {
-    match operation.status {
-        Status::Pending => "pending",
-        Status::Unclaimed => "unclaimed",
-        Status::Done if operation.kind == Kind::Send => "spent",
-        Status::Done => "done",
-        Status::Returning(_) => "returning",
-        Status::Returned(_) => "returned",
-        Status::Unknown => "unknown",
-        // The reserve has moved the money, and a member who heard "failed" would deposit again.
-        Status::Spent if matches!(operation.kind, Kind::Deposit(_)) => "elsewhere",
-        Status::Spent | Status::Refused(_) | Status::Closed(_) => "failed",
-    }
-}
-
-fn ago(time_s: u64) -> String {
-    #[expect(clippy::disallowed_methods, reason = "the history is in wall time")]
-    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    match now_s.saturating_sub(time_s) / 60 {
-        0 => "just now".into(),
-        minutes @ ..120 => format!("{minutes} min ago"),
-        minutes @ ..2880 => format!("{} h ago", minutes / 60),
-        minutes => format!("{} d ago", minutes / 1440),
-    }
-}
-
 fn lines(lines: impl Iterator<Item = String>) -> String {
     lines.collect::<Vec<_>>().join("\n")
-}
-
-pub fn operation_json(operation: &Operation) -> Value {
-    let receipts = operation.receipts.iter().map(|receipt| {
-        let (fact, bytes) = (receipt.fact, hex::encode(encode(receipt)));
-        json!({ "request": fact.id, "position": fact.position, "bytes": bytes })
-    });
-    json!({
-        "number": operation.number,
-        "time": operation.began_at_s,
-        "kind": kind(operation),
-        "amount": operation.amount,
-        "fee": operation.fee,
-        "spent": (operation.kind == Kind::Send).then_some(operation.lost),
-        "cashed_out": operation.cashed_out(),
-        "paid": matches!(operation.kind, Kind::Redeem(_)).then(|| operation.paid_out()),
-        "status": status(operation),
-        "error": operation.failure().as_ref().map(error_json),
-        "warning": doubt(operation),
-        "receipts": receipts.collect::<Value>(),
-    })
 }
 
 fn balance_json(Balance { spendable, pending, unconfirmed, locked, unclaimed }: Balance) -> Value {
@@ -437,18 +386,4 @@ fn balance_json(Balance { spendable, pending, unconfirmed, locked, unclaimed }: 
         "spendable": spendable, "pending": pending,
         "unconfirmed": unconfirmed, "locked": locked, "unclaimed": unclaimed,
     })
-}
-
-fn error_json(error: &Error) -> Value {
-    let mut json = json!({ "code": error.code(), "message": error.to_string() });
-    match error {
-        Error::Spent { lost, kept } => (json["lost"], json["kept"]) = (json!(lost), json!(kept)),
-        Error::PartlyPaid { paid, .. } => json["paid"] = json!(paid),
-        Error::TakenElsewhere { number } => json["operation"] = json!(number),
-        _ => {}
-    }
-    if let Some(number) = error.unfinished() {
-        json["operation"] = json!(number);
-    }
-    json
 }

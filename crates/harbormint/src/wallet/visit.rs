@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
-use harbormint_protocol::Amount;
+use harbormint_protocol::{Address, Amount};
 use harbormint_reserve::HttpReserve;
-use harbormint_wallet::{Error, Kind, Network, Operation, Route, Status, Wallet};
+use harbormint_wallet::{
+    AnyToken, Backup, Destination, Doubt, Error, Kind, Network, Operation, Progress, Route, Status,
+    Wallet, Written,
+};
 use tokio::signal::ctrl_c;
 
 use super::{
     Action,
-    input::{AnyToken, parse_token},
+    consent::{Audience, Proposal},
+    output::News,
     report::{self, Report},
 };
 
@@ -20,8 +24,10 @@ const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Visit<'a> {
     pub wallet: Wallet,
     pub network: Network<Route, HttpReserve>,
-    /// Earlier operations that have ended during this command.
-    pub finished: &'a mut Vec<Operation>,
+    pub audience: Audience,
+    /// What the member has given on standard input, for a command that reads words.
+    pub backup: Option<Backup>,
+    pub news: &'a mut News,
 }
 
 impl Visit<'_> {
@@ -33,9 +39,12 @@ impl Visit<'_> {
             Ok(()) = ctrl_c() => None,
             outcome = self.catch_up_and_act(action, &mut begun_after) => Some(outcome),
         };
-        let outcome = outcome.unwrap_or_else(|| Err(self.stopped(begun_after)));
+        let outcome = outcome.unwrap_or_else(|| self.stopped(begun_after));
         // The outcome stands, whatever else cannot be read.
         let _ = self.add_news(before, &was_pending);
+        self.news.went_direct = self.network.went_direct();
+        self.news.needs_backup =
+            action.asks_for_backup() && matches!(self.wallet.is_backed_up(), Ok(false));
         self.network.close().await;
         outcome
     }
@@ -47,39 +56,52 @@ impl Visit<'_> {
         begun_after: &mut Option<u64>,
     ) -> Result<Report, Error> {
         let timeout = self.network.timeout;
-        self.network.timeout = timeout.min(RESUME_TIMEOUT);
+        let is_check = matches!(action, Action::Check { payment: None, .. });
+        self.network.timeout = if is_check { timeout } else { timeout.min(RESUME_TIMEOUT) };
         if action.resumes_first() {
-            self.finished.extend(self.wallet.resume(&self.network).await?);
+            self.news.finished.extend(self.wallet.resume(&self.network).await?);
         }
-        let is_overtaken =
-            if action.asks_if_overtaken() { self.is_overtaken().await? } else { Some(false) };
-        self.network.timeout = timeout;
-        if is_overtaken == Some(true) {
-            self.drop_spent().await?;
-        }
-        *begun_after = Some(self.last_number()?);
-        let outcome = self.act(action).await;
-        let spends_own = matches!(action, Action::Lock { .. } | Action::Redeem { .. });
-        if spends_own && matches!(outcome, Err(Error::Spent { .. })) {
-            self.network.timeout = timeout.min(RESUME_TIMEOUT);
-            // The next `balance` or `check` asks again, if this gets no answer.
-            if matches!(self.is_overtaken().await, Ok(Some(true))) {
-                let _ = self.drop_spent().await;
+        let mut silence = None;
+        if action.reads_notices() {
+            match self.wallet.read_notices(&self.network).await {
+                Err(error @ Error::NoAnswer { .. }) => silence = Some(error),
+                changed => self.news.finished.extend(changed?),
             }
         }
-        if is_overtaken.is_none() { outcome.map(report::unchecked) } else { outcome }
+        self.network.timeout = timeout;
+        if silence.is_none() && action.uses_balance() && self.wallet.is_copy()? {
+            self.update_copy().await?;
+        }
+        *begun_after = Some(self.last_number()?);
+        match silence {
+            None => self.act(action).await,
+            Some(error) if is_check && self.wallet.pending()?.is_empty() => Err(error),
+            Some(error) if is_check => Ok(report::checked(&self.wallet)?.unchecked(&error)),
+            Some(error) => Ok(self.act(action).await?.unchecked(&error)),
+        }
+    }
+
+    /// What it leaves unfinished shows in the balance, and pays nobody.
+    async fn update_copy(&mut self) -> Result<(), Error> {
+        self.audience.agree(Some(Proposal::updating_copy(&self.wallet))).await?;
+        let progress = self.wallet.restore(&self.network, &[]).await?;
+        self.news.was_copy = true;
+        if let Progress::Done(restore) | Progress::Failed(restore, _) = progress {
+            self.news.finished.push(restore);
+        }
+        Ok(())
     }
 
     /// A member who gives up waiting must hear whether the payment will be made all the same.
-    fn stopped(&self, begun_after: Option<u64>) -> Error {
-        let Some(last) = begun_after else { return Error::Stopped };
+    fn stopped(&self, begun_after: Option<u64>) -> Result<Report, Error> {
+        let last = begun_after.ok_or(Error::Stopped)?;
         let is_own = |op: &Operation| op.number > last && op.kind != Kind::Change;
-        let cause = "the command was stopped".into();
-        match self.wallet.pending().map(|pending| pending.into_iter().find(is_own)) {
-            Ok(None) => Error::Stopped,
-            Ok(Some(Operation { number, .. })) => Error::Interrupted { number, cause },
-            Err(_) => Error::MaybeBegun { number: last + 1, cause },
-        }
+        let progress = match self.wallet.pending().map(|all| all.into_iter().find(is_own)) {
+            Ok(None) => return Err(Error::Stopped),
+            Ok(Some(Operation { number, .. })) => Progress::Pending { number, why: Error::Stopped },
+            Err(error) => Progress::InDoubt { number: last + 1, why: Doubt::MaybeWritten(error) },
+        };
+        Ok(report::progress(&self.wallet, &progress))
     }
 
     /// Any step may come upon notes that another device has spent, and a restore finishes earlier work.
@@ -88,79 +110,92 @@ impl Visit<'_> {
         let mut news = self.wallet.history((self.last_number()? + 1 - first) as u32)?;
         let is_in =
             |list: &[Operation], op: &Operation| list.iter().any(|it| it.number == op.number);
+        news.retain(|op| !is_in(&self.news.finished, op));
         news.retain(|op| match op.kind {
             Kind::Overtaken | Kind::Gone => op.number > last_before,
-            _ => {
-                op.status != Status::Pending && is_in(was_pending, op) && !is_in(self.finished, op)
-            }
+            _ => op.status != Status::Pending && is_in(was_pending, op),
         });
-        self.finished.splice(..0, news.into_iter().rev());
+        self.news.finished.splice(..0, news.into_iter().rev());
         Ok(())
     }
 
     async fn act(&mut self, action: &Action) -> Result<Report, Error> {
-        let operation = match *action {
-            Action::Join { .. } => return Ok(report::joined(&self.wallet)),
-            Action::Words => return report::backup(&self.wallet),
-            Action::History { last, .. } => {
-                return Ok(report::history(&self.wallet.history(last)?));
-            }
-            Action::Address => return Ok(report::payee(self.wallet.payee()?)),
+        let (wallet, network) = (&mut self.wallet, &self.network);
+        let mut proposal = Proposal::of(action, wallet)?;
+        if let Action::Deposit { .. } = action {
+            proposal = Proposal::with_transfer_fee(proposal, network.transfer_fee().await?);
+        }
+        self.audience.agree(proposal).await?;
+        let progress = match *action {
+            Action::Join { .. } => return report::joined(wallet, self.audience),
+            Action::Words { .. } => return self.words(),
+            Action::History { last, .. } => return Ok(report::history(&wallet.history(last)?)),
+            Action::Address => return Ok(report::payee(wallet.payee()?)),
             Action::Token { number, .. } => return self.token(number),
-            Action::Lock { amount, ref to } => {
-                let (payment, token) =
-                    self.wallet.lock(&self.network, Amount(amount), to.parse()?).await?;
-                return Ok(report::locked(&self.wallet, &payment, &token));
-            }
-            Action::Restore { ref paid, ref invite } => {
-                let paid = paid.as_deref().map(str::parse).transpose()?;
-                let restore = self.wallet.restore(&self.network, paid).await?;
-                return Ok(report::restored(&self.wallet, &restore, invite.is_none()));
-            }
             Action::Send { amount, offline } => return self.send(Amount(amount), offline).await,
-            Action::Check { token: None, all } => return self.check(all).await,
-            Action::Check { token: Some(ref token), .. } => return self.check_token(token).await,
-            Action::Balance { .. } => return report::balance(&self.wallet),
-            Action::Account => {
-                let address = self.wallet.address();
-                self.network.timeout = self.network.timeout.min(RESUME_TIMEOUT);
-                return Ok(report::account(address, self.network.reserve_balance(address).await));
+            Action::Receive { ref token, offline } => return self.receive(token, offline).await,
+            Action::Check { payment: None, all } => return self.check(all).await,
+            Action::Check { payment: Some(ref it), .. } => return self.check_payment(it).await,
+            Action::Balance { .. } => return report::balance(wallet),
+            Action::Account => return self.account().await,
+            Action::Faucet { amount } => wallet.faucet(network, Amount(amount)).await?,
+            Action::Deposit { amount } => wallet.deposit(network, Amount(amount)).await?,
+            Action::Recover { ref token } => wallet.recover(network, &token.parse()?).await?,
+            Action::TakeBack { number } => wallet.take_back(network, number).await?,
+            Action::Lock { amount, ref to } => {
+                wallet.lock(network, Amount(amount), to.parse()?).await?
             }
-            Action::Faucet { amount } => self.wallet.faucet(&self.network, Amount(amount)).await?,
-            Action::Deposit { amount } => {
-                self.wallet.deposit(&self.network, Amount(amount)).await?
-            }
-            Action::Receive { ref token, offline } => self.receive(token, offline).await?,
-            Action::Recover { ref token } => {
-                self.wallet.recover(&self.network, &token.parse()?).await?
-            }
-            Action::TakeBack { number } => self.wallet.take_back(&self.network, number).await?,
             Action::Redeem { amount, ref to } => {
-                let to = to.as_deref().map_or(Ok(self.wallet.address()), str::parse)?;
-                self.wallet.redeem(&self.network, Amount(amount), to).await?
+                let to = to.as_deref().map(str::parse).transpose()?;
+                let to = to.map_or(Destination::Own, |Address(to)| Destination::Account(to));
+                wallet.redeem(network, Amount(amount), to).await?
+            }
+            Action::Restore { ref paid, .. } => {
+                let mut paid = paid.iter().map(|it| it.parse()).collect::<Result<Vec<_>, _>>()?;
+                paid.extend(self.backup.iter().flat_map(|backup| backup.paid.iter().copied()));
+                wallet.restore(network, &paid).await?
             }
         };
-        Ok(report::operation(&self.wallet, &operation))
+        let report = report::progress(wallet, &progress);
+        Ok(match (action, &progress) {
+            (Action::Restore { .. }, _) => report.of_restore(self.backup.is_none()),
+            (Action::TakeBack { .. }, Progress::Failed(op, _)) if op.lost > Amount::ZERO => report
+                .adding(
+                    "That came too late: the payee, or someone who saw the token, was quicker.",
+                ),
+            _ => report,
+        })
     }
 
-    /// Touches the network only if the notes at hand will not do.
     async fn send(&mut self, amount: Amount, offline: bool) -> Result<Report, Error> {
-        let (payment, token) = match self.wallet.send(amount) {
-            Err(Error::NoChange) if !offline => {
-                self.wallet.make_change(&self.network, amount).await?;
-                self.wallet.send(amount)?
-            }
-            sent => sent?,
-        };
-        Ok(report::sent(&self.wallet, &payment, &token))
+        if !offline {
+            self.wallet.make_change(&self.network, amount).await?;
+        }
+        Ok(match self.wallet.send(amount)?.saved() {
+            Ok((payment, token)) => report::sent(&self.wallet, &payment, &token),
+            Err(in_doubt) => report::progress(&self.wallet, &in_doubt),
+        })
     }
 
-    async fn receive(&mut self, token: &str, offline: bool) -> Result<Operation, Error> {
-        match (parse_token(token)?, offline) {
-            (AnyToken::Open(token), true) => self.wallet.receive_offline(&token),
-            (AnyToken::Open(token), false) => self.wallet.receive(&self.network, &token).await,
-            (AnyToken::Locked(token), true) => self.wallet.accept_offline(&token),
-            (AnyToken::Locked(token), false) => self.wallet.accept(&self.network, &token).await,
+    async fn receive(&mut self, token: &str, offline: bool) -> Result<Report, Error> {
+        let (wallet, network) = (&mut self.wallet, &self.network);
+        // With no network, to write it down is all that was asked.
+        let kept = |written: Written| written.saved().map_or_else(|doubt| *doubt, Progress::Done);
+        let progress = match (token.parse()?, offline) {
+            (AnyToken::Open(token), true) => kept(wallet.receive_offline(&token)?),
+            (AnyToken::Open(token), false) => wallet.receive(network, &token).await?,
+            (AnyToken::Locked(token), true) => kept(wallet.accept_offline(&token)?),
+            (AnyToken::Locked(token), false) => wallet.accept(network, &token).await?,
+        };
+        Ok(report::progress(wallet, &progress))
+    }
+
+    fn words(&self) -> Result<Report, Error> {
+        match &self.backup {
+            Some(written) => {
+                self.wallet.confirm_backup(&written.seed).map(|()| report::backed_up())
+            }
+            None => report::backup(&self.wallet),
         }
     }
 
@@ -175,54 +210,45 @@ impl Visit<'_> {
         })
     }
 
-    async fn check_token(&mut self, token: &str) -> Result<Report, Error> {
-        let token = parse_token(token)?;
-        let own = self.wallet.payee()?;
+    async fn account(&mut self) -> Result<Report, Error> {
+        let accounts = self.wallet.accounts()?;
+        self.network.timeout = self.network.timeout.min(RESUME_TIMEOUT);
+        report::account(&accounts, self.network.reserve_balances(&accounts).await)
+    }
+
+    async fn check_payment(&mut self, payment: &str) -> Result<Report, Error> {
+        if let Ok(number) = payment.parse() {
+            let payment = self.wallet.check_payment(&self.network, number).await?;
+            return Ok(report::checked_payment(&self.wallet, &payment));
+        }
+        let (token, own): (AnyToken, _) = (payment.parse()?, self.wallet.payee()?);
         let is_for_another = matches!(&token, AnyToken::Locked(token) if token.payee != own);
-        let (spent, amount) = match token {
-            AnyToken::Open(token) => {
-                (self.wallet.check_token(&self.network, &token).await?, token.amount()?)
-            }
-            AnyToken::Locked(token) => {
-                (self.wallet.check_locked(&self.network, &token).await?, token.amount()?)
-            }
-        };
-        Ok(report::checked_token(amount, spent, is_for_another))
+        let spent = self.wallet.check_token(&self.network, &token).await?;
+        Ok(report::checked_token(token.amount()?, spent, is_for_another))
     }
 
     async fn check(&mut self, all: bool) -> Result<Report, Error> {
-        self.finished.extend(self.wallet.resume(&self.network).await?);
         match self.ask_and_restock(all).await {
+            Ok(Some(not_done)) => return Ok(report::progress(&self.wallet, &not_done)),
             Err(Error::NoAnswer { .. }) if !self.wallet.pending()?.is_empty() => {}
-            asked => asked?,
+            asked => drop(asked?),
         }
         report::checked(&self.wallet)
     }
 
-    async fn ask_and_restock(&mut self, all: bool) -> Result<(), Error> {
-        if all || self.wallet.is_overtaken(&self.network).await? {
-            self.wallet.check_held(&self.network).await?;
+    /// Returns the request for change that is not done, if there is one.
+    async fn ask_and_restock(&mut self, all: bool) -> Result<Option<Progress>, Error> {
+        if all {
+            self.news.finished.extend(self.wallet.check_all(&self.network).await?);
         }
-        self.finished.extend(self.wallet.check_sent(&self.network).await?);
         // While one request for change has no answer, another would only set more notes aside.
         if self.wallet.pending()?.iter().all(|operation| operation.kind != Kind::Change) {
-            self.finished.extend(self.wallet.restock(&self.network).await?);
+            for progress in self.wallet.restock(&self.network).await? {
+                let Progress::Done(change) = progress else { return Ok(Some(progress)) };
+                self.news.finished.push(change);
+            }
         }
-        Ok(())
-    }
-
-    /// `None` if the mint does not answer.
-    async fn is_overtaken(&mut self) -> Result<Option<bool>, Error> {
-        match self.wallet.is_overtaken(&self.network).await {
-            Err(Error::NoAnswer { .. }) => Ok(None),
-            answer => answer.map(Some),
-        }
-    }
-
-    async fn drop_spent(&mut self) -> Result<(), Error> {
-        self.wallet.check_held(&self.network).await?;
-        self.finished.extend(self.wallet.check_sent(&self.network).await?);
-        Ok(())
+        Ok(None)
     }
 
     fn last_number(&self) -> Result<u64, Error> {

@@ -3,7 +3,9 @@
 #![allow(clippy::unwrap_used, reason = "all of this is a test")]
 
 mod mishaps;
+mod people;
 mod reports;
+mod routes;
 
 use std::{
     fs,
@@ -29,6 +31,20 @@ impl Member {
         let member = Self(folder);
         member.succeeds(&format!("join {invite}"));
         member
+    }
+
+    /// A copy as an image of the disk would give it, which cannot know that it is one.
+    fn image(&self, name: &str) -> Self {
+        let copy = Self(self.0.with_file_name(name));
+        fs::create_dir(&copy.0).unwrap();
+        fs::copy(self.0.join("wallet.sqlite"), copy.0.join("wallet.sqlite")).unwrap();
+        fs::hard_link(self.0.join(self.anchor()), copy.0.join(self.anchor())).unwrap();
+        copy
+    }
+
+    fn anchor(&self) -> std::ffi::OsString {
+        let mut names = fs::read_dir(&self.0).unwrap().map(|file| file.unwrap().file_name());
+        names.find(|name| name.to_string_lossy().starts_with("anchor-")).unwrap()
     }
 
     fn command(&self, arguments: &str) -> Command {
@@ -255,7 +271,7 @@ fn any_next_command_finishes_what_is_pending() {
 }
 
 #[test]
-fn a_locked_payment_is_final_offline_and_the_words_bring_back_the_rest() {
+fn a_locked_payment_is_taken_offline_and_the_words_bring_back_the_rest() {
     let folder = tempfile::tempdir().unwrap();
     let mut local = federation(folder.path());
     let [alice, bob] = ["alice", "bob"].map(|name| Member::join(&local, folder.path().join(name)));
@@ -269,13 +285,13 @@ fn a_locked_payment_is_final_offline_and_the_words_bring_back_the_rest() {
 
     local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
     let accepted = bob.succeeds(&format!("receive --offline {handed}"));
-    assert_eq!((&accepted["final"], &accepted["balance"]["locked"]), (&true.into(), &123.into()));
+    assert_eq!((&accepted["final"], &accepted["balance"]["locked"]), (&false.into(), &123.into()));
     assert_eq!(bob.exits(1, &format!("receive --offline {handed}"))["error"]["code"], 715);
     local.guardians().for_each(|guardian| local.resume(guardian).unwrap());
     assert_eq!(bob.succeeds("check")["balance"]["spendable"], 123);
 
     // Both lose their devices, and with them the second token.
-    let (alice, balance) = alice.restore(&local, &format!("--paid {payee}"));
+    let (alice, balance) = alice.restore(&local, "--direct");
     assert_eq!((&balance["spendable"], &balance["unclaimed"]), (&800.into(), &77.into()));
     assert_eq!(alice.token("token 2"), kept);
     let (bob, balance) = bob.restore(&local, "--direct");
@@ -283,5 +299,7 @@ fn a_locked_payment_is_final_offline_and_the_words_bring_back_the_rest() {
     assert_eq!(bob.exits(1, &format!("receive --offline {handed}"))["error"]["code"], 718);
     assert_eq!(bob.succeeds(&format!("recover {kept}"))["balance"]["spendable"], 200);
     assert_eq!(bob.succeeds("redeem 200")["balance"]["spendable"], 0);
-    assert_eq!(alice.succeeds("check")["balance"]["unclaimed"], 0);
+    // Only a payment that the member names is asked about.
+    assert_eq!(alice.succeeds("check")["balance"]["unclaimed"], 77);
+    assert_eq!(alice.succeeds("check 2")["balance"]["unclaimed"], 0);
 }

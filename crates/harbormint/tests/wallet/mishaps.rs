@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{Read, Write},
     net::TcpListener,
     path::{Path, PathBuf},
     process::{Command, Stdio},
@@ -10,15 +10,19 @@ use std::{
     time::Duration,
 };
 
+use harbormint_protocol::Invite;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::{Member, federation};
 
-/// Builds `syncs.c`.
 fn bad_disk(folder: &Path) -> PathBuf {
-    let (source, library) = (folder.join("syncs.c"), folder.join("syncs.so"));
-    fs::write(&source, include_str!("syncs.c")).unwrap();
+    preloadable(folder, include_str!("syncs.c"))
+}
+
+fn preloadable(folder: &Path, code: &str) -> PathBuf {
+    let (source, library) = (folder.join("shim.c"), folder.join("shim.so"));
+    fs::write(&source, code).unwrap();
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "-o"]).args([&library, &source]);
     assert!(compiler.status().unwrap().success());
@@ -32,9 +36,7 @@ fn a_token_that_was_printed_after_a_kill_outlasts_a_power_cut() {
     let funded = Member::funded(&local, folder.path());
     let mut printed_after_a_kill = 0;
     for sync in 1.. {
-        let alice = Member(folder.path().join(sync.to_string()));
-        fs::create_dir(&alice.0).unwrap();
-        fs::copy(funded.0.join("wallet.sqlite"), alice.0.join("wallet.sqlite")).unwrap();
+        let alice = funded.image(&sync.to_string());
         let succeeds = |arguments, die_at: u32| {
             let mut command = alice.command(arguments);
             command.env("LD_PRELOAD", &disk).env("DIE_AT_SYNC", die_at.to_string());
@@ -60,8 +62,7 @@ fn a_backup_that_is_put_back_after_a_power_cut_does_not_take_a_locked_token_agai
     let shop = Member::join(&local, folder.path().join("shop"));
     let payee = shop.succeeds("address")["address"].as_str().unwrap().to_owned();
     let receive = format!("receive --offline {}", alice.token(&format!("lock 16 --to {payee}")));
-    let mut names = fs::read_dir(&shop.0).unwrap().map(|file| file.unwrap().file_name());
-    let anchor = names.find(|name| name.to_string_lossy().starts_with("anchor-")).unwrap();
+    let anchor = shop.anchor();
     let backup = fs::read(shop.0.join("wallet.sqlite")).unwrap();
 
     assert!(shop.command(&receive).env("LD_PRELOAD", &disk).output().unwrap().status.success());
@@ -76,7 +77,7 @@ fn whichever_sync_fails_a_redemption_with_status_1_is_never_paid_and_any_other_i
     let (local, disk) = (federation(folder.path()), bad_disk(folder.path()));
     let (alice, mut statuses) = (Member::funded(&local, folder.path()), Vec::new());
     // These take it past the commit that writes it down, and past that of the mint's answer.
-    for sync in 1..=12 {
+    for sync in 1..=15 {
         let mut redeem = alice.command("redeem 7 --timeout 600");
         redeem.env("LD_PRELOAD", &disk).env("FAIL_AT_SYNC", sync.to_string());
         statuses.push(redeem.output().unwrap().status.code().unwrap());
@@ -114,7 +115,16 @@ fn a_member_who_gives_up_waiting_hears_whether_the_payment_will_be_made() {
         let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", gateway.local_addr().unwrap());
         let command = alice.start(&format!("{arguments} --gateway {url} --timeout 600"));
-        let _call = gateway.accept().unwrap();
+        // It first asks for the restore notices.
+        let mut held = Vec::new();
+        for mut call in gateway.incoming().map(Result::unwrap) {
+            let mut start = [0; 13];
+            call.read_exact(&mut start).unwrap();
+            held.push(call);
+            if &start != b"POST /notices" {
+                break;
+            }
+        }
         kill_process(Pid::from_child(&command), Signal::INT).unwrap();
         let output = command.wait_with_output().unwrap();
         let said: Value = serde_json::from_slice(&output.stdout).unwrap();
@@ -137,4 +147,23 @@ fn a_command_that_waits_for_its_token_does_not_hold_the_wallet() {
     let token = alice.exits(0, "send 5 --offline --timeout 5")["token"].clone();
     reader.stdin.take().unwrap().write_all(token.as_str().unwrap().as_bytes()).unwrap();
     assert!(reader.wait_with_output().unwrap().status.success());
+}
+
+#[test]
+fn with_no_times_of_birth_a_till_outlasts_chmod_and_a_copy_is_still_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let unborn = preloadable(folder.path(), include_str!("unborn.c"));
+    let [till, copy] = ["till", "copy"].map(|name| Member(folder.path().join(name)));
+    let run = |member: &Member, arguments: &str| {
+        let output = member.command(arguments).env("LD_PRELOAD", &unborn).output().unwrap();
+        assert!(output.status.success());
+        output.stdout
+    };
+    run(&till, &format!("join {} --timeout 600", Invite::new(local.federation(), Vec::new())));
+    let address = run(&till, "address");
+    assert!(Command::new("chmod").args(["-R", "a+rX"]).arg(&till.0).status().unwrap().success());
+    assert!(Command::new("cp").arg("-a").args([&till.0, &copy.0]).status().unwrap().success());
+    assert_eq!(run(&till, "address"), address);
+    assert_ne!(run(&copy, "address"), address);
 }

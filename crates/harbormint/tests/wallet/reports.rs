@@ -1,7 +1,6 @@
 //! The commands tell a member what the wallet knows, and no more.
 
 use std::{
-    fs,
     io::Write,
     path::Path,
     process::{Command, Output},
@@ -52,14 +51,12 @@ fn a_device_that_a_restore_has_overtaken_says_so_and_pays_nobody() {
     let void = old.succeeds("send 100 --offline");
     let receive = format!("receive {} --timeout 600", void["token"].as_str().unwrap());
     assert_eq!(bob.exits(1, &receive)["error"]["code"], 201);
-    let twin = Member(folder.path().join("twin"));
-    fs::create_dir(&twin.0).unwrap();
-    fs::copy(old.0.join("wallet.sqlite"), twin.0.join("wallet.sqlite")).unwrap();
+    let twin = old.image("twin");
 
     let said = old.says("check");
     assert!(said.contains("Another device with your 12 words has taken 900"), "{said}");
-    assert!(said.contains("100 is spent") && !said.contains("claimed"), "{said}");
-    assert_eq!(old.status_of(&void["operation"]), "spent");
+    assert!(said.contains("100 is gone") && said.contains("Ask the payee"), "{said}");
+    assert_eq!(old.status_of(&void["operation"]), "overtaken");
     assert_eq!(old.succeeds("balance --offline")["balance"]["spendable"], 0);
 
     // Any other command has only a few seconds to ask, which a busy machine may not fit into.
@@ -80,23 +77,38 @@ fn a_wallet_that_could_not_learn_whether_it_is_overtaken_says_so() {
     local.guardians().for_each(|guardian| local.pause(guardian).unwrap());
     for command in ["balance", "send 5"] {
         let warning = &alice.exits(0, &format!("{command} --timeout 1"))["warning"];
-        assert!(warning.as_str().is_some_and(|it| it.contains("did not answer")), "{command}");
+        assert!(warning.as_str().is_some_and(|it| it.contains("is not answering")), "{command}");
     }
     assert!(alice.succeeds("balance --offline")["warning"].is_null());
 }
 
-/// The question would show the gateway, beside the account, a note by which it knows the wallet again.
 #[test]
-fn a_command_that_names_the_account_asks_about_no_note_unless_it_is_refused() {
+fn an_overtaken_device_does_not_add_a_deposit_to_money_that_is_gone() {
     let folder = tempfile::tempdir().unwrap();
     let local = federation(folder.path());
     let old = Member::funded(&local, folder.path());
     Member(old.0.clone()).restore(&local, "--direct");
-    for command in ["faucet 5", "deposit 5", "account"] {
-        assert_eq!(old.succeeds(command)["finished"], json!([]), "{command}");
-    }
-    assert_eq!(old.exits(1, "redeem 500 --timeout 600")["error"]["code"], 201);
+    old.succeeds("faucet 5");
+    // A busy machine may not answer in the few seconds that it has, and the wallet then warns.
+    let deposit = old.succeeds("deposit 5");
+    assert!(deposit["balance"]["spendable"] == 5 || deposit["warning"].is_string(), "{deposit}");
     assert_eq!(old.succeeds("check")["balance"]["spendable"], 5);
+}
+
+#[test]
+fn a_backup_that_is_put_back_is_brought_up_to_date_before_it_pays() {
+    let folder = tempfile::tempdir().unwrap();
+    let local = federation(folder.path());
+    let (alice, bob) =
+        (Member::funded(&local, folder.path()), Member::join(&local, folder.path().join("bob")));
+    let backup = Member(folder.path().join("backup"));
+    assert!(Command::new("cp").arg("-a").args([&alice.0, &backup.0]).status().unwrap().success());
+    bob.succeeds(&format!("receive {}", alice.token("send 200")));
+
+    assert_eq!(backup.exits(1, "send 200 --offline")["error"]["code"], 727);
+    let checked = backup.succeeds("check");
+    assert_eq!(json!([checked["balance"]["spendable"], checked["was_copy"]]), json!([800, true]));
+    bob.succeeds(&format!("receive {}", backup.token("send 200")));
 }
 
 #[test]
@@ -108,7 +120,7 @@ fn a_token_that_is_partly_spent_is_called_neither_spent_nor_unclaimed() {
     let mut cut: Token = alice.token("send 65").parse().unwrap();
     cut.notes.retain(|owned| owned.note.denomination.exponent() > 0);
     bob.succeeds(&format!("receive {cut}"));
-    let said = alice.says("check");
+    let said = alice.says("check 3") + &alice.says("balance");
     assert!(said.contains("for 65, 64 is spent") && said.contains(" 1 sent, and not"), "{said}");
     assert!(alice.says("history").contains("64 of it spent"));
     assert_eq!(alice.exits(1, "take-back 3 --timeout 600")["error"]["kept"], 1);
@@ -123,12 +135,7 @@ fn a_backup_warns_that_what_was_pending_in_it_may_not_have_failed() {
     let (alice, shop) =
         (Member::funded(&local, folder.path()), Member::join(&local, folder.path().join("shop")));
     shop.succeeds(&format!("receive --offline {}", alice.token("send 10")));
-    let [first, second] = ["first", "second"].map(|name| {
-        let backup = Member(folder.path().join(name));
-        fs::create_dir(&backup.0).unwrap();
-        fs::copy(shop.0.join("wallet.sqlite"), backup.0.join("wallet.sqlite")).unwrap();
-        backup
-    });
+    let [first, second] = ["first", "second"].map(|name| shop.image(name));
     assert_eq!(shop.succeeds("check")["balance"]["spendable"], 10);
 
     let said = first.says("check");
@@ -181,12 +188,7 @@ fn a_backup_does_not_say_that_a_payout_failed_which_the_original_has_made() {
     let folder = tempfile::tempdir().unwrap();
     let mut local = federation(folder.path());
     let alice = Member::funded(&local, folder.path());
-    let copy = |name| {
-        let copy = Member(folder.path().join(name));
-        fs::create_dir(&copy.0).unwrap();
-        fs::copy(alice.0.join("wallet.sqlite"), copy.0.join("wallet.sqlite")).unwrap();
-        copy
-    };
+    let copy = |name| alice.image(name);
     // This takes the tag that the redemption will ask for.
     let twin = copy("twin");
     twin.succeeds("faucet 1");

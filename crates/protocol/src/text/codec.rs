@@ -9,20 +9,28 @@ use bech32::{Bech32m, Checksum, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zeroize::Zeroizing;
 
-use crate::{decode, encode, limits::TEXT_CHARS_MAX};
+use super::Pasted;
+use crate::{
+    decode, encode,
+    limits::{PASTED_BYTES_MAX, TEXT_CHARS_MAX},
+};
 
 /// Why some text is not what it should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum TextError {
-    #[error("this is not {}, which would begin with \"{}1\"", .0.name(), .0.prefix())]
-    WrongKind(TextKind),
+    #[error("{}", wrong_kind(*wanted, *found))]
+    WrongKind { wanted: TextKind, found: Option<TextKind> },
     #[error("the {} is mistyped or cut short: copy it again, whole", .0.noun())]
     Mistyped(TextKind),
     #[error("the {} was made by a newer version of this program", .0.noun())]
     Version(TextKind),
     #[error("the {} was copied correctly, but what it holds makes no sense", .0.noun())]
     Malformed(TextKind),
+    #[error("the text holds more than one {}: give one at a time", .0.noun())]
+    Several(TextKind),
+    #[error("the text is longer than {PASTED_BYTES_MAX} bytes: give only the part that is needed")]
+    TooLong,
 }
 
 /// The things that have a text form.
@@ -41,12 +49,22 @@ impl TextError {
     /// The number by which documents and other programs know it.
     pub fn code(self) -> u16 {
         match self {
-            Self::WrongKind(_) => 151,
-            Self::Mistyped(_) => 152,
+            Self::WrongKind { .. } => 151,
+            Self::Mistyped(_) | Self::TooLong => 152,
             Self::Version(_) => 153,
             Self::Malformed(_) => 154,
+            Self::Several(_) => 155,
         }
     }
+}
+
+fn wrong_kind(wanted: TextKind, found: Option<TextKind>) -> String {
+    let instead = found.map(|kind| format!("{}, and ", kind.name())).unwrap_or_default();
+    format!(
+        "this is {instead}not {}, which would begin with \"{}1\"",
+        wanted.name(),
+        wanted.prefix()
+    )
 }
 
 const VERSION: u8 = 1;
@@ -63,7 +81,16 @@ impl Checksum for LongBech32m {
 }
 
 impl TextKind {
-    fn prefix(self) -> &'static str {
+    pub(super) const ALL: [Self; 6] = [
+        Self::Invite,
+        Self::Token,
+        Self::Address,
+        Self::Payee,
+        Self::LockedToken,
+        Self::GuardianCode,
+    ];
+
+    pub(super) fn prefix(self) -> &'static str {
         match self {
             Self::Invite => "hminvite",
             Self::Token => "hmtoken",
@@ -89,7 +116,7 @@ impl TextKind {
         match self {
             Self::Invite => "an invite code",
             Self::Token => "a token",
-            Self::Address => "an address",
+            Self::Address => "the address of an account at the reserve",
             Self::Payee => "a payee's address",
             Self::LockedToken => "a locked token",
             Self::GuardianCode => "a guardian's code",
@@ -107,16 +134,9 @@ impl TextKind {
     }
 
     pub(super) fn read<T: BorshDeserialize>(self, text: &str) -> Result<T, TextError> {
-        // Mail and chat programs wrap long lines, and QR codes prefer capitals.
-        let letters = text.chars().filter(|c| !c.is_whitespace()).map(|c| c.to_ascii_lowercase());
-        let text: Zeroizing<String> = Zeroizing::new(letters.take(TEXT_CHARS_MAX + 1).collect());
-        if !text.strip_prefix(self.prefix()).is_some_and(|rest| rest.starts_with('1')) {
-            return Err(TextError::WrongKind(self));
-        }
-        let checked = CheckedHrpstring::new::<LongBech32m>(&text).ok();
-        let checked = checked
-            .filter(|checked| checked.hrp().as_str() == self.prefix())
-            .ok_or(TextError::Mistyped(self))?;
+        let (_, text) = Pasted::new(text)?.only(&[self])?;
+        let checked = CheckedHrpstring::new::<LongBech32m>(&text);
+        let checked = checked.map_err(|_| TextError::Mistyped(self))?;
         checked.validate_segwit_padding().map_err(|_| TextError::Malformed(self))?;
 
         let bytes: Zeroizing<Vec<u8>> = Zeroizing::new(checked.byte_iter().collect());

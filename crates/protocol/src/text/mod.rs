@@ -1,6 +1,7 @@
 //! What people copy and paste: invites, tokens and addresses.
 
 mod codec;
+mod search;
 
 use std::{fmt, str::FromStr};
 
@@ -15,6 +16,7 @@ use crate::{
     LockedToken, Note, Overflow, OwnedNote, Payee, Serial, TrySum, limits::TOKEN_NOTES_MAX,
 };
 pub use codec::{TextError, TextKind};
+pub use search::{Pasted, Sighting};
 
 /// All that a wallet needs to join: which federation file to trust, and where to get it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -83,7 +83,7 @@ async fn the_wallet_stops_tidying_once_it_has_been_refused() {
     while alice.send(Amount(1)).is_ok() {}
     world.state().closed_with = Some(Amount(1000));
 
-    assert_eq!(alice.restock(&network).await.unwrap_err().code(), 203);
+    assert_eq!(alice.restock(&network).await.unwrap()[0].code(), Some(203));
     assert!(alice.restock(&network).await.unwrap().is_empty());
 }
 
@@ -111,7 +111,7 @@ async fn a_token_that_its_payee_spends_after_a_refused_take_back_is_not_called_r
     assert_eq!(alice.redeem(&network, Amount(100), address).await.unwrap_err().code(), 201);
     let history = alice.history(u32::MAX).unwrap();
     let payment = history.iter().find(|op| op.number == payment.number).unwrap();
-    assert_eq!((payment.status, alice.holds()), (Status::Done, spendable(70)));
+    assert_eq!((payment.status, alice.holds()), (Status::Spent, spendable(70)));
 }
 
 #[tokio::test(start_paused = true)]

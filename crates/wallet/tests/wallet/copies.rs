@@ -205,8 +205,8 @@ async fn a_locked_token_pays_one_of_two_copies_that_are_offline() {
     let (mut payer, mut till) = (Member::funded(&world, 100).await, Member::new(&world));
     let (folder, payee) = (tempfile::tempdir().unwrap(), till.payee().unwrap());
     copy_files(till.folder.path(), folder.path());
-    let whole = Member { wallet: Wallet::open(folder.path()).unwrap(), folder };
-    let copies = [till.copy(), whole];
+    let whole = Member { wallet: crate::Calls(Wallet::open(folder.path()).unwrap()), folder };
+    let copies = [till.plain_copy(), whole];
     let (_, paid) = payer.lock(&world.honest(), Amount(8), payee).await.unwrap();
     till.accept_offline(&paid).unwrap();
     for mut copy in copies {
@@ -249,6 +249,38 @@ async fn a_folder_that_is_renamed_keeps_its_address() {
     drop(till.wallet);
     fs::rename(till.folder.path(), parent.path().join("moved")).unwrap();
     assert_eq!(Wallet::open(&parent.path().join("moved")).unwrap().payee().unwrap(), payee);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_put_back_counts_nothing_as_spendable_and_pays_nobody_until_it_is_restored()
+ {
+    let world = World::new(1);
+    let (network, mut alice) = (world.honest(), Member::funded(&world, 5000).await);
+    let (backup, address) = (tempfile::tempdir().unwrap(), alice.address());
+    copy_files(alice.folder.path(), backup.path());
+    Member::new(&world).receive(&network, &alice.send(Amount(1000)).unwrap().1).await.unwrap();
+    copy_files(backup.path(), alice.folder.path());
+
+    // An operation gives the files an anchor of their own, which must not vouch for the old notes.
+    let mut alice = alice.restart();
+    alice.faucet(&network, Amount(1)).await.unwrap();
+    let mut alice = alice.restart();
+    assert_eq!((alice.holds().spendable, alice.holds().unconfirmed), (Amount(0), Amount(5000)));
+    assert_eq!(alice.send(Amount(1000)).unwrap_err().code(), 727);
+    assert_eq!(alice.redeem(&network, Amount(1), address).await.unwrap_err().code(), 727);
+    alice.restore(&network, None).await.unwrap();
+    alice.prove(&world, 4000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_a_device_that_a_restore_has_emptied_needs_no_restore_that_would_empty_the_other()
+{
+    let world = World::new(1);
+    let mut copy = Member::funded(&world, 100).await.plain_copy();
+    Member::with_seed(&world, copy.seed()).restore(&world.honest(), None).await.unwrap();
+    assert!(copy.is_copy().unwrap());
+    assert_eq!(copy.overtaken_by(&world.honest()).await, 100);
+    assert!(!copy.is_copy().unwrap());
 }
 
 /// A file that is there already keeps its inode.

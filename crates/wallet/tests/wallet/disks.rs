@@ -1,9 +1,14 @@
 //! The disk fills up at every write in turn, and the wallet still says what became of the operation.
 
 use harbormint_protocol::Amount;
-use harbormint_wallet::{Balance, Error};
+use harbormint_wallet::Balance;
 
-use crate::{Member, fake::World, token};
+use crate::{
+    Member,
+    calls::NotDone,
+    fake::{Network, World},
+    token,
+};
 
 const WRITES: [(&str, &str); 5] = [
     ("INSERT", "operations"),
@@ -35,7 +40,7 @@ impl Member {
 }
 
 /// `action` changes the balance of 9 by `gain`, unless it fails. Then it must never be done.
-async fn at_each_write(gain: i64, action: impl AsyncFn(&mut Member, &Network) -> Option<Error>) {
+async fn at_each_write(gain: i64, action: impl AsyncFn(&mut Member, &Network) -> Option<NotDone>) {
     let world = World::new(1);
     let network = world.honest();
     for writes in 0.. {
@@ -55,8 +60,6 @@ async fn at_each_write(gain: i64, action: impl AsyncFn(&mut Member, &Network) ->
         }
     }
 }
-
-type Network = harbormint_wallet::Network<crate::fake::Route, crate::fake::Route>;
 
 #[tokio::test(start_paused = true)]
 async fn a_redemption_that_is_said_to_fail_is_never_paid() {

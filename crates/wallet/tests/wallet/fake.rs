@@ -11,17 +11,18 @@ use harbormint_client::{Answer, Error, Issued, Mint, Readings};
 use harbormint_crypto::bls;
 use harbormint_protocol::{
     Acceptance, Account, Amount, Attested, Bulletin, Certificate, Conflict, Dealt, Deposit, Digest,
-    Fact, GuardianId, Header, LedgerHead, LedgerKey, Listing, Nonce, Note, NoticePage, Output,
-    Paid, Position, Proof, Reading, Receipt, Record, Refusal, Rejection, Request, Serial,
-    Statement, Summary, Tag, TransferId, Verified, verify_all,
+    Fact, GuardianId, Header, LedgerHead, LedgerKey, Listing, Memo, Nonce, Note, NoticePage,
+    Output, Paid, Position, Proof, Reading, Receipt, Record, Refusal, Rejection, Request,
+    RestoreNotice, Serial, Statement, Summary, Tag, TransferId, Verified, verify_all,
 };
 use harbormint_reserve::{
     self as reserve, Accounts, LocalReserve, Page, Reserve, SignedTransfer, Transfer,
 };
-use harbormint_wallet::Network;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tokio::sync::Notify;
+
+pub type Network = harbormint_wallet::Network<Route, Route>;
 
 pub struct World {
     pub dealt: Dealt,
@@ -34,6 +35,12 @@ pub struct World {
 pub struct State {
     pub spent: BTreeSet<LedgerKey>,
     pub records: BTreeMap<Tag, Record>,
+    pub memos: BTreeMap<Tag, Memo>,
+    pub notices: Vec<RestoreNotice>,
+    /// Every page of those that was asked for.
+    pub listed: Vec<NoticePage>,
+    /// A route that [lags](Conduct::Lags) shows only checks by guardians that are behind.
+    pub hides_spends: bool,
     /// The `spent` and `records` of the guardians that lag. At first they have executed nothing.
     pub stale: (BTreeSet<LedgerKey>, BTreeMap<Tag, Record>),
     /// What is left to pay out, once the keyset is closed.
@@ -93,6 +100,8 @@ pub enum Conduct {
     BacksOverstater,
     /// Leads to a busy mint, and to guardians that look a tag up one check behind the others.
     Trails,
+    /// Is honest, but has memos recalled by guardians that have executed nothing.
+    Forgets,
 }
 
 #[derive(Clone)]
@@ -110,13 +119,13 @@ impl World {
         Arc::new(Self { dealt, reserve, crashed: Notify::new(), state: Mutex::default() })
     }
 
-    pub fn network(self: &Arc<Self>, mint: &[Conduct], reserve: Conduct) -> Network<Route, Route> {
+    pub fn network(self: &Arc<Self>, mint: &[Conduct], reserve: Conduct) -> Network {
         let routes = mint.iter().map(|conduct| Route(self.clone(), *conduct)).collect();
         let (federation, reserve) = (self.dealt.federation.clone(), Route(self.clone(), reserve));
         Network::new(Arc::new(federation), routes, reserve, Duration::from_secs(30))
     }
 
-    pub fn honest(self: &Arc<Self>) -> Network<Route, Route> {
+    pub fn honest(self: &Arc<Self>) -> Network {
         self.network(&[Conduct::Honest], Conduct::Honest)
     }
 
@@ -156,6 +165,10 @@ impl World {
             denominations: terms.outputs.iter().map(|output| output.denomination).collect(),
         };
         state.spent.extend(verified.input_keys());
+        state.notices.extend(request.restore_notice());
+        if let harbormint_protocol::Inputs::WithMemo(_, _, memo) = request.inputs {
+            state.memos.insert(terms.tag, memo);
+        }
         Ok(self.issue(&verified, state.records.entry(terms.tag).or_insert(record)))
     }
 
@@ -270,6 +283,7 @@ impl Mint for Route {
                 | Conduct::Lags
                 | Conduct::Overstates
                 | Conduct::BacksOverstater
+                | Conduct::Forgets
                 | Conduct::Trails => world.order(request),
             }
         };
@@ -279,7 +293,9 @@ impl Mint for Route {
     async fn check(&self, nonce: Nonce, serials: Vec<Serial>) -> Result<Readings, Error> {
         let Self(world, conduct) = self;
         let (nonce, signers) = match conduct {
-            Conduct::Honest | Conduct::Miscollects | Conduct::Races => (nonce, 3),
+            Conduct::Honest | Conduct::Miscollects | Conduct::Races | Conduct::Forgets => {
+                (nonce, 3)
+            }
             Conduct::Replays => (Nonce([0; 32]), 4),
             _ => (nonce, 1),
         };
@@ -295,6 +311,9 @@ impl Mint for Route {
             let items = serials.iter().map(|&s| (s, spent.contains(&s.ledger_key()))).collect();
             let position = Position(records.len() as u64);
             let stale = Statement::Checked(Reading { nonce, position, items });
+            if world.state().hides_spends {
+                return Ok(Readings(world.attest(stale, 3)));
+            }
             return Ok(world.read([(0, at(now, true)), (1, at(start, true)), (2, stale)]));
         }
         if *conduct == Conduct::BacksOverstater {
@@ -375,14 +394,27 @@ impl Mint for Route {
     }
 
     async fn recall(&self, nonce: Nonce, tags: Vec<Tag>) -> Result<Readings, Error> {
-        let items = tags.into_iter().map(|tag| (tag, None)).collect();
-        let reading = Reading { nonce, position: self.0.position(), items };
-        Ok(Readings(self.0.attest(Statement::Recalled(reading), 3)))
+        let Self(world, conduct) = self;
+        let knows = *conduct != Conduct::Forgets;
+        let memo = |tag| world.state().memos.get(&tag).copied().filter(|_| knows);
+        let items = tags.into_iter().map(|tag| (tag, memo(tag))).collect();
+        let position = if knows { world.position() } else { Position(0) };
+        let said = Statement::Recalled(Reading { nonce, position, items });
+        self.call(async { Ok(Readings(world.attest(said, 3))) }).await
     }
 
     async fn list(&self, nonce: Nonce, page: NoticePage) -> Result<Readings, Error> {
-        let reading = Reading { nonce, position: self.0.position(), items: Vec::new() };
-        Ok(Readings(self.0.attest(Statement::Listed(Listing { page, count: 0, reading }), 3)))
+        let Self(world, conduct) = self;
+        world.state().listed.push(page);
+        let (nonce, signers, all) = match conduct {
+            Conduct::ColludesWithF => (nonce, 1, Vec::new()),
+            Conduct::Replays => (Nonce([0; 32]), 4, Vec::new()),
+            _ => (nonce, 3, world.state().notices.clone()),
+        };
+        let items = page.range().filter_map(|place| all.get(place as usize).copied()).collect();
+        let reading = Reading { nonce, position: world.position(), items };
+        let said = Statement::Listed(Listing { page, count: all.len() as u64, reading });
+        self.call(async { Ok(Readings(world.attest(said, signers))) }).await
     }
 
     async fn accuse(&self, _: Proof) -> Result<(), Error> {
@@ -405,7 +437,8 @@ impl Accounts for Route {
     }
 
     async fn balance(&self, account: Account) -> Result<Amount, reserve::Error> {
-        self.call(self.0.reserve.balance(account)).await
+        // It is read before anything is written down, so a crash here would show nothing.
+        self.0.reserve.balance(account).await
     }
 
     async fn transfers(&self, of: Account, after: u64) -> Result<Vec<Transfer>, reserve::Error> {

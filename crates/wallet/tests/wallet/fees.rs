@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use harbormint_protocol::{Amount, OwnedNote, Token, encode};
-use harbormint_wallet::{Balance, Status};
+use harbormint_wallet::{AnyToken, Balance, Status};
 
 use crate::{
     Member,
-    fake::{Conduct::Honest, World},
+    fake::{
+        Conduct::{Honest, Stalls},
+        World,
+    },
     restores::dies,
     spendable, token,
 };
@@ -174,4 +177,60 @@ async fn a_backup_from_amid_a_redemption_in_parts_finds_that_all_of_it_was_paid(
         assert_eq!(device.resume(&network).await.unwrap()[0].status, Status::Done);
     }
     assert_eq!(shop.at_reserve(&world).await, 4 * NOTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_too_little_to_reissue_is_paid_out_and_not_taken_as_a_fee() {
+    let world = World::with_fee(1, 40);
+    let mut alice = Member::funded(&world, 112).await;
+    let restore = alice.restore(&world.honest(), None).await.unwrap();
+    world.pay_out().await;
+    assert_eq!((restore.fee, restore.net()), (Amount::ZERO, Some(Amount(32))));
+    assert_eq!(alice.at_reserve(&world).await, 32);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_fee_is_what_was_quoted() {
+    let world = World::with_fee(1, 3);
+    let (network, mut alice, mut bob) = (world.honest(), Member::new(&world), Member::new(&world));
+    let (own, payee) = (alice.address(), bob.payee().unwrap());
+    alice.faucet(&network, Amount(1 << 20)).await.unwrap();
+    for price in (1..=12).map(|turn| Amount(turn * 7919 % 1000 + 10)) {
+        let has = |member: &Member| member.holds().spendable.0;
+        let quote = alice.quote_deposit(Amount(4 * price.0)).unwrap();
+        assert_eq!(alice.deposit(&network, Amount(4 * price.0)).await.unwrap().fee, quote);
+
+        let left = has(&alice) - price.0 - alice.quote_send(price).unwrap().0;
+        alice.make_change(&network, price).await.unwrap();
+        let (_, open) = alice.send(price).unwrap();
+        assert_eq!(has(&alice), left);
+        let left = left - price.0 - alice.quote_lock(price).unwrap().0;
+        let (_, locked) = alice.lock(&network, price, payee).await.unwrap();
+        assert_eq!(has(&alice), left);
+        let quote = alice.quote_redeem(price).unwrap();
+        assert_eq!(alice.redeem(&network, price, own).await.unwrap().fee, quote);
+
+        let (had, quote) = (has(&bob), bob.quote_receive(&AnyToken::Open(open.clone())).unwrap());
+        let received = bob.receive(&network, &open).await.unwrap();
+        assert_eq!((received.fee, received.net()), (quote, Some(Amount(has(&bob) - had))));
+        let quote = bob.quote_receive(&AnyToken::Locked(locked.clone())).unwrap();
+        assert_eq!(bob.accept(&network, &locked).await.unwrap().fee, quote);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn online_a_token_is_short_unless_the_fees_or_the_mint_forbid_it() {
+    let notes_for = async |fee, amount, conduct, is_closed: bool| {
+        let world = World::with_fee(1, fee);
+        world.state().closed_with = is_closed.then_some(Amount(0));
+        let mut shop = holding(&world, &[3; 300]);
+        shop.make_change(&world.network(&[conduct], Honest), Amount(amount)).await.unwrap();
+        shop.send(Amount(amount)).unwrap().1.notes.len()
+    };
+    for (fee, amount) in [(0, 960), (0, 2400), (1, 963), (1, 2041), (1, 2300)] {
+        assert!(notes_for(fee, amount, Honest, false).await <= 20 + amount.count_ones() as usize);
+    }
+    assert_eq!(notes_for(1, 2400, Honest, false).await, 300);
+    assert_eq!(notes_for(0, 960, Stalls, false).await, 120);
+    assert_eq!(notes_for(0, 960, Honest, true).await, 120);
 }

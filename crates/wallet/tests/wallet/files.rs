@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use axum::{Json, Router, routing::get};
-use harbormint_protocol::{Amount, Federation, Invite};
+use harbormint_protocol::{Federation, Invite};
 use harbormint_wallet::{Seed, Wallet, fetch_federation};
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -54,9 +54,16 @@ async fn only_the_file_that_the_invite_pins_is_taken() {
     let (liar, fingerprint) = (serve(json!(altered)).await, federation.fingerprint());
 
     let mut invite = Invite { fingerprint, gateways: vec![liar, "junk".into()], guardians: vec![] };
-    assert_eq!(fetch_federation(&invite, Duration::from_secs(1)).await.unwrap_err().code(), 721);
+    assert_eq!(
+        fetch_federation(&invite, &Default::default(), Duration::from_secs(1))
+            .await
+            .unwrap_err()
+            .code(),
+        721
+    );
     invite.guardians.push(serve(json!(federation)).await);
-    let fetched = fetch_federation(&invite, Duration::from_secs(60)).await.unwrap();
+    let fetched =
+        fetch_federation(&invite, &Default::default(), Duration::from_secs(60)).await.unwrap();
     assert_eq!(fetched.fingerprint(), fingerprint);
 }
 
@@ -70,61 +77,30 @@ async fn no_key_of_a_false_file_is_looked_at() {
     let invite = Invite { fingerprint, gateways, guardians: vec![] };
     // A busy machine may need more than one try to hear the answer at all.
     for seconds in 1.. {
-        let said = fetch_federation(&invite, Duration::from_secs(seconds)).await.unwrap_err();
+        let said = fetch_federation(&invite, &Default::default(), Duration::from_secs(seconds))
+            .await
+            .unwrap_err();
         if !said.to_string().contains("time ran out") {
             return assert!(said.to_string().contains("not the one that the invite"), "{said}");
         }
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_wallet_from_before_locked_notes_keeps_its_money_and_gets_an_address() {
-    let world = World::new(1);
-    let Member { wallet, folder } = Member::funded(&world, 9).await;
-    drop(wallet);
-    let downgrade = "ALTER TABLE wallet DROP COLUMN salt; ALTER TABLE notes DROP COLUMN lock;
-                     ALTER TABLE notes DROP COLUMN position; ALTER TABLE notes DROP COLUMN payment;
-                     ALTER TABLE notes DROP COLUMN is_exposed;
-                     UPDATE operations SET operation = substr(operation, 1, length(operation) - 1);
-                     DROP TABLE locked_tokens; PRAGMA user_version = 1;";
-    let file = rusqlite::Connection::open(folder.path().join("wallet.sqlite")).unwrap();
-    file.execute_batch(downgrade).unwrap();
-
-    let alice = Member { wallet: Wallet::open(folder.path()).unwrap(), folder };
-    let (payee, alice) = (alice.payee().unwrap(), alice.restart());
-    assert_eq!((alice.payee().unwrap(), alice.history(9).unwrap().len()), (payee, 2));
-    alice.prove(&world, 9).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_wallet_of_version_4_keeps_its_address_and_knows_its_tokens_and_a_copy_gets_another() {
-    let world = World::new(1);
-    let (mut alice, network) = (Member::funded(&world, 100).await, world.honest());
-    let (payee, (payment, paid)) = (alice.payee().unwrap(), alice.send(Amount(30)).unwrap());
-    world.state().closed_with = Some(Amount(0));
-    assert_eq!(alice.take_back(&network, payment.number).await.unwrap_err().code(), 204);
-    let downgrade = "ALTER TABLE notes DROP COLUMN is_exposed; PRAGMA user_version = 4;";
-    alice.file().execute_batch(downgrade).unwrap();
-
-    assert_ne!(alice.copy().payee().unwrap(), payee);
-    let mut alice = alice.restart();
-    assert_eq!(alice.payee().unwrap(), payee);
-    world.state().spent.extend(paid.plain_notes().iter().map(|note| note.serial.ledger_key()));
-    assert!(alice.check_held(&network).await.unwrap().is_none(), "another device is blamed");
-    assert_eq!(alice.holds().spendable, Amount(70));
-}
-
-/// A kill can leave one, and a backup would be believed for as long as it is there.
-#[tokio::test(start_paused = true)]
-async fn the_opening_that_upgrades_a_wallet_removes_an_old_anchor_too() {
-    let alice = Member::new(&World::new(1));
-    alice.payee().unwrap();
-    let old = alice.folder.path().join("anchor-0000000000000000");
-    fs::write(&old, "").unwrap();
-    let downgrade = "ALTER TABLE notes DROP COLUMN is_exposed; PRAGMA user_version = 4;";
-    alice.file().execute_batch(downgrade).unwrap();
-    let _reopened = alice.restart();
-    assert!(!old.exists());
+#[test]
+fn a_wallet_that_all_could_read_is_closed_but_no_folder_with_other_things_in_it() {
+    let mode = |path: &std::path::Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    for (has_more, folder_mode) in [(false, 0o700), (true, 0o755)] {
+        let alice = Member::new(&World::new(1));
+        let (folder, file) =
+            (alice.folder.path().to_owned(), alice.folder.path().join("wallet.sqlite"));
+        if has_more {
+            fs::write(folder.join("letter"), "").unwrap();
+        }
+        fs::set_permissions(&folder, fs::Permissions::from_mode(0o755)).unwrap();
+        fs::set_permissions(&file, fs::Permissions::from_mode(0o664)).unwrap();
+        let _open = alice.restart();
+        assert_eq!((mode(&folder), mode(&file)), (folder_mode, 0o600));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::Arc};
 
 use harbormint_protocol::{Amount, Request};
-use harbormint_wallet::{Error, Kind};
+use harbormint_wallet::{Kind, Status};
 
 use crate::{
     Member,
@@ -162,7 +162,7 @@ async fn a_deposit_that_a_lost_device_claims_while_the_reserve_is_silent_is_not_
     heir.restore(&world.network(&[Honest], Stalls), None).await.unwrap_err();
     world.order(claim).unwrap();
     let ended = heir.resume(&world.honest()).await.unwrap();
-    let is_told = ended.iter().any(|op| matches!(op.failure(), Some(Error::ClaimedElsewhere)));
+    let is_told = ended.iter().any(|op| op.status == Status::Elsewhere);
     assert!(is_told, "the restore has ended without a word of the deposit");
     heir.restore(&world.honest(), None).await.unwrap();
     heir.prove(&world, 100).await;

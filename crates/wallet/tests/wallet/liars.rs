@@ -26,7 +26,7 @@ async fn the_wallet_goes_past_each_liar() {
         alice.faucet(&network(), Amount(50)).await.unwrap();
         alice.deposit(&network(), Amount(50)).await.unwrap();
         alice.redeem(&network(), Amount(20), address).await.unwrap();
-        assert!(!alice.is_overtaken(&network()).await.unwrap(), "{liar:?}");
+        assert_eq!(alice.overtaken_by(&network()).await, 0, "{liar:?}");
         assert!(alice.check_held(&network()).await.unwrap().is_none(), "{liar:?}");
         Member::new(&world).receive(&network(), &half).await.unwrap();
         assert_eq!(alice.receive(&network(), &whole).await.unwrap_err().code(), 201);
@@ -41,7 +41,7 @@ async fn with_only_liars_the_notes_stay_locked_until_the_truth_is_known() {
         let mut alice = Member::funded(&world, 9).await;
         let address = alice.address();
         let unknown = alice.redeem(&world.network(&[liar], Honest), Amount(5), address).await;
-        assert!(matches!(unknown, Err(Error::Unfinished { party: Party::Mint, .. })), "{liar:?}");
+        assert_eq!(unknown.unwrap_err().waits_for(), Some(Party::Mint), "{liar:?}");
         assert_eq!(alice.holds(), Balance { pending: Amount(5), ..spendable(4) });
 
         // Whatever it said, the liar has the request and can have it ordered at any time.
@@ -60,7 +60,7 @@ async fn an_unsigned_no_from_the_reserve_does_not_end_a_deposit() {
     let mut alice = Member::new(&world);
     alice.faucet(&world.honest(), Amount(50)).await.unwrap();
     let unknown = alice.deposit(&world.network(&[Honest], OrdersAndDenies), Amount(50)).await;
-    assert!(matches!(unknown, Err(Error::Unfinished { party: Party::Reserve, .. })));
+    assert_eq!(unknown.unwrap_err().waits_for(), Some(Party::Reserve));
     alice.resume(&world.honest()).await.unwrap();
     alice.prove(&world, 50).await;
 }
@@ -85,8 +85,8 @@ async fn a_backlog_of_payouts_is_named_at_once_and_holds_up_only_the_redemption(
     let world = World::new(1);
     let (mut alice, began) = (Member::funded(&world, 9).await, Instant::now());
     let (address, full) = (alice.address(), world.network(&[Backlogged, Backlogged], Honest));
-    let waits = alice.redeem(&full, Amount(5), address).await;
-    assert!(matches!(waits, Err(Error::RedemptionWaits { .. })), "{waits:?}");
+    let waits = alice.redeem(&full, Amount(5), address).await.unwrap_err();
+    assert!(matches!(waits.delay(), Some(Error::PayoutsBacklogged)), "{waits:?}");
     assert!(alice.resume(&full).await.unwrap().is_empty());
     alice.receive(&full, &token(&world, &[3])).await.unwrap();
     assert!(began.elapsed() < Duration::from_secs(3));

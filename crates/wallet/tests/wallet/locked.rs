@@ -1,4 +1,4 @@
-//! A payment that is final offline, against a payer who tries everything.
+//! A payment that is taken offline, against a payer who tries everything.
 
 use std::{collections::BTreeSet, sync::Arc};
 

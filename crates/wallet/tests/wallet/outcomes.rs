@@ -1,7 +1,7 @@
 //! What the wallet says of an operation that did not simply succeed.
 
 use harbormint_protocol::{Amount, Token};
-use harbormint_wallet::{Error, Kind, Status};
+use harbormint_wallet::{Cause, Error, Kind, Status};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -66,7 +66,7 @@ async fn a_payment_is_not_called_returned_while_or_after_its_payee_takes_it() {
     assert!(!matches!(alice.history(2).unwrap()[1].status, Status::Returned(_)));
     Member::new(&world).receive(&network, &token).await.unwrap();
     alice.resume(&network).await.unwrap();
-    assert_eq!(alice.history(2).unwrap()[1].status, Status::Done);
+    assert_eq!(alice.history(2).unwrap()[1].status, Status::Spent);
 }
 
 #[tokio::test(start_paused = true)]
@@ -76,8 +76,8 @@ async fn a_deposit_that_a_restore_has_claimed_is_not_called_lost() {
     old.faucet(&network, Amount(20)).await.unwrap();
     assert!(dies(&world, 2, old.deposit(&network, Amount(20))).await);
     Member::with_seed(&world, old.seed()).restore(&network, None).await.unwrap();
-    let failure = old.resume(&network).await.unwrap()[0].failure().unwrap();
-    assert_eq!(failure.to_string(), "another device with your 12 words has claimed this deposit");
+    let ended = old.resume(&network).await.unwrap().remove(0);
+    assert_eq!((ended.status, ended.failure()), (Status::Elsewhere, None));
 }
 
 /// The original asks again under another tag, so the backup's request is not the one that was paid.
@@ -109,23 +109,8 @@ async fn a_payout_that_a_copy_has_made_is_not_called_failed() {
 
         // Another payment of the same notes to the same payee is not taken for that one.
         assert_eq!(pay(&mut earlier).await.code(), 201);
-        assert_eq!(earlier.history(1).unwrap()[0].status, Status::Spent);
+        assert_eq!(earlier.history(1).unwrap()[0].status, Status::Failed(Cause::Spent));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_overtaken_device_notices_from_one_note_even_after_a_larger_has_come_in() {
-    let world = World::new(1);
-    let (network, mut old) = (world.honest(), Member::funded(&world, 1000).await);
-    assert!(!old.is_overtaken(&network).await.unwrap());
-    assert_eq!(world.state().asked.concat().len(), 1);
-
-    Member::with_seed(&world, old.seed()).restore(&network, None).await.unwrap();
-    old.receive(&network, &token(&world, &[20])).await.unwrap();
-    assert!(old.is_overtaken(&network).await.unwrap());
-    assert_eq!(old.check_held(&network).await.unwrap().unwrap().amount, Amount(1000));
-    assert!(!old.is_overtaken(&network).await.unwrap());
-    old.prove(&world, 1 << 20).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -143,7 +128,7 @@ async fn a_device_that_loses_its_last_notes_as_padding_hears_that_it_is_overtake
 
 /// The gateway can tie a payment to its payer's network address if it holds a note that was asked about.
 #[tokio::test(start_paused = true)]
-async fn few_payments_hold_a_note_that_the_mint_was_asked_about() {
+async fn no_payment_holds_a_note_that_the_mint_was_asked_about() {
     let world = World::new(1);
     let (network, mut alice, mut shown) = (world.honest(), Member::new(&world), 0);
     let mut rng = ChaCha20Rng::seed_from_u64(1);
@@ -153,13 +138,12 @@ async fn few_payments_hold_a_note_that_the_mint_was_asked_about() {
         if alice.holds().spendable < price {
             alice.receive(&network, &token(&world, &[14])).await.unwrap();
         }
-        alice.is_overtaken(&network).await.unwrap();
+        alice.read_notices(&network).await.unwrap();
         alice.make_change(&network, price).await.unwrap();
         let (asked, (_, token)) = (world.state().asked.concat(), alice.send(price).unwrap());
         shown += u32::from(token.notes.iter().any(|owned| asked.contains(&owned.note.serial)));
     }
-    println!("{shown} payments of 300");
-    assert!(shown <= 30, "{shown}");
+    assert_eq!(shown, 0);
 }
 
 #[tokio::test(start_paused = true)]

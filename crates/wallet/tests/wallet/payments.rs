@@ -2,7 +2,7 @@
 
 use harbormint_protocol::{Address, Amount, Denomination, KeysetId, Token};
 use harbormint_reserve::Accounts;
-use harbormint_wallet::{Balance, Error, Status, limits::AMOUNT_MAX};
+use harbormint_wallet::{AnyToken, Balance, Error, Failure, Status, limits::AMOUNT_MAX};
 
 use crate::{
     Member,
@@ -22,7 +22,7 @@ async fn money_goes_from_the_reserve_through_two_wallets_and_back() {
     bob.receive_offline(&token.to_string().parse().unwrap()).unwrap();
     assert_eq!(bob.holds(), Balance { unconfirmed: Amount(123), ..spendable(0) });
     assert_eq!(bob.send(Amount(1)).unwrap_err().code(), 712);
-    assert_eq!(bob.check_token(&network, &token).await.unwrap(), Amount(0));
+    assert_eq!(bob.check_token(&network, &AnyToken::Open(token)).await.unwrap(), Amount(0));
     assert_eq!(bob.resume(&network).await.unwrap()[0].status, Status::Done);
     assert_eq!(alice.check_sent(&network).await.unwrap().len(), 1);
 
@@ -42,7 +42,13 @@ async fn change_is_made_when_the_small_notes_run_out() {
     while alice.send(Amount(1)).is_ok() {
         paid += 1;
     }
-    assert!(paid >= 3 && matches!(alice.send(Amount(1)), Err(Error::NoChange)));
+    assert!(
+        paid >= 3
+            && matches!(
+                alice.send(Amount(1)),
+                Err(Error::NoChange { below: None, above: Some(Amount(2)) })
+            )
+    );
     alice.make_change(&world.honest(), Amount(1)).await.unwrap();
     for _ in 0..3 {
         alice.send(Amount(1)).unwrap();
@@ -91,7 +97,7 @@ async fn a_double_spent_token_is_found_out_and_what_is_left_is_kept() {
     carol.receive(&world.honest(), &part).await.unwrap();
 
     let failure = bob.resume(&world.honest()).await.unwrap()[0].failure();
-    assert!(matches!(failure, Some(Error::Spent { lost: Amount(3), kept: Amount(4) })));
+    assert!(matches!(failure, Some(Failure::Spent { lost: Amount(3), kept: Amount(4) })));
     assert_eq!(Member::new(&world).receive(&world.honest(), &whole).await.unwrap_err().code(), 201);
     bob.prove(&world, 4).await;
 }
@@ -119,7 +125,7 @@ async fn two_devices_on_one_seed_lose_nothing() {
 
     // The laptop hands in one note that is spent, and keeps the others.
     let refused = laptop.redeem(&network, Amount(100), address).await;
-    assert!(matches!(refused, Err(Error::Spent { lost: Amount(1), .. })));
+    assert!(matches!(refused.unwrap_err().failure(), Some(Failure::Spent { lost: Amount(1), .. })));
     assert_eq!(laptop.holds(), spendable(99));
 
     // Its next tag is one that the phone has used. Its redemption has passed the one before.
@@ -171,7 +177,10 @@ async fn a_note_that_was_sent_cannot_come_back_worth_more() {
     // The payee buys a large note with the same serial, which the mint signs unseen.
     token.notes[0] = world.dealt.mint(Denomination::new(10).unwrap(), token.notes[0].key.clone());
     let received = alice.receive(&world.honest(), &token).await;
-    assert!(matches!(received, Err(Error::SeenBefore)), "{received:?}");
+    assert!(
+        matches!(received, Err(crate::calls::NotDone::NotStarted(Error::SeenBefore))),
+        "{received:?}"
+    );
     assert_eq!(alice.holds(), Balance { unclaimed: Amount(1), ..spendable(999) });
 }
 

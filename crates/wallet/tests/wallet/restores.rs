@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use harbormint_protocol::{Amount, Payee};
-use harbormint_wallet::{Balance, Error, Kind, Seed, Status, Wallet};
+use harbormint_wallet::{Balance, Kind, Seed, Status, Wallet};
 
 use crate::{
     Member,
@@ -71,7 +71,7 @@ async fn a_liar_can_neither_hide_money_from_a_restore_nor_add_to_it() {
     for liar in [Stalls, Denies, ColludesWithF, Miscollects, Replays] {
         let mut alice = Member::with_seed(&world, Member::funded(&world, 50).await.seed());
         let unknown = alice.restore(&world.network(&[liar], Honest), None).await;
-        assert!(matches!(unknown, Err(Error::Unfinished { .. })), "{liar:?}");
+        assert!(unknown.unwrap_err().waits_for().is_some(), "{liar:?}");
         assert_eq!(alice.holds(), spendable(0), "{liar:?}");
         alice.restore(&world.network(&[liar, Honest], Honest), None).await.unwrap();
         alice.prove(&world, 50).await;
@@ -98,11 +98,11 @@ async fn losing_the_device_at_any_moment_loses_no_money() {
         let died = dies(&world, moment, day).await;
         let last = world.state().seen.last().cloned();
 
-        let mut again = restored(&world, alice.seed(), Some(payee)).await;
+        let mut again = restored(&world, alice.seed(), None).await;
         if let Some(last) = last.filter(|_| is_late) {
             world.order(last).unwrap();
         }
-        again.restore(&network, Some(payee)).await.unwrap();
+        again.restore(&network, None).await.unwrap();
         for payment in again.history(9).unwrap().iter().filter(|op| op.status == Status::Unclaimed)
         {
             bob.accept(&network, &again.locked_token(payment.number).unwrap()).await.unwrap();
@@ -142,7 +142,7 @@ async fn a_restore_that_dies_at_any_moment_loses_no_money() {
         }
         again.prove(&world, 29).await;
         if !died {
-            assert_eq!(moment, 40);
+            assert_eq!(moment, 42);
             break;
         }
     }
@@ -328,8 +328,7 @@ async fn a_late_answer_whose_notes_a_restore_has_taken_is_noticed() {
     phone.receive(&network, &token(&world, &[3])).await.unwrap();
 
     phone.resume(&network).await.unwrap();
-    assert!(phone.is_overtaken(&network).await.unwrap());
-    phone.check_held(&network).await.unwrap();
+    assert_eq!(phone.overtaken_by(&network).await, 64);
     phone.prove(&world, 8).await;
 }
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use harbormint_protocol::Amount;
-use harbormint_wallet::{Balance, Error, Party};
+use harbormint_wallet::{Balance, Party};
 use tokio::time::Instant;
 
 use crate::{
@@ -60,7 +60,7 @@ async fn a_restore_brings_back_the_notes_without_the_reserve_and_the_deposits_la
 
     let mut heir = Member::with_seed(&world, lost.seed());
     let unfinished = heir.restore(&world.network(&[Honest], Stalls), None).await;
-    assert!(matches!(unfinished, Err(Error::Unfinished { party: Party::Reserve, .. })));
+    assert_eq!(unfinished.unwrap_err().waits_for(), Some(Party::Reserve));
     assert_eq!(heir.holds(), spendable(100));
     heir.resume(&world.honest()).await.unwrap();
     heir.prove(&world, 120).await;

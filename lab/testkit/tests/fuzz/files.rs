@@ -7,7 +7,7 @@ use harbormint_crypto::tweak::BaseKey;
 use harbormint_fuzz::Target;
 use harbormint_protocol::*;
 use harbormint_testkit::{bench::Workload, history::Event};
-use harbormint_wallet::{Kind, Operation, Seed, Status};
+use harbormint_wallet::{Cause, Kind, Operation, Seed, Status};
 
 use crate::samples::*;
 
@@ -80,11 +80,22 @@ fn recovery_words() {
 /// A row of the wallet's database. The other rows hold parts of this, or of a token.
 #[test]
 fn wallet_operations() {
-    let row = |kind: Kind, in_flight: Option<(u64, Arc<Request>)>| {
+    let row = |kind: Kind, in_flight: Vec<(u64, Arc<Request>)>| {
         let (amount, receipts) = (Amount(3), vec![certify(acceptance())]);
-        (1u64, 2u64, kind, amount, Status::Spent, amount, amount, receipts, in_flight, true)
+        (
+            1u64,
+            2u64,
+            kind,
+            amount,
+            Status::Failed(Cause::Spent),
+            amount,
+            amount,
+            receipts,
+            in_flight,
+            true,
+        )
     };
-    let seeds = [row(Kind::Receive, Some((1, spend()))), row(Kind::Restore(Some(payee())), None)];
+    let seeds = [row(Kind::Receive, vec![(1, spend())]), row(Kind::Lock(payee()), vec![])];
     target("wallet operation", seeds).run(canonical, |it: Operation| drop(it.failure()));
 }
 

@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use harbormint_protocol::{Account, Amount, Conflict, Note, Request, RequestId, decode};
 use harbormint_reserve::Accounts;
-use harbormint_wallet::{Balance, Error, Kind, Operation, Status};
+use harbormint_wallet::{Balance, Cause, Destination, Failure, Kind, Operation, Status};
 
 use super::{Day, Device, FUNDS};
-use crate::{Member, fake::World};
+use crate::{Member, calls::Said, fake::World};
 
 /// The member's requests that the mint has accepted.
 type Accepted = BTreeMap<RequestId, Arc<Request>>;
@@ -16,7 +16,7 @@ type Accepted = BTreeMap<RequestId, Arc<Request>>;
 /// and `asked_back` what was unclaimed of the payment that it was to take back.
 pub fn what_was_said(
     world: &World,
-    said: &Result<(), Error>,
+    said: &Said<()>,
     begun: &[Operation],
     before: Balance,
     after: Balance,
@@ -24,24 +24,30 @@ pub fn what_was_said(
 ) {
     let own =
         begun.iter().find(|op| !matches!(op.kind, Kind::Change | Kind::Overtaken | Kind::Gone));
+    let failure = said.as_ref().err().and_then(|error| error.failure());
     match said {
         Ok(()) => assert!(own.unwrap().failure().is_none()),
         Err(error) if error.unfinished().is_some() => {
             let Operation { number, status, .. } = *own.unwrap();
             assert_eq!((Some(number), status), (error.unfinished(), Status::Pending));
         }
-        Err(Error::TakenElsewhere { .. }) => assert_eq!(own.unwrap().status, Status::Unknown),
+        Err(error) if own.is_some_and(|own| own.status == Status::Elsewhere) => {
+            assert_eq!(error.code(), 201)
+        }
+        Err(error) if error.code() == 726 => assert_eq!(own.unwrap().status, Status::Unknown),
         // The notes of a token have joined the balance, or wait as locked ones.
-        Err(Error::Closed(Conflict::Overdraft))
-            if matches!(own.unwrap().kind, Kind::Receive | Kind::Accept) =>
+        Err(_)
+            if failure == Some(Failure::Closed(Conflict::Overdraft))
+                && matches!(own.unwrap().kind, Kind::Receive | Kind::Accept) =>
         {
             assert!(!world.state().overdrafts.is_empty());
             assert_eq!(own.unwrap().status, OVERDRAWN);
         }
         // A token was partly spent, and the rest has gone to the member's account.
-        Err(Error::PartlyPaid { paid, .. }) if own.unwrap().kind == Kind::Receive => {
+        Err(error) if error.code() == 723 && own.unwrap().kind == Kind::Receive => {
+            let Some(Failure::PartlyPaid { paid, .. }) = failure else { panic!("{error}") };
             let own = own.unwrap();
-            assert_eq!((own.status, paid.0), (Status::Spent, own.amount.0 - own.lost.0));
+            assert_eq!((own.status, paid.0), (SPENT, own.amount.0 - own.lost.0));
             let unclaimed = before.unclaimed.try_sub(asked_back).unwrap();
             assert_eq!(Balance { unclaimed, ..before }, after);
         }
@@ -64,14 +70,14 @@ impl Day {
             let history = device.member.history(u32::MAX).unwrap();
             for operation in &history {
                 self.judge_status(device, operation, &history, &accepted);
-                let is_payment = matches!(operation.kind, Kind::Redeem(_) | Kind::Lock(_));
+                let is_payment = matches!(operation.kind, Kind::Redeem(..) | Kind::Lock(_));
                 if is_payment && operation.status != Status::Pending {
                     let is_made = operation.failure().is_none();
                     let first = self.endings.entry(device.names[&operation.number]);
                     assert_eq!(*first.or_insert(is_made), is_made, "copies disagree");
                 }
                 // Two devices can make the same claim of a deposit, and then neither counts its notes.
-                let is_salted = !matches!(operation.kind, Kind::Deposit(_));
+                let is_salted = !matches!(operation.kind, Kind::Deposit(..));
                 // A restore shows an old locked payment again, with its receipt.
                 if is_salted && !matches!(operation.kind, Kind::Lock(_)) {
                     for receipt in &operation.receipts {
@@ -110,7 +116,7 @@ impl Day {
         let seen = self.world.state().seen.clone();
         seen.into_iter().for_each(|request| _ = self.world.order(request).unwrap());
         let mut heir = Member::with_seed(&self.world, self.devices[0].member.seed());
-        if let Err(error) = heir.restore(&self.world.honest(), Some(self.shop)).await {
+        if let Err(error) = heir.restore(&self.world.honest(), None).await {
             assert!(error.code() == 204 && !self.unpaid().is_empty(), "{error}");
         }
 
@@ -134,8 +140,11 @@ impl Day {
     /// They join a balance, though others know them.
     pub(super) fn unpaid(&self) -> Vec<Note> {
         let state = self.world.state();
-        let is_cash_out =
-            |it: &&Arc<Request>| it.terms.payout.is_some_and(|to| to.account == self.account);
+        let is_cash_out = |it: &&Arc<Request>| {
+            it.terms
+                .payout
+                .is_some_and(|to| to.account.0 == self.keys.payout(it.inputs.digest()).public().0)
+        };
         state
             .overdrafts
             .iter()
@@ -167,12 +176,19 @@ impl Day {
                 assert!(op.receipts.is_empty() && !self.world.state().overdrafts.is_empty())
             }
             (Kind::Accept, status) => assert!(matches!(status, Status::Pending | Status::Done)),
-            (Kind::Redeem(to), Status::Done) => assert_eq!(self.paid_to(to), op.amount.0),
-            (Kind::Redeem(to), Status::Spent | Status::Closed(_)) => {
+            (Kind::Redeem(Destination::Account(to), _), Status::Done) => {
+                assert_eq!(self.paid_to(to), op.amount.0)
+            }
+            (Kind::Redeem(Destination::Account(to), _), Status::Failed(_)) => {
                 assert_eq!(self.paid_to(to), 0)
             }
-            (Kind::Redeem(to), _) => assert!([0, op.amount.0].contains(&self.paid_to(to))),
-            (Kind::Receive | Kind::Restore(_) | Kind::Deposit(_), Status::Done | Status::Spent) => {
+            (Kind::Redeem(Destination::Account(to), _), _) => {
+                assert!([0, op.amount.0].contains(&self.paid_to(to)))
+            }
+            (
+                Kind::Receive | Kind::Restore(_) | Kind::Deposit(..),
+                Status::Done | SPENT | Status::Elsewhere,
+            ) => {
                 assert_eq!(handed_in(op), op.amount.0 - op.lost.0);
                 assert_eq!(op.status == Status::Done, op.lost == Amount::ZERO);
             }
@@ -184,7 +200,7 @@ impl Day {
                 assert!(op.lost.0 <= self.spent(&self.outgoing[&name].plain_notes()));
                 let numbered = |number| history.iter().find(|op| op.number == number).unwrap();
                 match status {
-                    Status::Done => assert_eq!(op.lost, op.amount),
+                    Status::Spent | Status::Overtaken => assert_eq!(op.lost, op.amount),
                     Status::Returning(number) => {
                         assert_eq!(numbered(number).status, Status::Pending)
                     }
@@ -239,7 +255,8 @@ impl Day {
 }
 
 const SPENDABLE: &str = "state = 0";
-const OVERDRAWN: Status = Status::Closed(Conflict::Overdraft);
+const OVERDRAWN: Status = Status::Failed(Cause::Closed(Conflict::Overdraft));
+const SPENT: Status = Status::Failed(Cause::Spent);
 
 impl Device {
     fn notes(&self, condition: &str) -> Vec<Note> {
@@ -254,11 +271,11 @@ impl Device {
 fn gain(op: &Operation) -> i64 {
     let amount = op.amount.0 as i64;
     let moved = match (op.kind, op.status) {
-        (Kind::Deposit(_) | Kind::Receive | Kind::Accept, _) => amount,
+        (Kind::Deposit(..) | Kind::Receive | Kind::Accept, _) => amount,
         (Kind::Send, Status::Unclaimed) => 0,
         (Kind::Send | Kind::Overtaken | Kind::Gone, _) => return -amount,
         (Kind::Lock(_), Status::Done) => -amount,
-        (Kind::Redeem(_), _) if !op.receipts.is_empty() => -amount,
+        (Kind::Redeem(..), _) if !op.receipts.is_empty() => -amount,
         _ => 0,
     };
     moved - (op.lost.0 + op.fee.0 + op.cashed_out().0) as i64

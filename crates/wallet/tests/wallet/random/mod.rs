@@ -13,12 +13,13 @@ use std::{collections::BTreeMap, env, pin::pin, sync::Arc};
 
 use harbormint_protocol::{Account, Address, Amount, LockedToken, Note, Payee, RequestId, Token};
 use harbormint_reserve::Accounts;
-use harbormint_wallet::{Error, Kind, Operation, Status, Wallet};
+use harbormint_wallet::{Error, Keys, Kind, Operation, Status, Wallet};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
     Member,
+    calls::{Calls, NotDone, Said},
     fake::{
         Call,
         Conduct::{self, Honest},
@@ -69,8 +70,8 @@ struct Day {
     /// If given, liars come before the honest route, and the keyset may be closed with so much left.
     closes_with: Option<Amount>,
     devices: Vec<Device>,
-    /// The member's own, at the reserve.
-    account: Account,
+    /// Of the member's words.
+    keys: Keys,
     /// To whom the member locks notes.
     shop: Payee,
     /// The tokens that payers have made for the member, and may show again.
@@ -146,7 +147,7 @@ impl Day {
             world,
             rng: ChaCha20Rng::seed_from_u64(seed),
             closes_with,
-            account: member.address().0,
+            keys: member.seed().keys(member.federation().id()),
             devices: vec![Device::new(member)],
             shop,
             incoming: Vec::new(),
@@ -227,10 +228,7 @@ impl Day {
 
     async fn try_action(&mut self, index: usize, action: Action, fault: Fault, step: u8) {
         let mut device = self.devices.remove(index);
-        let searches = |op: &Operation| match op.kind {
-            Kind::Restore(_) => op.amount == Amount::ZERO,
-            kind => kind == Kind::FindDeposits,
-        };
+        let searches = |op: &Operation| matches!(op.kind, Kind::SEARCHING | Kind::FindDeposits);
         if action == Action::Restore || device.member.pending().unwrap().iter().any(searches) {
             self.devices.iter_mut().for_each(|other| other.may_be_stale = true);
         }
@@ -276,7 +274,7 @@ impl Day {
 
         let begun = device.name_operations(step);
         if let Some(said) = &said {
-            let code = said.as_ref().err().map(Error::code);
+            let code = said.as_ref().err().map(NotDone::code);
             if action == Action::Restore && matches!(code, None | Some(201 | 722)) {
                 (device.may_be_stale, device.has_twin) = (false, false);
             } else if action == Action::Check && code.is_none() && fault == Fault::None {
@@ -322,17 +320,17 @@ impl Day {
 
     async fn act(
         &mut self,
-        member: &mut Wallet,
+        member: &mut Calls,
         routes: &[Conduct],
         action: Action,
         step: u8,
-    ) -> Result<(), Error> {
+    ) -> Said<()> {
         let network = self.world.network(routes, Honest);
         let amount = Amount(self.rng.random_range(1..400));
         match action {
             Action::Deposit => member.deposit(&network, Amount(3 * amount.0)).await.map(drop),
             Action::Receive => member.receive(&network, &self.payment()).await.map(drop),
-            Action::ReceiveOffline => member.receive_offline(&self.payment()).map(drop),
+            Action::ReceiveOffline => Ok(member.receive_offline(&self.payment()).map(drop)?),
             Action::Accept => {
                 let payee = member.payee()?;
                 let notes = vec![locked::note(&self.world, &payee, step, 6, 6)];
@@ -341,7 +339,7 @@ impl Day {
             }
             Action::Send => {
                 member.make_change(&network, Amount(amount.0 + 3)).await?;
-                member.send(Amount(amount.0 + 3)).map(drop)
+                Ok(member.send(Amount(amount.0 + 3)).map(drop)?)
             }
             Action::TakeBack => {
                 let payment = last_unclaimed(member)?;
@@ -357,15 +355,13 @@ impl Day {
                 }
                 said.map(drop)
             }
-            Action::Resume => member.resume(&network).await.map(drop),
+            Action::Resume => Ok(member.resume(&network).await.map(drop)?),
             Action::Check => {
                 member.resume(&network).await?;
-                if member.is_overtaken(&network).await? {
-                    member.check_held(&network).await?;
-                }
-                member.check_sent(&network).await.map(drop)
+                member.read_notices(&network).await?;
+                Ok(member.check_sent(&network).await.map(drop)?)
             }
-            Action::Restore => member.restore(&network, Some(self.shop)).await.map(drop),
+            Action::Restore => member.restore(&network, None).await.map(drop),
         }
     }
 

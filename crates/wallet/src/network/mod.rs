@@ -1,6 +1,9 @@
 //! Asking the mint and the reserve. Only answers that verify get past this file.
 
+mod notices;
+
 use std::{
+    collections::BTreeSet,
     panic::resume_unwind,
     sync::{
         Arc,
@@ -12,8 +15,8 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use harbormint_client::{Answer, Issued, Mint};
 use harbormint_protocol::{
-    Address, Amount, Certificate, Deposit, Federation, Nonce, Note, Position, Receipt, Record,
-    Request, Serial, Summary, Tag, limits::READ_ITEMS_MAX,
+    Account, Address, Amount, Certificate, Deposit, Federation, Memo, Nonce, Note, Position,
+    Reading, Receipt, Record, Request, Serial, Statement, Summary, Tag, limits::READ_ITEMS_MAX,
 };
 use harbormint_reserve::{
     self as reserve, Accounts, HttpReserve, Refusal, Reserve, SignedTransfer, Transfer,
@@ -28,15 +31,22 @@ use crate::{Error, Miss, Party, Routes, limits::QUESTIONS_AT_ONCE_MAX};
 pub struct Network<M, R> {
     federation: Arc<Federation>,
     mint: Routes<M>,
+    /// How many of the routes to the mint a question may take that no payment depends on.
+    question_routes: usize,
     reserve: Routes<R>,
     /// How long each question is asked for before the wallet gives up for now.
     pub timeout: Duration,
 }
 
 impl<M> Network<M, HttpReserve> {
-    /// What an account at the reserve holds now.
-    pub async fn reserve_balance(&self, Address(account): Address) -> Result<Amount, Error> {
-        self.reserve.ask(self.timeout, async |at| Ok(at.current_balance(account).await?.0)).await
+    /// What each of these accounts at the reserve holds now.
+    pub async fn reserve_balances(&self, accounts: &[Address]) -> Result<Vec<Amount>, Error> {
+        let ask = |&Address(account)| {
+            self.reserve.ask(self.timeout, move |at| async move {
+                Ok(at.current_balance(account).await?.0)
+            })
+        };
+        at_once(accounts.iter().map(ask)).await
     }
 }
 
@@ -45,7 +55,33 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     pub fn new(federation: Arc<Federation>, routes: Vec<M>, reserve: R, timeout: Duration) -> Self {
         let (mint, reserve) =
             (Routes::new(Party::Mint, routes), Routes::new(Party::Reserve, vec![reserve]));
-        Self { federation, mint, reserve, timeout }
+        Self { federation, question_routes: mint.all().len(), mint, reserve, timeout }
+    }
+
+    /// Keeps all but the first `count` routes to the mint for payments that get no answer otherwise.
+    pub fn with_fallbacks_after(self, count: usize) -> Self {
+        Self { question_routes: count, ..self }
+    }
+
+    /// What the reserve says that it charges the sender of each transfer.
+    pub async fn transfer_fee(&self) -> Result<Amount, Error> {
+        self.reserve.ask(self.timeout, |at| async move { Ok(at.terms().await?.transfer_fee) }).await
+    }
+
+    /// This network without its fallbacks. No mere question is worth showing the guardians the
+    /// member's address.
+    pub(crate) fn for_questions(&self) -> Self {
+        Self {
+            federation: self.federation.clone(),
+            mint: self.mint.first(self.question_routes),
+            reserve: self.reserve.first(1),
+            ..*self
+        }
+    }
+
+    /// What an account holds, or held a while ago.
+    pub(crate) async fn balance(&self, account: Account) -> Result<Amount, Error> {
+        self.reserve.ask(self.timeout, |at| async move { Ok(at.balance(account).await?) }).await
     }
 
     pub(crate) fn routes(&self) -> &[M] {
@@ -65,10 +101,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     }
 
     /// Every transfer that was made from an account.
-    pub(crate) async fn transfers<'a>(
-        &'a self,
-        Address(of): Address,
-    ) -> Result<Vec<Transfer>, Error> {
+    pub(crate) async fn transfers<'a>(&'a self, of: Account) -> Result<Vec<Transfer>, Error> {
         let mut transfers = Vec::new();
         loop {
             let after = transfers.len() as u64;
@@ -133,12 +166,33 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         Ok(at_once(parts).await?.concat())
     }
 
+    /// The memo of the request that was accepted under each tag, at the position beside it.
+    pub(crate) async fn memos(
+        &self,
+        requests: &[(Tag, Position)],
+    ) -> Result<Vec<Option<Memo>>, Error> {
+        let parts: Vec<_> = (requests.chunks(READ_ITEMS_MAX))
+            .map(|part| self.mint.ask(self.timeout, move |mint| self.recall(mint, part)))
+            .collect();
+        Ok(at_once(parts).await?.concat())
+    }
+
     /// Whether each note is spent.
     pub(crate) async fn check(&self, serials: &[Serial]) -> Result<Vec<bool>, Error> {
         let parts: Vec<_> = (serials.chunks(READ_ITEMS_MAX))
             .map(|part| self.mint.ask(self.timeout, move |mint| self.read(mint, part)))
             .collect();
         Ok(at_once(parts).await?.concat())
+    }
+
+    /// Those of `serials` that are spent. They are asked about sorted, so that the order says nothing.
+    pub(crate) async fn spent_of(
+        &self,
+        serials: impl IntoIterator<Item = Serial>,
+    ) -> Result<BTreeSet<Serial>, Error> {
+        let serials = Vec::from_iter(BTreeSet::from_iter(serials));
+        let spent = self.check(&serials).await?;
+        Ok(serials.into_iter().zip(spent).filter(|(_, spent)| *spent).map(|(it, _)| it).collect())
     }
 
     /// Sees that the mint answers. Notes that are set aside for one that does not cannot pay offline.
@@ -208,6 +262,39 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         let free: Vec<_> = free.map(|(tag, _)| *tag).collect();
         let is_current = since.is_none_or(|at| readings.show_free(&self.federation, &free, at));
         is_current.then_some(records).ok_or_else(behind)
+    }
+
+    async fn recall(
+        &self,
+        mint: &M,
+        requests: &[(Tag, Position)],
+    ) -> Result<Vec<Option<Memo>>, Miss> {
+        let tags: Vec<_> = requests.iter().map(|(tag, _)| *tag).collect();
+        let nonce = Nonce(rand::random());
+        let answers = mint.recall(nonce, tags.clone()).await?;
+        let memos = answers.memos(&self.federation, nonce, &tags).ok_or_else(forged)?;
+        let readings = answers.0.iter().filter_map(|attested| match &attested.statement {
+            Statement::Recalled(reading) => Some(reading),
+            _ => None,
+        });
+        let is_settled = |(&(tag, at), memo): (&(Tag, Position), &Option<Memo>)| {
+            memo.is_some() || self.is_so_since(readings.clone(), &(tag, None), at)
+        };
+        requests.iter().zip(&memos).all(is_settled).then_some(memos).ok_or_else(behind)
+    }
+
+    /// Whether an honest guardian has read `item` at this position or later. The readings must be verified.
+    ///
+    /// That something is in the ledger takes only f+1 guardians, so the t that then deny what came
+    /// with it may all be behind them, or cheat.
+    fn is_so_since<'a, T: PartialEq + 'a>(
+        &self,
+        readings: impl Iterator<Item = &'a Reading<T>>,
+        item: &T,
+        since: Position,
+    ) -> bool {
+        let agreeing = readings.filter(|it| it.position >= since && it.items.contains(item));
+        self.federation.committee().includes_honest(agreeing.count())
     }
 
     async fn read(&self, mint: &M, serials: &[Serial]) -> Result<Vec<bool>, Miss> {

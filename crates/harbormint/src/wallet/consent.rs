@@ -1,0 +1,130 @@
+//! What a member is told before a command takes a fee, or does what cannot be undone.
+
+use harbormint_protocol::{Address, Amount, Payee};
+use harbormint_wallet::{AnyToken, Error, Wallet};
+
+use super::{Action, input, output::tell};
+
+/// Who hears what a command is about to do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Audience {
+    /// Is told, and asked.
+    Person,
+    /// Is told of fees, on standard error.
+    Script,
+    /// Reads only the JSON at the end.
+    Program,
+}
+
+/// What a command is about to do.
+pub struct Proposal {
+    text: String,
+    has_fee: bool,
+}
+
+impl Audience {
+    pub fn new(wants_json: bool) -> Self {
+        match (wants_json, input::is_typed()) {
+            (true, _) => Self::Program,
+            (false, true) => Self::Person,
+            (false, false) => Self::Script,
+        }
+    }
+
+    /// Fails if a person says no.
+    pub async fn agree(self, proposal: Option<Proposal>) -> Result<(), Error> {
+        match (self, proposal) {
+            (Self::Person, Some(Proposal { text, .. })) => {
+                tell(&text);
+                return input::confirms().await.then_some(()).ok_or(Error::Stopped);
+            }
+            (Self::Script, Some(Proposal { text, has_fee: true })) => tell(&text),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl Proposal {
+    /// `None` for a command that costs nothing, and takes nothing from anyone.
+    pub fn of(action: &Action, wallet: &Wallet) -> Result<Option<Self>, Error> {
+        let paying = |what: String, amount, fee: Amount| {
+            let left = wallet.balance()?.spendable.try_sub(Amount(amount))?.try_sub(fee)?;
+            let text = format!("{what} The mint's fee is {fee}, and you will have {left} left.");
+            Ok::<_, Error>(Self { text, has_fee: fee > Amount::ZERO })
+        };
+        let getting = |amount: Amount, fee: Amount| {
+            let net = amount.try_sub(fee).unwrap_or_default();
+            let text = format!("The mint's fee is {fee}, so {net} of the {amount} will arrive.");
+            Self { text, has_fee: fee > Amount::ZERO }
+        };
+        let receiving = |token: AnyToken| {
+            Ok::<_, Error>(getting(token.amount()?, wallet.quote_receive(&token)?))
+        };
+        Ok(match *action {
+            Action::Redeem { amount, ref to } => {
+                let to = to.as_deref().map(str::parse::<Address>).transpose()?;
+                let to = to.map_or("a new account of your own".into(), |to| to.to_string());
+                let fee = wallet.quote_redeem(Amount(amount))?;
+                Some(paying(format!("The reserve will pay {amount} to {to}."), amount, fee)?)
+            }
+            Action::Lock { amount, ref to } => {
+                let to: Payee = to.parse()?;
+                let what = format!("This locks {amount} to {to}, and cannot be taken back.");
+                Some(paying(what, amount, wallet.quote_lock(Amount(amount))?)?)
+            }
+            Action::Send { amount, offline: false } => {
+                let what = format!("To send {amount}, the wallet first makes change.");
+                paying(what, amount, wallet.quote_send(Amount(amount))?)?.if_it_costs()
+            }
+            Action::Deposit { amount } => {
+                getting(Amount(amount), wallet.quote_deposit(Amount(amount))?).if_it_costs()
+            }
+            Action::Receive { ref token, .. } | Action::Recover { ref token } => {
+                receiving(token.parse()?)?.if_it_costs()
+            }
+            // If there is no such token, the command says why.
+            Action::TakeBack { number } => match wallet.token(number) {
+                Ok(token) => Some(receiving(AnyToken::Open(token))?.after(
+                    "This makes the token worthless. A payee who has taken it offline loses the money.",
+                )),
+                Err(_) => None,
+            },
+            Action::Restore { .. } => Self::restoring(wallet).if_it_costs(),
+            _ => None,
+        })
+    }
+
+    /// For the restore that brings a copy up to date.
+    pub fn updating_copy(wallet: &Wallet) -> Self {
+        Self::restoring(wallet)
+            .after("These files are a copy or a backup, and need a restore first.")
+    }
+
+    /// Adds what the reserve charges for the transfer of a deposit.
+    pub fn with_transfer_fee(deposit: Option<Self>, fee: Amount) -> Option<Self> {
+        let text = format!("The reserve takes {fee} from each of your accounts that pays.");
+        match deposit {
+            _ if fee == Amount::ZERO => deposit,
+            Some(deposit) => Some(deposit.after(&text)),
+            None => Some(Self { text, has_fee: true }),
+        }
+    }
+
+    fn restoring(wallet: &Wallet) -> Self {
+        let fee = wallet.fee().0;
+        let text = format!(
+            "A restore moves all your money here from any other device, and takes back the unclaimed \
+             tokens that this wallet does not know of. The mint's fee is {fee} for each new note."
+        );
+        Self { text, has_fee: fee > Amount::ZERO }
+    }
+
+    fn after(self, first: &str) -> Self {
+        Self { text: format!("{first} {}", self.text), ..self }
+    }
+
+    fn if_it_costs(self) -> Option<Self> {
+        self.has_fee.then_some(self)
+    }
+}

@@ -1,0 +1,132 @@
+//! Signing an operation's next request. The caller saves it before it is sent.
+
+use harbormint_crypto::ed25519::Signature;
+use harbormint_protocol::{
+    Account, Amount, Denomination, Inputs, LockedSecret, Note, OutputSecret, Payout, Request,
+    RequestId, Salt, Serial, Tag, Terms,
+};
+
+use crate::{
+    Destination, Error, Kind, Operation, Wallet, counters::Counters, operation::InFlight,
+    store::Exposure,
+};
+
+/// What a request asks for.
+pub(crate) struct Wanted {
+    pub notes: Vec<Denomination>,
+    pub payout: Option<(Destination, Amount)>,
+}
+
+impl Wanted {
+    pub fn notes(notes: Vec<Denomination>) -> Self {
+        Self { notes, payout: None }
+    }
+
+    /// Money in a fresh account of the member's, in place of notes.
+    pub fn cash(amount: Amount) -> Self {
+        Self { notes: Vec::new(), payout: Some((Destination::Own, amount)) }
+    }
+
+    /// A lock asks for an amount's binary digits and nothing else. The notes must be sorted.
+    fn could_be_a_lock(&self) -> bool {
+        let rises = |a: &Denomination, b: &Denomination| a < b || *a == Denomination::LARGEST;
+        self.payout.is_none() && self.notes.is_sorted_by(rises)
+    }
+}
+
+impl Wallet {
+    /// Drafts a request under a new tag.
+    pub(crate) fn draft(
+        &self,
+        operation: &mut Operation,
+        inputs: Inputs,
+        wanted: Wanted,
+    ) -> Result<(), Error> {
+        let is_contested = operation.kind.is_contested();
+        let take = if is_contested { Counters::take_contested } else { Counters::take_own };
+        // A token pays once: no other operation can make a request with this salt, and share its receipt.
+        let salt = Salt(rand::random());
+        self.draft_as(operation, (self.store.count(take)?, salt), inputs, wanted)
+    }
+
+    /// [`Self::draft`], with a given counter and salt.
+    pub(crate) fn draft_as(
+        &self,
+        operation: &mut Operation,
+        (counter, salt): (u64, Salt),
+        mut inputs: Inputs,
+        mut wanted: Wanted,
+    ) -> Result<(), Error> {
+        let tag_key = self.keys.tag(counter);
+        let tag = Tag::of(&tag_key);
+        // Any other order could show which outputs are the payment and which the change, or which
+        // inputs are padding.
+        wanted.notes.sort_unstable();
+        // A payment that is asked for again keeps its inputs digest, by which copies of the files know it.
+        let is_repeat = matches!(inputs, Inputs::Salted(_, had) if had == salt);
+        if !is_repeat && !matches!(inputs, Inputs::Deposit(_)) {
+            let mut notes = inputs.notes().to_vec();
+            notes.sort_unstable_by_key(|note| note.serial);
+            inputs = self.hand_in(operation.kind, notes, (tag, salt), &wanted)?;
+        }
+        let (digest, keyset) = (inputs.digest(), self.federation.active_keyset().id());
+        let outputs = if let Kind::Lock(payee) = operation.kind {
+            let secrets = self.keys.locked(counter, digest, &payee, keyset, wanted.notes);
+            secrets.iter().map(LockedSecret::output).collect()
+        } else {
+            let secrets = self.keys.outputs(counter, digest, wanted.notes);
+            secrets.iter().map(OutputSecret::output).collect()
+        };
+        let payout = wanted.payout.map(|(to, amount)| match to {
+            Destination::Account(account) => Payout { account, amount },
+            Destination::Own => {
+                Payout { account: Account(self.keys.payout(digest).public().0), amount }
+            }
+        });
+        let terms = Terms { tag, keyset, outputs, payout };
+
+        let id = terms.id(self.federation.id(), digest);
+        let mut witnesses = vec![tag_key.sign(&id.0)];
+        if let Kind::Deposit(signed, _) = operation.kind {
+            witnesses.push(self.keys.claim(signed.transfer.nonce).sign(&id.0));
+        }
+        for note in inputs.notes() {
+            witnesses.push(self.witness(note.serial, id)?);
+        }
+        let request = Request { inputs, terms, witnesses };
+        // A request that no guardian would take could never be refused either, nor its notes freed.
+        request.check_shape(&self.federation)?;
+        operation.in_flight.push(InFlight { counter, request });
+        Ok(())
+    }
+
+    /// Adds to `notes` what the ledger must keep for the other devices on these words.
+    fn hand_in(
+        &self,
+        kind: Kind,
+        notes: Vec<Note>,
+        (tag, salt): (Tag, Salt),
+        wanted: &Wanted,
+    ) -> Result<Inputs, Error> {
+        let mut is_restoring = matches!(kind, Kind::Restore(_));
+        for note in &notes {
+            is_restoring |= self.store.exposure(note.serial)? == Exposure::OtherDevice;
+        }
+        Ok(match kind {
+            Kind::Lock(payee) => Inputs::WithMemo(notes, salt, self.keys.memo(salt, Some(&payee))),
+            _ if is_restoring => Inputs::Restoring(notes, salt, self.keys.notice(tag.notice_id())),
+            // A memo would mark a request as a lock if only locks had one.
+            _ if wanted.could_be_a_lock() => {
+                Inputs::WithMemo(notes, salt, self.keys.memo(salt, None))
+            }
+            _ => Inputs::Salted(notes, salt),
+        })
+    }
+
+    fn witness(&self, serial: Serial, RequestId(id): RequestId) -> Result<Signature, Error> {
+        Ok(match self.store.lock(serial)? {
+            Some((payee, lock)) => payee.unlock(&lock, &self.keys.payee_key(payee.salt)).sign(&id),
+            None => self.store.key(serial)?.sign(&id),
+        })
+    }
+}

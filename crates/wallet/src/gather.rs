@@ -1,0 +1,179 @@
+//! Splitting and merging the wallet's own notes, until a payment has the ones that it needs.
+
+use harbormint_client::Mint;
+use harbormint_protocol::{
+    Amount, Inputs, Note, NoteFee,
+    limits::{INPUTS_MAX, TOKEN_NOTES_MAX},
+};
+use harbormint_reserve::{Accounts, Reserve};
+
+use crate::{
+    Doubt, Error, Failure, Kind, Network, Progress, Wallet, Written,
+    change::{price, select},
+    draft::Wanted,
+    plan::{Plan, merge, shorten, split, tidy},
+    store::State,
+    wallet::worth,
+};
+
+/// What the notes of a payment must fit in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fit {
+    Request,
+    Token,
+    /// A token that is short enough for a chat or a QR code.
+    ShortToken,
+}
+
+impl Wallet {
+    /// Splits or merges notes until [`Self::send`] can pay `amount`, with a short token if possible.
+    ///
+    /// It pays nobody, so it may be repeated after any error.
+    pub async fn make_change(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+    ) -> Result<(), Error> {
+        let fit = self.fit_for_token(amount)?;
+        match self.gather(network, amount, fit).await {
+            Err(Error::Preparing(Failure::Closed(_)) | Error::NoAnswer { .. })
+                if self.can_send(amount) =>
+            {
+                Ok(())
+            }
+            gathered => gathered.map(drop),
+        }
+    }
+
+    /// What [`Self::make_change`] would pay the mint.
+    pub fn quote_send(&self, amount: Amount) -> Result<Amount, Error> {
+        self.check_outlasts_fees(amount, 1)?;
+        self.rehearse(amount, self.fit_for_token(amount)?)
+    }
+
+    /// Splits notes until every price can be paid offline, and merges spare ones.
+    ///
+    /// At a mint with a fee it does nothing: the wallet does not spend the member's money unasked.
+    /// All but the last of the operations that it returns are done.
+    pub async fn restock(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<Vec<Progress>, Error> {
+        let (network, mut made) = (&network.for_questions(), Vec::new());
+        while self.fee() == NoteFee::default()
+            && matches!(made.last(), None | Some(Progress::Done(_)))
+            && !self.is_copy()?
+            && !self.has_met_closed_keyset()?
+            && let Some(plan) = tidy(self.store.notes(State::Held)?)?
+        {
+            network.ping().await?;
+            let change = self.begin_change(plan)?;
+            made.push(self.run(network, change).await);
+        }
+        Ok(made)
+    }
+
+    /// Splits or merges notes until some that `fit` are worth exactly `amount`.
+    pub(crate) async fn gather(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+        fit: Fit,
+    ) -> Result<Vec<Note>, Error> {
+        self.rehearse(amount, fit)?;
+        while let Some(plan) = next_change(self.spendable(amount)?, amount, fit, self.fee())? {
+            self.prepare(network, plan).await?;
+        }
+        Ok(select(self.spendable(amount)?, amount).taken)
+    }
+
+    /// Plays [`Self::gather`] through on denominations alone. Returns its fees, or fails if it would.
+    ///
+    /// Otherwise the wallet could pay for a split or a merge, and then lack that very fee.
+    pub(crate) fn rehearse(&self, amount: Amount, fit: Fit) -> Result<Amount, Error> {
+        let mut held = self.spendable(amount)?;
+        let total = worth(&held)?;
+        while let Some(plan) = next_change(held.clone(), amount, fit, self.fee())? {
+            for input in &plan.inputs {
+                if let Some(at) = held.iter().position(|note| note == input) {
+                    held.swap_remove(at);
+                }
+            }
+            let like = plan.inputs[0];
+            held.extend(plan.outputs.into_iter().map(|denomination| Note { denomination, ..like }));
+            if worth(&held)? < amount {
+                return Err(Error::NoneLeftForMerging(total.try_sub(worth(&held)?)?));
+            }
+        }
+        Ok(total.try_sub(worth(&held)?)?)
+    }
+
+    /// Makes the change that a payment needs. The payment is not written down yet, so nothing resumes it.
+    pub(crate) async fn prepare(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        change: Plan,
+    ) -> Result<(), Error> {
+        network.ping().await?;
+        let written = self.begin_change(change)?;
+        match self.run(network, written).await {
+            Progress::Failed(_, failure) => Err(Error::Preparing(failure)),
+            Progress::Pending { number, why }
+            | Progress::InDoubt { number, why: Doubt::MaybeWritten(why) } => {
+                Err(Error::ChangeUnfinished { number, cause: why.into() })
+            }
+            // The other doubts befall only deposits and locked tokens.
+            Progress::Done(_) | Progress::InDoubt { .. } => Ok(()),
+        }
+    }
+
+    /// Writes down an operation that hands in notes of our own, and sets them aside.
+    pub(crate) fn spend(
+        &self,
+        kind: Kind,
+        amount: Amount,
+        notes: &[Note],
+        wanted: Wanted,
+    ) -> Result<Written, Error> {
+        self.begin(kind, amount, |operation| {
+            for note in notes {
+                self.store.move_note(note.serial, State::Pending, operation.number)?;
+            }
+            self.draft(operation, Inputs::Notes(notes.to_vec()), wanted)
+        })
+    }
+
+    fn begin_change(&self, Plan { inputs, outputs }: Plan) -> Result<Written, Error> {
+        self.spend(Kind::Change, worth(&inputs)?, &inputs, Wanted::notes(outputs))
+    }
+
+    /// A long token is better than none, if the fees or a closed keyset forbid a short one.
+    fn fit_for_token(&self, amount: Amount) -> Result<Fit, Error> {
+        let can_shorten =
+            !self.has_met_closed_keyset()? && self.rehearse(amount, Fit::ShortToken).is_ok();
+        Ok(if can_shorten { Fit::ShortToken } else { Fit::Token })
+    }
+}
+
+/// The request that brings `held` nearer to having `amount` in notes that `fit`, unless it has.
+fn next_change(
+    held: Vec<Note>,
+    amount: Amount,
+    fit: Fit,
+    fee: NoteFee,
+) -> Result<Option<Plan>, Error> {
+    let selection = select(held, amount);
+    if selection.taken.len() > if fit == Fit::Token { TOKEN_NOTES_MAX } else { INPUTS_MAX } {
+        Ok(Some(merge(selection.taken, fee)?))
+    } else if fit == Fit::ShortToken
+        && let Some(plan) = shorten(&selection, amount, fee)?
+    {
+        Ok(Some(plan))
+    } else if selection.missing > Amount::ZERO {
+        let fees = price(selection.missing, fee)?.try_sub(selection.missing)?;
+        let plan = split(selection, amount, fee)?.filter(|plan| plan.inputs.len() <= INPUTS_MAX);
+        plan.map(Some).ok_or(Error::NoneLeftForFee(fees))
+    } else {
+        Ok(None)
+    }
+}

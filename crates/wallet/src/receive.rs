@@ -1,0 +1,110 @@
+//! Taking in a token that is not locked, also one of the wallet's own.
+
+use harbormint_client::Mint;
+use harbormint_protocol::{Amount, Note, Token};
+use harbormint_reserve::{Accounts, Reserve};
+
+use crate::{
+    AnyToken, Error, Kind, Network, Operation, Progress, Status, Wallet, Written,
+    change::portions,
+    plan::{padding, restock},
+    store::State,
+    wallet::{check_amount, worth},
+};
+
+impl Wallet {
+    /// Verifies a token and reissues its notes. If only some are spent, it keeps the others.
+    pub async fn receive(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        token: &Token,
+    ) -> Result<Progress, Error> {
+        let written = self.receive_offline(token)?;
+        Ok(self.run(network, written).await)
+    }
+
+    /// Verifies a token and keeps it, to be reissued by [`Self::resume`].
+    ///
+    /// Until then the payer can still spend its notes, and may have done so already. A token that the
+    /// wallet has taken before gives [`Error::Repeated`], which has the first operation.
+    pub fn receive_offline(&mut self, token: &Token) -> Result<Written, Error> {
+        let amount = self.verify(token)?;
+        self.check_outlasts_fees(amount, 1)?;
+        self.refuse_repeat(&token.plain_notes())?;
+        self.begin(Kind::Receive, amount, |operation| {
+            for owned in &token.notes {
+                // A payee has the key of a note that we sent, and can have its serial signed again.
+                if self.store.is_known_unless(&owned.note, State::Sent)? {
+                    return Err(Error::SeenBefore);
+                }
+                self.store.add_note(owned, State::Received, operation.number)?;
+                self.store.move_note(owned.note.serial, State::Received, operation.number)?;
+            }
+            self.close_payments(Status::Returning(operation.number))
+        })
+    }
+
+    /// Reissues the notes of an unclaimed payment, so that its token is worth nothing.
+    ///
+    /// If the payee has been quicker, it ends in [`Failure::Spent`](crate::Failure::Spent).
+    pub async fn take_back(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        number: u64,
+    ) -> Result<Progress, Error> {
+        if self.store.locked_token(number)?.is_some() {
+            return Err(Error::OtherPayee);
+        }
+        let token = self.token(number)?;
+        self.receive(network, &token).await
+    }
+
+    /// What the mint would take for reissuing `token` now, if none of it is spent.
+    ///
+    /// For a token that fills several requests this is an estimate.
+    pub fn quote_receive(&self, token: &AnyToken) -> Result<Amount, Error> {
+        let (mut notes, mut held) = (token.plain_notes(), self.store.notes(State::Held)?);
+        notes.sort_unstable_by_key(|note| note.serial);
+        if matches!(token, AnyToken::Locked(_)) {
+            let padding = padding(&notes, &held, self.fee())?;
+            held.retain(|note| !padding.contains(note));
+            notes.extend(padding);
+        }
+        portions(&notes).try_fold(Amount::ZERO, |fees, portion| {
+            Ok(fees.try_add(self.fee_to_restock(worth(portion)?, &held)?)?)
+        })
+    }
+
+    /// What the mint would take of a deposit of `amount`.
+    pub fn quote_deposit(&self, amount: Amount) -> Result<Amount, Error> {
+        check_amount(amount)?;
+        // One for the deposit, and one for its first note.
+        self.check_outlasts_fees(amount, 2)?;
+        let (fee, held) = (self.fee().0, self.store.notes(State::Held)?);
+        Ok(fee.try_add(self.fee_to_restock(amount.try_sub(fee)?, &held)?)?)
+    }
+
+    /// Refuses `notes` if they are all of a token that one earlier operation took in.
+    pub(crate) fn refuse_repeat(&self, notes: &[Note]) -> Result<(), Error> {
+        let mut first: Option<Operation> = None;
+        for note in notes {
+            match self.store.holder(note.serial)? {
+                Some(holder) if first.as_ref().is_none_or(|op| op.number == holder.number) => {
+                    first = Some(holder);
+                }
+                _ => return Ok(()),
+            }
+        }
+        let amount = worth(notes)?;
+        let first = first
+            .filter(|op| matches!(op.kind, Kind::Receive | Kind::Accept) && op.amount == amount);
+        first.map_or(Ok(()), |first| Err(Error::Repeated(first.into())))
+    }
+
+    /// A budget that buys no note is paid out, which is free.
+    fn fee_to_restock(&self, budget: Amount, held: &[Note]) -> Result<Amount, Error> {
+        let bought = restock(budget, held, self.fee());
+        let rest = bought.iter().try_fold(budget, |rest, note| rest.try_sub(note.amount()))?;
+        Ok(if bought.is_empty() { Amount::ZERO } else { rest })
+    }
+}

@@ -1,0 +1,157 @@
+//! What a restore reads from the ledger: the records of a seed, and the notes that they give.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+    ops::Range,
+};
+
+use harbormint_client::Mint;
+use harbormint_protocol::{
+    Amount, Federation, LockedSecret, LockedToken, Memo, Output, OutputSecret, OwnedNote, Payee,
+    Position, Receipt, Record, Serial, Summary, Tag, Terms, TrySum,
+};
+use harbormint_reserve::{Accounts, Reserve};
+
+use crate::{
+    Error, Keys, Network,
+    accounts::account_of,
+    counters::{first_of, series_of},
+    finish::foreign,
+    limits::{ABSENT_TAGS_MIN, SERIES_COUNT},
+    locked,
+    network::aside,
+};
+
+impl Keys {
+    /// Whether the mint or the reserve has ever seen these words used.
+    pub async fn have_a_past(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+    ) -> Result<bool, Error> {
+        let account = account_of(&self.account());
+        Ok(!look_up(&network.for_questions(), self, &[], None).await?.is_empty()
+            || network.balance(account).await? > Amount::ZERO
+            || !network.transfers(account).await?.is_empty())
+    }
+}
+
+/// Every request that the ledger has accepted from these words, but for those that are `known`.
+pub(crate) async fn look_up(
+    network: &Network<impl Mint, impl Accounts + Reserve>,
+    keys: &Keys,
+    known: &[Past],
+    since: Option<Position>,
+) -> Result<Vec<Past>, Error> {
+    // No tag is shown before it must be: the guardians will know it when it is used.
+    let others = (1..SERIES_COUNT).map(first_of).map(|first| first..first + 1);
+    let mut ranges: Vec<_> = iter::once(0..ABSENT_TAGS_MIN).chain(others).collect();
+    let known: BTreeSet<_> = known.iter().map(|past| past.counter).collect();
+    for &counter in &known {
+        ranges[series_of(counter) as usize].end = counter + 1 + ABSENT_TAGS_MIN;
+    }
+    let mut past = Vec::new();
+    while !ranges.is_empty() {
+        let mut counters: Vec<_> = ranges.iter().cloned().flatten().collect();
+        counters.retain(|counter| !known.contains(counter));
+        let tags: Vec<_> = counters.iter().map(|c| Tag::of(&keys.tag(*c))).collect();
+        let (records, mut ends) = (network.find(&tags, since).await?, BTreeMap::new());
+        for ((counter, tag), record) in counters.into_iter().zip(tags).zip(records) {
+            let Some(record) = record else { continue };
+            let denominations = record.denominations.iter().copied();
+            let secrets = keys.outputs(counter, record.inputs_digest, denominations);
+            let serials = secrets.iter().map(OutputSecret::serial).collect();
+            past.push(Past { counter, tag, record, serials });
+            ends.insert(series_of(counter), counter + 1 + ABSENT_TAGS_MIN);
+        }
+        let further = |range: &Range<_>| Some(range.end..*ends.get(&series_of(range.start))?);
+        ranges = ranges.iter().filter_map(further).collect();
+    }
+    Ok(past)
+}
+
+/// An accepted request, as far as the ledger and the words tell.
+pub(crate) struct Past {
+    pub counter: u64,
+    pub tag: Tag,
+    pub record: Record,
+    /// Those of its new notes, unless it locked them to a payee. Then no note has these.
+    pub serials: Vec<Serial>,
+}
+
+/// What is left of one request.
+pub(crate) enum Found {
+    Notes(Vec<OwnedNote>),
+    Locked(LockedToken, Receipt),
+    Claimed,
+    /// So much was locked to a payee whose address is not known.
+    Untraced(Amount),
+}
+
+/// What many calls share while they run at once.
+pub(crate) struct Collecting<'a> {
+    pub federation: &'a Federation,
+    pub keys: &'a Keys,
+    /// The payees to try for a lock whose record has no memo.
+    pub paid: &'a [Payee],
+}
+
+impl Collecting<'_> {
+    pub async fn collect(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        past: &Past,
+        memo: Option<Memo>,
+        wanted: &BTreeSet<Serial>,
+    ) -> Result<Found, Error> {
+        let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
+        let secrets = self.keys.outputs(past.counter, inputs_digest, denominations.clone());
+        let blind = || (secrets.iter().map(OutputSecret::output).collect::<Vec<_>>(), secrets);
+        let (outputs, secrets) = aside(blind).await;
+        let Some(summary) = self.summary(past, outputs.into_iter()) else {
+            return self.collect_locked(network, past, memo).await;
+        };
+        let mut signed: Vec<_> =
+            secrets.into_iter().zip(network.collect(&summary).await?.signatures).collect();
+        signed.retain(|(secret, _)| wanted.contains(&secret.serial()));
+        let unblind =
+            move || signed.iter().map(|(secret, it)| secret.unblind(keyset, it)).collect();
+        let notes: Option<_> = aside(unblind).await;
+        notes.map(Found::Notes).ok_or_else(foreign)
+    }
+
+    async fn collect_locked(
+        &self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        past: &Past,
+        memo: Option<Memo>,
+    ) -> Result<Found, Error> {
+        let Record { inputs_digest, keyset, ref denominations, .. } = past.record;
+        let in_memo = memo.and_then(|memo| self.keys.read_memo(memo));
+        let rebuild = |payee: &Payee| {
+            let secrets =
+                self.keys.locked(past.counter, inputs_digest, payee, keyset, denominations.clone());
+            Some((*payee, self.summary(past, secrets.iter().map(LockedSecret::output))?, secrets))
+        };
+        let Some((payee, summary, secrets)) = in_memo.iter().chain(self.paid).find_map(rebuild)
+        else {
+            return Ok(Found::Untraced(denominations.iter().map(|it| it.amount()).try_sum()?));
+        };
+        // Only the largest is named, since the others would be told from the payee's padding.
+        if !network.spent_of(secrets.last().map(LockedSecret::serial)).await?.is_empty() {
+            return Ok(Found::Claimed);
+        }
+        let issued = network.collect(&summary).await?;
+        let token = locked::unblind(payee, &secrets, &summary.terms, &issued.signatures)?;
+        Ok(Found::Locked(token, issued.receipt))
+    }
+
+    /// What the request asked for, if that was `outputs`.
+    fn summary(&self, past: &Past, outputs: impl Iterator<Item = Output>) -> Option<Summary> {
+        let Record { acceptance, inputs_digest, keyset, .. } = past.record;
+        let (outputs, payout) = (outputs.collect(), acceptance.payout);
+        let terms = Terms { tag: past.tag, keyset, outputs, payout };
+        Some(Summary { inputs_digest, terms })
+            .filter(|s| s.id(self.federation.id()) == acceptance.id)
+    }
+}

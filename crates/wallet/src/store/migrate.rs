@@ -1,0 +1,191 @@
+//! Bringing the files of an earlier release to the present schema, once and in one transaction.
+//!
+//! Nothing outside this file knows an older format. A request in flight keeps its bytes, since the
+//! mint may have accepted it.
+
+use std::io;
+
+use borsh::BorshDeserialize;
+use harbormint_protocol::{Account, Amount, Conflict, Payee, Receipt};
+use harbormint_reserve::{Refusal, SignedTransfer};
+
+use super::{SCHEMA, Store, Suspicion, VERSION, decoded};
+use crate::{
+    Cause, DepositStep, Destination, Error, Kind, Operation, RedeemStep, RestoreStep, Status,
+    operation::InFlight,
+};
+
+const FROM_2_TO_5: &str = "
+    ALTER TABLE notes ADD COLUMN position INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE notes ADD COLUMN payment INTEGER;
+    ALTER TABLE notes ADD COLUMN is_exposed INTEGER NOT NULL DEFAULT 0;
+    UPDATE notes SET payment = operation WHERE state = 3;
+    UPDATE operations SET operation = unhex(hex(operation) || '00');
+    CREATE TABLE anchor (id INTEGER PRIMARY KEY, anchor BLOB NOT NULL) STRICT;
+";
+const TABLES_5: [&str; 5] = ["wallet", "operations", "notes", "locked_tokens", "anchor"];
+const COPY_FROM_5: &str = "
+    INSERT INTO wallet (words, federation, gateways, salt, next_counter, recorded_counter)
+        SELECT words, federation, gateways, salt, next_counter, recorded_counter FROM old_wallet;
+    INSERT INTO notes SELECT serial, note, key, lock, state, operation, payment,
+        iif(is_exposed, x'01', x'00') FROM old_notes ORDER BY rowid;
+    INSERT INTO locked_tokens SELECT * FROM old_locked_tokens;
+    INSERT INTO anchor SELECT * FROM old_anchor;
+";
+/// Of the balance, or failing that of an unclaimed token.
+const OLDEST_NOTE_5: &str =
+    "SELECT serial FROM old_notes WHERE state IN (0, 3) ORDER BY state, position, rowid LIMIT 1";
+
+#[derive(BorshDeserialize)]
+struct Operation5 {
+    number: u64,
+    began_at_s: u64,
+    kind: Kind5,
+    amount: Amount,
+    status: Status5,
+    lost: Amount,
+    fee: Amount,
+    receipts: Vec<Receipt>,
+    #[borsh(deserialize_with = "read_few")]
+    in_flight: Vec<InFlight>,
+    is_shared: bool,
+}
+
+#[derive(Clone, Copy, BorshDeserialize)]
+enum Kind5 {
+    Faucet(SignedTransfer),
+    Deposit(SignedTransfer),
+    Send,
+    Receive,
+    Redeem(Account),
+    Change,
+    Lock(Payee),
+    Accept,
+    Restore(Option<Payee>),
+    Overtaken,
+    FindDeposits,
+    Gone,
+}
+
+#[derive(Clone, Copy, BorshDeserialize)]
+enum Status5 {
+    Pending,
+    Unclaimed,
+    Done,
+    Spent,
+    Refused(Refusal),
+    Returned(u64),
+    Closed(Conflict),
+    Returning(u64),
+    Unknown,
+}
+
+impl Store {
+    pub(super) fn migrate(&self, version: u32) -> Result<(), Error> {
+        let is_original = match version {
+            // Files that had no anchor cannot be told from a copy.
+            2 => self.connection.execute_batch(FROM_2_TO_5).map(|()| true)?,
+            5 => self.is_anchored()?,
+            _ => return Err(Error::Storage(format!("no release has written version {version}"))),
+        };
+        let each_table = |statement: fn(&str) -> String| {
+            self.connection.execute_batch(&TABLES_5.map(statement).concat())
+        };
+        self.connection
+            .execute_batch("DROP INDEX operations_by_status; DROP INDEX notes_by_state")?;
+        each_table(|table| format!("ALTER TABLE {table} RENAME TO old_{table};"))?;
+        self.connection.execute_batch(SCHEMA)?;
+        self.connection.execute_batch(COPY_FROM_5)?;
+
+        // Restores filed no notices. One that found any note of this wallet found the oldest, unless
+        // it found those of a request whose answer is still to come.
+        let oldest = self.read(OLDEST_NOTE_5, (), |row| decoded(row, 0))?.pop();
+        let mut suspicion = oldest.map_or(Suspicion::None, Suspicion::IfSpent);
+        for old in self.read("SELECT operation FROM old_operations", (), |row| decoded(row, 0))? {
+            if let Operation5 { kind: Kind5::Restore(Some(payee)), .. } = &old {
+                self.add_named_payee(payee)?;
+            }
+            let operation = Operation::from(old);
+            if !operation.in_flight.is_empty() {
+                suspicion = Suspicion::AnyNote;
+            }
+            self.save(&operation)?;
+        }
+        self.set_notices_read(0, suspicion)?;
+        each_table(|table| format!("DROP TABLE old_{table};"))?;
+        if is_original {
+            self.anchor_anew()?;
+        }
+        Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
+    }
+}
+
+impl From<Operation5> for Operation {
+    fn from(old: Operation5) -> Self {
+        let status = match (old.status, old.kind) {
+            (Status5::Done, Kind5::Send) => Status::Spent,
+            (Status5::Spent, Kind5::Deposit(_)) => Status::Elsewhere,
+            // It took a write of its own to end a deposit that had its notes.
+            (Status5::Pending, Kind5::Deposit(_)) if !old.receipts.is_empty() => Status::Done,
+            (Status5::Pending, _) => Status::Pending,
+            (Status5::Unclaimed, _) => Status::Unclaimed,
+            (Status5::Done, _) => Status::Done,
+            (Status5::Spent, _) => Status::Failed(Cause::Spent),
+            (Status5::Refused(refusal), _) => Status::Failed(Cause::Reserve(refusal)),
+            (Status5::Closed(conflict), _) => Status::Failed(Cause::Closed(conflict)),
+            (Status5::Returned(number), _) => Status::Returned(number),
+            (Status5::Returning(number), _) => Status::Returning(number),
+            (Status5::Unknown, _) => Status::Unknown,
+        };
+        let kind = old.kind_and_step();
+        let Operation5 {
+            number,
+            began_at_s,
+            amount,
+            lost,
+            fee,
+            receipts,
+            in_flight,
+            is_shared,
+            ..
+        } = old;
+        Self { number, began_at_s, kind, amount, status, lost, fee, receipts, in_flight, is_shared }
+    }
+}
+
+impl Operation5 {
+    /// Version 5 did not store the step, but inferred it like this.
+    fn kind_and_step(&self) -> Kind {
+        let payouts = self.receipts.iter().filter_map(|receipt| receipt.fact.payout);
+        let unpaid = payouts.fold(self.amount.0, |rest, paid| rest.saturating_sub(paid.amount.0));
+        let has_asked = !self.receipts.is_empty() || !self.in_flight.is_empty();
+        match self.kind {
+            Kind5::Deposit(transfer) if has_asked => Kind::Deposit(transfer, DepositStep::Claiming),
+            Kind5::Deposit(transfer) => Kind::Deposit(transfer, DepositStep::Transferring),
+            Kind5::Redeem(account) => {
+                let step = if unpaid > 0 { RedeemStep::Spending } else { RedeemStep::Delivering };
+                Kind::Redeem(Destination::Account(account), step)
+            }
+            Kind5::Restore(_)
+                if self.amount == Amount::ZERO && matches!(self.status, Status5::Pending) =>
+            {
+                Kind::SEARCHING
+            }
+            Kind5::Restore(_) => Kind::Restore(RestoreStep::Reissuing { untraced: Amount::ZERO }),
+            Kind5::Faucet(transfer) => Kind::Faucet(transfer),
+            Kind5::Lock(payee) => Kind::Lock(payee),
+            Kind5::Send => Kind::Send,
+            Kind5::Receive => Kind::Receive,
+            Kind5::Change => Kind::Change,
+            Kind5::Accept => Kind::Accept,
+            Kind5::Overtaken => Kind::Overtaken,
+            Kind5::FindDeposits => Kind::FindDeposits,
+            Kind5::Gone => Kind::Gone,
+        }
+    }
+}
+
+/// With a count of one byte.
+fn read_few(reader: &mut impl io::Read) -> io::Result<Vec<InFlight>> {
+    (0..u8::deserialize_reader(reader)?).map(|_| InFlight::deserialize_reader(reader)).collect()
+}

@@ -1,0 +1,342 @@
+//! How a wallet is kept in SQLite. No rule lives here.
+
+mod anchor;
+mod migrate;
+mod notes;
+
+use std::{
+    cell::Cell,
+    fs::{self, DirBuilder, File, Permissions, TryLockError},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use anchor::Anchor;
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_protocol::{
+    Amount, Digest, Federation, LockedToken, NoticeId, Payee, Salt, Serial, decode, encode,
+};
+pub(crate) use notes::{Exposure, State};
+use rusqlite::{
+    Connection, Params, Result, Row,
+    types::FromSqlError::{self as Damaged, InvalidType},
+};
+
+use crate::{Error, Kind, Operation, Seed, Status, counters::Counters};
+
+/// The database. While this exists, no other process can open the wallet.
+pub(crate) struct Store {
+    connection: Connection,
+    folder: PathBuf,
+    is_in_transaction: Cell<bool>,
+    _lock: File,
+}
+
+/// What a wallet is made with.
+pub(crate) struct Membership {
+    pub seed: Seed,
+    pub federation: Federation,
+    pub gateways: Vec<String>,
+}
+
+/// Why notes may be spent although no restore notice says so: earlier releases filed none.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Suspicion {
+    None,
+    /// If a restore has taken any note, it has taken this one.
+    IfSpent(Serial),
+    AnyNote,
+}
+
+const FILE: &str = "wallet.sqlite";
+const LOCK: &str = "lock";
+const VERSION: u32 = 6;
+const SCHEMA: &str = include_str!("schema.sql");
+
+impl Store {
+    pub fn exists(folder: &Path) -> bool {
+        folder.join(FILE).exists()
+    }
+
+    /// Makes the folder and the file if they are missing, for their owner's eyes only.
+    pub fn open(folder: &Path) -> Result<Self, Error> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let private =
+            |name| File::options().append(true).create(true).mode(0o600).open(folder.join(name));
+        let lock = private(LOCK)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::InUse(folder.into()),
+            TryLockError::Error(error) => error.into(),
+        })?;
+        // SQLite gives its journal the rights of this file.
+        private(FILE)?;
+        make_private(folder)?;
+        // SQLite commits by removing its journal and then syncing the folder. If the last process was
+        // killed between the two, a power cut could undo a commit that this one has acted on.
+        File::open(folder)?.sync_all()?;
+        let connection = Connection::open(folder.join(FILE))?;
+        connection.execute_batch("PRAGMA synchronous = EXTRA; PRAGMA fullfsync = ON;")?;
+        let store = Self {
+            connection,
+            folder: folder.into(),
+            is_in_transaction: Cell::new(false),
+            _lock: lock,
+        };
+        match store.version()? {
+            0 => sync_parents(folder),
+            old @ ..VERSION => {
+                store.transact(|| store.migrate(old))?;
+                store.remove_old_anchors();
+            }
+            VERSION => store.remove_old_anchors(),
+            _ => {}
+        }
+        Ok(store)
+    }
+
+    /// Makes all of `changes` durable, or none. Inside another transaction they are part of that.
+    pub fn transact<T>(&self, changes: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        if self.is_in_transaction.replace(true) {
+            return changes();
+        }
+        let result = self.transact_anew(changes);
+        self.is_in_transaction.set(false);
+        result
+    }
+
+    fn transact_anew<T>(&self, changes: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        let transaction = self.connection.unchecked_transaction()?;
+        let result = changes()?;
+        transaction.commit()?;
+        Ok(result)
+    }
+
+    /// `None` until [`Self::found`] has run to its end.
+    pub fn membership(&self) -> Result<Option<Membership>, Error> {
+        let parse = |row: &Row| {
+            let seed = Seed::from_words(row.get_ref(0)?.as_str()?).ok_or(InvalidType)?;
+            let federation = serde_json::from_str(row.get_ref(1)?.as_str()?);
+            let federation = federation.map_err(Damaged::other)?;
+            Ok(Membership { seed, federation, gateways: decoded(row, 2)? })
+        };
+        match self.version()? {
+            0 => Ok(None),
+            VERSION => {
+                let query = "SELECT words, federation, gateways FROM wallet";
+                Ok(Some(self.connection.query_row(query, (), parse)?))
+            }
+            _ => Err(Error::Storage("they are from a newer version of this program".into())),
+        }
+    }
+
+    /// Makes the tables of a new wallet.
+    pub fn found(&self, seed: &Seed) -> Result<(), Error> {
+        self.connection.execute_batch(SCHEMA)?;
+        let query = "INSERT INTO wallet (words, federation, gateways, salt) VALUES (?, '', x'', ?)";
+        self.write(query, (seed.words().as_str(), rand::random::<[u8; 16]>()))?;
+        self.anchor_anew()?;
+        Ok(self.connection.pragma_update(None, "user_version", VERSION)?)
+    }
+
+    pub fn is_backed_up(&self) -> Result<bool> {
+        self.connection.query_row("SELECT is_backed_up FROM wallet", (), |row| row.get(0))
+    }
+
+    pub fn set_backed_up(&self) -> Result<()> {
+        self.write("UPDATE wallet SET is_backed_up = 1", ())
+    }
+
+    /// Whether the files were found to be a copy, before they got an anchor of their own.
+    pub fn is_marked_copy(&self) -> Result<bool> {
+        self.connection.query_row("SELECT is_copy FROM wallet", (), |row| row.get(0))
+    }
+
+    pub fn mark_copy(&self, is_copy: bool) -> Result<()> {
+        self.write("UPDATE wallet SET is_copy = ?", [is_copy])
+    }
+
+    /// How many restore notices the wallet has dealt with, and what it suspects beyond them.
+    pub fn notices_read(&self) -> Result<(u64, Suspicion)> {
+        let query = "SELECT notices_read, suspicion FROM wallet";
+        self.connection.query_row(query, (), |row| Ok((row.get(0)?, decoded(row, 1)?)))
+    }
+
+    pub fn set_notices_read(&self, count: u64, suspicion: Suspicion) -> Result<()> {
+        self.write("UPDATE wallet SET notices_read = ?, suspicion = ?", (count, encode(&suspicion)))
+    }
+
+    pub fn is_own_notice(&self, id: NoticeId) -> Result<bool> {
+        self.connection.prepare_cached("SELECT 1 FROM own_notices WHERE id = ?")?.exists([id.0])
+    }
+
+    pub fn add_own_notice(&self, id: NoticeId) -> Result<()> {
+        self.write("INSERT OR IGNORE INTO own_notices VALUES (?)", [id.0])
+    }
+
+    /// The inputs digests that give the keys of the payout accounts, oldest first.
+    pub fn payout_accounts(&self) -> Result<Vec<Digest>> {
+        self.read("SELECT * FROM payout_accounts ORDER BY rowid", (), |row| decoded(row, 0))
+    }
+
+    pub fn add_payout_account(&self, inputs_digest: Digest) -> Result<()> {
+        self.write("INSERT OR IGNORE INTO payout_accounts VALUES (?)", [inputs_digest.0])
+    }
+
+    pub fn named_payees(&self) -> Result<Vec<Payee>> {
+        self.read("SELECT * FROM named_payees", (), |row| decoded(row, 0))
+    }
+
+    pub fn add_named_payee(&self, payee: &Payee) -> Result<()> {
+        self.write("INSERT OR IGNORE INTO named_payees VALUES (?)", [encode(payee)])
+    }
+
+    /// The salt of this device's address.
+    pub fn salt(&self) -> Result<Salt> {
+        self.connection.query_row("SELECT salt FROM wallet", (), |row| decoded(row, 0))
+    }
+
+    pub fn set_salt(&self, salt: Salt) -> Result<()> {
+        self.write("UPDATE wallet SET salt = ?", [salt.0])
+    }
+
+    /// Whether the last operation began in these very files: see `anchor.rs`.
+    pub fn is_anchored(&self) -> Result<bool, Error> {
+        Ok(self.anchor()?.map_or(Ok(false), |anchor| anchor.is_in(&self.folder))?)
+    }
+
+    /// From now on no earlier copy of the files passes for these, once [`Self::remove_old_anchors`] has run.
+    pub fn anchor_anew(&self) -> Result<(), Error> {
+        let anchor = Anchor::create(&self.folder)?;
+        Ok(self.write("REPLACE INTO anchor VALUES (0, ?)", [encode(&anchor)])?)
+    }
+
+    /// Outside a transaction only. If it fails, the next opening tries again.
+    pub fn remove_old_anchors(&self) {
+        if let Ok(Some(anchor)) = self.anchor() {
+            let _ = anchor.remove_others(&self.folder);
+        }
+    }
+
+    pub fn set_mint(&self, federation: &Federation, gateways: &[String]) -> Result<()> {
+        let file = serde_json::to_string(federation).map_err(Damaged::other)?;
+        self.write("UPDATE wallet SET federation = ?, gateways = ?", (file, encode(gateways)))
+    }
+
+    /// Reads the counters, and writes what `change` leaves of them.
+    pub fn count<T>(&self, change: impl FnOnce(&mut Counters) -> T) -> Result<T> {
+        let parse = |row: &Row| Ok(Counters { next: row.get(0)?, recorded: row.get(1)? });
+        let query = "SELECT next_counter, recorded_counter FROM wallet";
+        let mut counters = self.connection.query_row(query, (), parse)?;
+        let result = change(&mut counters);
+        let query = "UPDATE wallet SET next_counter = ?, recorded_counter = ?";
+        self.write(query, (counters.next, counters.recorded))?;
+        Ok(result)
+    }
+
+    pub fn add_operation(&self, kind: Kind, amount: Amount) -> Result<Operation> {
+        let query = "SELECT coalesce(max(number), 0) + 1 FROM operations";
+        let number = self.connection.query_row(query, (), |row| row.get(0))?;
+        let operation = Operation::new(number, kind, amount);
+        self.save(&operation)?;
+        Ok(operation)
+    }
+
+    pub fn save(&self, operation: &Operation) -> Result<()> {
+        let values = (operation.number, encode(&operation.status), encode(operation));
+        self.write("REPLACE INTO operations VALUES (?, ?, ?)", values)
+    }
+
+    pub fn operation(&self, number: u64) -> Result<Option<Operation>> {
+        let query = "SELECT operation FROM operations WHERE number = ?";
+        Ok(self.read(query, [number.cast_signed()], |row| decoded(row, 0))?.pop())
+    }
+
+    /// Oldest first.
+    pub fn operations(&self, status: Status) -> Result<Vec<Operation>> {
+        let query = "SELECT operation FROM operations WHERE status = ? ORDER BY number";
+        self.read(query, [encode(&status)], |row| decoded(row, 0))
+    }
+
+    /// Newest first.
+    pub fn history(&self, count: u32) -> Result<Vec<Operation>> {
+        let query = "SELECT operation FROM operations ORDER BY number DESC LIMIT ?";
+        self.read(query, [count], |row| decoded(row, 0))
+    }
+
+    /// The locked payments that have a token, claimed or not.
+    pub fn locks(&self) -> Result<Vec<Operation>> {
+        let query = "SELECT operations.operation FROM locked_tokens
+            JOIN operations ON number = locked_tokens.operation";
+        self.read(query, (), |row| decoded(row, 0))
+    }
+
+    /// The token that `operation` locked to a payee.
+    pub fn locked_token(&self, operation: u64) -> Result<Option<LockedToken>> {
+        let query = "SELECT token FROM locked_tokens WHERE operation = ?";
+        Ok(self.read(query, [operation.cast_signed()], |row| decoded(row, 0))?.pop())
+    }
+
+    pub fn add_locked_token(&self, operation: u64, token: &LockedToken) -> Result<()> {
+        self.write("INSERT INTO locked_tokens VALUES (?, ?)", (operation, encode(token)))
+    }
+
+    fn version(&self) -> Result<u32> {
+        self.connection.pragma_query_value(None, "user_version", |row| row.get(0))
+    }
+
+    fn anchor(&self) -> Result<Option<Anchor>> {
+        Ok(self.read("SELECT anchor FROM anchor", (), |row| decoded(row, 0))?.pop())
+    }
+
+    fn read<T>(
+        &self,
+        query: &str,
+        values: impl Params,
+        parse: fn(&Row) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        self.connection.prepare_cached(query)?.query_map(values, parse)?.collect()
+    }
+
+    fn write(&self, query: &str, values: impl Params) -> Result<()> {
+        self.connection.prepare_cached(query)?.execute(values).map(drop)
+    }
+}
+
+/// Takes away the rights that a copy from a stick or an archive has given to other users.
+///
+/// A folder that also holds other things, such as the member's home, is not ours to close.
+fn make_private(folder: &Path) -> Result<(), Error> {
+    let close = |path: &Path| match fs::metadata(path)?.permissions().mode() {
+        mode if mode & 0o077 == 0 => Ok(()),
+        mode => fs::set_permissions(path, Permissions::from_mode(mode & 0o700)),
+    };
+    let mut is_all_ours = true;
+    for entry in fs::read_dir(folder)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        if name.starts_with(FILE) || name == LOCK {
+            close(&folder.join(&name)).map_err(|error| {
+                Error::Storage(format!(
+                    "other users can read {name}, and that cannot be changed: {error}"
+                ))
+            })?;
+        } else {
+            is_all_ours &= name.starts_with(anchor::PREFIX);
+        }
+    }
+    if is_all_ours {
+        // A mounted volume may belong to another user. The files are closed all the same.
+        let _ = close(folder);
+    }
+    Ok(())
+}
+
+/// Makes the names that lead to a new wallet durable. A folder that cannot be read is not one of ours.
+fn sync_parents(folder: &Path) {
+    for parent in folder.canonicalize().iter().flat_map(|folder| folder.ancestors().skip(1)) {
+        let _ = File::open(parent).and_then(|parent| parent.sync_all());
+    }
+}
+
+fn decoded<T: BorshDeserialize>(row: &Row, column: usize) -> Result<T> {
+    Ok(decode(row.get_ref(column)?.as_blob()?).map_err(Damaged::other)?)
+}

@@ -1,0 +1,51 @@
+-- A wallet's database. Every blob is Borsh.
+
+CREATE TABLE wallet (
+    words TEXT NOT NULL,
+    federation TEXT NOT NULL,
+    gateways BLOB NOT NULL,
+    -- Of this device's address for locked notes.
+    salt BLOB NOT NULL,
+    next_counter INTEGER NOT NULL DEFAULT 0,
+    recorded_counter INTEGER NOT NULL DEFAULT 0,
+    -- The member has typed the words back.
+    is_backed_up INTEGER NOT NULL DEFAULT 0,
+    -- The files were found to be a copy, and no restore has begun since.
+    is_copy INTEGER NOT NULL DEFAULT 0,
+    notices_read INTEGER NOT NULL DEFAULT 0,
+    suspicion BLOB NOT NULL DEFAULT x'00'
+) STRICT;
+
+CREATE TABLE operations (
+    number INTEGER PRIMARY KEY,
+    status BLOB NOT NULL,
+    operation BLOB NOT NULL
+) STRICT;
+CREATE INDEX operations_by_status ON operations (status);
+
+CREATE TABLE notes (
+    serial BLOB PRIMARY KEY,
+    note BLOB NOT NULL,
+    -- A locked note has a lock and an empty key, so that it can never be put in a token.
+    key BLOB NOT NULL,
+    lock BLOB,
+    state INTEGER NOT NULL,
+    operation INTEGER NOT NULL,
+    -- The operation whose token has the note, until the note is seen spent.
+    payment INTEGER,
+    exposure BLOB NOT NULL DEFAULT x'00'
+) STRICT;
+CREATE INDEX notes_by_state ON notes (state, operation);
+
+CREATE TABLE locked_tokens (operation INTEGER PRIMARY KEY, token BLOB NOT NULL) STRICT;
+
+-- The addresses that the member has given a restore, for locks whose records have no memo.
+CREATE TABLE named_payees (payee BLOB PRIMARY KEY) STRICT;
+
+-- Each gives the key of an account at the reserve.
+CREATE TABLE payout_accounts (inputs_digest BLOB PRIMARY KEY) STRICT;
+
+-- The restore notices that this device's requests have filed.
+CREATE TABLE own_notices (id BLOB PRIMARY KEY) STRICT;
+
+CREATE TABLE anchor (id INTEGER PRIMARY KEY, anchor BLOB NOT NULL) STRICT;

@@ -1,0 +1,85 @@
+//! What only this mint in memory can stage for files of version 5. `lab/fixtures` has real ones.
+
+use std::fs;
+
+use harbormint_protocol::{Amount, encode};
+use harbormint_wallet::{Cause, Kind, Status};
+
+use crate::{Member, fake::World, restores::restored};
+
+impl Member {
+    /// Rewrites the files of a wallet that has nothing pending as version 5 had them.
+    fn downgrade(&self) {
+        let file = self.file();
+        for op in self.history(u32::MAX).unwrap() {
+            let kind = match op.kind {
+                Kind::Deposit(transfer, _) => encode(&(1u8, transfer)),
+                same @ (Kind::Faucet(_) | Kind::Send | Kind::Receive) => encode(&same),
+                other => panic!("{other:?}"),
+            };
+            let status = match op.status {
+                Status::Returned(number) => encode(&(5u8, number)),
+                Status::Failed(Cause::Closed(why)) => encode(&(6u8, why)),
+                same @ (Status::Unclaimed | Status::Done) => encode(&same),
+                other => panic!("{other:?}"),
+            };
+            let rest = encode(&(op.lost, op.fee, &op.receipts, 0u8, false));
+            let row = [encode(&(op.number, op.began_at_s)), kind, encode(&op.amount), status, rest];
+            let query = "UPDATE operations SET operation = ? WHERE number = ?";
+            file.execute(query, (row.concat(), op.number)).unwrap();
+        }
+        let columns = "ALTER TABLE notes ADD COLUMN position INTEGER NOT NULL DEFAULT 0;
+            ALTER TABLE notes ADD COLUMN is_exposed INTEGER NOT NULL DEFAULT 0;
+            UPDATE notes SET is_exposed = exposure = x'01';
+            ALTER TABLE notes DROP COLUMN exposure;
+            DROP TABLE named_payees; DROP TABLE payout_accounts; DROP TABLE own_notices;
+            PRAGMA user_version = 5;";
+        file.execute_batch(columns).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migrated_wallet_keeps_its_address_and_knows_its_tokens_and_a_copy_gets_another() {
+    let world = World::new(1);
+    let (mut alice, network) = (Member::funded(&world, 100).await, world.honest());
+    let (payee, (payment, paid)) = (alice.payee().unwrap(), alice.send(Amount(30)).unwrap());
+    world.state().closed_with = Some(Amount(0));
+    assert_eq!(alice.take_back(&network, payment.number).await.unwrap_err().code(), 204);
+    alice.downgrade();
+
+    assert_ne!(alice.plain_copy().payee().unwrap(), payee);
+    let mut alice = alice.restart();
+    assert_eq!(alice.payee().unwrap(), payee);
+    world.state().spent.extend(paid.plain_notes().iter().map(|note| note.serial.ledger_key()));
+    assert!(alice.check_held(&network).await.unwrap().is_none(), "another device is blamed");
+    assert_eq!(alice.holds().spendable, Amount(70));
+}
+
+/// A kill can leave one, and a backup would be believed for as long as it is there.
+#[tokio::test(start_paused = true)]
+async fn the_opening_that_migrates_a_wallet_removes_an_old_anchor_too() {
+    let alice = Member::new(&World::new(1));
+    let old = alice.folder.path().join("anchor-0000000000000000");
+    fs::write(&old, "").unwrap();
+    alice.downgrade();
+    let _reopened = alice.restart();
+    assert!(!old.exists());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migrated_wallet_asks_about_one_note_once_and_finds_a_restore_that_filed_no_notice() {
+    for is_overtaken in [false, true] {
+        let world = World::new(1);
+        let (network, alice) = (world.honest(), Member::funded(&world, 100).await);
+        if is_overtaken {
+            restored(&world, alice.seed(), None).await;
+            world.state().notices.clear();
+        }
+        alice.downgrade();
+        let mut alice = alice.restart();
+        world.state().asked.clear();
+        let taken = [alice.overtaken_by(&network).await, alice.overtaken_by(&network).await];
+        assert_eq!(taken, [if is_overtaken { 100 } else { 0 }, 0]);
+        assert!(is_overtaken || world.state().asked.concat().len() == 1);
+    }
+}
