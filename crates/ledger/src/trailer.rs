@@ -60,10 +60,13 @@ impl BorshDeserialize for Trailer {
             return Ok(Self::default());
         }
         require(version == [VERSION], "a later version")?;
-        let sections = Vec::<(u8, Vec<u8>)>::deserialize_reader(reader)?;
+        // For a `Vec<u8>`, Borsh would set aside up to 1 MiB on the word of its length.
+        let sections = Vec::<(u8, Vec<[u8; 1]>)>::deserialize_reader(reader)?;
         require(!sections.is_empty(), "no section")?;
         require(sections.is_sorted_by(|a, b| a.0 < b.0), "sections out of order")?;
-        Ok(Self(sections.into_iter().collect()))
+        Ok(Self(
+            sections.into_iter().map(|(number, bytes)| (number, bytes.into_flattened())).collect(),
+        ))
     }
 }
 
