@@ -1,6 +1,7 @@
 //! `harbormint-lab bench` and `harbormint-lab bench-merge`.
 
 use std::{
+    cell::OnceCell,
     env,
     fmt::Display,
     fs,
@@ -11,7 +12,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use harbormint_testkit::{
-    bench::{Hosts, Machine, Part, Report, Results, Run, Seed, Setup, Workload, highest_rate},
+    bench::{
+        Hosts, Machine, Packets, Part, Report, Results, Run, Seed, Setup, Workload, claim_rights,
+        highest_rate,
+    },
     local::{Ports, companion},
 };
 
@@ -23,6 +27,9 @@ const LOCAL_GATEWAYS: usize = 2;
 pub struct Command {
     /// The workload file.
     workload: PathBuf,
+
+    #[arg(skip)]
+    read: OnceCell<Workload>,
 
     /// Replace the rate of every phase.
     #[arg(long, value_name = "REQUESTS_PER_S")]
@@ -136,7 +143,7 @@ struct Machines {
     #[arg(long, value_name = "FILE", requires = "parts")]
     results: Option<PathBuf>,
 
-    /// Do not add the workload's delay between guardians, because the network has its own.
+    /// Add no delay, loss or limit from the workload's [network], because the network has its own.
     // Gain: the delay is not paid twice (not measured). Off, since machines in one room have too
     // little of their own. Turn it on if the guardians are really far apart. It has no journal
     // entry, but docs/benchmarks.md has its use.
@@ -152,8 +159,16 @@ struct Machines {
 }
 
 impl Command {
+    /// Lets this process make the hosts that the workload needs. It must have only one thread.
+    pub fn claim_rights(&self) -> Result<()> {
+        if self.machines.parts.is_empty() && self.workload()?.needs_packets() {
+            claim_rights()?;
+        }
+        Ok(())
+    }
+
     pub fn run(self) -> Result<()> {
-        let mut workload = Workload::read(&self.workload)?;
+        let mut workload = self.workload()?.clone();
         if let Some(rate) = self.rate {
             workload = workload.at_rate(rate)?;
         }
@@ -167,10 +182,23 @@ impl Command {
         self.reporting.conclude(&report)
     }
 
+    /// The file is read once, since it may be a pipe.
+    fn workload(&self) -> Result<&Workload> {
+        match self.read.get() {
+            Some(workload) => Ok(workload),
+            None => Workload::read(&self.workload).map(|it| self.read.get_or_init(|| it)),
+        }
+    }
+
     fn play_alone(&self, workload: Workload) -> Result<Report> {
-        let hosts = Hosts::loopback(workload.guardians, LOCAL_GATEWAYS);
+        let packets = workload.needs_packets().then(|| Packets::new(&workload, LOCAL_GATEWAYS));
+        let packets = packets.transpose()?;
+        let (hosts, ports) = match &packets {
+            Some(packets) => (packets.hosts(), Ports::public(self.machines.first_port)?),
+            None => (Hosts::loopback(workload.guardians, LOCAL_GATEWAYS), Ports::any()?),
+        };
         let mut report = Report::default();
-        self.prepare(workload, hosts, Ports::any()?)?.play(None, |results| {
+        self.prepare(workload, hosts, ports, packets)?.play(None, |results| {
             report = self.reporting.report(&results);
             if self.hold {
                 show("held");
@@ -212,7 +240,7 @@ impl Command {
             gateways: machines.gateway_hosts.clone(),
             reserve: machines.reserve_host.clone().unwrap_or_default(),
         };
-        let run = self.prepare(workload, hosts, Ports::public(machines.first_port)?)?;
+        let run = self.prepare(workload, hosts, Ports::public(machines.first_port)?, None)?;
         let (Some(start_at), Some(file)) = (machines.start_at, &machines.results) else {
             show("prepared: run the same command with --start-at and --results");
             return Ok(());
@@ -228,7 +256,13 @@ impl Command {
         Ok(())
     }
 
-    fn prepare(&self, workload: Workload, hosts: Hosts, ports: Ports) -> Result<Run> {
+    fn prepare(
+        &self,
+        workload: Workload,
+        hosts: Hosts,
+        ports: Ports,
+        packets: Option<Packets>,
+    ) -> Result<Run> {
         // Small enough to survive a reader that takes JSON's numbers for floats.
         let seed = Seed(self.seed.unwrap_or_else(|| rand::random::<u64>() >> 12));
         eprintln!("{}: about {:.0} requests, seed {}", workload.name, workload.requests(), seed.0);
@@ -243,6 +277,7 @@ impl Command {
             lab,
             hosts,
             ports,
+            packets,
             parts,
             work_dir: self.work_dir.clone().unwrap_or_else(env::temp_dir),
             record: self.record.clone(),

@@ -48,6 +48,9 @@ fn main() -> ExitCode {
 
 fn run() -> Result<()> {
     let Options { command, tethered } = Options::parse();
+    if let Command::Bench(command) = &command {
+        command.claim_rights()?;
+    }
     process::prepare(tethered);
     match command {
         Command::Bench(command) => command.run(),

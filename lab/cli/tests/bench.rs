@@ -213,6 +213,51 @@ fn each_flood_bites_and_the_record_still_adds_up() {
     assert!(report["history"].as_str().unwrap().contains("kept    the guardians' totals"));
 }
 
+/// Every kind of link and of caller, and a restart, on real packets.
+#[test]
+fn real_packets_are_lost_and_counted() {
+    let folder = TempDir::new().unwrap();
+    let more = r#"
+        fault = [
+            { at_s = 0, for_s = 1, guardians = [3], kind = "lossy", loss_percent = 100 },
+            { at_s = 1, for_s = 1, guardians = [3], kind = "kill" },
+            { guardians = [2], kind = "lossy", loss_percent = 3 },
+            { guardians = [1], kind = "withhold_verdicts" },
+            { guardians = [0], kind = "flood_reads", share = 0.0005 },
+        ]
+        expect = { liars = [] }
+        [network]
+        round_trip_ms = 20
+        gateway_round_trip_ms = 100
+        loss_percent = 0.1
+        link_mbit_s = 100
+    "#;
+    fs::write(folder.path().join("lossy.toml"), plain("reissue = 4, race = 1, redeem = 1", more))
+        .unwrap();
+    succeeds(&mut harbormint(&folder, "bench lossy.toml --work-dir work --report report.json"));
+
+    let report = report(&folder);
+    let figure = |path: &str| report.pointer(path).and_then(Value::as_f64).expect(path);
+    assert!(figure("/p50_ms") > 120.0 && figure("/packets/lost") > 0.0);
+    for path in ["guardian-2/sent", "gateway-0/sent", "gateway-1/received"] {
+        let [own, on_link] =
+            ["", "link_"].map(|it| figure(&format!("/{it}bytes_per_served/{path}")));
+        assert!(0.0 < own && own <= on_link, "{path}: {own} and {on_link}");
+    }
+    assert!(report["curve_backend"].is_string() && report["faults"][0]["away"] == true);
+}
+
+#[test]
+fn loss_across_machines_is_refused_unless_the_network_is_real() {
+    let folder = TempDir::new().unwrap();
+    let workload = plain("reissue = 1", "network = { loss_percent = 1 }");
+    fs::write(folder.path().join("lossy.toml"), workload).unwrap();
+    let prepare = "bench lossy.toml --seed 1 --work-dir work --parts reserve --reserve-host localhost \
+                   --gateway-hosts localhost --guardian-hosts localhost,localhost,localhost,localhost";
+    fails(&mut harbormint(&folder, prepare), "only on one machine");
+    succeeds(harbormint(&folder, prepare).arg("--real-network"));
+}
+
 #[test]
 fn a_missed_expectation_fails_the_command() {
     let folder = TempDir::new().unwrap();

@@ -32,6 +32,7 @@ mod stuff;
 mod switches;
 mod withhold_checkpoints;
 mod withhold_shares;
+mod withhold_verdicts;
 
 use std::fmt;
 
@@ -101,10 +102,13 @@ pub enum Attack {
     Juggle,
     /// Votes only as leader, and then orders nobody's batches.
     Abstain,
+    /// Votes, but tells nobody that another guardian's batches are valid.
+    WithholdVerdicts,
 }
 
 impl Attack {
-    /// Every attack but the [`Self::STALLING`] and [`Self::SATURATING`] ones.
+    /// Every attack but [`Self::WithholdVerdicts`], and the [`Self::STALLING`] and
+    /// [`Self::SATURATING`] ones.
     pub const ALL: [Self; 17] = [
         Self::BadShares,
         Self::CancellingShares,
@@ -137,7 +141,17 @@ impl Attack {
         let as_donor = matches!(self, BadSegments | WithholdCheckpoints);
         !as_donor
             && !Self::SATURATING.contains(&self)
-            && !matches!(self, WithholdShares | Censor | Dawdle | Replay | Frame | Juggle | Abstain)
+            && !matches!(
+                self,
+                WithholdShares
+                    | WithholdVerdicts
+                    | Censor
+                    | Dawdle
+                    | Replay
+                    | Frame
+                    | Juggle
+                    | Abstain
+            )
     }
 
     fn attacker(self) -> Box<dyn Attacker> {
@@ -166,6 +180,7 @@ impl Attack {
             Self::Appease => Box::new(appease::Appease::default()),
             Self::Stuff => Box::new(stuff::Stuff::default()),
             Self::Juggle => Box::new(juggle::Juggle::default()),
+            Self::WithholdVerdicts => Box::new(withhold_verdicts::WithholdVerdicts::default()),
             Self::Abstain => Box::new(abstain::Abstain),
         }
     }

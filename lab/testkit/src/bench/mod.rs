@@ -5,7 +5,8 @@
 //! a start time, and nothing tells them what to do: each works out from the seed what it needs.
 //!
 //! - `prepare` makes the opening state and the requests, with dealt keys.
-//! - `servers` runs the processes and the links between them, and causes the faults.
+//! - `servers` runs the processes and causes the faults.
+//! - `links` delays, loses and queues what passes between them.
 //! - `load` sends the requests on time and checks the answers, with public keys only.
 //! - `strangers` floods guardians with questions that anyone may ask.
 //! - `report` turns the [`Results`] of all parts into figures and a verdict.
@@ -17,6 +18,7 @@
 mod clock;
 mod folder;
 mod limits;
+mod links;
 mod load;
 mod prepare;
 mod progress;
@@ -31,6 +33,8 @@ mod strangers;
 mod watch;
 mod workload;
 
+pub use harbormint_wan::claim_rights;
+pub use links::Packets;
 pub use report::Report;
 pub use results::Results;
 pub use run::Run;

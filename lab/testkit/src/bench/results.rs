@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use harbormint_protocol::GuardianId;
+use harbormint_wan::Counts;
 use serde::{Deserialize, Serialize};
 
 use super::{Part, Setup, load::Tally, workload::FaultKind};
@@ -41,6 +42,8 @@ pub struct ClientResults {
     pub notes_respent: u64,
     /// How many of each flooding cheat's redemptions the reserve has paid.
     pub flood_payouts: BTreeMap<GuardianId, u64>,
+    /// What each gateway sent to and received from members, in measured phases.
+    pub gateway_bytes: BTreeMap<Part, Bytes>,
 }
 
 /// What the machines that run guardians, gateways and the reserve have seen.
@@ -55,6 +58,11 @@ pub struct ServerResults {
     pub first_lies_s: BTreeMap<GuardianId, f64>,
     /// What each flood sent and got, by the fault's number.
     pub floods: BTreeMap<usize, Traffic>,
+    /// How many packets a `lossy` fault affected, or deeds a cheat did, by the fault's number.
+    pub effects: BTreeMap<usize, u64>,
+    /// Whether the `lossy` faults were left to whoever runs the real network.
+    pub is_loss_external: bool,
+    pub packets: Option<Counts>,
     pub rejoins: Vec<Rejoin>,
     pub failures: Vec<String>,
 }
@@ -80,6 +88,19 @@ pub struct Usage {
     pub rss_mb: f64,
     /// The most that it had when a measured stretch began or ended. Nearly all are connections.
     pub open_files: usize,
+    /// What it wrote to and read from its sockets in measured phases, but for HTTP.
+    pub bytes: Bytes,
+    /// With real packets, all that crossed its link meanwhile, with headers and retransmissions.
+    pub link_bytes: Option<Bytes>,
+    /// A guardian's curve back end.
+    pub curve: Option<String>,
+}
+
+/// Traffic, as a server sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bytes {
+    pub sent: f64,
+    pub received: f64,
 }
 
 /// A fault as it happened.
@@ -87,6 +108,8 @@ pub struct Usage {
 pub struct Struck {
     pub kind: FaultKind,
     pub guardians: Vec<GuardianId>,
+    /// Whether it stopped them, or cut them off from everyone.
+    pub away: bool,
     pub start_s: f64,
     pub end_s: f64,
 }
@@ -166,6 +189,31 @@ impl ClientResults {
         self.history = self.history.take().into_iter().chain(other.history).reduce(Verdict::merge);
         self.notes_respent += other.notes_respent;
         self.flood_payouts.extend(other.flood_payouts);
+        for (gateway, theirs) in other.gateway_bytes {
+            self.gateway_bytes.entry(gateway).or_default().add(theirs);
+        }
+    }
+}
+
+impl Usage {
+    pub fn none(part: Part) -> Self {
+        let (cpu_s, stage_cpu_s, rss_mb, open_files, bytes, link_bytes, curve) = Default::default();
+        Self { part, cpu_s, stage_cpu_s, rss_mb, open_files, bytes, link_bytes, curve }
+    }
+}
+
+impl Bytes {
+    pub fn add(&mut self, other: Self) {
+        self.sent += other.sent;
+        self.received += other.received;
+    }
+
+    /// Moves the `last` reading of a counter to `now`, and adds the difference if it `counts`.
+    pub fn advance(&mut self, last: &mut Self, now: Self, counts: bool) {
+        let last = std::mem::replace(last, now);
+        if counts {
+            self.add(Self { sent: now.sent - last.sent, received: now.received - last.received });
+        }
     }
 }
 
@@ -194,6 +242,10 @@ impl ServerResults {
         for (number, theirs) in other.floods {
             self.floods.entry(number).or_default().add(theirs);
         }
+        for (number, theirs) in other.effects {
+            *self.effects.entry(number).or_default() += theirs;
+        }
+        self.is_loss_external |= other.is_loss_external;
         self.rejoins.extend(other.rejoins);
         self.failures.extend(other.failures);
         for (number, theirs) in other.faults {

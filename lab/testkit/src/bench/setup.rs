@@ -7,7 +7,7 @@ use harbormint_protocol::{Dealt, GuardianId};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Seed, Workload,
+    Packets, Seed, Workload,
     limits::{DRAIN_S, HEALING_S, STRANGERS},
 };
 use crate::local::{GATEWAYS_MAX, Node, Ports};
@@ -52,8 +52,10 @@ pub struct Machine {
     pub work_dir: PathBuf,
     /// Where to keep the record, if it is to be kept.
     pub record: Option<PathBuf>,
-    /// Whether the network brings its own delay, so that `[network]` is not imitated.
+    /// Whether the network brings its own delay, loss and limits, so that `[network]` is not imitated.
     pub real_network: bool,
+    /// The hosts that this machine has made, if the workload [needs them](Workload::needs_packets).
+    pub packets: Option<Packets>,
     /// Whether something other than the workload may cause faults.
     pub outside_faults: bool,
     /// How many connections each generator opens to the gateways. By default, enough for its rate.
@@ -97,7 +99,13 @@ impl Setup {
         self.drained_s() + HEALING_S.max(self.workload.expect.rejoin_s.unwrap_or(0.0))
     }
 
-    pub(super) fn check(&self, Machine { hosts, parts, .. }: &Machine) -> Result<()> {
+    pub(super) fn check(&self, machine: &Machine) -> Result<()> {
+        let Machine { hosts, parts, packets, real_network, .. } = machine;
+        ensure!(
+            !self.workload.needs_packets() || packets.is_some() || *real_network,
+            "`loss_percent`, `link_mbit_s` and `lossy` are imitated only on one machine: \
+             leave out --parts, or give the machines such a network and pass --real-network"
+        );
         let guardians = self.workload.guardians;
         ensure!(hosts.guardians.len() == guardians, "the workload has {guardians} guardians");
         let gateways = 1..=GATEWAYS_MAX;

@@ -192,7 +192,7 @@ impl Seen {
         let mut groups: BTreeMap<Vec<bool>, Vec<GuardianId>> = BTreeMap::new();
         for guardian in self.roster().filter(|guardian| is_up(guardian.index())) {
             let hits = |fault: &Struck| fault.guardians.contains(&guardian);
-            let mut stops = lasting().filter(|f| f.kind.kills() || f.kind == FaultKind::Pause);
+            let mut stops = lasting().filter(|fault| fault.away);
             if !stops.any(hits) {
                 let sides = lasting().filter(|f| f.kind == FaultKind::Partition).map(hits);
                 groups.entry(sides.collect()).or_default().push(guardian);

@@ -36,6 +36,11 @@ fn withheld_shares() {
 }
 
 #[test]
+fn withheld_verdicts() {
+    trial(WithholdVerdicts, &["withheld_verdict"], &[]);
+}
+
+#[test]
 fn censorship() {
     trial(Censor, &["dropped_request"], &[]);
 }

@@ -48,6 +48,7 @@ pub async fn run<E: Runtime>(
     let (informants, queries) = informant::queues(&setup.federation);
     let cheat = Cheat::new(context.child("cheat"), &setup, switches, informants)?;
     let attacks = Attack::ALL.into_iter().chain(Attack::STALLING).chain(Attack::SATURATING);
+    let attacks = attacks.chain([Attack::WithholdVerdicts]);
     let attackers = attacks.map(|attack| (attack, attack.attacker())).collect();
     let gang = Gang(Arc::new(Mutex::new(Members { cheat, attackers })));
 

@@ -39,6 +39,7 @@ use super::{
     clock::Clock,
     folder::Folder,
     limits::{JOBS_OPEN_MAX, MEMBER_THREADS_MAX, POLL_INTERVAL, RATE_PER_MEMBER_THREAD, SEND_TICK},
+    links::Site,
     prepare::{self, Outputs, tape},
     progress::{Progress, say},
     results::ClientResults,
@@ -94,7 +95,9 @@ impl<'a> Generator<'a> {
             jobs: tape::read(&folder.tape(number))?,
             flood: FloodRedemptions::read(around, number)?,
             gateways: Gateways::new(setup, machine, &diary)?,
-            direct: Direct::start(federation.clone(), diary.clone(), folder.scratch(number))?,
+            direct: Site::DirectClients.run(machine.packets.as_ref(), || {
+                Direct::start(federation.clone(), diary.clone(), folder.scratch(number))
+            })?,
             verifier: Verifier::new(federation.clone())?,
             runtime: runtime.worker_threads(threads).thread_name("members").enable_all().build()?,
             diary,

@@ -18,6 +18,8 @@ pub struct Tally {
     pub other_waits: BTreeMap<Kind, Waits>,
     /// Of the reissues that were completed in measured phases, whenever they were due.
     pub flow: Flow,
+    /// The same of requests of any kind that got their final answer.
+    pub served: u64,
     /// How late each request was sent.
     pub lag: Waits,
     pub seconds: Vec<Second>,
@@ -106,6 +108,7 @@ impl Tally {
         };
         let waited = |waits: &mut Waits| waits.end(now_s - arrival.at_s);
         self.update(workload, arrival, |count| count.answered += 1, waited);
+        self.served += u64::from(workload.is_measured(now_s));
         if arrival.kind == Kind::Reissue {
             self.second(now_s).reissued += 1;
             let ms = (now_s * 1000.0) as usize;
@@ -133,6 +136,7 @@ impl Tally {
             self.other_waits.entry(*kind).or_default().merge(theirs);
         }
         self.flow.add(other.flow);
+        self.served += other.served;
         self.lag.merge(&other.lag);
         for (index, theirs) in other.seconds.iter().enumerate() {
             let ours = self.second(index as f64);

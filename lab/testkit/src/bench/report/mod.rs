@@ -1,6 +1,7 @@
 //! The figures of a run, and the verdict on it.
 
 mod burst;
+mod cost;
 mod html;
 mod rejoin;
 mod table;
@@ -9,9 +10,10 @@ mod verdict;
 use std::collections::BTreeMap;
 
 use harbormint_protocol::GuardianId;
+use harbormint_wan::Counts;
 use serde::Serialize;
 
-use self::burst::Burst;
+use self::{burst::Burst, cost::Cost};
 use super::{
     Part, Results,
     load::{Count, Waits},
@@ -54,6 +56,9 @@ pub struct Report {
     pub stage_cpu_us_per_request: BTreeMap<String, f64>,
     pub guardian_rss_mb: Option<f64>,
     pub gateway_cpu_us_per_request: Option<f64>,
+    #[serde(flatten)]
+    cost: Cost,
+    packets: Option<Counts>,
     pub gateway_open_files: Option<f64>,
     pub generator_lag_p99_ms: Option<f64>,
     pub notes_respent: u64,
@@ -147,6 +152,8 @@ impl Report {
             gateway_cpu_us_per_request: (gateways().map(|usage| usage.cpu_s))
                 .reduce(|a, b| a + b)
                 .and_then(us_per_request),
+            cost: Cost::of(results),
+            packets: servers.packets,
             gateway_open_files: gateways().map(|usage| usage.open_files as f64).reduce(f64::min),
             generator_lag_p99_ms: quantile_ms(&tally.lag, 0.99),
             notes_respent: clients.notes_respent,

@@ -3,8 +3,9 @@
 use std::fmt;
 
 use harbormint_protocol::GuardianId;
+use harbormint_wan::Counts;
 
-use super::{Count, Flood, NEVER, Report, honest, ratio};
+use super::{Cost, Count, Flood, NEVER, Report, honest, ratio};
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -46,16 +47,30 @@ impl fmt::Display for Report {
         for (stage, us) in &self.stage_cpu_us_per_request {
             row(&format!("  {stage}"), Some(*us), 0, "µs a request")?;
         }
+        row("  in all, for each served", self.cost.guardian_cpu_us_per_served, 0, "µs")?;
         row("largest guardian's memory", self.guardian_rss_mb, 0, "MB")?;
         for usage in self.processes.iter().filter(|usage| usage.part.guardian().is_some()) {
             row(&format!("  {}", usage.part), Some(usage.rss_mb), 0, "MB")?;
         }
         row("gateways' CPU", self.gateway_cpu_us_per_request, 0, "µs a request")?;
+        row("  for each served", self.cost.gateway_cpu_us_per_served, 0, "µs")?;
         row("each gateway's open files", self.gateway_open_files, 0, "at least")?;
         row("generator's lag, p99", self.generator_lag_p99_ms, 1, "ms")?;
+        if let Some(Counts { sent, lost, overflowed, late, missed }) = self.packets {
+            row("packets", Some(sent as f64), 0, "in the whole run")?;
+            for (fate, count) in [
+                ("  lost", lost),
+                ("  found a link full", overflowed),
+                ("  carried too late", late),
+                ("  missed by this machine", missed),
+            ] {
+                row(fate, ratio(count as f64 * 100.0, sent as f64), 3, "%")?;
+            }
+        }
         row("spent after the run", Some(self.notes_respent as f64), 0, "new notes")?;
         writeln!(f, "  {:<26}{:>12}", "wrong answers", self.wrong_answers)?;
         writeln!(f, "  {:<26}{:>12}", "liars", list(&self.liars))?;
+        write!(f, "{}", self.cost)?;
 
         writeln!(f, "\n  {:<14}{:>12}{:>12}{:>12}", "", "sent", "answered", "try later")?;
         for (kind, count) in &self.kinds {
@@ -90,6 +105,27 @@ impl fmt::Display for Report {
 
         writeln!(f, "\n{}", if self.passed { "PASSED" } else { "FAILED" })?;
         self.failures.iter().try_for_each(|failure| writeln!(f, "  {failure}"))
+    }
+}
+
+impl fmt::Display for Cost {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(curve) = &self.curve_backend {
+            writeln!(f, "  {:<26}{curve:>12}", "curve back end")?;
+        }
+        for (title, table) in [
+            ("bytes for each served", &self.bytes_per_served),
+            ("the same, on the link", &self.link_bytes_per_served),
+        ] {
+            if !table.is_empty() {
+                writeln!(f, "\n  {title:<26}{:>12}{:>12}", "sent", "received")?;
+            }
+            for (part, bytes) in table {
+                let [sent, received] = [bytes.sent, bytes.received].map(|it| figure(Some(it), 0));
+                writeln!(f, "    {:<24}{sent:>12}{received:>12}", part.to_string())?;
+            }
+        }
+        Ok(())
     }
 }
 

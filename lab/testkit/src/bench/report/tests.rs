@@ -6,7 +6,7 @@ use super::*;
 use crate::bench::{
     Seed, Setup,
     load::{Arrival, Ending},
-    results::{Blame, ClientResults, ServerResults},
+    results::{Blame, Bytes, ClientResults, ServerResults},
     workload::{FaultKind, tests::minimal},
 };
 
@@ -156,6 +156,43 @@ fn a_flood_that_sent_nothing_fails_the_run() {
 }
 
 #[test]
+fn a_fault_that_must_act_and_did_nothing_fails_the_run() {
+    for kind in ["'lossy'\nloss_percent = 1", "'withhold_verdicts'"] {
+        let mut results = run(&format!("[[fault]]\nguardians = [1]\nkind = {kind}"), |_| Some(0.1));
+        fails_with(&results, "did nothing");
+        results.servers.effects.insert(0, 0);
+        fails_with(&results, "did nothing");
+        results.servers.effects.insert(0, 1);
+        assert!(Report::of(&results).passed);
+    }
+}
+
+#[test]
+fn costs_are_for_each_request_that_was_served() {
+    let with = |expect, served_until_s: f64| {
+        let mut results = run(expect, |at_s| (at_s < served_until_s).then_some(0.1));
+        let bytes = Bytes { sent: 1e6, received: 2e6 };
+        let [a, b] = [0, 1].map(GuardianId).map(Part::Guardian);
+        for (part, cpu_s) in
+            [(a, 0.25), (b, 0.5), (Part::Gateway(0), 0.5), (Part::Gateway(1), 0.25)]
+        {
+            results.servers.usage.push(Usage { cpu_s, bytes, rss_mb: 100.0, ..Usage::none(part) });
+        }
+        results.clients.gateway_bytes.insert(Part::Gateway(0), bytes);
+        results
+    };
+    let limits = "guardian_cpu_us_per_request = 1000\ngateway_cpu_us_per_request = 1500";
+    let report = Report::of(&with(limits, 5.0));
+    assert_eq!((report.passed, report.guardian_cpu_us_per_request), (true, Some(500.0)));
+    let sent = Vec::from_iter(report.cost.bytes_per_served.values().map(|bytes| bytes.sent));
+    assert_eq!(sent, [2000.0, 2000.0, 4000.0, 2000.0]);
+    fails_with(&with("guardian_cpu_us_per_request = 999", 5.0), "is 1000.00, and may be 999");
+    fails_with(&with("gateway_cpu_us_per_request = 1499", 5.0), "is 1500.00, and may be 1499");
+    fails_with(&with("gateway_cpu_us_per_request = 1e9", 0.0), "is infinite");
+    fails_with(&with("guardian_rss_mb = 99", 5.0), "guardian_rss_mb is 100");
+}
+
+#[test]
 fn a_phase_without_requests_is_no_stall() {
     let with_last_phase = |rate| {
         let mut results = run("", |at_s| (at_s < 10.0).then_some(0.1));
@@ -190,7 +227,10 @@ fn blame_runs_from_the_first_lie_to_the_first_proof() {
     fails_with(&results, "liars are []");
 
     let (kind, guardians) = (FaultKind::Cheat(crate::attackers::Attack::BadShares), vec![guardian]);
-    results.servers.faults.insert(0, Struck { kind, guardians, start_s: 2.0, end_s: 9.0 });
+    results
+        .servers
+        .faults
+        .insert(0, Struck { kind, guardians, away: false, start_s: 2.0, end_s: 9.0 });
     results.clients.blames.push(Blame { guardian, lied_at_s: None, proved_at_s: 4.0 });
     fails_with(&results, "blame_s is 2.00");
     results.clients.blames.push(Blame { guardian, lied_at_s: Some(3.5), proved_at_s: 4.5 });

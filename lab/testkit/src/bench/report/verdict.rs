@@ -1,7 +1,7 @@
 //! Every reason for which a run fails.
 
 use super::{Report, table::figure};
-use crate::bench::{Results, limits::GENERATOR_LAG_P99_MS_MAX};
+use crate::bench::{Results, limits::GENERATOR_LAG_P99_MS_MAX, workload::FaultKind};
 
 const FELL_BEHIND: &str = "the generator fell behind";
 
@@ -32,6 +32,11 @@ pub fn failures(results: &Results, report: &Report) -> Vec<String> {
         if fault.kind.is_flood() && sent == 0 {
             failures.push(format!("fault {}, {}, sent nothing", index + 1, fault.kind));
         }
+        let is_external = fault.kind == FaultKind::Lossy && results.servers.is_loss_external;
+        let has_acted = results.servers.effects.get(&index).is_some_and(|effects| *effects > 0);
+        if fault.kind.must_act() && !has_acted && !is_external {
+            failures.push(format!("fault {}, {}, did nothing", index + 1, fault.kind));
+        }
     }
 
     for (name, found, limit) in [
@@ -43,6 +48,18 @@ pub fn failures(results: &Results, report: &Report) -> Vec<String> {
         ("rejoin_slowdown", report.rejoin_slowdown, expect.rejoin_slowdown),
         ("rejoin_worst_second", report.rejoin_worst_second, expect.rejoin_worst_second),
         ("burst_refusal_p99_ms", report.burst.burst_refusal_p99_ms, expect.burst_refusal_p99_ms),
+        ("burst_answer_p99_ms", report.burst.burst_answer_p99_ms, expect.burst_answer_p99_ms),
+        ("guardian_rss_mb", report.guardian_rss_mb, expect.guardian_rss_mb),
+        (
+            "guardian_cpu_us_per_request, for each served,",
+            report.cost.guardian_cpu_us_per_served,
+            expect.guardian_cpu_us_per_request,
+        ),
+        (
+            "gateway_cpu_us_per_request, for each served,",
+            report.cost.gateway_cpu_us_per_served,
+            expect.gateway_cpu_us_per_request,
+        ),
         ("recovery_s", report.burst.recovery_s, expect.recovery_s),
     ] {
         if let Some(limit) = limit.filter(|limit| found.is_some_and(|found| found > *limit)) {

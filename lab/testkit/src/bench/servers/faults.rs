@@ -8,11 +8,12 @@ use std::{collections::BTreeSet, fs};
 use anyhow::{Context, Result};
 use harbormint_protocol::GuardianId;
 
-use super::{Servers, links::Trouble, rot};
+use super::{Servers, rot};
 use crate::{
     attackers::Orders,
     bench::{
         folder::copy_data,
+        links::Trouble,
         progress::say,
         results::{Rejoin, Struck},
         workload::{Fault, FaultKind, Role, Victims},
@@ -35,7 +36,9 @@ impl Servers<'_> {
                 has_changed = true;
             }
             if is_over && self.active.remove(&number) {
-                self.links.end(number);
+                if let Some(trouble) = self.links.end(number) {
+                    self.seen.effects.insert(number, trouble.packets_affected());
+                }
                 self.end_flood(number)?;
                 self.seen.faults.entry(number).and_modify(|struck| struck.end_s = now_s);
                 has_changed = true;
@@ -119,6 +122,11 @@ impl Servers<'_> {
                 let delay = fault.delay().unwrap_or_default();
                 self.links.begin(number, Trouble::Slow(guardians.clone(), delay));
             }
+            FaultKind::Lossy => {
+                let (guardians, percent) = (guardians.clone(), fault.loss_percent.unwrap_or(0.0));
+                let exposure = Default::default();
+                self.links.begin(number, Trouble::Lossy { guardians, percent, exposure });
+            }
             FaultKind::FloodReads | FaultKind::FloodCollects => {}
             FaultKind::Pause | FaultKind::ClockStep | FaultKind::Cheat(_) => {}
         }
@@ -127,7 +135,13 @@ impl Servers<'_> {
             let cut = self.seen.rejoins.iter_mut().filter(|r| guardians.contains(&r.guardian));
             cut.for_each(|rejoin| _ = rejoin.rejoined_s.get_or_insert(now_s));
         }
-        let struck = Struck { kind: fault.kind, guardians, start_s: now_s, end_s: Struck::LASTING };
+        let struck = Struck {
+            kind: fault.kind,
+            away: fault.takes_away(),
+            guardians,
+            start_s: now_s,
+            end_s: Struck::LASTING,
+        };
         self.seen.faults.insert(number, struck);
         self.active.insert(number);
         self.begin_flood(number)

@@ -1,6 +1,6 @@
-//! Begins and ends the strangers' floods, and counts what every flood has sent.
+//! Begins and ends the strangers' floods, and counts what they and the cheats have done.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use harbormint_protocol::Federation;
@@ -8,7 +8,7 @@ use harbormint_protocol::Federation;
 use super::Servers;
 use crate::{
     bench::{
-        Part, Setup,
+        Machine, Setup,
         results::{Struck, Traffic},
         strangers::{Flood, Strangers},
         workload::FaultKind,
@@ -20,27 +20,28 @@ use crate::{
 pub struct Floods {
     strangers: Option<Strangers>,
     by_strangers: BTreeMap<usize, Flood>,
-    /// What a flood's cheats on this machine had sent before it began.
+    /// What a fault's cheats on this machine had done before it began.
     sent_before: BTreeMap<usize, u64>,
 }
 
 impl Floods {
-    pub fn new(setup: &Setup, parts: &BTreeSet<Part>, federation: &Federation) -> Result<Self> {
-        let is_here = parts.iter().any(|part| part.strangers().is_some());
-        let strangers = is_here.then(|| Strangers::start(setup, parts, federation)).transpose()?;
+    pub fn new(setup: &Setup, machine: &Machine, federation: &Federation) -> Result<Self> {
+        let is_here = machine.parts.iter().any(|part| part.strangers().is_some());
+        let strangers =
+            is_here.then(|| Strangers::start(setup, machine, federation)).transpose()?;
         Ok(Self { strangers, by_strangers: BTreeMap::new(), sent_before: BTreeMap::new() })
     }
 }
 
 impl Servers<'_> {
-    /// Does nothing unless the fault that has just begun is a flood.
+    /// Does nothing unless the fault that has just begun is a flood or a cheat.
     pub(super) fn begin_flood(&mut self, number: usize) -> Result<()> {
         let (fault, struck) = (&self.setup.workload.faults[number], &self.seen.faults[&number]);
         match &self.floods.strangers {
             Some(strangers) if fault.kind.is_by_strangers() => {
                 self.floods.by_strangers.insert(number, strangers.flood(fault, &struck.guardians));
             }
-            _ if fault.kind.is_flood() => {
+            _ if fault.kind.is_flood() || fault.kind.is_dishonest() => {
                 let sent = self.sent_by_cheats(struck)?;
                 self.floods.sent_before.insert(number, sent);
             }
@@ -55,7 +56,10 @@ impl Servers<'_> {
         }
         if let Some(before) = self.floods.sent_before.remove(&number) {
             let sent = self.sent_by_cheats(&self.seen.faults[&number])?.saturating_sub(before);
-            self.seen.floods.insert(number, Traffic { sent, ..Traffic::default() });
+            if self.seen.faults[&number].kind.is_flood() {
+                self.seen.floods.insert(number, Traffic { sent, ..Traffic::default() });
+            }
+            self.seen.effects.insert(number, sent);
         }
         Ok(())
     }

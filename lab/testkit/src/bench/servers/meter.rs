@@ -1,8 +1,16 @@
 //! What a process has used, by the kernel's account in `/proc` and by its own metrics.
 
-use std::{collections::BTreeMap, fs};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{BufRead, BufReader},
+    path::Path,
+};
 
-use crate::bench::{Part, results::Usage};
+use crate::bench::{
+    Part,
+    results::{Bytes, Usage},
+};
 
 /// Adds up one part's usage over its restarts.
 pub struct Meter {
@@ -10,16 +18,18 @@ pub struct Meter {
     /// The last reading of the process that runs now.
     cpu_s: f64,
     stage_cpu_s: BTreeMap<String, f64>,
+    bytes: Bytes,
+    /// The last reading of its host's link, which outlasts a restart.
+    link_bytes: Bytes,
 }
 
 impl Meter {
     pub fn new(part: Part) -> Self {
-        let usage =
-            Usage { part, cpu_s: 0.0, stage_cpu_s: BTreeMap::new(), rss_mb: 0.0, open_files: 0 };
-        Self { usage, cpu_s: 0.0, stage_cpu_s: BTreeMap::new() }
+        let (cpu_s, stage_cpu_s, bytes, link_bytes) = Default::default();
+        Self { usage: Usage::none(part), cpu_s, stage_cpu_s, bytes, link_bytes }
     }
 
-    /// Takes a reading. The CPU time since the last one is kept only if it `counts`.
+    /// Takes a reading. What was used since the last one is kept only if it `counts`.
     pub fn read(&mut self, pid: u32, metrics: Option<&str>, counts: bool) {
         let advance = |last: &mut f64, now: f64| {
             let used = now - std::mem::replace(last, now);
@@ -32,18 +42,26 @@ impl Meter {
             let used = advance(self.stage_cpu_s.entry(stage.into()).or_default(), cpu_s);
             *self.usage.stage_cpu_s.entry(stage.into()).or_default() += used;
         }
+        if let Some(bytes) = metrics.and_then(bytes) {
+            self.usage.bytes.advance(&mut self.bytes, bytes, counts);
+        }
         self.usage.rss_mb = self.usage.rss_mb.max(peak_rss_mb(pid).unwrap_or(0.0));
         let open_files = fs::read_dir(format!("/proc/{pid}/fd")).map_or(0, Iterator::count);
         self.usage.open_files = self.usage.open_files.max(open_files);
     }
 
-    /// The next reading is of a new process.
-    pub fn restart(&mut self) {
-        (self.cpu_s, self.stage_cpu_s) = Default::default();
+    /// The same, of what has crossed its host's link.
+    pub fn read_link(&mut self, bytes: Bytes, counts: bool) {
+        self.usage.link_bytes.get_or_insert_default().advance(&mut self.link_bytes, bytes, counts);
     }
 
-    pub fn usage(&self) -> Usage {
-        self.usage.clone()
+    /// The next reading is of a new process.
+    pub fn restart(&mut self) {
+        (self.cpu_s, self.stage_cpu_s, self.bytes) = Default::default();
+    }
+
+    pub fn usage(&self, log: &Path) -> Usage {
+        Usage { curve: curve(log), ..self.usage.clone() }
     }
 }
 
@@ -59,6 +77,21 @@ fn peak_rss_mb(pid: u32) -> Option<f64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))?;
     Some(kib.trim().parse::<f64>().ok()? * 1024.0 / 1e6)
+}
+
+/// What the process has written to and read from its connections with guardians and their clients.
+fn bytes(metrics: &str) -> Option<Bytes> {
+    let value = |name| metrics.lines().find_map(|line| line.strip_prefix(name)?.parse().ok());
+    Some(Bytes {
+        sent: value("runtime_outbound_bandwidth_total ")?,
+        received: value("runtime_inbound_bandwidth_total ")?,
+    })
+}
+
+/// The curve back end that a guardian named when it started.
+fn curve(log: &Path) -> Option<String> {
+    let mut lines = BufReader::new(File::open(log).ok()?).lines().map_while(Result::ok);
+    lines.find_map(|line| Some(line.split_once(" curve=\"")?.1.split_once('"')?.0.into()))
 }
 
 /// Reads a line like `harbormint_stage_cpu_seconds_total{stage="sign"} 1.5`.
@@ -82,12 +115,12 @@ mod tests {
         };
         spin();
         meter.read(pid, Some(&metrics(5)), false);
-        assert_eq!(meter.usage().cpu_s, 0.0);
+        assert_eq!(meter.usage.cpu_s, 0.0);
         spin();
         meter.read(pid, Some(&metrics(7)), true);
-        assert!(meter.usage().cpu_s > 0.0 && meter.usage().rss_mb > 1.0);
+        assert!(meter.usage.cpu_s > 0.0 && meter.usage.rss_mb > 1.0);
         meter.restart();
         meter.read(pid, Some(&metrics(1)), true);
-        assert_eq!(meter.usage().stage_cpu_s["sign"], 3.0);
+        assert_eq!(meter.usage.stage_cpu_s["sign"], 3.0);
     }
 }

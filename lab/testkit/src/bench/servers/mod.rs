@@ -3,7 +3,6 @@
 mod clocks;
 mod faults;
 mod floods;
-mod links;
 mod meter;
 mod processes;
 mod rot;
@@ -15,16 +14,13 @@ use harbormint_protocol::{Amount, GuardianId};
 use harbormint_reserve::{Accounts, HttpReserve};
 use tokio::{net::TcpListener, runtime::Runtime};
 
-use self::{
-    floods::Floods,
-    links::{End, Links},
-    processes::Processes,
-};
+use self::{floods::Floods, processes::Processes};
 use super::{
-    Machine, Part, Setup,
+    Machine, Packets, Part, Setup,
     clock::Clock,
     folder::Folder,
     limits::{CLOSING_S, FAULT_TICK, HEALING_S, LEAD_IN, POLL_INTERVAL, STARTUP_S},
+    links::{End, Links},
     prepare,
     progress::say,
     results::ServerResults,
@@ -60,11 +56,12 @@ impl<'a> Servers<'a> {
     /// Starts this machine's processes, but for guardians that are behind. Waits for none.
     pub fn start(
         setup: &'a Setup,
-        Machine { lab, parts, real_network, .. }: &Machine,
+        machine: &Machine,
         folder: &'a Folder,
         watch: Watch,
         local: Local,
     ) -> Result<Self> {
+        let Machine { lab, parts, packets, real_network, .. } = machine;
         let network = if *real_network { Network::default() } else { setup.workload.network };
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(1).thread_name("links").enable_all();
@@ -74,25 +71,29 @@ impl<'a> Servers<'a> {
             setup,
             folder,
             watch,
-            floods: Floods::new(setup, parts, local.federation())?,
-            processes: Processes::new(local, parts),
-            links: Links::new(network),
+            floods: Floods::new(setup, machine, local.federation())?,
+            processes: Processes::new(local, machine),
+            links: Links::new(network, packets.clone()),
             active: BTreeSet::new(),
             confirmed_steps: BTreeSet::new(),
             joined_s: 0.0,
-            seen: ServerResults::default(),
+            seen: ServerResults {
+                is_loss_external: *real_network && machine.outside_faults,
+                ..ServerResults::default()
+            },
             runtimes: runtimes.collect::<Result<_, _>>()?,
             spare_ports: Ports::any()?,
         };
         let faults = &setup.workload.faults;
         let cuts = faults.iter().any(|fault| fault.kind == FaultKind::Partition);
-        let slows = setup.workload.slows_clients();
+        let slows = setup.workload.slows_clients(*real_network);
+        let delays = network.round_trip_ms + network.jitter_ms > 0.0;
         for guardian in parts.iter().filter_map(Part::guardian) {
             servers.prepare_clock(guardian)?;
-            if network != Network::default() || cuts || slows {
+            if packets.is_none() && (delays || cuts || slows) {
                 servers.proxy_peers(guardian)?;
             }
-            if slows {
+            if packets.is_none() && slows {
                 servers.proxy_clients(guardian)?;
             }
             if setup.workload.faults.iter().any(|it| it.kind.is_dishonest() && it.may_hit(guardian))
@@ -205,6 +206,9 @@ impl<'a> Servers<'a> {
             self.fail_on(noted);
         }
         self.seen.deeds.retain(|_, deeds| !deeds.is_empty());
+        let counts = self.processes.packets.as_ref().map(Packets::counts).transpose();
+        let noted = counts.map(|counts| self.seen.packets = counts);
+        self.fail_on(noted);
         ServerResults { usage: self.processes.usage(), ..self.seen.clone() }
     }
 

@@ -7,22 +7,29 @@ use harbormint_protocol::GuardianId;
 
 use super::meter::Meter;
 use crate::{
-    bench::{Part, results::Usage},
+    bench::{Machine, Packets, links::Site, results::Usage},
     local::{Local, Node},
 };
 
 /// Every operation leaves alone what is on another machine, or is in that state already.
 pub struct Processes {
     pub local: Local,
+    pub packets: Option<Packets>,
     meters: BTreeMap<Node, Meter>,
     paused: BTreeSet<Node>,
     is_measuring: bool,
 }
 
 impl Processes {
-    pub fn new(local: Local, parts: &BTreeSet<Part>) -> Self {
+    pub fn new(local: Local, Machine { parts, packets, .. }: &Machine) -> Self {
         let meters = parts.iter().filter_map(|part| Some((part.node()?, Meter::new(*part))));
-        Self { local, meters: meters.collect(), paused: BTreeSet::new(), is_measuring: false }
+        Self {
+            local,
+            packets: packets.clone(),
+            meters: meters.collect(),
+            paused: BTreeSet::new(),
+            is_measuring: false,
+        }
     }
 
     pub fn nodes(&self) -> Vec<Node> {
@@ -46,7 +53,7 @@ impl Processes {
             return Ok(false);
         }
         meter.restart();
-        self.local.start(node).map(|()| true)
+        Site::Server(node).run(self.packets.as_ref(), || self.local.start(node)).map(|()| true)
     }
 
     /// Ends them at the same moment.
@@ -82,14 +89,17 @@ impl Processes {
 
     pub fn usage(&mut self) -> Vec<Usage> {
         self.nodes().into_iter().for_each(|node| self.read_meter(node));
-        self.meters.values().map(Meter::usage).collect()
+        let usage = |(node, meter): (&Node, &Meter)| meter.usage(&self.local.layout().log(*node));
+        self.meters.iter().map(usage).collect()
     }
 
     fn read_meter(&mut self, node: Node) {
-        let (Some(pid), Some(meter)) = (self.local.pid(node), self.meters.get_mut(&node)) else {
-            return;
-        };
-        let can_tell = matches!(node, Node::Guardian(_)) && !self.paused.contains(&node);
+        let Some(meter) = self.meters.get_mut(&node) else { return };
+        if let Some(packets) = &self.packets {
+            meter.read_link(packets.bytes(node), self.is_measuring);
+        }
+        let Some(pid) = self.local.pid(node) else { return };
+        let can_tell = node != Node::Reserve && !self.paused.contains(&node);
         let metrics = can_tell.then(|| self.local.get(node, "/metrics").ok()).flatten();
         meter.read(pid, metrics.as_deref(), self.is_measuring);
     }

@@ -9,7 +9,6 @@ mod session;
 mod socket;
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, mpsc},
     thread,
 };
@@ -29,8 +28,9 @@ use tokio::{
 
 use self::session::Stranger;
 use super::{
-    Part, Setup,
+    Machine, Packets, Part, Setup,
     limits::{DESCRIPTORS_SPARED, FLOOD_RAMP, FLOOD_SESSIONS, STRANGER_THREADS_SHARED, STRANGERS},
+    links::Site,
     prepare::Known,
     progress::say,
     results::Traffic,
@@ -40,6 +40,7 @@ use super::{
 /// The strangers of one machine. Their threads end when this is dropped.
 pub struct Strangers {
     numbers: Vec<u8>,
+    packets: Option<Packets>,
     federation: Arc<Federation>,
     reads: Arc<[Bytes]>,
     collects: Arc<[Bytes]>,
@@ -58,27 +59,31 @@ pub struct Flood {
 
 impl Strangers {
     /// Prepares the frames, and opens no session yet.
-    pub fn start(setup: &Setup, parts: &BTreeSet<Part>, federation: &Federation) -> Result<Self> {
+    pub fn start(setup: &Setup, machine: &Machine, federation: &Federation) -> Result<Self> {
+        let Machine { parts, packets, real_network, .. } = machine;
         let numbers: Vec<_> = parts.iter().filter_map(Part::strangers).collect();
         let cores = thread::available_parallelism()?.get();
         let is_alone = numbers.len() == parts.len();
         let threads = if is_alone { cores } else { STRANGER_THREADS_SHARED.min(cores) };
         let ((sender, started), (_running, stopped)) = (mpsc::sync_channel(1), oneshot::channel());
-        thread::Builder::new().name("strangers".into()).spawn(move || {
+        let serve = move || {
             without_disk(threads, async |context| {
                 _ = sender.send((context, Handle::current()));
                 _ = stopped.await;
             })
-        })?;
+        };
+        let thread = thread::Builder::new().name("strangers".into());
+        Site::DirectClients.run(packets.as_ref(), || Ok(thread.spawn(serve)?))?;
         let (context, threads) = started.recv().context("the strangers did not start")?;
 
         // A proxy in front of a guardian takes two more descriptors for each session.
-        let is_proxied = setup.workload.slows_clients();
+        let is_proxied = packets.is_none() && setup.workload.slows_clients(*real_network);
         let each = if is_proxied && !is_alone { 3 } else { 1 };
         let sockets = descriptors_max().saturating_sub(DESCRIPTORS_SPARED) / each;
         let known = Known::new(setup, federation);
         Ok(Self {
             numbers,
+            packets: packets.clone(),
             federation: Arc::new(federation.clone()),
             reads: frames::reads(setup.seed, &known, federation).into(),
             collects: frames::collects(&known).into(),
@@ -100,6 +105,10 @@ impl Strangers {
             for &guardian in guardians.iter().filter(|_| self.numbers.contains(&number)) {
                 let stranger = Stranger {
                     number,
+                    source: self
+                        .packets
+                        .as_ref()
+                        .map(|it| it.address(Site::DirectClients, 1 + number)),
                     guardian,
                     pipelines: (session / u32::from(STRANGERS)).is_multiple_of(2),
                     federation: self.federation.clone(),

@@ -1,6 +1,6 @@
 //! One stranger, who keeps one session to one guardian as busy as it can.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -30,6 +30,8 @@ use crate::bench::{
 pub struct Stranger {
     /// The number of its part, which picks its address.
     pub number: u8,
+    /// Its address on a network of real packets.
+    pub source: Option<Ipv4Addr>,
     pub guardian: GuardianId,
     /// Whether it sends without waiting for replies. Those that wait look like any wallet, and so
     /// get past a guardian that only throws out the greedy.
@@ -53,7 +55,8 @@ impl Stranger {
 
     async fn converse(&self, context: Context) -> Result<()> {
         let guardian = &self.federation.charter().guardians[self.guardian.index()];
-        let connection = socket::connect(self.number, &guardian.client_address).await?;
+        let connection =
+            socket::connect(self.number, self.source, &guardian.client_address).await?;
         let (me, peer) =
             (SigningKey::from_seed(rand::random()), keys::to_peer(&guardian.identity)?);
         let (namespace, limit) = (self.federation.id().0, FRAME_BYTES_MAX as u32);

@@ -23,13 +23,18 @@ pub struct Reader(BufReader<OwnedReadHalf>);
 /// Calls `guardian` for the part `strangers-number`.
 ///
 /// On loopback each part has an address of its own, after the gateways' 127.0.0.1. Elsewhere it
-/// has its machine's.
-pub async fn connect(number: u8, guardian: &str) -> io::Result<(Writer, Reader)> {
+/// has `source`, or else its machine's.
+pub async fn connect(
+    number: u8,
+    source: Option<Ipv4Addr>,
+    guardian: &str,
+) -> io::Result<(Writer, Reader)> {
     let guardian = lookup_host(guardian).await?.find(SocketAddr::is_ipv4);
     let guardian = guardian.ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = TcpSocket::new_v4()?;
-    if guardian.ip().is_loopback() {
-        socket.bind((Ipv4Addr::new(127, 0, 0, 2 + number), 0).into())?;
+    let loopback = guardian.ip().is_loopback().then_some(Ipv4Addr::new(127, 0, 0, 2 + number));
+    if let Some(source) = loopback.or(source) {
+        socket.bind((source, 0).into())?;
     }
     socket.set_send_buffer_size(STRANGER_SEND_BUFFER_BYTES)?;
     let stream = socket.connect(guardian).await?;

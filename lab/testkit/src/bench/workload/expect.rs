@@ -20,8 +20,12 @@ pub struct Expect {
     pub rejoin_s: Option<f64>,
     pub rejoin_slowdown: Option<f64>,
     pub rejoin_worst_second: Option<f64>,
+    pub guardian_rss_mb: Option<f64>,
+    pub guardian_cpu_us_per_request: Option<f64>,
+    pub gateway_cpu_us_per_request: Option<f64>,
     pub burst_served: Option<f64>,
     pub burst_refusal_p99_ms: Option<f64>,
+    pub burst_answer_p99_ms: Option<f64>,
     pub recovery_s: Option<f64>,
 }
 
@@ -37,8 +41,16 @@ impl Expect {
             self.rejoin_s,
             self.rejoin_slowdown,
             self.rejoin_worst_second,
+            self.guardian_rss_mb,
+            self.guardian_cpu_us_per_request,
+            self.gateway_cpu_us_per_request,
         ];
-        let of_a_burst = [self.burst_served, self.burst_refusal_p99_ms, self.recovery_s];
+        let of_a_burst = [
+            self.burst_served,
+            self.burst_refusal_p99_ms,
+            self.burst_answer_p99_ms,
+            self.recovery_s,
+        ];
         check_numbers("[expect]", of_any_run.into_iter().chain(of_a_burst).flatten())?;
         ensure!(
             of_a_burst.iter().all(Option::is_none) || workload.bursts().len() == 1,

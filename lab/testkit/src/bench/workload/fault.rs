@@ -9,7 +9,7 @@ use serde::{
     de::{Error, value::StrDeserializer},
 };
 
-use super::{Workload, check_numbers};
+use super::{Workload, check_numbers, network::check_loss};
 use crate::{attackers::Attack, bench::limits::RUN_SECONDS_MAX};
 
 /// One `[[fault]]`.
@@ -25,6 +25,7 @@ pub struct Fault {
     #[serde(default = "every_request")]
     pub share: f64,
     pub delay_ms: Option<f64>,
+    pub loss_percent: Option<f64>,
     pub missed: Option<u64>,
     pub step_s: Option<f64>,
 }
@@ -54,6 +55,7 @@ pub enum FaultKind {
     Pause,
     Partition,
     Slow,
+    Lossy,
     ClockStep,
     WipeDisk,
     StaleDisk,
@@ -93,6 +95,11 @@ impl Fault {
         self.step_s.filter(|_| self.kind == FaultKind::ClockStep)
     }
 
+    /// Whether its victims count as away while it lasts, whatever they say of themselves.
+    pub fn takes_away(&self) -> bool {
+        self.kind.kills() || self.kind == FaultKind::Pause || self.loss_percent == Some(100.0)
+    }
+
     /// Whether it can hit `guardian`.
     pub fn may_hit(&self, guardian: GuardianId) -> bool {
         match &self.guardians {
@@ -109,6 +116,11 @@ impl Fault {
         if let Victims::Listed(listed) = &self.guardians {
             workload.check_guardians(listed)?;
         }
+        check_loss(self.loss_percent)?;
+        ensure!(
+            self.loss_percent.is_some() == (self.kind == FaultKind::Lossy),
+            "`lossy` needs `loss_percent`, and no other kind takes it"
+        );
         match self.kind {
             FaultKind::Slow => ensure!(self.delay_ms.is_some(), "`slow` needs `delay_ms`"),
             FaultKind::StaleDisk => ensure!(
@@ -144,6 +156,11 @@ impl FaultKind {
     pub fn is_flood(self) -> bool {
         self.is_by_strangers()
             || matches!(self, Self::Cheat(it) if Attack::SATURATING.contains(&it))
+    }
+
+    /// Whether its effects are counted, so that the run fails if it has none.
+    pub fn must_act(self) -> bool {
+        matches!(self, Self::Lossy | Self::Cheat(Attack::WithholdVerdicts))
     }
 
     /// Whether it takes a guardian that cheats.

@@ -5,6 +5,7 @@
 mod expect;
 mod fault;
 mod mix;
+mod network;
 
 use std::{fs, ops::Range, path::Path, str::FromStr};
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use expect::Expect;
 pub use fault::{Fault, FaultKind, Role, Victims};
 pub use mix::Kind;
+pub use network::Network;
 
 use super::limits::{FLOOD_PRELOADED_MIN, RATE_MAX, RUN_SECONDS_MAX};
 
@@ -91,14 +93,6 @@ pub struct Skew {
     pub denominations: f64,
     pub guardians: f64,
     pub hot_notes: f64,
-}
-
-/// The links between guardians.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Network {
-    pub round_trip_ms: f64,
-    pub jitter_ms: f64,
 }
 
 impl Workload {
@@ -187,9 +181,17 @@ impl Workload {
         self.faults.iter().any(|fault| fault.kind.is_by_strangers())
     }
 
-    /// Whether any fault holds up what guardians send their clients.
-    pub(crate) fn slows_clients(&self) -> bool {
-        self.faults.iter().any(|fault| fault.delay_ms.is_some())
+    /// Whether it loses or queues packets, which proxies cannot imitate.
+    pub fn needs_packets(&self) -> bool {
+        self.network.loss_percent.is_some()
+            || self.network.link_mbit_s.is_some()
+            || self.faults.iter().any(|fault| fault.kind == FaultKind::Lossy)
+    }
+
+    /// Whether the network or any fault holds up what guardians send their clients.
+    pub(crate) fn slows_clients(&self, real_network: bool) -> bool {
+        let is_far = self.network.gateway_round_trip_ms > 0.0 && !real_network;
+        is_far || self.faults.iter().any(|fault| fault.delay_ms.is_some())
     }
 
     fn check(&self) -> Result<()> {
@@ -220,7 +222,7 @@ impl Workload {
         let Skew { members, denominations, guardians, hot_notes } = self.skew;
         check_numbers("[skew]", [members, denominations, guardians, hot_notes])?;
         check_numbers("[race]", [self.race.within_ms])?;
-        check_numbers("[network]", [self.network.round_trip_ms, self.network.jitter_ms])?;
+        self.network.check()?;
         for (number, fault) in (1..).zip(&self.faults) {
             fault.check(self).with_context(|| format!("in fault number {number}"))?;
         }
@@ -335,6 +337,13 @@ pub(crate) mod tests {
             ("[[fault]]\nkind = 'kill'\nguardians = [4]", "no guardian 4"),
             ("[[fault]]\nkind = 'kill'\nguardians = 'boss'", "\"leader\""),
             ("[[fault]]\nkind = 'melt'\nguardians = [1]", "melt"),
+            ("[network]\nloss_percent = 101", "loss_percent"),
+            ("[network]\nlink_mbit_s = 0", "link_mbit_s"),
+            ("[network]\ngateway_round_trip_ms = -1", "[network]"),
+            ("[expect]\nburst_answer_p99_ms = 1", "`burst`"),
+            ("[[fault]]\nkind = 'lossy'\nguardians = [1]", "loss_percent"),
+            ("[[fault]]\nkind = 'lossy'\nguardians = [1]\nloss_percent = nan", "loss_percent"),
+            ("[[fault]]\nkind = 'kill'\nguardians = [1]\nloss_percent = 1", "`lossy`"),
             ("[[fault]]\nkind = 'slow'\nguardians = [1]", "delay_ms"),
             ("[[fault]]\nkind = 'behind'\nguardians = [1]\nmissed = 1", "preloaded_spent"),
         ] {

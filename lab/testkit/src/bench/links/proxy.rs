@@ -1,63 +1,28 @@
-//! TCP proxies that delay and cut what guardians send, so that no guardian needs a switch for it.
+//! TCP proxies that delay and cut what guardians send and receive.
 
 use std::{
-    collections::BTreeMap,
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
-    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
-use harbormint_protocol::GuardianId;
+use harbormint_wan::Conditions;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
         TcpListener, TcpSocket, TcpStream, lookup_host,
         tcp::{ReadHalf, WriteHalf},
     },
-    sync::{Semaphore, mpsc, watch},
+    sync::{Semaphore, mpsc},
     task::JoinSet,
     time::{Instant, sleep, sleep_until},
 };
 
-use crate::bench::{
-    limits::{LINK_BYTES_MAX, LINK_READ_BYTES, LINK_READS_MAX, POLL_INTERVAL},
-    workload::Network,
-};
-
-/// The state of every link. Clones share it.
-#[derive(Clone)]
-pub struct Links {
-    network: Network,
-    /// By the number of the fault that caused them.
-    troubles: Arc<watch::Sender<BTreeMap<usize, Trouble>>>,
-}
-
-/// What a fault does to the links.
-pub enum Trouble {
-    /// These guardians reach each other and clients, but no other guardian.
-    Partition(Vec<GuardianId>),
-    /// All that these guardians send takes this much longer.
-    Slow(Vec<GuardianId>, Duration),
-}
-
-/// One end of a link: a guardian, or `None` for a client.
-pub type End = Option<GuardianId>;
+use super::{End, Links};
+use crate::bench::limits::{LINK_BYTES_MAX, LINK_READ_BYTES, LINK_READS_MAX, POLL_INTERVAL};
 
 impl Links {
-    pub fn new(network: Network) -> Self {
-        Self { network, troubles: Arc::default() }
-    }
-
-    pub fn begin(&self, fault: usize, trouble: Trouble) {
-        self.troubles.send_modify(|troubles| drop(troubles.insert(fault, trouble)));
-    }
-
-    pub fn end(&self, fault: usize) {
-        self.troubles.send_modify(|troubles| drop(troubles.remove(&fault)));
-    }
-
     /// Carries the connections that `dialer` makes to `listener` on to `target`, which is at
     /// `address`. Dropping the future closes them all.
     pub async fn proxy(self, listener: TcpListener, dialer: End, target: End, address: String) {
@@ -97,8 +62,12 @@ impl Links {
         from: End,
         to: End,
     ) -> io::Result<()> {
-        // What clients send is never delayed, and thousands of them may send without end.
-        let room = &Semaphore::new(if from.is_some() { LINK_BYTES_MAX } else { LINK_READ_BYTES });
+        // A far gateway needs room for all that is under way. Strangers may be thousands that send
+        // without end, so a client's room grows only as the guardian reads, as a TCP window does.
+        let is_far = self.model.borrow().network.gateway_round_trip_ms > 0.0;
+        let room_at_first = if from.is_some() { LINK_BYTES_MAX } else { LINK_READ_BYTES };
+        let mut growth = if is_far { LINK_BYTES_MAX - room_at_first } else { 0 };
+        let room = &Semaphore::new(room_at_first);
         let (sender, mut in_flight) = mpsc::channel(LINK_READS_MAX);
         let receive = async move {
             let mut buffer = vec![0; LINK_READ_BYTES];
@@ -112,14 +81,16 @@ impl Links {
             Ok(())
         };
         let deliver = async {
-            let mut troubles = self.troubles.subscribe();
+            let mut model = self.model.subscribe();
             while let Some((due, bytes, _space)) = in_flight.recv().await {
                 if due > Instant::now() {
                     sleep_until(due).await;
                 }
-                let healed = troubles.wait_for(|all| !all.values().any(|t| t.cuts(from, to)));
+                let healed = model.wait_for(|model| !model.is_cut(from, to));
                 healed.await.map(drop).map_err(io::Error::other)?;
                 output.write_all(&bytes).await?;
+                room.add_permits(bytes.len().min(growth));
+                growth = growth.saturating_sub(bytes.len());
             }
             output.shutdown().await
         };
@@ -127,12 +98,8 @@ impl Links {
     }
 
     fn delay(&self, from: End, to: End) -> Duration {
-        let Network { round_trip_ms, jitter_ms } = self.network;
-        let between_guardians = from.is_some() && to.is_some();
-        let round_trip_ms =
-            if between_guardians { round_trip_ms + rand::random::<f64>() * jitter_ms } else { 0.0 };
-        let slowness: Duration = self.troubles.borrow().values().map(|t| t.delay(from)).sum();
-        Duration::from_secs_f64(round_trip_ms / 2000.0) + slowness
+        let Conditions { delay, jitter, .. } = self.model.borrow().conditions(from, to);
+        delay + jitter.mul_f64(rand::random())
     }
 }
 
@@ -152,25 +119,13 @@ async fn dial(caller: IpAddr, address: &str) -> io::Result<TcpStream> {
     socket.connect(guardian).await
 }
 
-impl Trouble {
-    fn cuts(&self, from: End, to: End) -> bool {
-        let (Self::Partition(side), Some(from), Some(to)) = (self, from, to) else { return false };
-        side.contains(&from) != side.contains(&to)
-    }
-
-    fn delay(&self, from: End) -> Duration {
-        match (self, from) {
-            (Self::Slow(slow, delay), Some(from)) if slow.contains(&from) => *delay,
-            _ => Duration::ZERO,
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use harbormint_protocol::GuardianId;
     use tokio::time::timeout;
 
     use super::*;
+    use crate::bench::{links::Trouble, workload::Network};
 
     const A: GuardianId = GuardianId(0);
     const B: GuardianId = GuardianId(1);
@@ -194,7 +149,8 @@ mod tests {
 
     #[tokio::test]
     async fn delays_add_up_and_a_slow_guardian_is_slow_to_clients_too() {
-        let links = Links::new(Network { round_trip_ms: 80.0, jitter_ms: 5.0 });
+        let links =
+            Links::new(Network { round_trip_ms: 80.0, jitter_ms: 5.0, ..Network::default() }, None);
         let (mut a, mut b) = connection(&links, Some(A)).await;
         let (mut client, mut served) = connection(&links, None).await;
         assert!(transit_ms(&mut a, &mut b).await >= 40);
@@ -205,8 +161,16 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_far_gateway_is_delayed_both_ways() {
+        let links = Links::new(Network { gateway_round_trip_ms: 80.0, ..Network::default() }, None);
+        let (mut client, mut served) = connection(&links, None).await;
+        assert!(transit_ms(&mut client, &mut served).await >= 40);
+        assert!(transit_ms(&mut served, &mut client).await >= 40);
+    }
+
+    #[tokio::test]
     async fn a_partition_holds_bytes_between_guardians_until_it_heals() {
-        let links = Links::new(Network::default());
+        let links = Links::new(Network::default(), None);
         let (mut a, mut b) = connection(&links, Some(A)).await;
         let (mut client, mut served) = connection(&links, None).await;
         links.begin(0, Trouble::Partition(vec![A, B]));
