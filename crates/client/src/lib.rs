@@ -1,8 +1,8 @@
 //! Asking the guardians, and checking what they say.
 //!
-//! [`Mint`] is all that a member can ask, and a [`Quorum`] asks it of the guardians directly. Every
-//! answer carries its own evidence, so it makes no difference who fetched it: see
-//! [`Answer::verify`] and [`Readings`].
+//! [`Mint`] is all that a member can ask, and a [`Quorum`] asks it of the guardians directly. A
+//! [`gateway`] can do so for the member. Every answer carries its own evidence, so it makes no
+//! difference who fetched it: see [`Answer::verify`] and [`Readings`].
 //!
 //! Behind a `Quorum` is one task, the `switchboard`, with a `link` to each guardian. It follows
 //! each request in an `exchange` and each read in a `poll`, leaves the curve arithmetic of `shares`
@@ -22,6 +22,7 @@ mod event;
 mod evidence;
 mod exchange;
 mod exchanges;
+pub mod gateway;
 mod heads;
 mod limits;
 mod link;

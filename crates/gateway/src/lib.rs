@@ -1,16 +1,13 @@
-//! The members' HTTP API: a server in front of a [`Quorum`](harbormint_client::Quorum), and
-//! [`Gateway`], its client.
+//! The members' HTTP API: a server in front of a [`Quorum`](harbormint_client::Quorum).
+//! Its client is [`harbormint_client::gateway`].
 //!
 //! A gateway needs no state, and is untrusted. It holds the members' connections and does their share of
 //! the curve arithmetic, and every answer that it passes on carries its own evidence. It holds no
 //! secret and knows nothing of the ledger. `docs/protocol.md` describes the API.
 
-mod api;
 mod backlog;
-mod client;
 mod config;
 mod limits;
-mod line;
 mod payer;
 mod rate;
 mod receipt_file;
@@ -18,10 +15,6 @@ mod routes;
 mod screen;
 mod server;
 
-pub use api::{
-    Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
-};
-pub use client::{Gateway, Response};
 pub use config::{Config, GuardianAddress};
 pub use rate::RateLimit;
 pub use server::{serve, serve_on, serve_with_tap};

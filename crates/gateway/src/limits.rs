@@ -3,6 +3,7 @@
 use std::{num::NonZeroU32, time::Duration};
 
 use harbormint_client::Error;
+pub use harbormint_client::gateway::limits::RETRY_AFTER;
 use harbormint_transport::fair::Size;
 
 /// Members' connections that may be open at once, if the system allows as many.
@@ -38,9 +39,6 @@ pub const QUESTIONS_WAITING_MAX: usize = 3_072;
 /// How long a call waits for its turn, and a request that was let in for busy guardians. It
 /// outlasts a leader's death.
 pub const HOLD: Duration = Duration::from_secs(1);
-
-/// The hint given when the gateway itself is full.
-pub const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 /// What the gateway then says.
 pub const BUSY: Error = Error::Busy { retry_after: RETRY_AFTER };
@@ -81,30 +79,6 @@ pub const RATE_SITE_SHARES: u64 = 16;
 
 /// Allowances that are kept, of 8 bytes each.
 pub const RATE_SLOTS: usize = 1 << 20;
-
-/// How long a client waits for a connection,
-pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// and for an answer: a little longer than a gateway waits for the guardians.
-pub const CALL_TIMEOUT: Duration = Duration::from_secs(100);
-
-/// A client gives up an idle connection before the gateway would close it under a new call.
-pub const POOL_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// What a client reads of one answer. 31 guardians' readings of 256 records fit twice.
-pub const RESPONSE_BYTES_MAX: usize = 8 << 20;
-
-/// What a gateway may send ahead of a client's reading, on one HTTP/2 connection.
-pub const WINDOW_BYTES: u32 = 4 << 20;
-
-/// Calls that a client begins on such a connection before the gateway has said how many it takes.
-pub const STREAMS_AT_FIRST: usize = 100;
-
-/// A gateway's retry hint is believed up to this.
-pub const RETRY_AFTER_MAX: Duration = Duration::from_secs(10);
-
-/// What a client repeats of a gateway's own words.
-pub const MESSAGE_CHARS_MAX: usize = 200;
 
 /// A start waits this long for the file with the newest receipt, whose disk may hang.
 pub const RECEIPT_READ_WAIT_MAX: Duration = Duration::from_secs(10);

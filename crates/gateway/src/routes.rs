@@ -24,7 +24,12 @@ use commonware_runtime::{
     telemetry::metrics::{Counter, CounterFamily, EncodeLabelSet, Histogram, MetricsExt},
 };
 use futures::StreamExt;
-use harbormint_client::{Answer, Attempt, Error, Mint, Quorum, Route};
+use harbormint_client::{
+    Answer, Attempt, Error, Mint, Quorum, Route,
+    gateway::{
+        Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
+    },
+};
 use harbormint_protocol::{
     GuardianId, Rejection, Summary, decode, encode,
     limits::{FRAME_BYTES_MAX, READ_ITEMS_MAX, REQUEST_BYTES_MAX},
@@ -39,7 +44,6 @@ use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
     backlog::Backlog,
     limits::{self, BODY_TIMEOUT},
     payer::{Kind, Payer},

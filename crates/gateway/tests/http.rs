@@ -16,8 +16,12 @@ use std::{
 
 use commonware_runtime::{Runner, Spawner, Supervisor};
 use futures::future::{join_all, select_all};
-use harbormint_client::{Answer, Error, Mint};
-use harbormint_gateway::{Endpoint, Gateway, Hints, Problem, Response, serve_on};
+use harbormint_client::{
+    Answer, Error, Mint,
+    gateway::{Endpoint, Gateway, Hints, Http, Problem, Response},
+};
+use harbormint_gateway::serve_on;
+use harbormint_http2::multiplexed;
 use harbormint_protocol::{
     GuardianId, Nonce, Query, Rejection, Request, TransferId, encode, price,
 };
@@ -77,7 +81,7 @@ impl Scene {
     }
 }
 
-async fn reissue(gateway: &Gateway, number: u32) -> Answer {
+async fn reissue(gateway: &impl Mint, number: u32) -> Answer {
     let answer = gateway.submit(request(number)).await.unwrap();
     assert!(matches!(answer, Answer::Issued(_)));
     assert!(answer.verify(&FEDERATION, &request(number).summary(), &mut keys::rng()));
@@ -87,33 +91,33 @@ async fn reissue(gateway: &Gateway, number: u32) -> Answer {
 #[test]
 fn every_call_works_in_both_versions_of_http() {
     run(async |scene| {
-        let multiplexed = Gateway::multiplexed(&url(scene.address)).unwrap();
-        for (number, gateway) in (0..).zip([scene.gateway, multiplexed]) {
-            gateway.ready().await.unwrap();
-            assert_eq!(gateway.federation().await.unwrap().fingerprint(), FEDERATION.fingerprint());
-            reissue(&gateway, number).await;
-            assert!(matches!(gateway.submit(rival(number)).await, Ok(Answer::Refused(_))));
-
-            let (summary, nonce) = (request(number).summary(), Nonce([number as u8; 32]));
-            let collected = gateway.collect(summary.clone()).await.unwrap();
-            assert!(collected.verify(&FEDERATION, &summary, &mut keys::rng()));
-            let serials = [request(number).inputs.notes()[0].serial];
-            let readings = gateway.check(nonce, serials.to_vec()).await.unwrap();
-            assert_eq!(readings.spent(&FEDERATION, nonce, &serials), Some(vec![true]));
-            let readings = gateway.find(nonce, vec![summary.terms.tag]).await.unwrap();
-            assert!(
-                readings.records(&FEDERATION, nonce, &[summary.terms.tag]).unwrap()[0].is_some()
-            );
-            assert!(gateway.attest_deposit(DEPOSIT.transfer).await.unwrap().verify(&FEDERATION));
-        }
+        make_every_call(scene.gateway, 0).await;
+        make_every_call(multiplexed(&url(scene.address)).unwrap(), 1).await;
     });
+}
+
+async fn make_every_call(gateway: Gateway<impl Http>, number: u32) {
+    gateway.ready().await.unwrap();
+    assert_eq!(gateway.federation().await.unwrap().fingerprint(), FEDERATION.fingerprint());
+    reissue(&gateway, number).await;
+    assert!(matches!(gateway.submit(rival(number)).await, Ok(Answer::Refused(_))));
+
+    let (summary, nonce) = (request(number).summary(), Nonce([number as u8; 32]));
+    let collected = gateway.collect(summary.clone()).await.unwrap();
+    assert!(collected.verify(&FEDERATION, &summary, &mut keys::rng()));
+    let serials = [request(number).inputs.notes()[0].serial];
+    let readings = gateway.check(nonce, serials.to_vec()).await.unwrap();
+    assert_eq!(readings.spent(&FEDERATION, nonce, &serials), Some(vec![true]));
+    let readings = gateway.find(nonce, vec![summary.terms.tag]).await.unwrap();
+    assert!(readings.records(&FEDERATION, nonce, &[summary.terms.tag]).unwrap()[0].is_some());
+    assert!(gateway.attest_deposit(DEPOSIT.transfer).await.unwrap().verify(&FEDERATION));
 }
 
 /// The gateway answers these from their heads alone, perhaps before the caller has ended its call.
 #[test]
 fn an_answer_that_overtakes_its_call_is_not_lost() {
     run(async |scene| {
-        let gateway = Gateway::multiplexed(&url(scene.address)).unwrap();
+        let gateway = multiplexed(&url(scene.address)).unwrap();
         let runtime = tokio::runtime::Handle::current();
         let calls = || {
             // On Linux this is for one thread, which then makes way for any that it wakes.
@@ -173,7 +177,7 @@ fn members_who_give_up_on_a_stalled_mint_do_not_hold_up_their_address() {
             assert!(hang_up_on(&scene, request(number)).await);
         }
         scene.fakes.state().stalled = false;
-        let proxy = Gateway::multiplexed(&url(scene.address)).unwrap();
+        let proxy = multiplexed(&url(scene.address)).unwrap();
         join_all((30..50).map(|number| reissue(&proxy, number))).await;
     });
 }
@@ -224,7 +228,7 @@ fn after_one_forgery_the_guardians_see_no_more_even_if_its_sender_hung_up() {
 fn a_flood_of_questions_waits_at_the_gateway_while_the_guardians_are_slow() {
     run(async |scene| {
         scene.fakes.state().delay = [Duration::from_secs(2); 7];
-        let (gateway, began) = (Gateway::multiplexed(&url(scene.address)).unwrap(), Instant::now());
+        let (gateway, began) = (multiplexed(&url(scene.address)).unwrap(), Instant::now());
         let ask = |number| Box::pin(gateway.attest_deposit(TransferId([number; 32])));
         _ = select_all((0..=u8::MAX).map(ask)).await;
 
@@ -238,7 +242,7 @@ fn a_flood_of_questions_waits_at_the_gateway_while_the_guardians_are_slow() {
 fn deposits_that_wait_for_the_reserve_keep_no_read_from_its_turn() {
     run(async |scene| {
         (0..7).for_each(|guardian| scene.fakes.set(guardian, Conduct::LacksReserve));
-        let gateway = Gateway::multiplexed(&url(scene.address)).unwrap();
+        let gateway = multiplexed(&url(scene.address)).unwrap();
         // One connection, as from a proxy: its calls of one kind take their turns in order.
         let deposits = (0..=u8::MAX).map(|it| gateway.attest_deposit(TransferId([it; 32])));
         let read = async {

@@ -7,8 +7,9 @@ use std::{
     time::Duration,
 };
 
-use harbormint_client::{Answer, Attempt, Config, Error, Issued, Mint, Quorum, Readings};
-use harbormint_gateway::Gateway;
+use harbormint_client::{
+    Answer, Attempt, Config, Error, Issued, Mint, Quorum, Readings, gateway::Gateway,
+};
 use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, NoticePage, Proof, Request, Serial, Summary, Tag,
     TransferId,

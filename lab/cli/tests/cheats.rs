@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use harbormint_gateway::Gateway;
+use harbormint_client::gateway::Gateway;
 use harbormint_protocol::{Amount, Charter, GuardianId, Invite};
 use harbormint_reserve::HttpReserve;
 use harbormint_testkit::{

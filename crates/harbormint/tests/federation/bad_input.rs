@@ -3,9 +3,11 @@
 
 use std::{slice, sync::Arc};
 
-use harbormint_client::{Answer, Error, Mint};
+use harbormint_client::{
+    Answer, Error, Mint,
+    gateway::{Endpoint, Problem},
+};
 use harbormint_crypto::bls::EncodedPoint;
-use harbormint_gateway::{Endpoint, Problem};
 use harbormint_protocol::{Rejection::*, limits::*, *};
 use harbormint_testkit::{draft::Draft, local::Local};
 

@@ -9,8 +9,8 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use harbormint_client::{Error, Mint};
-use harbormint_gateway::Gateway;
+use harbormint_client::{Error, Mint, gateway::Gateway};
+use harbormint_http2::multiplexed;
 use harbormint_protocol::{limits::FRAME_BYTES_MAX, *};
 use harbormint_reserve::{Accounts, HttpReserve};
 use harbormint_testkit::local::{Local, Node};
@@ -136,9 +136,9 @@ fn calls_that_wait_for_requests_that_do_not_exist() {
     let _alone = alone();
     with_federation(4, async |local, member| {
         let url = local.url(Node::Gateway(0));
-        let gateways = [(); 8].map(|()| Gateway::multiplexed(&url).unwrap());
+        let gateways = [(); 8].map(|()| multiplexed(&url).unwrap());
         let terms = member.draft(&[0]).terms;
-        let collect = |gateway: &'_ Gateway| {
+        let collect = |gateway: &'_ Gateway<_>| {
             let summary = Summary { inputs_digest: Digest(rand::random()), terms: terms.clone() };
             let gateway = gateway.clone();
             tokio::spawn(async move { gateway.collect(summary).await })
@@ -159,8 +159,7 @@ fn a_member_collects_past_a_stranger_who_waits_for_requests_that_do_not_exist() 
         member.accepted(&request).await;
 
         let url = format!("http://{}", relay(ELSEWHERE, local.ports().gateway(0), u64::MAX).await);
-        let (gateways, mut flood) =
-            ([(); 8].map(|()| Gateway::multiplexed(&url).unwrap()), JoinSet::new());
+        let (gateways, mut flood) = ([(); 8].map(|()| multiplexed(&url).unwrap()), JoinSet::new());
         for number in 0..6_000 {
             let gateway = gateways[number % gateways.len()].clone();
             let summary = Summary { inputs_digest: Digest(rand::random()), ..request.summary() };

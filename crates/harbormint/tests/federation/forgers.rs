@@ -10,7 +10,7 @@ use std::{
 };
 
 use harbormint_client::{Error, Mint};
-use harbormint_gateway::Gateway;
+use harbormint_http2::multiplexed;
 use harbormint_protocol::*;
 use tokio::{
     task::JoinSet,
@@ -91,7 +91,7 @@ fn flood_a_gateway(from: IpAddr) {
     with_federation(4, async |local, member| {
         let mut notes = member.deposit(&[0]).await;
         let url = format!("http://{}", relay(from, local.ports().gateway(0), u64::MAX).await);
-        let gateways = [(); 8].map(|()| Gateway::multiplexed(&url).unwrap());
+        let gateways = [(); 8].map(|()| multiplexed(&url).unwrap());
         let mut flood = Flood::default();
         for gateway in gateways.iter().cycle().take(1_000) {
             let (gateway, rejected) = (gateway.clone(), flood.rejected.clone());

@@ -9,9 +9,8 @@ use std::{
 };
 
 use commonware_runtime::Supervisor;
-use harbormint_client::{Answer, Config, Error, Issued, Mint, Quorum, Route};
+use harbormint_client::{Answer, Config, Error, Issued, Mint, Quorum, Route, gateway::Gateway};
 use harbormint_crypto::ed25519::SigningKey;
-use harbormint_gateway::Gateway;
 use harbormint_protocol::*;
 use harbormint_reserve::{Accounts, HttpReserve, Transfer};
 use harbormint_runtime as runtime;

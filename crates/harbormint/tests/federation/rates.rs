@@ -1,7 +1,6 @@
 //! The gateway's limit on each address.
 
-use harbormint_client::{Error, Mint};
-use harbormint_gateway::Gateway;
+use harbormint_client::{Error, Mint, gateway::Gateway};
 use harbormint_protocol::{Nonce, Serial};
 use harbormint_testkit::local::Node;
 

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use harbormint_client::{Answer, Issued, Readings};
+use harbormint_client::{
+    Answer, Issued, Readings,
+    gateway::{Problem, PublishedProof},
+};
 use harbormint_fuzz::Target;
-use harbormint_gateway::{GuardianAddress, Problem, PublishedProof};
+use harbormint_gateway::GuardianAddress;
 use harbormint_guardian::{Credits, Report, Totals};
 use harbormint_protocol::*;
 

@@ -7,8 +7,7 @@ use std::{
 
 use anyhow::Result;
 use futures::future::join_all;
-use harbormint_client::Conviction;
-use harbormint_gateway::PublishedProof;
+use harbormint_client::{Conviction, gateway::PublishedProof};
 use harbormint_protocol::decode;
 
 use super::{diary::Diary, wire::Wire};

@@ -4,8 +4,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use harbormint_client::{Answer, Error, Quorum, Readings, Route};
-use harbormint_gateway::{Endpoint, Hints};
+use harbormint_client::{
+    Answer, Error, Quorum, Readings, Route,
+    gateway::{Endpoint, Hints},
+};
 use harbormint_protocol::{
     Certificate, Deposit, Federation, GuardianId, Nonce, Request, Serial, Terms, encode,
     limits::READ_ITEMS_MAX,

@@ -4,15 +4,18 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use harbormint_client::Error;
-use harbormint_gateway::{Endpoint, Gateway, Hints};
+use harbormint_client::{
+    Error,
+    gateway::{Endpoint, Gateway, Hints},
+};
+use harbormint_http2::{Http2, multiplexed};
 use harbormint_protocol::encode;
 
 use super::diary::Diary;
 use crate::history::Event;
 
 pub struct Wire {
-    pub gateway: Gateway,
+    pub gateway: Gateway<Http2>,
     url: String,
     diary: Diary,
 }
@@ -20,8 +23,12 @@ pub struct Wire {
 static CALLS: AtomicU64 = AtomicU64::new(0);
 
 impl Wire {
-    pub fn new(url: &str, diary: Diary) -> Result<Self, Error> {
-        Ok(Self { gateway: Gateway::multiplexed(url)?, url: url.into(), diary })
+    pub fn new(url: &str, diary: Diary) -> anyhow::Result<Self> {
+        Ok(Self {
+            gateway: multiplexed(url).map_err(anyhow::Error::from_boxed)?,
+            url: url.into(),
+            diary,
+        })
     }
 
     pub async fn ask<T: BorshDeserialize>(

@@ -3,44 +3,55 @@
 //! A general client passes each call through a pool, a channel and a task of its own, which costs
 //! more than the call. Whoever multiplexes has many calls to make.
 
-use std::error::Error;
+use std::sync::Arc;
 
-use axum::http::{Request, Uri, uri::Authority};
 use bytes::Bytes;
 use h2::client::{Builder, SendRequest};
+use harbormint_client::gateway::{
+    Failure, Gateway, Http, Response,
+    limits::{CONNECT_TIMEOUT, POOL_TIMEOUT, RESPONSE_BYTES_MAX},
+};
+use http::{HeaderMap, Method, Request, Uri, uri::Authority};
 use tokio::{
     net::TcpStream,
     sync::Mutex,
     time::{Instant, timeout},
 };
 
-use crate::{
-    Response,
-    limits::{CONNECT_TIMEOUT, POOL_TIMEOUT, RESPONSE_BYTES_MAX, STREAMS_AT_FIRST, WINDOW_BYTES},
-};
+/// What a gateway may send ahead of a client's reading, on one HTTP/2 connection.
+const WINDOW_BYTES: u32 = 4 << 20;
 
-pub type Failure = Box<dyn Error + Send + Sync>;
+/// Calls that a client begins on such a connection before the gateway has said how many it takes.
+const STREAMS_AT_FIRST: usize = 100;
 
-#[derive(Debug)]
-pub struct Line {
+/// The way to one gateway, for up to 1,024 calls under way. Clones share the connection.
+#[derive(Clone, Debug)]
+pub struct Http2 {
     authority: Authority,
-    /// With when it was last used.
-    connection: Mutex<Option<(SendRequest<Bytes>, Instant)>>,
+    connection: Arc<Mutex<Option<Connection>>>,
 }
 
-impl Line {
-    /// `url` is `http://host:port`, with no path.
-    pub fn new(url: &str) -> Result<Self, Failure> {
-        let authority = url.strip_prefix("http://").ok_or("the URL must begin with http://")?;
-        Ok(Self { authority: authority.parse()?, connection: Mutex::default() })
-    }
+/// With when it was last used.
+type Connection = (SendRequest<Bytes>, Instant);
 
-    pub fn uri(&self, path: &'static str) -> Uri {
+/// The gateway at `url`, which is `http://host:port` with no path.
+pub fn multiplexed(url: &str) -> Result<Gateway<Http2>, Failure> {
+    let address = url.strip_prefix("http://").ok_or("the URL must begin with http://")?;
+    Ok(Gateway::over(Http2 { authority: address.parse()?, connection: Arc::default() }))
+}
+
+impl Http for Http2 {
+    async fn call(
+        &self,
+        method: Method,
+        path: &'static str,
+        headers: HeaderMap,
+        body: Bytes,
+    ) -> Result<Response, Failure> {
         let uri = Uri::builder().scheme("http").authority(self.authority.clone());
-        uri.path_and_query(path).build().expect("our paths are valid")
-    }
-
-    pub async fn call(&self, head: Request<()>, body: Bytes) -> Result<Response, Failure> {
+        let mut head = Request::new(());
+        (*head.method_mut(), *head.headers_mut()) = (method, headers);
+        *head.uri_mut() = uri.path_and_query(path).build()?;
         let (response, mut sending) = self.ready().await?.send_request(head, body.is_empty())?;
         if !body.is_empty() {
             // A gateway may have answered from the head alone. Any real failure shows below.
@@ -57,7 +68,9 @@ impl Line {
         }
         Ok(Response { status: head.status.as_u16(), body: body.into() })
     }
+}
 
+impl Http2 {
     async fn ready(&self) -> Result<SendRequest<Bytes>, Failure> {
         let (mut connection, now) = (self.connection.lock().await, Instant::now());
         if let Some((sender, used_at)) = &mut *connection

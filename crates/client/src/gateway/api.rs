@@ -2,11 +2,11 @@
 
 use std::time::{Duration, SystemTime};
 
-use harbormint_client::{Attempt, Conviction, Error};
 use harbormint_protocol::{GuardianId, Proof, Rejection, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MESSAGE_CHARS_MAX, RETRY_AFTER, RETRY_AFTER_MAX};
+use super::limits::{MESSAGE_CHARS_MAX, RETRY_AFTER, RETRY_AFTER_MAX};
+use crate::{Attempt, Conviction, Error};
 
 /// On [`Endpoint::Submit`], the number of the guardian to try first. It is only a hint.
 pub const GUARDIAN_HEADER: &str = "harbormint-guardian";

@@ -2,35 +2,50 @@
 
 use std::sync::Arc;
 
-use axum::http::{self, HeaderMap, HeaderValue, Method, header::CONTENT_TYPE};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use harbormint_client::{Answer, Attempt, Error, Issued, Mint, Readings};
 use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, NoticePage, Proof, Request, Serial, Summary, Tag,
     TransferId, decode, encode,
 };
 use harbormint_transport::{proxy::Proxy, read_body, version::VERSION};
-use reqwest::{Client, RequestBuilder};
+use http::{HeaderMap, HeaderValue, Method, header::CONTENT_TYPE};
+use reqwest::Client;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::{
+use super::{
     Endpoint, GUARDIAN_HEADER, Hints, Problem, PublishedProof, RETRY_HEADER, VERSION_HEADER,
     limits::{CALL_TIMEOUT, CONNECT_TIMEOUT, POOL_TIMEOUT, RESPONSE_BYTES_MAX},
-    line::{Failure, Line},
 };
+use crate::{Answer, Attempt, Error, Issued, Mint, Readings};
 
 /// Calls one gateway, on a Tokio runtime. It verifies nothing: the caller must.
 ///
 /// Clones share their connections.
 #[derive(Clone, Debug)]
-pub struct Gateway(Way);
+pub struct Gateway<H = Http1>(H);
 
+/// The way to one gateway.
+pub trait Http: Clone + Send + Sync + 'static {
+    /// Makes one call, and reads at most [`RESPONSE_BYTES_MAX`] of the response.
+    fn call(
+        &self,
+        method: Method,
+        path: &'static str,
+        headers: HeaderMap,
+        body: Bytes,
+    ) -> impl Future<Output = Result<Response, Failure>> + Send;
+}
+
+/// Why no whole response came.
+pub type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+/// HTTP/1.1, with a connection for each call under way.
 #[derive(Clone, Debug)]
-enum Way {
-    Http1 { pool: Client, url: Arc<str> },
-    Http2(Arc<Line>),
+pub struct Http1 {
+    pool: Client,
+    url: Arc<str>,
 }
 
 /// What a gateway sent back, byte for byte.
@@ -43,7 +58,7 @@ pub struct Response {
 }
 
 impl Gateway {
-    /// Uses HTTP/1.1, with a connection for each call under way. `url` is like `https://host:port`.
+    /// Uses HTTP/1.1. `url` is like `https://host:port`.
     pub fn new(url: &str) -> Result<Self, Error> {
         Self::via(url, &Proxy::default())
     }
@@ -56,13 +71,14 @@ impl Gateway {
             .pool_idle_timeout(POOL_TIMEOUT)
             .build()
             .map_err(|error| unreachable(error.into()))?;
-        Ok(Self(Way::Http1 { pool, url: url.trim_end_matches('/').into() }))
+        Ok(Self(Http1 { pool, url: url.trim_end_matches('/').into() }))
     }
+}
 
-    /// Uses HTTP/2 without TLS, with one connection for up to 1,024 calls under way.
-    pub fn multiplexed(url: &str) -> Result<Self, Error> {
-        let line = Line::new(url.trim_end_matches('/')).map_err(unreachable)?;
-        Ok(Self(Way::Http2(Arc::new(line))))
+impl<H: Http> Gateway<H> {
+    /// Uses another way than HTTP/1.1.
+    pub fn over(http: H) -> Self {
+        Self(http)
     }
 
     /// Makes one call with any bytes as its body.
@@ -112,22 +128,7 @@ impl Gateway {
         headers: HeaderMap,
         body: Bytes,
     ) -> Result<Response, Error> {
-        let response = async {
-            match &self.0 {
-                Way::Http1 { pool, url } => {
-                    let request = pool.request(method, format!("{url}{path}"));
-                    // It is large, and would take up room in every multiplexed call too.
-                    Box::pin(fetch(request.headers(headers).body(body))).await
-                }
-                Way::Http2(line) => {
-                    let mut head = http::Request::new(());
-                    (*head.method_mut(), *head.uri_mut()) = (method, line.uri(path));
-                    *head.headers_mut() = headers;
-                    line.call(head, body).await
-                }
-            }
-        };
-        let response = timeout(CALL_TIMEOUT, response).await;
+        let response = timeout(CALL_TIMEOUT, self.0.call(method, path, headers, body)).await;
         response.unwrap_or_else(|late| Err(late.into())).map_err(unreachable)
     }
 
@@ -140,7 +141,7 @@ impl Gateway {
     }
 }
 
-impl Mint for Gateway {
+impl<H: Http> Mint for Gateway<H> {
     async fn submit(&self, request: Arc<Request>) -> Result<Answer, Error> {
         self.submit_as(request, Attempt::First).await
     }
@@ -202,11 +203,20 @@ impl Response {
     }
 }
 
-async fn fetch(request: RequestBuilder) -> Result<Response, Failure> {
-    let mut response = request.send().await?;
-    let body = read_body(&mut response, RESPONSE_BYTES_MAX).await?;
-    let body = body.ok_or("its response is too large")?;
-    Ok(Response { status: response.status().as_u16(), body: body.into() })
+impl Http for Http1 {
+    async fn call(
+        &self,
+        method: Method,
+        path: &'static str,
+        headers: HeaderMap,
+        body: Bytes,
+    ) -> Result<Response, Failure> {
+        let request = self.pool.request(method, format!("{}{path}", self.url));
+        let mut response = request.headers(headers).body(body).send().await?;
+        let body = read_body(&mut response, RESPONSE_BYTES_MAX).await?;
+        let body = body.ok_or("its response is too large")?;
+        Ok(Response { status: response.status().as_u16(), body: body.into() })
+    }
 }
 
 fn unreachable(failure: Failure) -> Error {
