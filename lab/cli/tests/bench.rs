@@ -117,8 +117,19 @@ fn a_clock_step_that_nobody_saw_fails_the_run() {
 
 #[test]
 fn parts_that_share_no_folder_make_one_run() {
+    run_in_parts(SMALL);
+}
+
+#[test]
+fn parts_agree_on_a_certificate_and_put_the_gateways_far_away() {
+    let far = "jitter_ms = 2, tls = true, gateway_round_trip_ms = 300";
+    let report = run_in_parts(&SMALL.replace("jitter_ms = 2", far));
+    assert!(report["p50_ms"].as_f64() > Some(320.0));
+}
+
+fn run_in_parts(workload: &str) -> Value {
     let (folder, ports) = (TempDir::new().unwrap(), Ports::any().unwrap());
-    fs::write(folder.path().join("small.toml"), SMALL).unwrap();
+    fs::write(folder.path().join("small.toml"), workload).unwrap();
     let machines = [
         "guardian-0,guardian-1,gateway-0",
         "guardian-2,guardian-3,gateway-1,reserve",
@@ -163,6 +174,7 @@ fn parts_that_share_no_folder_make_one_run() {
     assert!(report(&folder)["p50_ms"].as_f64() > Some(20.0));
     assert!(report(&folder)["history"].as_str().unwrap().contains("kept    the guardians' totals"));
     succeeds(&mut harbormint(&folder, "verify-history record"));
+    report(&folder)
 }
 
 #[test]
@@ -229,6 +241,7 @@ fn real_packets_are_lost_and_counted() {
         [network]
         round_trip_ms = 20
         gateway_round_trip_ms = 100
+        tls = true
         loss_percent = 0.1
         link_mbit_s = 100
     "#;

@@ -3,7 +3,10 @@
 //! A general client passes each call through a pool, a channel and a task of its own, which costs
 //! more than the call. Whoever multiplexes has many calls to make.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use h2::client::{Builder, SendRequest};
@@ -12,11 +15,15 @@ use harbormint_client::gateway::{
     limits::{CONNECT_TIMEOUT, POOL_TIMEOUT, RESPONSE_BYTES_MAX},
 };
 use http::{HeaderMap, Method, Request, Uri, uri::Authority};
+use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs, pki_types::CertificateDer};
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::TcpStream,
     sync::Mutex,
     time::{Instant, timeout},
 };
+use tokio_rustls::TlsConnector;
+use tokio_util::io::{InspectReader, InspectWriter};
 
 /// What a gateway may send ahead of a client's reading, on one HTTP/2 connection.
 const WINDOW_BYTES: u32 = 4 << 20;
@@ -28,6 +35,8 @@ const STREAMS_AT_FIRST: usize = 100;
 #[derive(Clone, Debug)]
 pub struct Http2 {
     authority: Authority,
+    tls: Option<Arc<ClientConfig>>,
+    bytes: Arc<[AtomicU64; 2]>,
     connection: Arc<Mutex<Option<Connection>>>,
 }
 
@@ -37,7 +46,7 @@ type Connection = (SendRequest<Bytes>, Instant);
 /// The gateway at `url`, which is `http://host:port` with no path.
 pub fn multiplexed(url: &str) -> Result<Gateway<Http2>, Failure> {
     let address = url.strip_prefix("http://").ok_or("the URL must begin with http://")?;
-    Ok(Gateway::over(Http2 { authority: address.parse()?, connection: Arc::default() }))
+    Ok(Gateway::over(Http2::new(address, None)?))
 }
 
 impl Http for Http2 {
@@ -48,7 +57,8 @@ impl Http for Http2 {
         headers: HeaderMap,
         body: Bytes,
     ) -> Result<Response, Failure> {
-        let uri = Uri::builder().scheme("http").authority(self.authority.clone());
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let uri = Uri::builder().scheme(scheme).authority(self.authority.clone());
         let mut head = Request::new(());
         (*head.method_mut(), *head.headers_mut()) = (method, headers);
         *head.uri_mut() = uri.path_and_query(path).build()?;
@@ -71,6 +81,18 @@ impl Http for Http2 {
 }
 
 impl Http2 {
+    /// Calls `host:port`. With a `certificate`, it uses TLS and trusts no other.
+    pub fn new(address: &str, certificate: Option<&CertificateDer<'_>>) -> Result<Self, Failure> {
+        let (tls, (bytes, connection)) =
+            (certificate.map(trusting).transpose()?, Default::default());
+        Ok(Self { authority: address.parse()?, tls, bytes, connection })
+    }
+
+    /// What it has written to its sockets, and what it has read from them.
+    pub fn bytes(&self) -> [u64; 2] {
+        self.bytes.each_ref().map(|count| count.load(Relaxed))
+    }
+
     async fn ready(&self) -> Result<SendRequest<Bytes>, Failure> {
         let (mut connection, now) = (self.connection.lock().await, Instant::now());
         if let Some((sender, used_at)) = &mut *connection
@@ -89,15 +111,39 @@ impl Http2 {
         let port = self.authority.port_u16().unwrap_or(80);
         let stream = TcpStream::connect(format!("{}:{port}", self.authority.host())).await?;
         stream.set_nodelay(true)?;
-        let (sender, connection) = Builder::new()
-            .enable_push(false)
-            .initial_max_send_streams(STREAMS_AT_FIRST)
-            .initial_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(WINDOW_BYTES)
-            .handshake(stream)
-            .await?;
-        // It ends with the last sender and the last call. Those see how it failed.
-        tokio::spawn(connection);
-        Ok(sender)
+        let count = |direction: usize| {
+            let bytes = self.bytes.clone();
+            move |chunk: &[u8]| _ = bytes[direction].fetch_add(chunk.len() as u64, Relaxed)
+        };
+        let stream = InspectReader::new(InspectWriter::new(stream, count(0)), count(1));
+        let Some(tls) = self.tls.clone() else { return handshake(stream).await };
+        let name = self.authority.host().to_owned().try_into()?;
+        handshake(TlsConnector::from(tls).connect(name, stream).await?).await
     }
+}
+
+async fn handshake(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+) -> Result<SendRequest<Bytes>, Failure> {
+    let (sender, connection) = Builder::new()
+        .enable_push(false)
+        .initial_max_send_streams(STREAMS_AT_FIRST)
+        .initial_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .handshake(stream)
+        .await?;
+    // It ends with the last sender and the last call. Those see how it failed.
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+fn trusting(certificate: &CertificateDer<'_>) -> Result<Arc<ClientConfig>, rustls::Error> {
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate.clone())?;
+    let mut config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".into()];
+    Ok(Arc::new(config))
 }

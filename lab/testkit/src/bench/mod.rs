@@ -30,6 +30,7 @@ mod seed;
 mod servers;
 mod setup;
 mod strangers;
+mod tls;
 mod watch;
 mod workload;
 

@@ -3,12 +3,14 @@
 use std::{collections::BTreeSet, fmt, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
+use harbormint_http2::Http2;
 use harbormint_protocol::{Dealt, GuardianId};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Packets, Seed, Workload,
     limits::{DRAIN_S, HEALING_S, STRANGERS},
+    tls::Tls,
 };
 use crate::local::{GATEWAYS_MAX, Node, Ports};
 
@@ -157,9 +159,12 @@ impl Hosts {
 }
 
 impl Machine {
-    pub(super) fn gateway_urls(&self) -> Vec<String> {
-        let url = |(number, host)| format!("http://{host}:{}", self.ports.gateway(number).port());
-        self.hosts.gateways.iter().enumerate().map(url).collect()
+    /// The URL of a gateway, and a new connection to it.
+    pub(super) fn gateway(&self, number: usize, tls: Option<&Tls>) -> Result<(String, Http2)> {
+        let (host, port) = (&self.hosts.gateways[number], self.ports.gateway(number).port());
+        let http = Http2::new(&format!("{host}:{port}"), tls.map(|tls| tls.certificate.der()));
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        Ok((format!("{scheme}://{host}:{port}"), http.map_err(anyhow::Error::from_boxed)?))
     }
 }
 

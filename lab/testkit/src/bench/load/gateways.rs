@@ -1,6 +1,8 @@
 //! A generator's connections to the gateways.
 
 use std::{
+    collections::BTreeMap,
+    ops::Range,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, UNIX_EPOCH},
 };
@@ -11,7 +13,9 @@ use harbormint_client::{Conviction, gateway::PublishedProof};
 use harbormint_protocol::decode;
 
 use super::{diary::Diary, wire::Wire};
-use crate::bench::{Machine, Setup, limits::RATE_PER_CONNECTION};
+use crate::bench::{
+    Machine, Part, Setup, clock::Clock, limits::RATE_PER_CONNECTION, results::Bytes, tls::Tls,
+};
 
 /// Calls take turns over the connections, each of which is opened by its first call.
 pub struct Gateways {
@@ -25,9 +29,10 @@ impl Gateways {
         let rate = setup.workload.peak_rate() / f64::from(setup.generators);
         let all = machine.connections.unwrap_or((rate / RATE_PER_CONNECTION) as usize);
         let each = all.div_ceil(machine.hosts.gateways.len()).max(1);
-        let connect = |url: String| (0..each).map(|_| Wire::new(&url, diary.clone())).collect();
-        let connections =
-            machine.gateway_urls().into_iter().map(connect).collect::<Result<_, _>>()?;
+        let tls = Tls::of(setup, &machine.hosts)?;
+        let wire = |number| Ok(Wire::new(machine.gateway(number, tls.as_ref())?, diary.clone()));
+        let wires = |number| (0..each).map(|_| wire(number)).collect();
+        let connections = (0..machine.hosts.gateways.len()).map(wires).collect::<Result<_>>()?;
         Ok(Self { connections, turn: AtomicUsize::new(0) })
     }
 
@@ -37,6 +42,22 @@ impl Gateways {
         let mut all: Vec<_> = self.connections.iter().map(|to| &to[turn % to.len()]).collect();
         all.rotate_left((member % self.connections.len() as u64) as usize);
         all
+    }
+
+    /// What each gateway sends and receives on these connections during `stretches` of the run.
+    pub async fn measure(&self, clock: Clock, stretches: Vec<Range<f64>>) -> BTreeMap<Part, Bytes> {
+        let measure = async |(number, wires): (u8, &Vec<Wire>)| {
+            let (mut measured, mut last) = (Bytes::default(), Bytes::default());
+            for stretch in &stretches {
+                for (at_s, counts) in [(stretch.start, false), (stretch.end, true)] {
+                    clock.sleep_until(at_s).await;
+                    let sum = |way: usize| wires.iter().map(|it| it.http.bytes()[way] as f64).sum();
+                    measured.advance(&mut last, Bytes { received: sum(0), sent: sum(1) }, counts);
+                }
+            }
+            (Part::Gateway(number), measured)
+        };
+        join_all((0..).zip(&self.connections).map(measure)).await.into_iter().collect()
     }
 
     /// The proofs that the gateways claim to hold.

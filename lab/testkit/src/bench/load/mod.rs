@@ -125,6 +125,8 @@ impl<'a> Generator<'a> {
         let places = Arc::new(Semaphore::new(JOBS_OPEN_MAX));
 
         let shown = runtime.spawn(show_progress(scores.clone(), clock, setup.workload.seconds()));
+        let (metered, stretches) = (members.clone(), setup.workload.measured());
+        let bytes = runtime.spawn(async move { metered.gateways.measure(clock, stretches).await });
         for job in jobs {
             let job = job.context("cannot read the prepared requests")?;
             let early = clock.until(job.at_s);
@@ -164,6 +166,7 @@ impl<'a> Generator<'a> {
         let verdict = members.diary.recorder.finish()?.check(Effort::default())?;
         let mut results = scores.update(std::mem::take);
         results.history = Some(verdict);
+        results.gateway_bytes = runtime.block_on(bytes)?;
         Ok(results)
     }
 }

@@ -8,7 +8,7 @@ use harbormint_client::{
     Error,
     gateway::{Endpoint, Gateway, Hints},
 };
-use harbormint_http2::{Http2, multiplexed};
+use harbormint_http2::Http2;
 use harbormint_protocol::encode;
 
 use super::diary::Diary;
@@ -16,6 +16,7 @@ use crate::history::Event;
 
 pub struct Wire {
     pub gateway: Gateway<Http2>,
+    pub http: Http2,
     url: String,
     diary: Diary,
 }
@@ -23,12 +24,8 @@ pub struct Wire {
 static CALLS: AtomicU64 = AtomicU64::new(0);
 
 impl Wire {
-    pub fn new(url: &str, diary: Diary) -> anyhow::Result<Self> {
-        Ok(Self {
-            gateway: multiplexed(url).map_err(anyhow::Error::from_boxed)?,
-            url: url.into(),
-            diary,
-        })
+    pub fn new((url, http): (String, Http2), diary: Diary) -> Self {
+        Self { gateway: Gateway::over(http.clone()), http, url, diary }
     }
 
     pub async fn ask<T: BorshDeserialize>(

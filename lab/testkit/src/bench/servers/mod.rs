@@ -72,7 +72,7 @@ impl<'a> Servers<'a> {
             folder,
             watch,
             floods: Floods::new(setup, machine, local.federation())?,
-            processes: Processes::new(local, machine),
+            processes: Processes::new(local, setup, machine)?,
             links: Links::new(network, packets.clone()),
             active: BTreeSet::new(),
             confirmed_steps: BTreeSet::new(),
@@ -137,13 +137,19 @@ impl<'a> Servers<'a> {
     /// Waits until the whole federation serves. It must all be on this machine.
     pub fn wait_until_ready(&mut self) -> Result<()> {
         let began = Instant::now();
-        while !self.watch.is_ready(&self.setup.workload) {
+        while !self.is_ready() {
             self.processes.local.check_running()?;
-            ensure!(began.elapsed().as_secs_f64() < STARTUP_S, "the guardians did not get ready");
+            ensure!(began.elapsed().as_secs_f64() < STARTUP_S, "the servers did not get ready");
             thread::sleep(POLL_INTERVAL);
         }
-        let gateways = self.processes.nodes().into_iter().filter(|n| matches!(n, Node::Gateway(_)));
-        gateways.into_iter().try_for_each(|node| self.processes.local.wait_until_ready(node))
+        Ok(())
+    }
+
+    fn is_ready(&self) -> bool {
+        let mut gateways =
+            self.processes.nodes().into_iter().filter(|n| matches!(n, Node::Gateway(_)));
+        self.watch.is_ready(&self.setup.workload)
+            && gateways.all(|node| self.processes.get(node, "/ready").is_some())
     }
 
     /// Follows the run until its faults have ended and this machine's guardians are back.

@@ -3,11 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use bytes::Bytes;
+use harbormint_client::gateway::Http;
+use harbormint_http2::Http2;
 use harbormint_protocol::GuardianId;
+use reqwest::{Method, header::HeaderMap};
+use tokio::{
+    runtime::{Builder, Runtime},
+    time::timeout,
+};
 
 use super::meter::Meter;
 use crate::{
-    bench::{Machine, Packets, links::Site, results::Usage},
+    bench::{Machine, Packets, Setup, limits::POLL_TIMEOUT, links::Site, results::Usage, tls::Tls},
     local::{Local, Node},
 };
 
@@ -15,21 +23,47 @@ use crate::{
 pub struct Processes {
     pub local: Local,
     pub packets: Option<Packets>,
+    /// The ways to the gateways, which may speak only TLS.
+    gateways: BTreeMap<Node, Http2>,
+    runtime: Runtime,
     meters: BTreeMap<Node, Meter>,
     paused: BTreeSet<Node>,
     is_measuring: bool,
 }
 
 impl Processes {
-    pub fn new(local: Local, Machine { parts, packets, .. }: &Machine) -> Self {
-        let meters = parts.iter().filter_map(|part| Some((part.node()?, Meter::new(*part))));
-        Self {
+    pub fn new(mut local: Local, setup: &Setup, machine: &Machine) -> Result<Self> {
+        let meters = machine.parts.iter().filter_map(|it| Some((it.node()?, Meter::new(*it))));
+        let meters: BTreeMap<_, _> = meters.collect();
+        let (tls, mut gateways) = (Tls::of(setup, &machine.hosts)?, BTreeMap::new());
+        for &node in meters.keys() {
+            let Node::Gateway(number) = node else { continue };
+            gateways.insert(node, machine.gateway(number, tls.as_ref())?.1);
+            if let Some(tls) = &tls {
+                let flags = tls.install(local.layout().root())?;
+                local.command_line(node).extend(flags);
+            }
+        }
+        Ok(Self {
             local,
-            packets: packets.clone(),
-            meters: meters.collect(),
+            packets: machine.packets.clone(),
+            gateways,
+            runtime: Builder::new_multi_thread().worker_threads(1).enable_all().build()?,
+            meters,
             paused: BTreeSet::new(),
             is_measuring: false,
-        }
+        })
+    }
+
+    /// The body of a successful answer to `GET path`.
+    pub fn get(&self, node: Node, path: &'static str) -> Option<String> {
+        let Some(gateway) = self.gateways.get(&node) else {
+            return self.local.get(node, path).ok();
+        };
+        let call = gateway.call(Method::GET, path, HeaderMap::new(), Bytes::new());
+        let response =
+            self.runtime.block_on(async { timeout(POLL_TIMEOUT, call).await.ok()?.ok() })?;
+        String::from_utf8(response.body.into()).ok().filter(|_| response.status == 200)
     }
 
     pub fn nodes(&self) -> Vec<Node> {
@@ -94,13 +128,15 @@ impl Processes {
     }
 
     fn read_meter(&mut self, node: Node) {
+        let pid = self.local.pid(node);
+        let can_tell = pid.is_some() && node != Node::Reserve && !self.paused.contains(&node);
+        let metrics = can_tell.then(|| self.get(node, "/metrics")).flatten();
         let Some(meter) = self.meters.get_mut(&node) else { return };
         if let Some(packets) = &self.packets {
             meter.read_link(packets.bytes(node), self.is_measuring);
         }
-        let Some(pid) = self.local.pid(node) else { return };
-        let can_tell = node != Node::Reserve && !self.paused.contains(&node);
-        let metrics = can_tell.then(|| self.local.get(node, "/metrics").ok()).flatten();
-        meter.read(pid, metrics.as_deref(), self.is_measuring);
+        if let Some(pid) = pid {
+            meter.read(pid, metrics.as_deref(), self.is_measuring);
+        }
     }
 }
