@@ -39,7 +39,7 @@ impl Local {
         identities.sort();
         let (identities, files): (Vec<_>, Vec<_>) = identities.into_iter().unzip();
 
-        let reserve = harbormint_reserve::identity(&layout.data(Node::Reserve))?;
+        let reserve = harbormint_reserve_server::identity(&layout.data(Node::Reserve))?;
         let mut charter = charter(identities, reserve.public());
         charter.check()?;
         ports.assign(&mut charter);

@@ -5,9 +5,8 @@ use std::{net::SocketAddr, path::PathBuf};
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use harbormint_protocol::{Address, Amount, Nonce, hash};
-use harbormint_reserve::{
-    Adjustment, Config, Direction, Error, Rejection, Terms, adjust, identity, read_key, serve,
-};
+use harbormint_reserve::{Adjustment, Direction, Error, Rejection, Terms, adjust};
+use harbormint_reserve_server::{Config, identity, read_key, serve};
 
 use crate::files;
 

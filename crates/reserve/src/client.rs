@@ -13,10 +13,10 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Accounts, Adjustment, Error, Holdings, Page, Reserve, SignedTransfer, Terms, Transfer,
-    endorsements::redemption,
     holdings::Inquiry,
+    journal::redemption,
     limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS},
-    merit::{PASS_HEADER, Pass},
+    pass::{PASS_HEADER, Pass},
     wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
 };
 

@@ -32,12 +32,15 @@ pub struct Turnover {
 
 /// Asks for a mint's [`Holdings`].
 #[derive(BorshSerialize, Serialize, Deserialize)]
-pub(crate) struct Inquiry {
+pub struct Inquiry {
+    /// Makes the answer a fresh one.
     pub nonce: Nonce,
+    /// Those whose deposits are asked for.
     pub transfers: Vec<TransferId>,
 }
 
 impl Inquiry {
+    /// What the answer quotes.
     pub fn digest(&self, mint: FederationId) -> Digest {
         hash("harbormint/1/reserve/inquiry", &(mint, self))
     }
@@ -45,7 +48,7 @@ impl Inquiry {
 
 impl Turnover {
     /// Counts a deposit to this mint, or a payout by it.
-    pub(crate) fn add(&mut self, movement: &Movement) {
+    pub fn add(&mut self, movement: &Movement) {
         let amount = movement.flow().map_or(0, |(_, _, amount)| u128::from(amount.0));
         match movement {
             Movement::Transfer(_) => self.deposited += amount,

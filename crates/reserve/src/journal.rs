@@ -2,12 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::PublicKey;
-use harbormint_protocol::{Account, Amount, FederationId, Receipt};
+use harbormint_protocol::{
+    Acceptance, Account, Amount, FederationId, Receipt, RequestId, Statement, hash,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Adjustment, Direction, SignedTransfer, book::payout_id, tables::MovementId, wire::hex_borsh,
-};
+use crate::{Adjustment, Direction, SignedTransfer, wire::hex_borsh};
+
+/// Names a movement, so that it is made once: a transfer's id, or a hash of mint and request id.
+pub type MovementId = [u8; 32];
 
 /// A part of the journal.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -40,7 +43,7 @@ pub enum Movement {
 
 impl Movement {
     /// Its name at the reserve with this identity.
-    pub(crate) fn id(&self, reserve: &PublicKey) -> MovementId {
+    pub fn id(&self, reserve: &PublicKey) -> MovementId {
         match self {
             Self::Transfer(signed) => signed.transfer.id(reserve).0,
             Self::Payout { mint, receipt } => payout_id(*mint, receipt.fact.id),
@@ -49,7 +52,7 @@ impl Movement {
     }
 
     /// The mint to which this is a deposit, or whose payout it is.
-    pub(crate) fn mint(&self) -> Option<Account> {
+    pub fn mint(&self) -> Option<Account> {
         match self {
             Self::Transfer(SignedTransfer { transfer, .. }) => transfer.claim.map(|_| transfer.to),
             Self::Payout { mint, .. } => Some(Account(mint.0)),
@@ -76,5 +79,18 @@ impl Movement {
                 })
             }
         }
+    }
+}
+
+/// The name of the movement that pays a redemption.
+pub fn payout_id(mint: FederationId, request: RequestId) -> MovementId {
+    hash("harbormint/1/reserve/payout", &(mint, request)).0
+}
+
+/// The acceptance that a guardian states, if it is of a redemption.
+pub fn redemption(statement: &Statement) -> Option<Acceptance> {
+    match statement {
+        Statement::Accepted(fact) if fact.payout.is_some() => Some(*fact),
+        _ => None,
     }
 }

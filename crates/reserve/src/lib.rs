@@ -1,50 +1,35 @@
 //! The reserve: the ledger that holds the asset which backs the notes.
 //!
-//! Guardians need only [`Reserve`] and [`RowKeeper`], and members only [`Accounts`]. A bank's ledger
-//! could implement them. The rest of this crate is a ledger whose keeper credits and debits accounts
-//! by command. Its rules are in `book.rs` and `verdicts.rs`, and run either behind HTTP ([`serve`],
-//! reached by [`HttpReserve`]) or in the caller's process ([`LocalReserve`]).
+//! Guardians need only [`Reserve`] and `RowKeeper`, and members only [`Accounts`]. A bank's ledger
+//! could implement them. [`HttpReserve`] does so by calling the crate `reserve-server`.
 //! `docs/reserve.md` describes the API.
 //!
 //! The reserve knows nothing of notes. It takes a mint's word only from t of its guardians.
 
 mod board;
-mod book;
-mod chain;
 mod client;
-mod endorsements;
 mod error;
-mod folder;
 mod holdings;
 mod journal;
 mod keeper;
 pub mod limits;
-mod local;
-mod merit;
-mod price;
-mod refusals;
-mod rot;
+mod pass;
+#[cfg(feature = "rows")]
 mod rows;
-mod schema;
-mod server;
-mod tables;
 mod transfer;
-mod verdicts;
-mod watermark;
-mod wire;
+pub mod wire;
 
 use harbormint_protocol::{Account, Amount, Bulletin, Deposit, Paid, Receipt, TransferId};
 
-pub use board::{Board, Minutes};
+pub use board::{Board, FreshMinutes, Minutes};
 pub use client::{HttpReserve, adjust};
 pub use error::{Error, Refusal, Rejection};
-pub use folder::{identity, read_key, save_identity};
-pub use holdings::{Holdings, Turnover};
-pub use journal::{Movement, Page};
+pub use holdings::{Holdings, Inquiry, Turnover};
+pub use journal::{Movement, MovementId, Page, payout_id, redemption};
 pub use keeper::{Adjustment, Direction, Terms};
-pub use local::LocalReserve;
-pub use rows::{Row, RowKeeper, Rows};
-pub use server::{Config, serve, serve_on};
+pub use pass::{Holder, PASS_HEADER, Pass};
+#[cfg(feature = "rows")]
+pub use rows::{FreshRows, Row, RowKeeper, Rows};
 pub use transfer::{SignedTransfer, Transfer};
 
 /// What one federation's guardians need from the reserve. Every call is safe to repeat or to drop.

@@ -1,5 +1,7 @@
 //! The JSON bodies of the HTTP API, and the reserve's signature on its answers.
 
+#![allow(missing_docs, reason = "`docs/reserve.md` describes the fields")]
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{PublicKey, Signature, SigningKey};
 use harbormint_protocol::{Account, Amount, Deposit, FederationId, TransferId, hash};
@@ -8,34 +10,34 @@ use serde::{Deserialize, Serialize};
 use crate::{Holdings, Page, Refusal, Rejection, Transfer};
 
 /// Something that the reserve puts its name to.
-pub(crate) trait Statement: BorshSerialize {
+pub trait Statement: BorshSerialize {
     const DOMAIN: &str;
 }
 
 /// A statement that anyone may have carried.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Signed<S> {
+pub struct Signed<S> {
     statement: S,
     signature: Signature,
 }
 
 /// How a transfer ended.
 #[derive(BorshSerialize, Serialize, Deserialize)]
-pub(crate) struct Verdict {
+pub struct Verdict {
     pub transfer: TransferId,
     pub refusal: Option<Refusal>,
 }
 
 /// That a mint's account has received a deposit.
 #[derive(BorshSerialize, Serialize, Deserialize)]
-pub(crate) struct Deposited {
+pub struct Deposited {
     pub mint: FederationId,
     pub deposit: Deposit,
 }
 
 /// What an account held when the journal had this length.
 #[derive(BorshSerialize, Serialize, Deserialize)]
-pub(crate) struct Balance {
+pub struct Balance {
     pub account: Account,
     pub amount: Amount,
     pub length: u64,
@@ -44,7 +46,7 @@ pub(crate) struct Balance {
 /// Transfers that were made from an account, following its first `after`, when the journal had
 /// this length.
 #[derive(BorshSerialize, Serialize, Deserialize)]
-pub(crate) struct Transfers {
+pub struct Transfers {
     pub account: Account,
     pub after: u64,
     pub transfers: Vec<Transfer>,
@@ -53,17 +55,17 @@ pub(crate) struct Transfers {
 
 /// The query of a call whose answer must be fresh.
 #[derive(Deserialize)]
-pub(crate) struct Challenge {
+pub struct Challenge {
     pub nonce: harbormint_protocol::Nonce,
 }
 
 /// A value of the mint's protocol, as a string.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Hex<T: BorshSerialize + BorshDeserialize>(#[serde(with = "hex_borsh")] pub T);
+pub struct Hex<T: BorshSerialize + BorshDeserialize>(#[serde(with = "hex_borsh")] pub T);
 
 /// The body of every answer whose status is not 200.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Problem {
+pub struct Problem {
     pub code: u16,
     pub rejection: Option<Rejection>,
     pub message: String,
@@ -106,7 +108,7 @@ impl<S: Statement> Signed<S> {
 }
 
 /// Carries a value of the mint's protocol inside JSON, as the hex of its bytes.
-pub(crate) mod hex_borsh {
+pub mod hex_borsh {
     use borsh::{BorshDeserialize, BorshSerialize};
     use harbormint_protocol::{decode, encode};
     use serde::{Deserializer, Serializer, de::Error};

@@ -38,9 +38,9 @@ fn status_shows_traffic_a_robbed_reserve_a_dead_guardian_and_a_lost_quorum() {
         local.kill(Node::Reserve).unwrap();
         until_shown(local, &[], "does not answer");
         let folder = local.layout().data(Node::Reserve);
-        let identity = harbormint_reserve::identity(&folder).unwrap();
+        let identity = harbormint_reserve_server::identity(&folder).unwrap();
         fs::remove_dir_all(&folder).unwrap();
-        harbormint_reserve::save_identity(&folder, &identity).unwrap();
+        harbormint_reserve_server::save_identity(&folder, &identity).unwrap();
         local.start(Node::Reserve).unwrap();
         until_shown(local, &[], "short by 33");
         assert!(local.get(guardian(0), "/metrics").unwrap().contains("health_shortfall 33"));

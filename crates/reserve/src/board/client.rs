@@ -1,9 +1,9 @@
-//! The board as operators and guardians reach it, over HTTP or in their own process.
+//! The board as operators and guardians reach it over HTTP.
 
 use harbormint_protocol::{Approval, Eras, Nonce};
 
 use super::{Board, FreshMinutes, Minutes};
-use crate::{Error, HttpReserve, LocalReserve, wire::Hex};
+use crate::{Error, HttpReserve, wire::Hex};
 
 impl Board for HttpReserve {
     async fn approve(&self, approval: Approval) -> Result<(), Error> {
@@ -19,20 +19,5 @@ impl Board for HttpReserve {
         let signed = self.get(format!("/mints/{mint}/minutes?nonce={nonce}")).await?;
         let fits = |said: &FreshMinutes| said.mint == mint && said.nonce == nonce;
         Ok(self.open(signed, fits)?.minutes)
-    }
-}
-
-impl Board for LocalReserve {
-    async fn approve(&self, approval: Approval) -> Result<(), Error> {
-        Ok(self.call(|book| book.approve(self.mint.id(), &approval))?)
-    }
-
-    async fn remind(&self, eras: Eras) -> Result<(), Error> {
-        self.call(|book| book.remind(self.mint.id(), &eras));
-        Ok(())
-    }
-
-    async fn minutes(&self) -> Result<Minutes, Error> {
-        Ok(self.call(|book| book.minutes(self.mint.id())))
     }
 }

@@ -3,9 +3,7 @@
 //! The reserve decides nothing here. It only puts the operators' decisions in one order, so that
 //! an era has one successor even if they change their minds.
 
-mod book;
 mod client;
-mod server;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
@@ -17,8 +15,6 @@ use crate::{
     Error,
     wire::{Statement, hex_borsh},
 };
-pub(crate) use book::{SCHEMA, has_rotted};
-pub(crate) use server::routes;
 
 /// Keeps one federation's board. Every call is safe to repeat or to drop.
 pub trait Board: Clone + Send + Sync + 'static {
@@ -45,11 +41,14 @@ pub struct Minutes {
 
 /// What the reserve signs in answer to a call for the minutes.
 #[derive(BorshSerialize, Serialize, Deserialize)]
-struct FreshMinutes {
-    mint: FederationId,
-    nonce: Nonce,
+pub struct FreshMinutes {
+    /// Whose they are.
+    pub mint: FederationId,
+    /// The caller's.
+    pub nonce: Nonce,
+    /// As they were after the call came.
     #[serde(with = "hex_borsh")]
-    minutes: Minutes,
+    pub minutes: Minutes,
 }
 
 impl Statement for FreshMinutes {

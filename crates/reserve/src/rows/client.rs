@@ -1,9 +1,9 @@
-//! The rows as guardians reach them, over HTTP or in their own process.
+//! The rows as guardians reach them over HTTP.
 
 use harbormint_protocol::Nonce;
 
-use super::{FreshRows, Row, RowKeeper, Rows, book::ValidRow};
-use crate::{Error, HttpReserve, LocalReserve, wire::Hex};
+use super::{FreshRows, Row, RowKeeper, Rows};
+use crate::{Error, HttpReserve, wire::Hex};
 
 impl RowKeeper for HttpReserve {
     async fn put_row(&self, row: Row) -> Result<(), Error> {
@@ -15,17 +15,5 @@ impl RowKeeper for HttpReserve {
         let signed = self.get(format!("/mints/{mint}/rows?nonce={nonce}")).await?;
         // A recording of an earlier answer would let an old data folder pass.
         Ok(self.open(signed, |said: &FreshRows| said.mint == mint && said.nonce == nonce)?.rows)
-    }
-}
-
-impl RowKeeper for LocalReserve {
-    async fn put_row(&self, row: Row) -> Result<(), Error> {
-        let row = ValidRow::verify(&self.mint, row)?;
-        self.call(|book| book.put_row(self.mint.id(), row));
-        Ok(())
-    }
-
-    async fn rows(&self) -> Result<Rows, Error> {
-        Ok(self.call(|book| book.rows(self.mint.id())))
     }
 }

@@ -5,9 +5,7 @@
 //! whole certificate, so neither a cheat nor the reserve can make a guardian wait for a block that
 //! does not exist. They are no part of the journal, and move no money.
 
-mod book;
 mod client;
-mod server;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
@@ -19,8 +17,6 @@ use crate::{
     Error,
     wire::{Statement, hex_borsh},
 };
-pub(crate) use book::{SCHEMA, note_used_mints};
-pub(crate) use server::routes;
 
 /// Keeps one federation's rows. Every call is safe to repeat or to drop.
 pub trait RowKeeper: Clone + Send + Sync + 'static {
@@ -59,11 +55,14 @@ pub struct Rows {
 
 /// What the reserve signs in answer to a call for the rows.
 #[derive(BorshSerialize, Serialize, Deserialize)]
-struct FreshRows {
-    mint: FederationId,
-    nonce: Nonce,
+pub struct FreshRows {
+    /// Whose they are.
+    pub mint: FederationId,
+    /// The caller's.
+    pub nonce: Nonce,
+    /// As they were after the call came.
     #[serde(with = "hex_borsh")]
-    rows: Rows,
+    pub rows: Rows,
 }
 
 impl Statement for FreshRows {

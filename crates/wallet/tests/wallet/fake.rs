@@ -15,9 +15,8 @@ use harbormint_protocol::{
     Output, Paid, Position, Proof, Reading, Receipt, Record, Refusal, Rejection, Request,
     RestoreNotice, Serial, Statement, Summary, Tag, TransferId, Verified, verify_all,
 };
-use harbormint_reserve::{
-    self as reserve, Accounts, LocalReserve, Page, Reserve, SignedTransfer, Transfer,
-};
+use harbormint_reserve::{self as reserve, Accounts, Page, Reserve, SignedTransfer, Transfer};
+use harbormint_reserve_server::LocalReserve;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tokio::sync::Notify;

@@ -26,7 +26,7 @@ pub fn dealt(program: &Path, layout: Layout, ports: Ports, dealt: &Dealt) -> Res
 pub fn write_keys(layout: &Layout, dealt: &Dealt) -> Result<()> {
     let federation = &dealt.federation;
     layout.create().with_context(|| format!("cannot deal keys in {}", layout.root().display()))?;
-    harbormint_reserve::save_identity(&layout.data(Node::Reserve), &dealt.reserve)?;
+    harbormint_reserve_server::save_identity(&layout.data(Node::Reserve), &dealt.reserve)?;
     for (id, keys) in federation.guardian_ids().zip(&dealt.guardians) {
         write_secret(&layout.keys(Node::Guardian(id)), &key_file(federation, keys))?;
     }

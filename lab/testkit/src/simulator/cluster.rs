@@ -12,7 +12,7 @@ use commonware_runtime::{Supervisor, deterministic};
 use harbormint_guardian::{self as guardian, Misconduct, Monitor, Phase, Setup, Status};
 use harbormint_ordering::Evidence;
 use harbormint_protocol::{Dealt, Federation, GuardianId, GuardianKeys};
-use harbormint_reserve::LocalReserve;
+use harbormint_reserve_server::LocalReserve;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use tracing::info;
 

@@ -11,7 +11,8 @@ use harbormint_protocol::{
     Account, Amount, Denomination, Federation, GuardianId, Nonce, OutputSecret, OwnedNote, Payout,
     Request, Serial, Tag, Terms, encode,
 };
-use harbormint_reserve::{Accounts, LocalReserve, Transfer};
+use harbormint_reserve::{Accounts, Transfer};
+use harbormint_reserve_server::LocalReserve;
 use rand::{RngExt, seq::IndexedRandom};
 use tracing::{debug, info};
 

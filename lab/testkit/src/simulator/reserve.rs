@@ -10,7 +10,8 @@ use std::{
 
 use commonware_runtime::{Clock, deterministic};
 use harbormint_protocol::{Approval, Bulletin, Deposit, Eras, Paid, Receipt, TransferId};
-use harbormint_reserve::{Board, Error, LocalReserve, Minutes, Reserve, Row, RowKeeper, Rows};
+use harbormint_reserve::{Board, Error, Minutes, Reserve, Row, RowKeeper, Rows};
+use harbormint_reserve_server::LocalReserve;
 
 #[derive(Clone)]
 pub struct RemoteReserve {

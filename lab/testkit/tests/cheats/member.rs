@@ -8,7 +8,8 @@ use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Amount, Denomination, GuardianId, Nonce, OutputSecret, OwnedNote, Request, Tag, Terms,
 };
-use harbormint_reserve::{Accounts, LocalReserve, Transfer};
+use harbormint_reserve::{Accounts, Transfer};
+use harbormint_reserve_server::LocalReserve;
 use harbormint_testkit::simulator::runtime::Context;
 use rand::RngExt;
 

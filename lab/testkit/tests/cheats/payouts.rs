@@ -22,9 +22,10 @@ use harbormint_protocol::{
     Position, Receipt, Request, RequestId, Serial, Tag, Terms, TransferId, encode,
 };
 use harbormint_reserve::{
-    Accounts, Board, Error, LocalReserve, Minutes, Reserve, Row, RowKeeper, Rows, Transfer,
+    Accounts, Board, Error, Minutes, Reserve, Row, RowKeeper, Rows, Transfer,
     limits::ENDORSEMENTS_PER_GUARDIAN_MAX,
 };
+use harbormint_reserve_server::LocalReserve;
 use harbormint_testkit::simulator::runtime::Context;
 use harbormint_transport::keys;
 

@@ -19,7 +19,7 @@ use harbormint_ordering::Timing;
 use harbormint_protocol::{
     Amount, Dealt, EpochRules, Federation, GuardianId, Position, decode, encode,
 };
-use harbormint_reserve::LocalReserve;
+use harbormint_reserve_server::LocalReserve;
 use harbormint_testkit::{
     attackers::{self, Attack, Switches},
     simulator::runtime::{Context, Image, Machine, Network, Stop, Weather},

@@ -6,10 +6,10 @@ use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Account, Amount, Bulletin, Deposit, Federation, Paid, Receipt, TransferId,
 };
+use harbormint_reserve::{Accounts, Error, Page, Reserve, SignedTransfer, Terms, Transfer};
 use rusqlite::Connection;
 
 use crate::{
-    Accounts, Error, Page, Reserve, SignedTransfer, Terms, Transfer,
     book::{Book, Genuine},
     endorsements::Delivery,
 };

@@ -13,8 +13,8 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::{
     Accounts, Board, Error, HttpReserve, Rejection, Reserve, Row, RowKeeper, Rows, Terms,
-    save_identity, serve_on,
 };
+use harbormint_reserve_server::{save_identity, serve_on};
 use rusqlite::Connection;
 use tokio::{net::TcpListener, runtime::Runtime};
 

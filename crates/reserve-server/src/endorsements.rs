@@ -6,12 +6,11 @@ use std::collections::BTreeMap;
 
 use harbormint_protocol::{
     Acceptance, Attestation, Bulletin, Federation, OpenBulletin, Position, Receipt, RequestId,
-    Statement,
 };
-
-use crate::{
+use harbormint_reserve::{
     Rejection,
     limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX, ENDORSEMENTS_PER_GUARDIAN_MAX},
+    redemption,
 };
 
 /// Bulletins whose signatures are good. Opening them needs no book, so any thread may do it.
@@ -83,13 +82,6 @@ impl Endorsements {
     fn held(&self, fact: &Acceptance) -> impl Iterator<Item = &Attestation> {
         let entries = self.piles.iter().filter_map(|pile| pile.get(&key(fact)));
         entries.filter_map(move |(attested, attestation)| (attested == fact).then_some(attestation))
-    }
-}
-
-pub(crate) fn redemption(statement: &Statement) -> Option<Acceptance> {
-    match statement {
-        Statement::Accepted(fact) if fact.payout.is_some() => Some(*fact),
-        _ => None,
     }
 }
 

@@ -4,9 +4,10 @@
 //! the money is there. So each payer has room for a few, and an expired transfer frees its place.
 
 use harbormint_protocol::Account;
+use harbormint_reserve::MovementId;
 use rusqlite::Result;
 
-use crate::tables::{MovementId, Tables};
+use crate::tables::Tables;
 
 /// Whose each refused transfer is, and the journal's length at which it expires.
 pub(crate) const SCHEMA: &str = "

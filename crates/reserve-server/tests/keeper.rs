@@ -9,8 +9,8 @@ use harbormint_reserve::{
     Direction::{self, Credit, Debit},
     Error, HttpReserve, Refusal, Rejection, Reserve, Terms, Transfer, adjust,
     limits::{REFUSALS_PER_PAYER_MAX, SUPPLY_MAX},
-    save_identity, serve_on,
 };
+use harbormint_reserve_server::{save_identity, serve_on};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 

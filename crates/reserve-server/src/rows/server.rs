@@ -11,12 +11,15 @@ use axum::{
     routing::post,
 };
 use harbormint_protocol::FederationId;
+use harbormint_reserve::{
+    FreshRows, Row,
+    wire::{Challenge, Hex, Signed},
+};
 
-use super::{FreshRows, Row, book::ValidRow};
+use super::book::ValidRow;
 use crate::{
     price,
     server::{Caller, Desk, Reply, malformed},
-    wire::{Challenge, Hex, Signed},
 };
 
 pub(crate) fn routes() -> Router<Arc<Desk>> {

@@ -1,10 +1,10 @@
 //! The rules for rows, and their tables.
 
 use harbormint_protocol::{Deposit, Eras, Federation, FederationId, TransferId, decode, encode};
+use harbormint_reserve::{Rejection, Row, Rows};
 use rusqlite::{Connection, Result};
 
-use super::{Row, Rows};
-use crate::{Rejection, book::Book};
+use crate::book::Book;
 
 pub(crate) const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS guardian_rows (

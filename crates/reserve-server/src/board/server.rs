@@ -11,12 +11,14 @@ use axum::{
     routing::{get, post},
 };
 use harbormint_protocol::{Approval, Eras, FederationId};
+use harbormint_reserve::{
+    FreshMinutes,
+    wire::{Challenge, Hex, Signed},
+};
 
-use super::FreshMinutes;
 use crate::{
     price,
     server::{Caller, Desk, Reply, malformed},
-    wire::{Challenge, Hex, Signed},
 };
 
 pub(crate) fn routes() -> Router<Arc<Desk>> {

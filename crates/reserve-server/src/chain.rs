@@ -1,12 +1,10 @@
 //! The hash chain through the journal, by which a mint can tell that the reserve has gone back.
 
 use harbormint_protocol::JournalHead;
+use harbormint_reserve::Movement;
 use rusqlite::{Connection, Result};
 
-use crate::{
-    Movement,
-    tables::{Tables, decoded},
-};
+use crate::tables::{Tables, decoded};
 
 /// The hash after each movement.
 pub(crate) const SCHEMA: &str =

@@ -8,13 +8,14 @@ use common::{Cast, PAYEE, redemption};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Acceptance, Account, Amount, GuardianId, Nonce, Payout, TransferId};
 use harbormint_reserve::{
-    Accounts, Error, LocalReserve, Movement, Refusal, Rejection, Reserve, Transfer,
+    Accounts, Error, Movement, Refusal, Rejection, Reserve, Transfer,
     limits::{
         DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX, ENDORSEMENTS_PER_GUARDIAN_MAX,
         FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX,
         SHOWN_PAYOUTS_MAX, SUPPLY_MAX,
     },
 };
+use harbormint_reserve_server::LocalReserve;
 
 fn empty() -> (Cast, LocalReserve) {
     let cast = Cast::new(1);

@@ -19,10 +19,10 @@ use harbormint_protocol::{
     Acceptance, Amount, Federation, GuardianId, Paid, Position, TransferId, encode, hash,
 };
 use harbormint_reserve::{
-    Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, Terms, Turnover, identity,
+    Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, Terms, Turnover,
     limits::{DELIVERY_PAYOUTS_MAX, INQUIRY_TRANSFERS_MAX},
-    save_identity, serve_on,
 };
+use harbormint_reserve_server::{identity, save_identity, serve_on};
 use rusqlite::Connection;
 use tokio::{net::TcpListener, time::sleep};
 

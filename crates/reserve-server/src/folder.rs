@@ -7,10 +7,11 @@ use std::{
 };
 
 use harbormint_crypto::ed25519::SigningKey;
+use harbormint_reserve::Terms;
 use rusqlite::{Connection, config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE};
 use zeroize::Zeroizing;
 
-use crate::{Terms, book::Book, rot, schema, tables, watermark::Watermark};
+use crate::{book::Book, rot, schema, tables, watermark::Watermark};
 
 /// The key of the reserve in `folder`, which is made if there is none yet.
 pub fn identity(folder: &Path) -> io::Result<SigningKey> {
@@ -144,7 +145,7 @@ mod tests {
     use harbormint_protocol::{Account, Amount, Nonce};
 
     use super::*;
-    use crate::Transfer;
+    use harbormint_reserve::Transfer;
 
     /// SQLite syncs the database itself whenever it writes there. Its log is what a kill can leave
     /// unsynced, so here the power cut takes the log.

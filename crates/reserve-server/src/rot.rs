@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{Account, JournalHead};
+use harbormint_reserve::{Movement, MovementId, Refusal};
 use rusqlite::{Connection, Result};
 
 use crate::{
-    Movement, Refusal, chain,
-    tables::{MovementId, decoded, sound},
+    chain,
+    tables::{decoded, sound},
 };
 
 /// What is wrong, if anything. It reads every row, and writes nothing.

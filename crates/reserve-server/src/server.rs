@@ -19,6 +19,15 @@ use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Account, Bulletin, Federation, FederationId, Nonce, Paid, Receipt, TransferId,
 };
+use harbormint_reserve::{
+    Adjustment, Error, Holdings, Inquiry, Page, Pass, Rejection, SignedTransfer, Terms,
+    limits::{
+        BODY_BYTES_MAX, BOOK_TIME_PER_SECOND, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX,
+        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, INQUIRY_TRANSFERS_MAX,
+        PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX,
+    },
+    wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
+};
 use harbormint_transport::{
     Source, descriptors_max,
     fair::{Allowance, Budget, Payment, Size},
@@ -33,20 +42,12 @@ use tokio::{
 use tower_http::cors::CorsLayer;
 
 use crate::{
-    Adjustment, Error, Holdings, Page, Rejection, SignedTransfer, Terms,
     book::{Book, Genuine},
     endorsements::Delivery,
     folder,
-    holdings::Inquiry,
-    limits::{
-        BODY_BYTES_MAX, BOOK_TIME_PER_SECOND, CALLS_PER_COMMIT_MAX, CALLS_WAITING_MAX,
-        CONNECTIONS_MAX, HELD_BYTES_MAX, HTTP_TIME_PER_SECOND, INQUIRY_TRANSFERS_MAX,
-        PAGE_MOVEMENTS_MAX, SHOWN_PAYOUTS_MAX,
-    },
-    merit::{Known, Pass},
+    merit::Known,
     price,
     watermark::Watermark,
-    wire::{Balance, Deposited, Hex, Problem, Signed, Statement, Transfers, Verdict},
 };
 
 /// The server's settings.
@@ -153,7 +154,10 @@ pub(crate) struct Caller {
 type Call = Box<dyn FnOnce(&mut Book) -> rusqlite::Result<Tell> + Send>;
 type Tell = Box<dyn FnOnce()>;
 
-pub(crate) type Reply<T> = Result<Json<T>, Error>;
+pub(crate) type Reply<T> = Result<Json<T>, Failure>;
+
+/// An error, on its way to the caller.
+pub(crate) struct Failure(Error);
 
 fn keep(
     mut book: Book,
@@ -348,21 +352,30 @@ fn turned_out(effect: CallProgress) -> Response {
         CallProgress::None => Rejection::Busy.into(),
         CallProgress::Unknown => Error::Unknown("it is full, and gave up the call".into()),
     };
-    ([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], error).into_response()
+    ([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], Failure(error)).into_response()
 }
 
 pub(crate) fn malformed<E>(_: E) -> Rejection {
     Rejection::Malformed
 }
 
-impl IntoResponse for Error {
+impl<E: Into<Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self(error.into())
+    }
+}
+
+impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let (status, rejection) = match self {
-            Self::Rejected(busy @ Rejection::Busy) => (StatusCode::SERVICE_UNAVAILABLE, Some(busy)),
-            Self::Rejected(rejection) => (StatusCode::BAD_REQUEST, Some(rejection)),
-            Self::Refused(_) | Self::Unknown(_) => (StatusCode::INTERNAL_SERVER_ERROR, None),
+        let Self(error) = self;
+        let (status, rejection) = match error {
+            Error::Rejected(busy @ Rejection::Busy) => {
+                (StatusCode::SERVICE_UNAVAILABLE, Some(busy))
+            }
+            Error::Rejected(rejection) => (StatusCode::BAD_REQUEST, Some(rejection)),
+            Error::Refused(_) | Error::Unknown(_) => (StatusCode::INTERNAL_SERVER_ERROR, None),
         };
-        let problem = Problem { code: self.code(), rejection, message: self.to_string() };
+        let problem = Problem { code: error.code(), rejection, message: error.to_string() };
         (status, Json(problem)).into_response()
     }
 }

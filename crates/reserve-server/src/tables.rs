@@ -5,25 +5,22 @@ use harbormint_crypto::ed25519::PublicKey;
 use harbormint_protocol::{
     Account, Amount, Federation, FederationId, Position, Receipt, decode, encode, hash,
 };
+use harbormint_reserve::{
+    Movement, MovementId, Refusal, SignedTransfer, Transfer,
+    limits::{LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX, UNDELIVERED_PAYOUTS_MAX},
+};
 use rusqlite::{
     Connection, Error::SqliteFailure, OptionalExtension, Params, Result, Row, ffi,
     types::FromSqlError as Damaged,
 };
 
-use crate::{
-    Movement, Refusal, SignedTransfer, Transfer,
-    limits::{LATEST_PAYOUTS_MAX, PAGE_MOVEMENTS_MAX, UNDELIVERED_PAYOUTS_MAX},
-    schema,
-};
+use crate::schema;
 
 /// The database.
 pub(crate) struct Tables(pub Connection);
 
 /// An open transaction, with the number of rows that had been changed before it.
 pub(crate) struct Begun(u64);
-
-/// Names a movement, so that it is made once: a transfer's id, or a hash of mint and request id.
-pub(crate) type MovementId = [u8; 32];
 
 /// Each payer's transfers are numbered, so that a page costs the same however many come before it.
 /// A transfer's bytes follow its case of `Movement`.

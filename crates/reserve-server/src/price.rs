@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use harbormint_protocol::{Bulletin, limits::GUARDIANS_MAX};
-
-use crate::limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX};
+use harbormint_reserve::limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX};
 
 /// Finding one row, and signing the answer.
 pub const LOOK_UP: Duration = Duration::from_micros(50);

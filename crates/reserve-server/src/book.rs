@@ -5,16 +5,17 @@ use std::{collections::BTreeMap, io};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Acceptance, Account, Amount, Deposit, Federation, FederationId, Nonce, Paid, Receipt,
-    RequestId, TransferId, hash,
+    TransferId,
+};
+use harbormint_reserve::{
+    Holdings, Inquiry, Movement, Page, Rejection, SignedTransfer, Terms, Turnover, payout_id,
+    wire::{Balance, Transfers},
 };
 use rusqlite::{Connection, Result};
 
 use crate::{
-    Holdings, Movement, Page, Rejection, SignedTransfer, Terms, Turnover,
     endorsements::{Delivery, Endorsements},
-    holdings::Inquiry,
-    tables::{MovementId, Tables},
-    wire::{Balance, Transfers},
+    tables::Tables,
 };
 
 /// Accounts and their journal.
@@ -247,8 +248,4 @@ fn count(mints: &mut BTreeMap<Account, Mint>, movement: &Movement) {
     if let Some(mint) = movement.mint().and_then(|account| mints.get_mut(&account)) {
         mint.turnover.add(movement);
     }
-}
-
-pub(crate) fn payout_id(mint: FederationId, request: RequestId) -> MovementId {
-    hash("harbormint/1/reserve/payout", &(mint, request)).0
 }

@@ -1,17 +1,17 @@
 //! The rules for members' transfers and the keeper's adjustments. Each has at most one verdict.
 
 use harbormint_protocol::{Amount, Nonce, TransferId};
-use rusqlite::Result;
-
-use crate::{
+use harbormint_reserve::{
     Adjustment, Direction, Movement, Refusal, Rejection, SignedTransfer, Transfer,
-    book::{Answer, Book},
     limits::{
         FAUCET_AMOUNT_MAX, FAUCET_LOW_AMOUNT_MAX, FAUCET_LOW_SUPPLY, REFUSALS_PER_PAYER_MAX,
         SUPPLY_MAX,
     },
     wire::{Signed, Verdict},
 };
+use rusqlite::Result;
+
+use crate::book::{Answer, Book};
 
 impl Book {
     /// Gives a transfer its one verdict, or repeats the verdict that it has.

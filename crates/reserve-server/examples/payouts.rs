@@ -1,6 +1,6 @@
 //! How many payouts a second the reserve makes and acknowledges, over HTTP and onto a disk.
 //!
-//! `cargo run --release -p harbormint-reserve --example payouts -- [PAYOUTS] [ROUND_TRIP_MS]`
+//! `cargo run --release -p harbormint-reserve-server --example payouts -- [PAYOUTS] [ROUND_TRIP_MS]`
 //!
 //! Seven guardians work off one backlog, each delivering until it holds the reserve's word for all.
 //! Every payout goes to another account. The database is in the folder for temporary files.
@@ -17,9 +17,8 @@ use std::{
 
 use common::{Cast, redemption};
 use harbormint_protocol::{Acceptance, Account, Amount, Payout, hash};
-use harbormint_reserve::{
-    Accounts, HttpReserve, Reserve, Terms, limits::DELIVERY_PAYOUTS_MAX, save_identity, serve_on,
-};
+use harbormint_reserve::{Accounts, HttpReserve, Reserve, Terms, limits::DELIVERY_PAYOUTS_MAX};
+use harbormint_reserve_server::{save_identity, serve_on};
 use tokio::{net::TcpListener, task::JoinSet, time::sleep};
 
 #[tokio::main]

@@ -9,51 +9,15 @@ use std::{
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use axum::http::HeaderMap;
-use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_crypto::ed25519::{Signature, SigningKey};
-use harbormint_protocol::{Federation, FederationId, GuardianId, decode, encode, hash};
+use harbormint_protocol::FederationId;
+use harbormint_reserve::Holder;
 use harbormint_transport::{Source, fair::Standing};
-
-pub(crate) const PASS_HEADER: &str = "harbormint-pass";
-
-/// A guardian shows this to nobody but the reserve. It is good for nothing but merit.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Pass {
-    pub holder: Holder,
-    signature: Signature,
-}
-
-type Holder = (FederationId, GuardianId);
 
 /// Where each guardian last called from, and its merit there in HTTP and at the book.
 #[derive(Default)]
 pub(crate) struct Known(Mutex<Whereabouts>);
 
 type Whereabouts = BTreeMap<Holder, (Source, [Standing; 2])>;
-
-impl Pass {
-    pub fn new(holder: Holder, identity: &SigningKey) -> Self {
-        Self { holder, signature: identity.sign(&message(holder)) }
-    }
-
-    pub fn shown(headers: &HeaderMap) -> Option<Self> {
-        decode(&hex::decode(headers.get(PASS_HEADER)?).ok()?).ok()
-    }
-
-    pub fn to_hex(&self) -> String {
-        hex::encode(encode(self))
-    }
-
-    pub fn verify(&self, federation: &Federation) -> bool {
-        let guardian = federation.guardian(self.holder.1);
-        guardian.is_some_and(|it| it.identity.verify(&message(self.holder), &self.signature))
-    }
-}
-
-fn message(holder: Holder) -> [u8; 32] {
-    hash("harbormint/1/pass", &holder).0
-}
 
 impl Known {
     pub fn is_at(&self, holder: Holder, source: Source) -> bool {

@@ -1,11 +1,10 @@
 //! The rules of the board, and its tables.
 
 use harbormint_protocol::{Approval, Eras, Federation, FederationId, Motion, decode, encode};
+use harbormint_reserve::{Minutes, Rejection};
 use rusqlite::{Connection, Result};
 
-use super::Minutes;
 use crate::{
-    Rejection,
     book::{Answer, Book},
     tables::{decoded, mints},
 };

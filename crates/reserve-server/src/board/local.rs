@@ -1,0 +1,21 @@
+//! The board, in the caller's process.
+
+use harbormint_protocol::{Approval, Eras};
+use harbormint_reserve::{Board, Error, Minutes};
+
+use crate::LocalReserve;
+
+impl Board for LocalReserve {
+    async fn approve(&self, approval: Approval) -> Result<(), Error> {
+        Ok(self.call(|book| book.approve(self.mint.id(), &approval))?)
+    }
+
+    async fn remind(&self, eras: Eras) -> Result<(), Error> {
+        self.call(|book| book.remind(self.mint.id(), &eras));
+        Ok(())
+    }
+
+    async fn minutes(&self) -> Result<Minutes, Error> {
+        Ok(self.call(|book| book.minutes(self.mint.id())))
+    }
+}

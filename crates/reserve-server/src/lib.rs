@@ -1,0 +1,25 @@
+//! A reserve whose keeper credits and debits accounts by command. It stands in for a bank's ledger.
+//!
+//! Its rules are in `book.rs` and `verdicts.rs`, and run either behind HTTP ([`serve`]) or in the
+//! caller's process ([`LocalReserve`]). The crate `reserve` has its interface and its client.
+
+mod board;
+mod book;
+mod chain;
+mod endorsements;
+mod folder;
+mod local;
+mod merit;
+mod price;
+mod refusals;
+mod rot;
+mod rows;
+mod schema;
+mod server;
+mod tables;
+mod verdicts;
+mod watermark;
+
+pub use folder::{identity, read_key, save_identity};
+pub use local::LocalReserve;
+pub use server::{Config, serve, serve_on};
