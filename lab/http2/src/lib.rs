@@ -46,7 +46,7 @@ type Connection = (SendRequest<Bytes>, Instant);
 /// The gateway at `url`, which is `http://host:port` with no path.
 pub fn multiplexed(url: &str) -> Result<Gateway<Http2>, Failure> {
     let address = url.strip_prefix("http://").ok_or("the URL must begin with http://")?;
-    Ok(Gateway::over(Http2::new(address, None)?))
+    Ok(Gateway::over(Http2::new(address.trim_end_matches('/'), None)?))
 }
 
 impl Http for Http2 {

@@ -23,10 +23,13 @@ impl Servers<'_> {
     /// Asks the guardians that have yet to show a step which lasts now.
     pub(super) fn confirm_steps(&mut self) {
         for (number, guardian) in self.unconfirmed_steps() {
-            let (local, node) = (&self.processes.local, Node::Guardian(guardian));
+            let (node, ahead_s) = (Node::Guardian(guardian), self.ahead_s(guardian));
             if self.active.contains(&number)
                 && self.processes.is_awake(guardian)
-                && local.is_clock_ahead_by(node, self.ahead_s(guardian)).unwrap_or(false)
+                && self
+                    .processes
+                    .beside(node, |it| it.is_clock_ahead_by(node, ahead_s))
+                    .unwrap_or(false)
             {
                 self.confirmed_steps.insert((number, guardian));
             }

@@ -20,7 +20,7 @@ use super::{
     clock::Clock,
     folder::Folder,
     limits::{CLOSING_S, FAULT_TICK, HEALING_S, LEAD_IN, POLL_INTERVAL, STARTUP_S},
-    links::{End, Links},
+    links::{End, Links, Site},
     prepare,
     progress::say,
     results::ServerResults,
@@ -122,8 +122,9 @@ impl<'a> Servers<'a> {
         if !self.processes.nodes().contains(&Node::Reserve) || outstanding == Amount::ZERO {
             return Ok(());
         }
-        let local = &mut self.processes.local;
-        local.wait_until_ready(Node::Reserve)?;
+        let Processes { local, packets, .. } = &mut self.processes;
+        Site::Server(Node::Reserve)
+            .run(packets.as_ref(), || local.wait_until_ready(Node::Reserve))?;
         let reserve = HttpReserve::new(local.federation(), None);
         let transfers = prepare::backing(self.setup.seed, local.federation(), outstanding);
         self.runtimes[0].block_on(async {

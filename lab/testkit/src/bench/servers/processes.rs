@@ -58,12 +58,21 @@ impl Processes {
     /// The body of a successful answer to `GET path`.
     pub fn get(&self, node: Node, path: &'static str) -> Option<String> {
         let Some(gateway) = self.gateways.get(&node) else {
-            return self.local.get(node, path).ok();
+            return self.beside(node, |local| local.get(node, path)).ok();
         };
         let call = gateway.call(Method::GET, path, HeaderMap::new(), Bytes::new());
         let response =
             self.runtime.block_on(async { timeout(POLL_TIMEOUT, call).await.ok()?.ok() })?;
         String::from_utf8(response.body.into()).ok().filter(|_| response.status == 200)
+    }
+
+    /// Runs `ask` on the host of `node`, since [`Local`] looks for every server on its own host.
+    pub fn beside<T: Send>(
+        &self,
+        node: Node,
+        ask: impl FnOnce(&Local) -> Result<T> + Send,
+    ) -> Result<T> {
+        Site::Server(node).run(self.packets.as_ref(), || ask(&self.local))
     }
 
     pub fn nodes(&self) -> Vec<Node> {
