@@ -93,6 +93,32 @@ describe("confirmations", () => {
     await photograph(ada.page, "too-late");
   });
 
+  test("offline, the wallet says which amounts it can pay", async () => {
+    const ada = await member();
+    await ada.setOffline(true);
+    await ada.go("Send");
+    const notice = await ada.page.getByText(/^While offline you can pay any amount/).innerText();
+    const reach = Number(notice.replace(/\D/g, ""));
+    await ada.type("Amount", String(reach + 1));
+    await ada.press("Show the payment");
+    await ada.sees(new RegExp(`Nothing was paid. You can pay ${reach} or \\d+ now`));
+    await photograph(ada.page, "no-exact-change");
+    await ada.send(String(reach));
+  });
+
+  test("with the mint closed, a redemption says that no money has moved", async () => {
+    const ada = await member();
+    await ada.page.clock.install();
+    await ada.page.route(/\/(notices|check|submit)$/, (route) => route.abort());
+    await ada.redeem("300");
+    await until(async () => {
+      await ada.page.clock.fastForward(10_000);
+      return ada.page.getByRole("alert").isVisible();
+    });
+    await ada.sees(/^The mint is not answering. No money has moved/);
+    await photograph(ada.page, "redeem-mint-closed");
+  });
+
   test("play money that waits is shown, and is not asked for twice", async () => {
     const ada = await Phone.member(browser, mint.walletUrl);
     await ada.page.route("**/transfers", (route) => route.abort());

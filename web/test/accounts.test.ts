@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { wordingOf } from "../app/outcomes.ts";
-import { AccountText } from "../core/index.ts";
+import { AccountText, Wallet } from "../core/index.ts";
 import { Simulation, SOUND, without, type Device } from "./simulation.ts";
 
 test("each payout has a fresh account, and a restore finds them all", async (t) => {
@@ -65,6 +65,22 @@ test("a redemption is not done until the reserve has paid", async (t) => {
   ada.network = SOUND;
   await world.run(ada.wallet.resume());
   assert.equal((await ada.purse()).operations[late.number]!.status, "done");
+});
+
+test("deposits and redemptions wait while the mint has paused them, and say why", async (t) => {
+  const world = new Simulation(t);
+  const ada = await world.member(100n);
+  await world.run(ada.wallet.faucet(5n));
+  const usual = ada.options();
+  const pausing: typeof fetch = async (url, options) =>
+    /submit$/.test(url as string)
+      ? new Response('{"code": 304, "retry_after_ms": 1}', { status: 503 })
+      : usual.fetch!(url, options);
+  const wallet = (await Wallet.open(ada.disk, { ...usual, fetch: pausing }))!;
+  for (const waiting of [await world.run(wallet.deposit(5n)), await world.run(wallet.redeem(30n))])
+    assert.match(wordingOf(waiting).explanation, /lost part of its records.*do not do it again/);
+  await world.run(ada.wallet.resume());
+  assert.deepEqual([await ada.spendable(), await world.run(wallet.reserveBalance())], [75n, 30n]);
 });
 
 async function withPayouts(world: Simulation, ...amounts: bigint[]): Promise<Device> {

@@ -121,7 +121,9 @@ export function noneLeftForFee(): Problem {
 }
 
 /** Says what can be paid with no network. */
-export function noExactNotes({ notes }: Purse, amount: bigint): Problem {
+export function noExactNotes(purse: Purse, amount: bigint): Problem {
+  const { notes } = purse;
+  if (worth(notes) < amount) return notEnough(purse);
   const [below, all] = [worth(upTo(notes, amount)), worth(notes)];
   const nearest = [below, all - worth(upTo(notes, all - amount))].filter((it) => it > 0n);
   return new Problem(

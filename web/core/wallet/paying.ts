@@ -2,7 +2,6 @@
 
 import { Code, Problem } from "../errors.ts";
 import { CHANGE_ROUNDS_MAX, INPUT_NOTES_MAX } from "../limits.ts";
-import { worth } from "../protocol/notes.ts";
 import { dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
 import { beginChange, changeFor, choose, mayBring, needsOf } from "./needs.ts";
@@ -75,7 +74,7 @@ async function withNotes(
     await context.gateways.ping().catch(async () => {
       const purse = await runner.read();
       if (mayBeSpent(purse)) throw new Problem(Code.noAnswer, MUST_CHECK);
-      throw worth(purse.notes) < need.amount ? notEnough(purse) : noExactNotes(purse, need.amount);
+      throw noExactNotes(purse, need.amount);
     });
     await settleDoubt(context);
     const isAwaited = mayBring(await runner.read(), need);

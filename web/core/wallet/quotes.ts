@@ -4,7 +4,7 @@ import { Code, Problem } from "../errors.ts";
 import { AMOUNT_MAX, INPUT_NOTES_MAX } from "../limits.ts";
 import { worth } from "../protocol/notes.ts";
 import { fewest, type Coin } from "./change.ts";
-import { afterChange, choose, needsOf, noneLeftForFee, notEnough } from "./needs.ts";
+import { afterChange, choose, needsOf, noExactNotes, noneLeftForFee, notEnough } from "./needs.ts";
 import type { PaymentKind } from "./needs.ts";
 import { coins, outputsFor, paddingFor, without } from "./plan.ts";
 import type { Purse } from "./purse.ts";
@@ -42,13 +42,16 @@ export function quotePayment(
   amount: bigint,
   purse: Purse,
   noteFee: bigint,
+  isOffline: boolean,
 ): Quote {
   // A payment waits for change that is under way.
   const coming = purse.operations.flatMap((it) => (it.status === "pending" && it.wanted) || []);
   const notes = [...purse.notes, ...coins(coming)];
   if (worth(notes) < amount) throw notEnough(purse);
   const { best, least } = needsOf(kind, amount, purse, noteFee);
-  for (const need of [best, least]) {
+  const makesNoChange = isOffline && kind === "send";
+  if (makesNoChange && !choose(purse.notes, least)) throw noExactNotes(purse, amount);
+  for (const need of makesNoChange ? [least] : [best, least]) {
     const held = afterChange(notes, need, noteFee);
     if (!held) continue;
     const paid = choose(held, need)!;

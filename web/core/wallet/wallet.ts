@@ -144,7 +144,8 @@ export class Wallet {
     const { noteFee } = this.mint;
     checkAmount(kind, amount, noteFee);
     const purse = await this.#read();
-    if (kind !== "deposit") return quotePayment(kind, amount, purse, noteFee);
+    const isOffline = this.#context.gateways.connection.isOffline();
+    if (kind !== "deposit") return quotePayment(kind, amount, purse, noteFee, isOffline);
     const funding = await fundingFor(this.#context, purse, amount);
     if (!funding) throw tooLittleAtReserve();
     return { ...quoteDeposit(amount, purse, noteFee), reserveFee: funding.fees };
