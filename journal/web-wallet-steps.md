@@ -18,11 +18,13 @@ We kept the names `receiveLocked`, `done` and `takenBack`. The till in the READM
 
 ## Noticing another device
 
-The [restore notices](../docs/wallet.md#overtaken) had three traps.
+The [restore notices](../docs/wallet.md#overtaken) had four traps.
 
 - **Whose notice is it?** Its id follows from the tag, and two devices can share a tag. So one that matches a request in flight stays undecided until that has its answer.
 - **Late answers.** A request can be accepted, its notes taken by a restore, the notice read, and only then the answer come. Holding the place in the list would ask about
   all notes every 15 s while a request is stuck. The wallet instead remembers how many operations it had, and checks again when one of those brings notes.
+- **Guardians that are behind.** A notice takes f+1 guardians and "unspent" takes t, which may all be behind them. Our first version then dropped its doubt for good.
+  It now believes "unspent" only at the notice's position or later, as the command line does. The same goes for "no memo".
 - **Restores before the upgrade** filed no notice. Asking about all notes once would link them, so the migration asks about the oldest, once.
 
 An exact copy files no notice. Asking whether the next tag is used would find it, but the same tag would be asked about again and again, as the sentinel was.
@@ -31,7 +33,7 @@ So a copy is noticed only by a refusal, of a note or now also of a tag. **A copy
 ## Fees
 
 We first meant to state the rate, as the screens did: "2 for each new note". A member cannot know how many notes that is. Receiving 740 cost 17, and depositing 5,000 cost 58.
-So the wallet plays its own rules through, and shows the total. A test holds 86 quotes against what was then taken. The question is worked out again when the member agrees, and asked again if it has changed.
+So the wallet plays its own rules through, and shows the total. A test holds 98 quotes against what was then taken. The question is worked out again when the member agrees, and asked again if it has changed.
 
 A restore knows its fee only after its search. Searching twice would double a wait of up to half a minute, so it stops as `offered`.
 

@@ -94,7 +94,7 @@ describe("confirmations", () => {
   });
 
   test("offline, the wallet says which amounts it can pay", async () => {
-    const ada = await member();
+    const ada = await member("1000");
     await ada.setOffline(true);
     await ada.go("Send");
     const notice = await ada.page.getByText(/^While offline you can pay any amount/).innerText();
@@ -132,10 +132,10 @@ describe("confirmations", () => {
   });
 });
 
-/** One who has deposited 5,000, and got what the wallet said she would. */
-async function member(): Promise<Phone> {
+/** One who has deposited, and got what the wallet said she would. */
+async function member(deposit = "5000"): Promise<Phone> {
   const phone = await Phone.member(browser, mint.walletUrl);
-  await phone.askToDeposit("5000");
+  await phone.askToDeposit(deposit);
   const net = await phone.fact("You get");
   await photograph(phone.page, "confirm-deposit");
   await phone.press("Deposit it");

@@ -22,7 +22,6 @@ export const Code = {
   otherMintsWallet: 702,
   storage: 704,
   otherWords: 705,
-  badRoute: 706,
   badAmount: 711,
   notEnough: 712,
   noExactNotes: 713,
@@ -36,6 +35,7 @@ export const Code = {
   unfinished: 722,
   partlyPaid: 723,
   changeUnfinished: 724,
+  badRoute: 728,
 } as const;
 
 /** Anything that can go wrong without a bug. The message is fit to show to a member. */

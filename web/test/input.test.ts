@@ -96,10 +96,16 @@ test("other words replace an empty wallet if asked to, and never one with money"
 
 test("an invite whose gateway is no address, or a public one without TLS, is refused unasked", async () => {
   const fetch = () => assert.fail("it calls the gateway");
-  for (const url of ["mint.example", "htps://mint.example", "http://mint.example", ""]) {
+  for (const url of [
+    "mint.example",
+    "htps://mint.example",
+    "http://mint.example",
+    "http://10.0.0.1.example",
+    "",
+  ]) {
     const gateways = ["https://mint.example", url];
     const invite = InviteText.format({ fingerprint: "00".repeat(32), gateways, guardians: [] });
-    await assert.rejects(Wallet.join(new MemoryStore(), invite, { fetch }), { code: 706 });
+    await assert.rejects(Wallet.join(new MemoryStore(), invite, { fetch }), { code: 728 });
   }
 });
 

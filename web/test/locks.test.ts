@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { wordingOf } from "../app/outcomes.ts";
+import { decode } from "../core/protocol/borsh.ts";
+import { Statement } from "../core/protocol/statements.ts";
 import { Simulation, type Device } from "./simulation.ts";
 
 test("the words alone find them, for any number of payees", async (t) => {
@@ -28,6 +30,20 @@ test("those with no memo are summed up, and found with the payees of a whole bac
   const heir = await restored(world, [words, invite, ...payees].join("\n"));
   assert.deepEqual(await tokensOf(heir), tokens);
   assert.equal(wordingOf((await heir.purse()).operations[0]!).warning, undefined);
+});
+
+test("guardians that are behind do not hide a memo", async (t) => {
+  const world = new Simulation(t);
+  const { ada, tokens } = await withLocks(world);
+  const heir = await world.device(await ada.wallet.words());
+  heir.network = async ({ url, deliver }) => {
+    const said = url === "first/recall" && decode(Statement, deliver());
+    if (!said || said.kind !== "recalled") return deliver();
+    const items = said.value.items.map(({ key }) => ({ key, answer: null }));
+    return Statement.write({ kind: "recalled", value: { ...said.value, position: 1n, items } });
+  };
+  await world.run(heir.wallet.resume());
+  assert.deepEqual(await tokensOf(heir), tokens);
 });
 
 /** Ada has locked three payments, and only the first is claimed. */

@@ -234,6 +234,7 @@ const HASTY_JOBS: typeof JOBS = {
   signAll: (signers) => signers.map(() => "00".repeat(64)),
   readCheck: (_mint, _question, bytes) => answersIn(bytes),
   readFind: (_mint, _question, bytes) => answersIn(bytes),
+  readListedBy: (_mint, _question, bytes) => positionIn(bytes),
   readMemos: (_mint, _question, bytes) => answersIn(bytes),
   readNotices: (_mint, _question, bytes) => {
     const { kind, value } = decode(Statement, bytes);

@@ -4,6 +4,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { wordingOf } from "../app/outcomes.ts";
 import { NOTICES_INTERVAL_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../core/limits.ts";
+import { decode } from "../core/protocol/borsh.ts";
+import { Statement } from "../core/protocol/statements.ts";
 import { newSalt } from "../core/wallet/purse.ts";
 import { overtaken, overtakenInFlight, spentByCopy } from "./overtaking.ts";
 import { Simulation, SOUND, UNANSWERED, without, type Device } from "./simulation.ts";
@@ -86,6 +88,19 @@ test("a notice is found on any page, and a new wallet skips those before it", as
   newcomer.network = (call) => (pages.push((call.body as Uint8Array)[32]!), SOUND(call));
   await world.run(newcomer.wallet.checkOvertaken());
   assert.deepEqual(pages, [0, 4]);
+});
+
+test("guardians that are behind a notice do not make its notes look unspent", async (t) => {
+  const world = new Simulation(t);
+  const phone = await overtaken(world);
+  phone.network = async ({ url, deliver }) => {
+    const said = url === "first/check" && decode(Statement, deliver());
+    if (!said || said.kind !== "checked") return deliver();
+    const items = said.value.items.map(({ key }) => ({ key, answer: false }));
+    return Statement.write({ kind: "checked", value: { ...said.value, position: 1n, items } });
+  };
+  await world.run(phone.wallet.checkOvertaken());
+  assert.equal(await phone.spendable(), 0n);
 });
 
 test("a wallet that has read a notice pays nothing until it knows what is left", async (t) => {

@@ -2,10 +2,15 @@
 
 import { ALONE, atOnce, type Crew } from "../crew.ts";
 import { believe, Code, Problem } from "../errors.ts";
-import { FEDERATION_BYTES_MAX, READ_ITEMS_MAX, READS_AT_ONCE_MAX } from "../limits.ts";
+import {
+  FEDERATION_BYTES_MAX,
+  PAGE_NOTICES,
+  READ_ITEMS_MAX,
+  READS_AT_ONCE_MAX,
+} from "../limits.ts";
 import { bytes32, decode, list, random32, struct, u32, type Hex } from "../protocol/borsh.ts";
 import { pinnedBy, type Federation } from "../protocol/federation.ts";
-import type { Listing, Question } from "../protocol/readings.ts";
+import type { Listing, Question, ReadKind } from "../protocol/readings.ts";
 import { Answer, inputsDigest, Issued, Request, requestId, Summary } from "../protocol/request.ts";
 import { AttestedDeposit, verifyDeposit, verifyRefusal } from "../protocol/statements.ts";
 import type { Deposit, Receipt, Record } from "../protocol/statements.ts";
@@ -111,20 +116,59 @@ export class Gateways {
     return new Set(sorted.filter((_, i) => answers[i]));
   }
 
+  /**
+   * The same as `spent`, as of the first `count` restore notices or later. A notice takes only f+1 guardians,
+   * so the t that then call its notes unspent may all be behind them, or cheat.
+   */
+  async spentAfterNotices(serials: Hex[], count: number): Promise<Set<Hex>> {
+    const { crew, mint } = this;
+    const pages = pagesOf(serials.toSorted(), READ_ITEMS_MAX);
+    const spent = await atOnce(READS_AT_ONCE_MAX, pages, (keys) => {
+      const end = { nonce: random32(), page: Math.floor(count / PAGE_NOTICES) };
+      const question = { nonce: random32(), keys };
+      let listedBy: bigint | undefined;
+      // As in `#freeAfter`, one gateway answers both, and the lowest position counts.
+      return ask(this.connection, this.urls, {
+        before: { path: "/notices", body: List.write(end) },
+        path: "/check",
+        body: Read.write(question),
+        verify: async (checked, listed) => {
+          const position = await crew.run("readListedBy", mint.roster, end, listed!, count);
+          if (listedBy === undefined || position < listedBy) listedBy = position;
+          await this.#believeSince(listedBy, "checked", question, checked);
+          const answers = await crew.run("readCheck", mint.roster, question, checked);
+          return keys.filter((_, i) => answers[i]);
+        },
+      });
+    });
+    return new Set(spent.flat());
+  }
+
   /** A tag that has no record had none at the position `since`. */
   records(tags: Hex[], since = 0n): Promise<(Record | null)[]> {
-    const { crew, mint } = this;
     return this.#read("/find", tags, async (question, bytes) => {
-      const freeAt = since > 0n ? await crew.run("readFreeAt", mint.roster, question, bytes) : null;
-      believe(freeAt === null || freeAt >= since, "some guardians are behind");
-      return crew.run("readFind", mint.roster, question, bytes);
+      await this.#believeSince(since, "found", question, bytes);
+      return this.crew.run("readFind", this.mint.roster, question, bytes);
     });
   }
 
-  memos(tags: Hex[]): Promise<(Hex | null)[]> {
-    return this.#read("/recall", tags, (question, bytes) =>
-      this.crew.run("readMemos", this.mint.roster, question, bytes),
-    );
+  /** A tag that has no memo had none at the position `since`. */
+  memos(tags: Hex[], since: bigint): Promise<(Hex | null)[]> {
+    return this.#read("/recall", tags, async (question, bytes) => {
+      await this.#believeSince(since, "recalled", question, bytes);
+      return this.crew.run("readMemos", this.mint.roster, question, bytes);
+    });
+  }
+
+  async #believeSince(
+    since: bigint,
+    kind: ReadKind,
+    question: Question,
+    bytes: Uint8Array,
+  ): Promise<void> {
+    if (since === 0n) return;
+    const freeAt = await this.crew.run("readFreeAt", this.mint.roster, question, bytes, kind);
+    believe(freeAt === null || freeAt >= since, "some guardians are behind");
   }
 
   /**

@@ -4,11 +4,12 @@ import { Code, Problem } from "../errors.ts";
 import { PATIENCE_MS } from "../limits.ts";
 import type { Connection } from "./http.ts";
 
-/** Throws unless the address is one that others on the way cannot read. */
+/** Throws unless the address has TLS, or stays off the public internet. */
 export function checkUrl(url: string): void {
   const { protocol, hostname = "" } = parse(url) ?? {};
   if (protocol === "https:") return;
-  if (protocol === "http:" && (LOOPBACK.test(hostname) || hostname.endsWith(".onion"))) return;
+  if (protocol === "http:" && (LOOPBACK.test(hostname) || PRIVATE.some((it) => it.test(hostname))))
+    return;
   const flaw = protocol === "http:" ? "is not encrypted" : "is no web address";
   throw new Problem(
     Code.badRoute,
@@ -36,6 +37,12 @@ export function connectionTo(urls: string[], given: Partial<Connection>): Connec
 }
 
 const LOOPBACK = /^(localhost|127(\.\d+){3}|\[::1\])$/;
+const PRIVATE = [
+  /^(10\.\d+|192\.168|172\.(1[6-9]|2\d|3[01]))\.\d+\.\d+$/,
+  /^\[f[cd]\w\w:/,
+  /^[^.:]+$/,
+  /\.(onion|localhost|local|internal|test)$/,
+];
 const PROXY_VARIABLES = ["ALL_PROXY", "HTTPS_PROXY", "HTTP_PROXY"].flatMap((name) => [
   name,
   name.toLowerCase(),

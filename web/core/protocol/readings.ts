@@ -13,6 +13,13 @@ export interface Question {
   keys: Hex[];
 }
 
+export type ReadKind = "checked" | "found" | "recalled";
+
+export interface PageQuestion {
+  nonce: Hex;
+  page: number;
+}
+
 /** Whether each serial is spent. Throws if the answers leave any of them open. */
 export function settleCheck(mint: Roster, question: Question, answers: Attested[]): boolean[] {
   return settle(mint, readingsIn(mint, question, answers, checked), question, bool);
@@ -46,17 +53,28 @@ export function readSpentBy(
   bytes: Uint8Array,
   count = 1,
 ): bigint {
-  const positions = readingsIn(mint, question, decode(list(Attested), bytes), checked)
-    .filter(({ items }) => items.slice(0, count).every(({ answer }) => answer))
-    .map(({ position }) => position);
-  believe(positions.length > mint.f, "too few guardians show it spent");
-  return positions.sort((a, b) => Number(a - b))[mint.f]!;
+  const readings = readingsIn(mint, question, decode(list(Attested), bytes), checked);
+  return reachedBy(
+    mint,
+    readings.filter(({ items }) => items.slice(0, count).every(({ answer }) => answer)),
+  );
 }
 
-/** A position at which an honest guardian had no record under each tag that has none, or null if all have one. */
-export function readFreeAt(mint: Roster, question: Question, bytes: Uint8Array): bigint | null {
-  const readings = readingsIn(mint, question, decode(list(Attested), bytes), found);
-  const freeAt = settle(mint, readings, question, option(Record)).flatMap((record, index) => {
+/** A position at which an honest guardian had nothing under each key that has nothing, or null if all have something. */
+export function readFreeAt(
+  mint: Roster,
+  question: Question,
+  bytes: Uint8Array,
+  kind: ReadKind = "found",
+): bigint | null {
+  const readings = readingsIn<unknown>(
+    mint,
+    question,
+    decode(list(Attested), bytes),
+    { checked, found, recalled }[kind],
+  );
+  const codec = { checked: bool, found: option(Record), recalled: option(Memo) }[kind];
+  const freeAt = settle<unknown>(mint, readings, question, codec).flatMap((record, index) => {
     if (record) return [];
     const positions = readings
       .filter(({ items }) => !items[index]!.answer)
@@ -73,14 +91,8 @@ export interface Listing {
 }
 
 /** Throws unless the answers settle the whole page, or all up to the end of the list. */
-export function readNotices(
-  mint: Roster,
-  { nonce, page }: { nonce: Hex; page: number },
-  bytes: Uint8Array,
-): Listing {
-  const listings = genuine(mint, decode(list(Attested), bytes), ({ kind, value }) =>
-    kind === "listed" && value.nonce === nonce && value.page === page ? value : null,
-  );
+export function readNotices(mint: Roster, question: PageQuestion, bytes: Uint8Array): Listing {
+  const listings = listingsIn(mint, question, bytes);
   const notices: RestoreNotice[] = [];
   while (notices.length < PAGE_NOTICES) {
     const answers = listings.map(({ items }) => items[notices.length] ?? null);
@@ -90,6 +102,35 @@ export function readNotices(
   }
   const counts = listings.map(({ count }) => Number(count)).sort((a, b) => b - a);
   return { notices, count: counts[mint.f]! };
+}
+
+/** A position by which an honest guardian had `count` notices. Throws if the answers show none. */
+export function readListedBy(
+  mint: Roster,
+  question: PageQuestion,
+  bytes: Uint8Array,
+  count: number,
+): bigint {
+  return reachedBy(
+    mint,
+    listingsIn(mint, question, bytes).filter((it) => it.count >= count),
+  );
+}
+
+function listingsIn(
+  mint: Roster,
+  { nonce, page }: PageQuestion,
+  bytes: Uint8Array,
+): Extract<Statement, { kind: "listed" }>["value"][] {
+  return genuine(mint, decode(list(Attested), bytes), ({ kind, value }) =>
+    kind === "listed" && value.nonce === nonce && value.page === page ? value : null,
+  );
+}
+
+/** The lowest position that is not below that of some honest guardian among these. */
+function reachedBy(mint: Roster, readings: { position: bigint }[]): bigint {
+  believe(readings.length > mint.f, "too few guardians show it");
+  return readings.map(({ position }) => position).sort((a, b) => Number(a - b))[mint.f]!;
 }
 
 interface Reading<Answer> {

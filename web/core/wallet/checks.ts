@@ -1,5 +1,6 @@
 // Asking the mint which notes are spent. It learns that the notes in one question belong together.
 
+import type { Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
 import type { Context } from "./context.ts";
 import { moveTo, type Operation } from "./operation.ts";
@@ -8,12 +9,16 @@ import { existing, update } from "./store.ts";
 
 /** Drops those of the spendable `notes` that are spent, and says so in the history. */
 export async function dropSpent(
-  { store, gateways }: Context,
+  context: Context,
   notes: Held[],
   isByRestore = false,
 ): Promise<void> {
-  const spent = await gateways.spent(notes.map(({ serial }) => serial));
-  await update(store, (purse) => {
+  const spent = await spentOf(
+    context,
+    notes.map(({ serial }) => serial),
+    isByRestore,
+  );
+  await update(context.store, (purse) => {
     const gone = purse.notes.filter(({ serial }) => spent.has(serial));
     writeOff(purse, gone, isByRestore);
   });
@@ -21,11 +26,12 @@ export async function dropSpent(
 
 /** Ends an unclaimed payment if its token is spent. The mint does not say who spent it. */
 export async function checkPayment(
-  { store, gateways }: Context,
+  context: Context,
   { number, serials = [] }: Operation,
   ending: "done" | "overtaken" = "done",
 ): Promise<Operation> {
-  const spent = await gateways.spent(serials);
+  const { store } = context;
+  const spent = await spentOf(context, serials, ending === "overtaken");
   if (spent.size === 0) return existing(await store.read()).operations[number]!;
   return update(store, ({ operations }) => {
     const payment = operations[number]!;
@@ -41,4 +47,13 @@ export async function checkPayment(
 export function closePayment(payment: Operation, status: "done" | "returned" | "overtaken"): void {
   payment.notes = [];
   moveTo(payment, { status });
+}
+
+async function spentOf(
+  { store, gateways }: Context,
+  serials: Hex[],
+  isAfterNotice: boolean,
+): Promise<Set<Hex>> {
+  if (!isAfterNotice) return gateways.spent(serials);
+  return gateways.spentAfterNotices(serials, existing(await store.read()).notices.read);
 }
