@@ -1,6 +1,6 @@
 # Bug 08: after all are restored from backups, a note is spent twice
 
-**Partly mended.** The overdraft no longer stops anybody, and a guardian that is shown a receipt from the lost time halts.
+**Mended by [the gate](the-gate.md).** The rest of this file is about the receipt check, which came first and still covers the gate's window. The overdraft no longer stops anybody, and a guardian that is shown a receipt from the lost time halts.
 [An overdrawn keyset](lost-history.md) has the cause, the fix, its tests and its cost. The probe's `all_from_backups` and `all_from_backups_unseen` pass.
 
 ## Gateways that restart too
@@ -52,7 +52,7 @@ ordering acknowledgements that members were given. That leaves the latest 32, as
 Wallets hold receipts, and show none to guardians. To show the last one with the next request would tie the two together, for every member and every day. A retry has no receipt yet.
 A collect could show its own at no such cost, but it is rare, and the gateway that made the receipt has saved a later one. A redemption's receipt reaches the guardians through the reserve, and `harbormint proof show` takes any other.
 
-## What is left, and why no fix is possible
+## Why we thought that no fix was possible
 
 The loss goes unnoticed until a witness that was not restored has reached the guardians. There may be none: the gateways may be down, restored too, without a file or on a full disk, or all that is lost may be from their last 100 ms.
 
@@ -61,4 +61,5 @@ Each guardian has the same disk and hears the same messages, so it acts alike. I
 
 Waiting for the reserve would break both of those promises, and would let its operator keep the mint closed. It would also miss every lost reissue, which the reserve never sees.
 
-cheats: `guardians_that_all_go_back_to_copies_halt_though_nobody_shows_a_receipt` is expected to fail.
+That argument assumed that the data folder is all that a guardian has, and that it must serve with the reserve away. The promises allow delay and forbid a fork, so we gave up the second assumption.
+And the reserve can see reissues, if guardians send it their certificates. cheats: `guardians_that_all_go_back_to_copies_wait_though_nobody_shows_a_receipt` was expected to fail, and passes.

@@ -17,7 +17,7 @@ The standing mark says *refilling* until it has one, so that its peers' proof of
 A *missing* log still costs the vote: folders do not vanish by rot, and putting the true one back must stay possible.
 
 No guardian can tell a first start from seven lost disks, so that stays an operator's decision. The guardians now say what to do, and
-[`setup first-folder`](../docs/operating.md#the-first-start) does it. It refuses a folder that is not empty.
+`setup first-folder` did it, on the operator's word. That could credit a deposit twice, and [the gate](the-gate.md#a-mint-that-never-opened) has replaced it.
 
 ## The tests
 

@@ -67,7 +67,7 @@ fn a_rotten_proof_is_kept() {
         stage.kill(&[3]);
         let data = stage.data(3);
         let first = |kind| fs::read(&folder::files(&data.join(kind))[0]).unwrap();
-        // The owner's file has a header of the same version as a proof's, and nothing else.
+        // The guardian's file has a header of the same version as a proof's, and nothing else.
         let mut rotten = first("guardian");
         rotten.extend(&first("checkpoints")[HEADER_BYTES as usize..]);
         *rotten.last_mut().unwrap() ^= 1;
