@@ -20,7 +20,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use harbormint_guardian::Status;
-use harbormint_protocol::{Federation, GuardianId};
+use harbormint_protocol::{Federation, GuardianId, hash};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -41,9 +41,10 @@ pub struct Local {
     // Before `ports`, so that the processes are gone when the ports are given back.
     running: BTreeMap<Node, Process>,
     ports: Ports,
-    /// For the guardians' run files, if this system has a tmpfs. They must not outlast the federation,
-    /// since a benchmark uses the same keys again.
+    /// For the guardians' run files, if this system has a tmpfs. Unless they are kept, they do not
+    /// outlast the federation, since a benchmark uses the same keys again.
     memory: Option<TempDir>,
+    kept_memory: Option<PathBuf>,
 }
 
 /// One process of a federation.
@@ -76,7 +77,16 @@ impl Local {
     pub fn new(program: &Path, federation: Federation, layout: Layout, ports: Ports) -> Self {
         let (launches, running) = Default::default();
         let memory = TempDir::with_prefix_in("harbormint-local-", "/dev/shm").ok();
-        Self { program: program.into(), federation, layout, launches, running, ports, memory }
+        Self {
+            program: program.into(),
+            federation,
+            layout,
+            launches,
+            running,
+            ports,
+            memory,
+            kept_memory: None,
+        }
     }
 
     /// The `harbormint` binary.
@@ -247,7 +257,18 @@ impl Local {
 
     /// Where a guardian keeps its run file.
     pub fn run_folder(&self, node: Node) -> Option<PathBuf> {
-        self.memory.as_ref().map(|memory| memory.path().join(node.to_string()))
+        let memory = self.kept_memory.as_deref().or(self.memory.as_ref().map(TempDir::path));
+        memory.map(|memory| memory.join(node.to_string()))
+    }
+
+    /// Has the run files last until a reboot, for every later run in this folder. Call it first.
+    pub fn keep_run_files(&mut self) -> Result<()> {
+        let folder = self.layout.root().canonicalize()?;
+        let name = hash("harbormint/1/dev-folder", folder.as_os_str().as_encoded_bytes());
+        let beside =
+            |memory: TempDir| memory.path().with_file_name(format!("harbormint-dev-{name}"));
+        self.kept_memory = self.memory.take().map(beside);
+        Ok(())
     }
 
     fn usual_command_line(&self, node: Node) -> Vec<OsString> {

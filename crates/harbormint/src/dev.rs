@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, builder::RangedU64ValueParser};
 use harbormint_devnet::{Layout, Local, Node, Ports};
+use harbormint_guardian::Phase;
 use harbormint_protocol::{
     Amount, Invite, NoteFee,
     limits::{GUARDIANS_MAX, GUARDIANS_MIN, NOTE_FEE_MAX},
@@ -41,12 +42,15 @@ pub struct Command {
 }
 
 const GUARDIANS_DEFAULT: usize = 7;
+/// How long a start may take before its delay is explained.
+const QUIET_START: Duration = Duration::from_secs(5);
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Command {
     pub fn run(self) -> Result<()> {
         let mut local = self.open_or_found()?;
-        local.start_all()?;
+        local.keep_run_files()?;
+        start(&mut local)?;
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(watch(local))
     }
 
@@ -74,6 +78,25 @@ impl Command {
         let note_fee = NoteFee(Amount(self.note_fee.unwrap_or_default()));
         Local::found(&program, layout, ports, n, |charter| charter.note_fee = note_fee)
     }
+}
+
+/// Starts all processes, and says why if a guardian stays at its gate.
+fn start(local: &mut Local) -> Result<()> {
+    local.nodes().try_for_each(|node| local.start(node))?;
+    let since = std::time::Instant::now();
+    let is_live = |local: &Local, node| local.status(node).is_ok_and(|it| it.phase == Phase::Live);
+    while since.elapsed() < QUIET_START && !local.guardians().all(|node| is_live(local, node)) {
+        local.check_running()?;
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+    for node in local.guardians() {
+        if let Ok(phase @ (Phase::Waiting(_) | Phase::Recovering)) =
+            local.status(node).map(|it| it.phase)
+        {
+            eprintln!("{node} is {phase}");
+        }
+    }
+    local.start_all()
 }
 
 /// Reports on the processes until we are told to stop. One may be killed, to see what happens.
