@@ -110,6 +110,8 @@ pub struct Memory {
     pub replayed: bool,
     pub stalled: bool,
     pub jumps: usize,
+    /// If this is set, its boots never vote, and are told that this block is final.
+    pub waits_with: Option<Arc<crate::FinalBlock>>,
     pub status: Option<Status>,
     pub failure: Option<Error>,
 }
@@ -123,6 +125,7 @@ impl Memory {
             replayed: false,
             stalled: false,
             jumps: 0,
+            waits_with: None,
             status: None,
             failure: None,
         }
@@ -157,7 +160,10 @@ impl Guardian {
         let proof =
             proof.filter(|it| crate::simplex::finalization_of(it, &namespace, &roster).is_some());
         assert!(handle.recalled_height() <= proof.map_or(0, |it| it.height()).max(anchor.height()));
-        handle.open();
+        match &self.memory.lock().waits_with {
+            Some(block) => handle.reach(block),
+            None => handle.open(),
+        }
         let (appender, appends) = (self.clone(), handle.clone());
         machine.child("load").spawn(|machine| appender.append(machine, appends));
         handle.set_ready(!is_replaying);

@@ -21,5 +21,6 @@ mod steady;
 mod storms;
 mod stragglers;
 mod vouching;
+mod waiting;
 mod window;
 mod world;
