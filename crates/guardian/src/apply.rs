@@ -31,6 +31,12 @@ pub(crate) async fn block<E: Runtime>(
     block: &Block<Checked>,
 ) -> Result<(), Error> {
     let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Apply));
+    let era_start = guardian.eras.start_at(block.anchor.height());
+    if guardian.monitor.read(|status| status.mark.position) < era_start {
+        let mut state = guardian.state.write().await;
+        state.books.skip_to(era_start);
+        guardian.show_books(&state.books);
+    }
     let (mut awaited, mut batches) = (Vec::new(), block.batches.iter().peekable());
     while batches.peek().is_some() {
         let mut stretch = Stretch::default();

@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     num::NonZeroUsize,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, SystemTime},
 };
 
@@ -23,7 +23,8 @@ pub(crate) struct CpuPool<E> {
     context: E,
     metrics: Arc<Metrics>,
     size: usize,
-    shared: Arc<Shared>,
+    /// The workers own it. Jobs hold the guardian, which would otherwise outlive its own run.
+    shared: Weak<Shared>,
 }
 
 struct Shared {
@@ -59,7 +60,7 @@ impl<E: Runtime> CpuPool<E> {
                 }
             });
         }
-        Self { context, metrics, size: size.get(), shared }
+        Self { context, metrics, size: size.get(), shared: Arc::downgrade(&shared) }
     }
 
     pub fn size(&self) -> usize {
@@ -94,8 +95,10 @@ impl<E: Runtime> CpuPool<E> {
                 let _ = sender.send(metrics.charge(stage, || job(rng)));
             }
         });
-        self.shared.lines.lock().of(stage).push_back(Job { since, work });
-        self.shared.waiting.add_permits(1);
+        if let Some(shared) = self.shared.upgrade() {
+            shared.lines.lock().of(stage).push_back(Job { since, work });
+            shared.waiting.add_permits(1);
+        }
 
         let Ok(result) = result.await else { return std::future::pending().await };
         self.metrics.observe(stage, since, self.context.current());
@@ -103,7 +106,8 @@ impl<E: Runtime> CpuPool<E> {
     }
 
     fn wait(&self, line: fn(&Lines) -> &VecDeque<Job>) -> Duration {
-        let oldest = line(&self.shared.lines.lock()).front().map(|job| job.since);
+        let oldest =
+            self.shared.upgrade().and_then(|it| Some(line(&it.lines.lock()).front()?.since));
         oldest
             .and_then(|since| self.context.current().duration_since(since).ok())
             .unwrap_or_default()

@@ -56,6 +56,10 @@ pub enum Error {
          empty one, and call the other operators about lost history"
     )]
     LostByOthers(u64),
+    #[error("{0}. It names the era: keep this data folder, and start with an empty one")]
+    EraLost(harbormint_disk::Error),
+    #[error("an era has ended or begun, and the guardian must be started again")]
+    Handover,
     #[error("a part of the guardian has stopped")]
     Stopped,
 }

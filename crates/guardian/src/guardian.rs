@@ -5,7 +5,8 @@ use std::sync::{Arc, atomic::AtomicUsize};
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Acceptance, Bulletin, Federation, GuardianId, GuardianKeys, Header, OpenBulletin, Statement,
+    Acceptance, Bulletin, Eras, Federation, GuardianId, GuardianKeys, Header, OpenBulletin,
+    Statement,
 };
 use harbormint_reserve::Error as ReserveError;
 use harbormint_transport::fair::Rewarded;
@@ -30,6 +31,7 @@ pub(crate) struct Guardian<E: Runtime> {
     pub federation: Arc<Federation>,
     pub keys: Arc<GuardianKeys>,
     pub me: GuardianId,
+    pub eras: Eras,
     /// Only the task in `follow.rs` writes to it.
     pub state: WriterFirst<State<E>>,
     pub watches: Mutex<Watches>,

@@ -66,6 +66,8 @@ pub const ROW_INTERVAL: Duration = Duration::from_millis(250);
 pub const ROW_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// Between comparisons of the ledger with the reserve's latest payouts.
 pub const COMPARE_INTERVAL: Duration = Duration::from_secs(30);
+/// How often the reserve is asked what the operators have decided.
+pub const BOARD_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a session waits for the verdict on the receipt that it has shown.
 pub const SHOWN_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A true receipt with its summary takes at most 41 KB.

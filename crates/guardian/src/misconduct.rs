@@ -40,7 +40,9 @@ impl Misconduct {
         match self {
             Self::Statement(proof) => proof.offence(),
             Self::Ordering(Evidence::ForkedLane(_)) => "forked_lane",
-            Self::Ordering(Evidence::DoubleVote(_)) => "double_vote",
+            Self::Ordering(Evidence::DoubleVote(_) | Evidence::LaterDoubleVote(..)) => {
+                "double_vote"
+            }
             Self::Ordering(Evidence::InvalidBatch { .. }) => "invalid_batch",
             Self::Checkpoint(_) => FalseCheckpoint::OFFENCE,
         }
@@ -56,7 +58,7 @@ impl Misconduct {
                 Proof::Outvoted { .. } => "signed what more than f other guardians contradict",
             },
             Self::Ordering(Evidence::ForkedLane(_)) => "signed two batches for one place",
-            Self::Ordering(Evidence::DoubleVote(_)) => {
+            Self::Ordering(Evidence::DoubleVote(_) | Evidence::LaterDoubleVote(..)) => {
                 "voted twice in one view: it cheated, or its disk was rolled back"
             }
             Self::Ordering(Evidence::InvalidBatch { .. }) => "signed a batch that is not valid",

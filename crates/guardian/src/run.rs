@@ -16,7 +16,7 @@ use harbormint_disk::Folder;
 use harbormint_ledger::Books;
 use harbormint_ordering::{self as ordering, Timing, roster};
 use harbormint_protocol::{Federation, GuardianKeys};
-use harbormint_reserve::{Reserve, RowKeeper};
+use harbormint_reserve::{Board, Reserve, RowKeeper};
 use harbormint_store::{Files, Manifest, Store, transfer};
 use harbormint_transport::{
     fair::Rewarded,
@@ -36,7 +36,9 @@ use crate::{
     },
     connect,
     cpu_pool::CpuPool,
-    docket, folder,
+    docket,
+    era::{gossip::Gossip, handover::EraFile},
+    folder,
     follow::{self, Witnesses},
     guardian::Guardian,
     lag::Lag,
@@ -106,7 +108,7 @@ type Task = Handle<Result<Infallible, Error>>;
 /// Runs a guardian until something stops it.
 pub async fn run<E: Runtime>(
     context: E,
-    setup: Setup<impl Reserve + RowKeeper>,
+    setup: Setup<impl Reserve + RowKeeper + Board>,
 ) -> Result<Infallible, Error> {
     let channels = connect(&context, &setup)?;
     run_on(context.child("clients"), context, setup, channels).await
@@ -119,7 +121,7 @@ pub async fn run<E: Runtime>(
 pub async fn run_on<E: Runtime>(
     front: E,
     context: E,
-    setup: Setup<impl Reserve + RowKeeper>,
+    setup: Setup<impl Reserve + RowKeeper + Board>,
     channels: Channels<impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>>,
 ) -> Result<Infallible, Error> {
     let Setup { federation, keys, reserve, monitor, .. } = setup;
@@ -134,6 +136,8 @@ pub async fn run_on<E: Runtime>(
     let listener =
         listener.map_err(|error| Error::Listen(setup.listen_clients, error.to_string()))?;
 
+    let era_file = EraFile::open(&context, &quarantine, &federation, &setup.run_file).await?;
+
     // The state starts out empty. `follow` fills it from the newest checkpoint.
     let files = Files::open_with(context.child("store"), quarantine.clone()).await?;
     let store = Store::open(context.child("salt"), files.clone(), &Manifest::default()).await?;
@@ -147,6 +151,7 @@ pub async fn run_on<E: Runtime>(
         federation: federation.clone(),
         keys,
         me,
+        eras: era_file.eras.clone(),
         state: WriterFirst::new(State { books: Books::new(federation.id()), store }),
         watches: Mutex::new(Watches::new(context.current())),
         rewarded: Rewarded::default(),
@@ -170,6 +175,7 @@ pub async fn run_on<E: Runtime>(
     let newest = kept.back().map(|newest| newest.checkpoint.anchor.clone());
     let config = ordering::Config {
         namespace: federation.id().0,
+        restart: guardian.eras.restarts().last().copied(),
         signer: keys::signer(&guardian.keys.identity),
         roster: roster.clone(),
         anchor: newest.unwrap_or_else(|| Checkpoint::genesis(&federation).anchor),
@@ -204,8 +210,11 @@ pub async fn run_on<E: Runtime>(
     let shelf = Arc::new(AsyncMutex::new(shelf));
     guardian.resume_halt(&quarantine).await?;
     let rng = context.child("nonces");
-    let inquiries =
-        lost_history::peers::run(rng, guardian.clone(), roster.clone(), channels.receipts);
+    let (show_eras, shown_eras) = mpsc::channel(1);
+    let eras = era_file.follow(guardian.clone(), reserve.clone(), ordering.status(), shown_eras);
+    let gossip =
+        Gossip { guardian: guardian.clone(), ordering: ordering.clone(), later: show_eras };
+    let inquiries = lost_history::peers::run(rng, gossip, roster.clone(), channels.receipts);
     let (desk, notary) =
         notary::open(guardian.clone(), roster, shelf.clone(), channels.checkpoints).await;
     let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };
@@ -225,6 +234,7 @@ pub async fn run_on<E: Runtime>(
             follow::run(catch_up, events, ordering.clone(), witnesses, go_live),
         ),
         spawn(&context, "rows", rows),
+        spawn(&context, "eras", eras),
         spawn(&context, "notary", notary),
         spawn(&context, "readiness", readiness::run(guardian.clone(), ordering.clone(), gauges)),
         spawn(&context, "repair", catch_up::repair(files.clone(), fetcher)),

@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{
-    Conviction, Readiness, Totals, Wait, lifecycle::Lifecycle, lost_history::roll_call::RollCall,
-    metrics::Metrics, readiness::watchdog::Pulse, state::CreditList,
+    Conviction, Readiness, Totals, Wait, era::Inventory, lifecycle::Lifecycle,
+    lost_history::roll_call::RollCall, metrics::Metrics, readiness::watchdog::Pulse,
+    state::CreditList,
 };
 
 /// A window on a running guardian.
@@ -30,6 +31,8 @@ pub struct Monitor {
     convictions: Arc<Mutex<Vec<Conviction>>>,
     /// The newest certified checkpoint on its disk, encoded.
     pub(crate) certified: Arc<Mutex<Option<Bytes>>>,
+    /// What it tells operators who may restart the mint.
+    pub(crate) inventory: Arc<Mutex<Option<Inventory>>>,
     lifecycle: Arc<Mutex<Lifecycle>>,
     /// The guardian puts it to its peers for as long as it is here.
     pub(crate) roll_call: Arc<Mutex<Option<RollCall>>>,
@@ -171,6 +174,7 @@ impl Monitor {
             status: Arc::new(Mutex::new(status)),
             convictions: Arc::default(),
             certified: Arc::default(),
+            inventory: Arc::default(),
             lifecycle: Arc::new(Mutex::new(Lifecycle::AT_START)),
             roll_call: Arc::default(),
             pulse: Arc::default(),
@@ -181,6 +185,11 @@ impl Monitor {
     /// Where the guardian stands now.
     pub fn status(&self) -> Status {
         self.read(Status::clone)
+    }
+
+    /// What the guardian holds, once it has read its disk.
+    pub fn inventory(&self) -> Option<Inventory> {
+        self.inventory.lock().clone()
     }
 
     /// The proofs that it holds: the first of each kind against each guardian.

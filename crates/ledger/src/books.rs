@@ -185,6 +185,11 @@ impl Books {
         Some(())
     }
 
+    /// Leaves out the positions up to `start`, which a restart has written off.
+    pub fn skip_to(&mut self, start: Position) {
+        self.mark.position = self.mark.position.max(start);
+    }
+
     fn advance(&mut self, change: Change) -> Position {
         let LedgerHead { position, head } = self.mark;
         let head = hash("harbormint/1/head", &(head, change));

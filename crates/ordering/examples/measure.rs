@@ -111,6 +111,7 @@ fn spawn_guardian(me: usize, folder: &Path) -> Handle<Option<Instant>> {
     let config = Config {
         quarantine: Default::default(),
         namespace: [0; 32],
+        restart: None,
         signer: signers[me].clone(),
         roster: signers.iter().map(PrivateKey::public_key).collect(),
         anchor: Anchor::origin([0; 32], 0, GUARDIANS),

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
+use harbormint_protocol::{Era, FederationId};
 
 use crate::{SignedHeader, simplex};
 
@@ -22,6 +23,8 @@ pub enum Evidence {
         /// What was refused.
         payload: Bytes,
     },
+    /// A [`DoubleVote`](Self::DoubleVote) in an era after the first.
+    LaterDoubleVote(Era, [Bytes; 2]),
 }
 
 /// What a piece of [`Evidence`] proves.
@@ -41,6 +44,14 @@ pub enum Verdict {
 }
 
 impl Evidence {
+    /// Names the era of the votes, so that they can be checked with the federation file alone.
+    pub(crate) fn in_era(self, era: Era) -> Self {
+        match self {
+            Self::DoubleVote(votes) if era != Era::FIRST => Self::LaterDoubleVote(era, votes),
+            other => other,
+        }
+    }
+
     /// Checks the evidence against a federation's namespace and sorted roster. `None` means that
     /// it proves nothing.
     pub fn verify(&self, namespace: &[u8; 32], roster: &[PublicKey]) -> Option<Verdict> {
@@ -54,6 +65,10 @@ impl Evidence {
             }
             Self::DoubleVote(votes) => {
                 simplex::double_voter(namespace, roster, votes).map(Verdict::Guilty)
+            }
+            Self::LaterDoubleVote(era, votes) => {
+                let namespace = era.namespace(FederationId(*namespace));
+                simplex::double_voter(&namespace, roster, votes).map(Verdict::Guilty)
             }
             Self::InvalidBatch { header, payload } => {
                 // Honest guardians sign empty batches, which no validator is ever shown.

@@ -6,6 +6,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Receiver as _, Recipients, Sender};
 use commonware_runtime::Spawner;
 use harbormint_crypto::Committee;
+use harbormint_protocol::{Era, FederationId};
 use harbormint_transport::policer;
 use tokio::sync::{Semaphore, mpsc};
 
@@ -18,12 +19,19 @@ use crate::{
 
 /// Which key holds each seat of the committee, and which seat is ours.
 pub(crate) struct Roster {
+    /// The federation's. Lanes are signed under it in every era, since old blocks must stay valid.
     pub namespace: [u8; 32],
+    pub era: Era,
     pub keys: Vec<PublicKey>,
     pub me: u8,
 }
 
 impl Roster {
+    /// What votes and milestones are signed under.
+    pub fn era_namespace(&self) -> [u8; 32] {
+        self.era.namespace(FederationId(self.namespace))
+    }
+
     pub fn size(&self) -> usize {
         self.keys.len()
     }

@@ -101,6 +101,12 @@ impl Eras {
         self.start_at(u64::MAX)
     }
 
+    /// The position up to which the operators have accepted that receipts may be lost.
+    pub fn written_off(&self) -> Position {
+        let last = self.restarts().filter(|restart| restart.writes_off).last();
+        last.map_or(Position(0), |restart| self.start_at(restart.height.saturating_add(1)))
+    }
+
     /// Whether `motion` can be the next step. No restart goes back behind an earlier one.
     pub fn allows(&self, motion: &Motion) -> bool {
         match motion {

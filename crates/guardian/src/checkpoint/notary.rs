@@ -4,7 +4,7 @@
 //! signature may wait for a new block: a guardian signs even while it is recovering. That is safe,
 //! since a checkpoint follows from final blocks alone, whatever the guardian has forgotten.
 
-use std::{collections::VecDeque, convert::Infallible, ops::RangeInclusive, pin::pin, sync::Arc};
+use std::{collections::VecDeque, convert::Infallible, pin::pin, sync::Arc};
 
 use commonware_macros::select;
 use commonware_p2p::{Receiver as _, Recipients, Sender};
@@ -33,6 +33,7 @@ use super::{
 use crate::{
     Error, Misconduct, Runtime,
     checked::Checked,
+    era::epochs,
     guardian::Guardian,
     limits::{
         ENDORSEMENTS_REMEMBERED_MAX, NEWS_INTERVAL, SIGNED_CHECKPOINTS_MAX, SNAPSHOTS_QUEUED_MAX,
@@ -187,16 +188,15 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
         self.tell();
     }
 
-    /// The epochs for which signatures are exchanged. They are the oldest that are not certified,
+    /// Whether signatures are exchanged for its epoch. Those are the oldest that are not certified,
     /// so that the slowest honest guardian comes to one, however far ahead the others are.
-    fn open_epochs(&self) -> RangeInclusive<u64> {
-        let newest = self.newest_epoch();
-        newest + 1..=newest + SIGNED_CHECKPOINTS_MAX as u64
+    fn is_open(&self, heading: &Heading) -> bool {
+        let distance = epochs::distance(self.newest_epoch(), heading.epoch);
+        (1..=SIGNED_CHECKPOINTS_MAX as u64).contains(&distance)
     }
 
     fn open_headings(&self) -> Vec<Heading> {
-        let open = self.open_epochs();
-        self.own.iter().map(|own| own.0).filter(|heading| open.contains(&heading.epoch)).collect()
+        self.own.iter().map(|own| own.0).filter(|heading| self.is_open(heading)).collect()
     }
 
     fn own_vote(&self, epoch: u64) -> Option<&Vote> {
@@ -258,6 +258,7 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
     fn hear(&mut self, peer: usize, News { height, newest, mut computed, votes }: News) {
         if let Some(newest) = newest
             && newest.heading.epoch > self.newest_epoch()
+            && !epochs::is_void(&self.guardian.eras, &newest.heading)
         {
             if !newest.verify(&self.guardian.federation) {
                 return self.muter.mute(&self.roster[peer], "an endorsement that no quorum signed");
@@ -278,7 +279,10 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
     }
 
     fn hear_vote(&mut self, vote: Vote) {
-        if self.open_epochs().contains(&vote.heading.epoch) {
+        if epochs::is_void(&self.guardian.eras, &vote.heading) {
+            return;
+        }
+        if self.is_open(&vote.heading) {
             if self.votes.wants(&vote) && self.is_signed(&vote) {
                 self.count(vote);
             }

@@ -1,18 +1,21 @@
 //! The certified checkpoints on this guardian's disk, and the pruning that they allow.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use commonware_runtime::Storage;
 use commonware_utils::sync::Mutex;
 use harbormint_disk::{Partition, Quarantine, whole};
 use harbormint_ordering::Handle;
-use harbormint_protocol::{Federation, decode, encode};
+use harbormint_protocol::{Eras, Federation, decode, encode};
 use harbormint_store::{Files, Manifest};
 
 use super::{Certified, Checkpoint, offers::Offers};
 use crate::{
-    Error, Runtime, checked::Checked, guardian::Guardian, lifecycle::lineage::Lineage,
-    limits::CHECKPOINTS_KEPT, metrics::show,
+    Error, Runtime, checked::Checked, era::epochs::is_void, guardian::Guardian,
+    lifecycle::lineage::Lineage, limits::CHECKPOINTS_KEPT, metrics::show,
 };
 
 const PARTITION: Partition = Partition::CHECKPOINTS;
@@ -58,6 +61,29 @@ pub(crate) async fn fallback<E: Runtime>(
         }
     }
     Ok((!kept.is_empty()).then_some(0))
+}
+
+/// Moves aside the checkpoints that a restart has voided, and the files that only they name.
+pub(crate) async fn set_aside_void(
+    disk: &impl Storage,
+    quarantine: &Quarantine,
+    federation: &Federation,
+    eras: &Eras,
+) -> Result<(), Error> {
+    let all = load(disk, quarantine, federation).await?.into_iter();
+    let (void, valid): (Vec<_>, _) = all.partition(|it| is_void(eras, &it.endorsement.heading));
+    let files = |some: &[Certified]| {
+        let files = some.iter().flat_map(|it| it.checkpoint.manifest.files());
+        BTreeSet::from_iter(files.map(|file| file.hash.to_vec()))
+    };
+    let unneeded = &files(&void) - &files(&valid);
+    for file in Partition::SEGMENTS.names(disk).await?.iter().filter(|it| unneeded.contains(*it)) {
+        quarantine.take(disk, Partition::SEGMENTS, file).await?;
+    }
+    for certified in &void {
+        quarantine.take(disk, PARTITION, &name(certified)).await?;
+    }
+    Ok(())
 }
 
 pub(crate) async fn write(disk: &impl Storage, certified: &Certified) -> Result<(), Error> {
@@ -113,6 +139,10 @@ impl<E: Runtime> Shelf<E> {
             self.kept.push_back(certified);
         }
         self.show(guardian);
+        // The operators may yet restart at an earlier block.
+        if guardian.eras.is_sealed() {
+            return Ok(());
+        }
         while self.kept.len() > CHECKPOINTS_KEPT {
             PARTITION.remove(&guardian.context, &name(&self.kept[0])).await?;
             self.kept.pop_front();

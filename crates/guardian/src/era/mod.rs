@@ -1,5 +1,21 @@
 //! The signed restart: how t operators end an era, and a guardian moves on to the next.
+//!
+//! | step | who | file |
+//! |---|---|---|
+//! | approve a seal | t operators | `survey.rs` |
+//! | freeze the rows | the reserve | |
+//! | leave the era, and catch up with the longest ledger | each guardian | `handover.rs`, `gossip.rs` |
+//! | say what it holds | each guardian | `inventory.rs` |
+//! | approve a restart at that block | t operators | `survey.rs` |
+//! | begin a new engine there | each guardian | `handover.rs` |
+//!
+//! A guardian's [`Eras`](harbormint_protocol::Eras) never change while it runs. When it learns of a
+//! later step, it saves that and starts again. So a handover is a start like any other, and a crash
+//! in the middle of one needs no code of its own.
 
+pub(crate) mod epochs;
+pub(crate) mod gossip;
+pub(crate) mod handover;
 mod inventory;
 mod survey;
 

@@ -5,7 +5,7 @@
 use std::fmt;
 
 use harbormint_ordering::FinalBlock;
-use harbormint_protocol::Era;
+use harbormint_protocol::Eras;
 use harbormint_reserve::Rows;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ pub enum Witness {
     Reserve,
 }
 
-/// What keeps a guardian at the gate. A fresh block would end any of these.
+/// What keeps a guardian at the gate. A fresh block would end any but the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "for", rename_all = "snake_case")]
 pub enum Wait {
@@ -48,10 +48,13 @@ pub enum Wait {
     Ledger,
     /// The reserve says that the ledger's era has been sealed, or is of another.
     Era,
+    /// The guardian has left its era. Only the operators' restart ends this.
+    Restart,
 }
 
 /// What the witnesses have said since the start.
 pub(crate) struct Testimony<'a> {
+    pub eras: &'a Eras,
     pub has_applied_fresh_block: bool,
     pub run_file: Option<BlockId>,
     /// Only the valid ones, once the reserve has answered.
@@ -65,9 +68,10 @@ impl Testimony<'_> {
         lineage: &Lineage<impl commonware_runtime::Storage>,
     ) -> Result<Result<Witness, Wait>, Error> {
         let opener = match (self.run_file, self.rows) {
+            _ if self.eras.is_sealed() => return Ok(Err(Wait::Restart)),
             _ if self.has_applied_fresh_block => return Ok(Ok(Witness::FreshBlock)),
             (None, None) => return Ok(Err(Wait::Reserve)),
-            (_, Some(rows)) if rows.era != Era::FIRST || rows.is_frozen => {
+            (_, Some(rows)) if rows.era != self.eras.current() || rows.is_frozen => {
                 return Ok(Err(Wait::Era));
             }
             (None, Some(rows)) if rows.has_opened && lineage.height() == 0 => {
@@ -78,7 +82,7 @@ impl Testimony<'_> {
         };
         // One witness is enough, but each that has spoken must agree. The rows trail the answers, and
         // a run file may be left over from before the guardian ran on another machine.
-        let rows = self.blocks().map(|it| (Witness::Reserve, BlockId::of(&it.anchor())));
+        let rows = self.secured().into_iter().map(|it| (Witness::Reserve, it));
         let mut verdict = Ok(opener);
         let mut furthest = 0;
         for (witness, block) in
@@ -96,6 +100,18 @@ impl Testimony<'_> {
         Ok(verdict)
     }
 
+    /// Whether the reserve has shown its frozen rows, and the ledger contains them all.
+    pub async fn holds_frozen_rows(
+        &self,
+        lineage: &Lineage<impl commonware_runtime::Storage>,
+    ) -> Result<bool, Error> {
+        let mut holds = self.rows.is_some_and(|it| it.is_frozen && it.era == self.eras.current());
+        for block in self.secured() {
+            holds = holds && lineage.fit(block).await? == Fit::Contained;
+        }
+        Ok(holds)
+    }
+
     /// The highest block in the rows. After a power cut, nobody else may know that it is final.
     pub fn highest_row(&self) -> Option<&FinalBlock> {
         self.blocks().max_by_key(|block| block.height())
@@ -104,6 +120,13 @@ impl Testimony<'_> {
     /// Whether an empty data folder is a first one, since there has never been a ledger to lose.
     pub fn mint_never_opened(&self) -> bool {
         self.run_file.is_none() && self.rows.is_some_and(|it| !it.has_opened && it.rows.is_empty())
+    }
+
+    /// The blocks of the rows, and the one at which the era began.
+    fn secured(&self) -> Vec<BlockId> {
+        let first =
+            self.eras.restarts().last().map(|it| BlockId { height: it.height, digest: it.block.0 });
+        self.blocks().map(|it| BlockId::of(&it.anchor())).chain(first).collect()
     }
 
     fn blocks(&self) -> impl Iterator<Item = &FinalBlock> {
@@ -136,6 +159,12 @@ impl fmt::Display for Wait {
                 write!(f, "{witness} knows of another block {height} than its ledger has")
             }
             Self::Ledger => write!(f, "its ledger is empty, and the mint has been open before"),
+            Self::Restart => {
+                return write!(
+                    f,
+                    "its era is sealed, until `harbormint recover` restarts the mint"
+                );
+            }
             Self::Era => {
                 write!(f, "the reserve says that the era of its data folder is not the open one")
             }

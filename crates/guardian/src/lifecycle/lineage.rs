@@ -68,7 +68,12 @@ impl<S: Storage> Lineage<S> {
 
     /// The height of the ledger's last block.
     pub fn height(&self) -> u64 {
-        self.recent.lock().last_key_value().map_or(0, |(height, _)| *height)
+        self.last().map_or(0, |block| block.height)
+    }
+
+    /// The ledger's last block.
+    pub fn last(&self) -> Option<BlockId> {
+        self.recent.lock().last_key_value().map(|(&height, &digest)| BlockId { height, digest })
     }
 
     pub async fn fit(&self, BlockId { height, digest }: BlockId) -> Result<Fit, Error> {
@@ -113,6 +118,23 @@ impl<S: Storage> Lineage<S> {
         let found = PARTITION.read(&name, &file, offset, ENTRY_BYTES).await?;
         Ok(Some(entry(height, &found)).filter(|sound| *sound == found))
     }
+}
+
+/// Durably drops the entries above `height`, whose blocks a restart has voided.
+pub(crate) async fn forget_above(
+    disk: &impl Storage,
+    quarantine: &Quarantine,
+    height: u64,
+) -> Result<(), Error> {
+    let (first, offset) = locate(height + 1);
+    for name in PARTITION.names(disk).await?.iter().filter(|name| name[..] >= first[..]) {
+        let (file, len) = quarantine.open_or_replace(disk, PARTITION, name).await?;
+        let (kept, failed) =
+            (if *name == first { offset } else { 0 }, |it| PARTITION.error(name, it));
+        file.resize(len.min(kept)).await.map_err(failed)?;
+        file.sync().await.map_err(failed)?;
+    }
+    Ok(())
 }
 
 /// The name of a height's file, and its offset there.

@@ -76,6 +76,7 @@ impl Lifecycle {
         match *self {
             Self { halt: Some(receipt_position), .. } => Phase::Halted { receipt_position },
             Self { progress: Phase::CatchingUp { .. }, .. } => self.progress,
+            Self { gate: Err(Wait::Restart), .. } => Phase::Waiting(Wait::Restart),
             Self { role: Role::Recovering, .. } => Phase::Recovering,
             Self { progress: Phase::Starting, .. } => Phase::Starting,
             Self { role: Role::Probing, .. } => Phase::Probing,

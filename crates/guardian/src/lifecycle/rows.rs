@@ -4,7 +4,6 @@ use std::{convert::Infallible, sync::Arc};
 
 use futures::{FutureExt, future::try_join};
 use harbormint_ordering::{FinalBlock, Status};
-use harbormint_protocol::Era;
 use harbormint_reserve::{Row, RowKeeper, Rows};
 use tokio::sync::watch;
 
@@ -66,9 +65,10 @@ async fn write<E: Runtime>(
 ) -> Result<Infallible, Error> {
     let Guardian { context, federation, keys, me, monitor, metrics, .. } = guardian;
     let (mut stored_height, mut repeat_at) = (0, context.current());
+    let era = guardian.eras.current();
     let mut cover: Option<Arc<FinalBlock>> = None;
     loop {
-        let (now, answered) = (context.current(), run_file.read(Era::FIRST)?);
+        let (now, answered) = (context.current(), run_file.read(era)?);
         let answered_height = answered.map_or(0, |block| block.height);
         show(&metrics.unsecured_blocks, answered_height.saturating_sub(stored_height));
         if cover.as_ref().is_none_or(|it| it.height() < answered_height) {

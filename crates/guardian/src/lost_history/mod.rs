@@ -9,7 +9,7 @@
 //! quorum has said that it is behind too (`inquiry.rs`, asked in `peers.rs`).
 //!
 //! A halted guardian serves no client and orders no payout. It goes on following the others, so
-//! that the halt ends if the receipt turns up in its ledger.
+//! that the halt ends if the receipt turns up in its ledger. Otherwise a signed restart ends it.
 
 mod inquiry;
 pub(crate) mod peers;
@@ -56,9 +56,26 @@ impl LostHistory {
         self.0.lock().comparison
     }
 
-    fn proof(&self) -> Option<Arc<ShownReceipt>> {
+    /// The receipt that this guardian has halted for.
+    pub fn proof(&self) -> Option<Arc<ShownReceipt>> {
         self.0.lock().proof.clone()
     }
+}
+
+/// Ends a saved halt whose receipt is no later than the start of a new era. The operators have
+/// chosen the history up to there.
+pub(crate) async fn end_halt_before(
+    disk: &impl Runtime,
+    quarantine: &Quarantine,
+    start: Position,
+) -> Result<(), Error> {
+    for (name, bytes) in whole::read_all(disk, quarantine, PARTITION).await? {
+        if decode::<ShownReceipt>(&bytes).is_ok_and(|proof| proof.position() <= start) {
+            quarantine.take(disk, PARTITION, &name).await?;
+            tracing::warn!("the halt is over: the operators have restarted the mint");
+        }
+    }
+    Ok(())
 }
 
 impl<E: Runtime> Guardian<E> {
@@ -96,6 +113,9 @@ impl<E: Runtime> Guardian<E> {
     ///
     /// Anyone can replay a receipt that the ledger holds. That costs one look-up and no signature.
     async fn consider(&self, shown: Arc<ShownReceipt>) -> bool {
+        if shown.position() <= self.eras.written_off() {
+            return false;
+        }
         let is_ahead = self.position() < shown.position();
         if !is_ahead && self.holds(&shown).await != Some(false) {
             return false;

@@ -1,4 +1,4 @@
-//! The signed pages that `harbormint audit` reads.
+//! The signed pages that `harbormint audit` and `harbormint recover` read.
 
 use std::net::SocketAddr;
 
@@ -7,7 +7,7 @@ use harbormint_ledger::Credited;
 use harbormint_protocol::{Nonce, encode, price};
 use harbormint_transport::fair::Allowance;
 
-use crate::{Credits, Report, Setup, Totals, limits::PAGE_CREDITS_MAX};
+use crate::{Credits, Report, Setup, Totals, era::SignedInventory, limits::PAGE_CREDITS_MAX};
 
 pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
@@ -23,7 +23,14 @@ pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     };
     let monitor = setup.monitor.clone();
     let checkpoint = async move || monitor.certified.lock().clone().ok_or(StatusCode::NOT_FOUND);
+    let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
+    let monitor = setup.monitor.clone();
+    let inventory = async move |Path(nonce): Path<Nonce>| {
+        let sign = |it| encode(&SignedInventory::new(&keys.identity, &federation, nonce, it));
+        monitor.inventory().map(sign).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+    };
     Router::new()
+        .route("/inventory/{nonce}", get(inventory))
         .route("/report/{nonce}", get(report))
         .route("/checkpoint", get(checkpoint))
         .merge(credits(setup))

@@ -9,7 +9,7 @@ pub mod secrets;
 use std::{
     convert::Infallible,
     fs::{self, File, TryLockError},
-    net::TcpListener,
+    net::{SocketAddr, TcpListener},
     path::Path,
     sync::mpsc,
     thread,
@@ -19,14 +19,17 @@ use commonware_macros::select;
 use commonware_runtime::{Runner, Spawner, Supervisor};
 use harbormint_protocol::Federation;
 use harbormint_reserve::HttpReserve;
-use harbormint_runtime as runtime;
+use harbormint_runtime::{self as runtime, Context};
 use rustix::process::Signal;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::oneshot,
+};
 
 pub use config::Config;
 
 use crate::{
-    Certified, Error, Setup, connect, initialize_folder,
+    Certified, Error, Monitor, Setup, connect, initialize_folder,
     limits::{FOLDER_LOCK_PATIENCE, FOLLOW_INTERVAL},
     readiness::watchdog,
     run_on,
@@ -56,21 +59,37 @@ pub fn initialize_from(
 
 impl Config {
     /// Sets up the process as [`serve`] does, and leaves the guardian itself to `run`, which is
-    /// given the contexts that [`run_on`] takes.
-    pub fn serve_with<F: Future<Output = Result<Infallible, Error>>>(
+    /// given the contexts that [`run_on`] takes. It is called again after each [`Error::Handover`].
+    pub fn serve_with(
         self,
-        run: impl FnOnce(runtime::Context, runtime::Context, Setup<HttpReserve>) -> F,
+        run: impl AsyncFn(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
         let (setup, listen_http) = self.load()?;
         let door = self.door()?;
+        loop {
+            let setup = Setup { monitor: Monitor::new(&setup.federation), ..setup.clone() };
+            match self.serve_once(setup, (listen_http, door), &run) {
+                Err(Error::Handover) => {}
+                failure => return failure,
+            }
+        }
+    }
+
+    /// When this returns, no task, socket or open file of the guardian is left.
+    fn serve_once(
+        &self,
+        setup: Setup<HttpReserve>,
+        (listen_http, door): (SocketAddr, dashboard::Door),
+        run: impl AsyncFnOnce(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
+    ) -> Result<Infallible, Error> {
         wait_until_free(&self.data)?;
         // The network would only panic.
         TcpListener::bind(setup.listen_peers).map_err(|error| {
             Error::Config(format!("cannot listen for guardians on {}: {error}", setup.listen_peers))
         })?;
         let threads = setup.cores.get().div_ceil(2).clamp(2, 8);
-        let front = start_front((threads / 2).max(2))?;
-        runner(&self.data, threads).start(|context| async move {
+        let (front, end_front) = start_front((threads / 2).max(2))?;
+        let failure = runner(&self.data, threads).start(|context| async move {
             // While this is handled, a limit on file sizes fails a write instead of killing us.
             let _handled = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
             let dashboard = dashboard::start(context.child("harbormint"), &setup, door);
@@ -87,7 +106,9 @@ impl Config {
                 failure = front.child("pages").spawn(|_| pages) => failure.unwrap_or(Err(Error::Stopped)),
                 failure = run(front.child("harbormint"), context.child("harbormint"), setup) => failure,
             }
-        })
+        });
+        end_front();
+        failure
     }
 }
 
@@ -106,19 +127,27 @@ fn wait_until_free(data: &Path) -> Result<(), Error> {
     Err(Error::FolderInUse(data.to_owned()))
 }
 
-/// A runtime for strangers, which lasts as long as the process.
-fn start_front(threads: usize) -> Result<runtime::Context, Error> {
-    let (started, context) = mpsc::channel();
+/// A runtime for strangers, and the call that ends it.
+fn start_front(threads: usize) -> Result<(Context, impl FnOnce()), Error> {
+    let ((started, context), (end, ended)) = (mpsc::channel(), oneshot::channel::<()>());
     let host = thread::spawn(move || {
         runtime::without_disk(threads, async |context| {
             let _ = started.send(context);
-            std::future::pending::<Infallible>().await
+            let _ = ended.await;
         })
     });
-    context.recv().map_err(|_| match host.join() {
-        Ok(Err(error)) => Error::Config(format!("cannot start the threads for clients: {error}")),
-        _ => Error::Stopped,
-    })
+    match context.recv() {
+        Ok(context) => Ok((context, move || {
+            drop(end);
+            let _ = host.join();
+        })),
+        Err(_) => Err(match host.join() {
+            Ok(Err(error)) => {
+                Error::Config(format!("cannot start the threads for clients: {error}"))
+            }
+            _ => Error::Stopped,
+        }),
+    }
 }
 
 fn runner(data: &Path, threads: usize) -> runtime::Runner {

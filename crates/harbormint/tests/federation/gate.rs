@@ -321,7 +321,7 @@ async fn spend_after_a_backup(
 }
 
 /// Waits until the row of each running guardian holds all that has been answered so far.
-async fn secure(local: &mut Local, member: &Member) {
+pub async fn secure(local: &mut Local, member: &Member) {
     // Only a block that changes the ledger gets a row, and the last one may not have.
     let height = local.settled_status().unwrap().height;
     member.deposit(&[0]).await;
@@ -339,7 +339,12 @@ async fn secure(local: &mut Local, member: &Member) {
 }
 
 /// These guardians judge their folders, and then neither go live nor let `notes` be spent.
-async fn assert_closed(local: &Local, member: &Member, numbers: Range<u8>, notes: &[OwnedNote]) {
+pub async fn assert_closed(
+    local: &Local,
+    member: &Member,
+    numbers: Range<u8>,
+    notes: &[OwnedNote],
+) {
     let is_shut = |number| {
         let phase = local.status(guardian(number)).map(|status| status.phase);
         matches!(phase, Ok(Phase::Waiting(_) | Phase::Recovering))
@@ -351,7 +356,7 @@ async fn assert_closed(local: &Local, member: &Member, numbers: Range<u8>, notes
     assert!(numbers.clone().all(is_shut), "a guardian has opened");
 }
 
-fn wait_at_gate(local: &Local, numbers: Range<u8>, is_it: impl Fn(Wait) -> bool) {
+pub fn wait_at_gate(local: &Local, numbers: Range<u8>, is_it: impl Fn(Wait) -> bool) {
     for node in numbers.map(guardian) {
         let phase = || local.status(node).map(|status| status.phase);
         wait_until(|| matches!(phase(), Ok(Phase::Waiting(wait)) if is_it(wait)));
@@ -373,11 +378,11 @@ async fn reopen_on_true_folders(
     assert_eq!(member.are_spent(spent).await, [true]);
 }
 
-fn start(local: &mut Local, numbers: Range<u8>) {
+pub fn start(local: &mut Local, numbers: Range<u8>) {
     numbers.for_each(|number| local.start(guardian(number)).unwrap());
 }
 
-fn stop(local: &mut Local, numbers: Range<u8>) {
+pub fn stop(local: &mut Local, numbers: Range<u8>) {
     for node in numbers.map(guardian) {
         if local.pid(node).is_some() {
             local.kill(node).unwrap();
@@ -385,18 +390,18 @@ fn stop(local: &mut Local, numbers: Range<u8>) {
     }
 }
 
-fn reboot(local: &Local, numbers: Range<u8>) {
+pub fn reboot(local: &Local, numbers: Range<u8>) {
     numbers.for_each(|number| local.clear_memory(guardian(number)).unwrap());
 }
 
-fn save(local: &Local, numbers: Range<u8>, name: &str) {
+pub fn save(local: &Local, numbers: Range<u8>, name: &str) {
     for data in numbers.map(|number| local.layout().data(guardian(number))) {
         _ = fs::remove_dir_all(data.with_extension(name));
         copy(data.clone(), data.with_extension(name));
     }
 }
 
-fn load(local: &Local, numbers: Range<u8>, name: &str) {
+pub fn load(local: &Local, numbers: Range<u8>, name: &str) {
     empty(local, numbers.clone());
     for data in numbers.map(|number| local.layout().data(guardian(number))) {
         copy(data.with_extension(name), data);

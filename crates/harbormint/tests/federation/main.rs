@@ -28,6 +28,7 @@ mod rates;
 mod readiness;
 mod relay;
 mod reserve_files;
+mod restart;
 mod setup;
 mod shell;
 mod shortfall;

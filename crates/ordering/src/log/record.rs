@@ -23,6 +23,8 @@ pub(crate) enum Record {
     Commit(Commit),
     /// A certificate for the commits that follow, up to its own block.
     Proof(FinalBlock),
+    /// An era has ended at this height. What comes earlier in the log is void above it.
+    Rewind(u64),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -95,7 +97,7 @@ impl Frame {
     pub fn payload_is_intact(&self) -> bool {
         match &self.record {
             Record::Batch(signed) => blake3::hash(&self.payload) == signed.header.payload,
-            Record::Proposal(_) | Record::Commit(_) | Record::Proof(_) => true,
+            Record::Proposal(_) | Record::Commit(_) | Record::Proof(_) | Record::Rewind(_) => true,
         }
     }
 

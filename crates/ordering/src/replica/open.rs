@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Anchor, Config, Cut, Error, Event, FinalBlock, Runtime, Tip, Validator,
     limits::PEER_REQUESTS_MAX,
-    log::{Location, Log, Opened, Record},
+    log::{Commit, Location, Log, Opened, Record},
     metrics::Metrics,
     network::Outbox,
 };
@@ -37,6 +37,24 @@ pub(crate) async fn recall<E: Runtime>(
     let opened =
         Log::open(context, quarantine, |record, location| found.add(record, location)).await?;
     Ok(Recalled(opened, found))
+}
+
+/// Durably voids all that the log holds above `height`. If that is any final block, a copy is kept.
+pub(crate) async fn rewind(
+    context: &impl Runtime,
+    quarantine: &Quarantine,
+    height: u64,
+) -> Result<(), Error> {
+    let Recalled(Opened { mut log, reader, task }, found) =
+        recall(context.child("log"), quarantine).await?;
+    if found.greatest_height > height {
+        reader.keep_copy(context, quarantine, log.end()).await?;
+    }
+    log.append(&Record::Rewind(height), bytes::Bytes::new());
+    log.flush();
+    // The task ends once it has fsynced the last write.
+    drop(log);
+    task.await.map_err(|_| Error::Stopped)?
 }
 
 impl<B> Recalled<B> {
@@ -87,7 +105,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             lanes: (0..guardians).map(|_| Lane::new()).collect(),
             chain: Chain::new(head),
             archive: found.archive,
-            proof: found.proof,
+            proof: found.proof.filter(|(proof, _)| proof.era == roster.era),
+            restart_height: config.restart.map_or(0, |restart| restart.height),
             pruned_height: 0,
             window: config.window,
             certified_height: config.anchor.height,
@@ -110,6 +129,10 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             outbox,
             metrics,
         };
+
+        if let Some(restart) = config.restart.filter(|it| it.height > replica.head().height) {
+            replica.finalize(restart.block.0, Vec::new());
+        }
 
         // We may have voted for these, and be among the few who hold them.
         let mut height = replica.head().height;
@@ -134,6 +157,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
 #[derive(Default)]
 struct Found {
     archive: Archive,
+    /// They go into the archive once the whole log is read, since a rewind can undo even a jump.
+    commits: Vec<(Commit, Location)>,
     greatest_height: u64,
     proof: Option<(Arc<FinalBlock>, Location)>,
     proposals: Vec<(Cut, Location)>,
@@ -153,17 +178,26 @@ impl Found {
                 self.greatest_height = self.greatest_height.max(*height);
                 self.proposals.retain(|(cut, _)| cut.height > *height);
                 self.batches.retain(|(by, tip), _| tip.place() > tips[usize::from(*by)].place());
-                if *height != self.archive.height() + 1 {
-                    // There was a jump here.
-                    self.archive = Archive::after(height - 1);
-                }
-                self.archive.push(commit, location);
+                self.commits.push((commit, location));
+            }
+            Record::Rewind(height) => {
+                let mut commits = std::mem::take(&mut self.commits);
+                commits.retain(|(commit, _)| commit.cut.height <= height);
+                let greatest_height = self.greatest_height.min(height);
+                *self = Self { commits, greatest_height, ..Self::default() };
             }
         }
     }
 
     /// The last committed block that follows on from `anchor`, in a log pruned up to `start`.
     fn head(&mut self, anchor: &Anchor, start: u64) -> Result<Anchor, Error> {
+        for (commit, location) in self.commits.drain(..) {
+            if commit.cut.height != self.archive.height() + 1 {
+                // There was a jump here.
+                self.archive = Archive::after(commit.cut.height - 1);
+            }
+            self.archive.push(commit, location);
+        }
         let partial = self.archive.blocks().filter(|block| block.first_offset() < start);
         if let Some(height) = partial.last().map(|block| block.commit.cut.height) {
             self.archive.prune(height);

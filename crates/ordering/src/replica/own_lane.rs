@@ -49,7 +49,7 @@ impl OwnLane {
 
     pub fn milestone(&mut self, roster: &Roster, height: u64, view: u64) -> Milestone {
         self.milestone.take_if(|last| (last.height, last.view) != (height, view));
-        let sign = || Milestone::sign(&roster.namespace, &self.signer, height, view);
+        let sign = || Milestone::sign(&roster.era_namespace(), &self.signer, height, view);
         *self.milestone.get_or_insert_with(sign)
     }
 

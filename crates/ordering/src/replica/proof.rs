@@ -9,7 +9,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::Sender;
-use harbormint_protocol::Era;
 
 use super::Replica;
 use crate::{Digest, FinalBlock, Validator, log::Record};
@@ -31,12 +30,20 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         self.chain.finalize(digest, finalization, is_known);
     }
 
-    /// Sees to it that the log has a certificate at or above `height`, which is final.
+    /// Takes a verified certificate, whatever its height.
+    pub fn finalize_block(&mut self, FinalBlock { cut, finalization, .. }: &FinalBlock) {
+        self.chain.add(self.roster.me, cut.clone(), true);
+        self.finalize(cut.digest(), finalization.clone());
+    }
+
+    /// Sees to it that the log has a certificate at or above `height`, which is final. The blocks
+    /// of earlier eras need none: the restart is their proof.
     pub(super) fn log_proof(&mut self, height: u64) {
-        if self.proof().is_none_or(|proof| proof.height() < height) {
+        if height > self.restart_height && self.proof().is_none_or(|proof| proof.height() < height)
+        {
             let certified = self.chain.certified().expect("only a certificate makes a block final");
             let (cut, finalization) = certified.clone();
-            let proof = FinalBlock { era: Era::FIRST, cut, finalization };
+            let proof = FinalBlock { era: self.roster.era, cut, finalization };
             let location = self.log.append(&Record::Proof(proof.clone()), Bytes::new());
             self.proof = Some((Arc::new(proof), location));
         }

@@ -180,8 +180,11 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         // An engine that runs learns of finalizations from its peers.
         if let Some(block) = wishes.reach.filter(|it| before.reach.as_ref() != Some(it))
             && self.permit.is_some()
-            && let Some(it) = finalization_of(&block, &self.roster.namespace, &self.roster.keys)
+            && let Some(it) =
+                finalization_of(&block, &self.roster.era_namespace(), &self.roster.keys)
         {
+            // The bridge heeds only the latest view, and ours may be that of an abandoned history.
+            self.replica.finalize_block(&block);
             self.bridge.finalized(it);
         }
         let is_blank = self.replica.head().height == 0 && self.progress.newest().is_none();
@@ -289,7 +292,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
 
     /// Neither the engine nor the witness has checked the signatures.
     fn weigh(&mut self, evidence: Evidence) {
-        let Roster { namespace, keys, .. } = &*self.roster;
+        let Roster { namespace, era, keys, .. } = &*self.roster;
+        let evidence = evidence.in_era(*era);
         if let Some(Verdict::Guilty(culprit)) = evidence.verify(namespace, keys) {
             self.replica.convict(culprit, evidence);
         }

@@ -105,6 +105,7 @@ impl World {
         let channels = self.network.connect(node, signer.public_key());
         let config = Config {
             namespace: NAMESPACE,
+            restart: None,
             signer,
             roster,
             anchor,

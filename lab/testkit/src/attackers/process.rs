@@ -33,7 +33,9 @@ pub fn serve(config: Config, orders: PathBuf) -> Result<Infallible> {
     thread::spawn(move || follow(&follower, &orders).expect("the cheat's files stay usable"));
     let held = hold((Ipv4Addr::LOCALHOST, 0).into())?;
     let private = held.local_addr()?.as_socket().context("the socket has no port")?;
-    Ok(config.serve_with(async |_, context, setup| run(context, setup, switches, private).await)?)
+    Ok(config.serve_with(async |_, context, setup| {
+        run(context, setup, switches.clone(), private).await
+    })?)
 }
 
 /// Replaces the file of orders.

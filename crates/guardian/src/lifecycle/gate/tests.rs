@@ -2,7 +2,7 @@ use commonware_runtime::{Runner, deterministic};
 use harbormint_crypto::ed25519::Signature;
 use harbormint_disk::Quarantine;
 use harbormint_ordering::Cut;
-use harbormint_protocol::GuardianId;
+use harbormint_protocol::{Era, GuardianId};
 use harbormint_reserve::Row;
 
 use super::{Witness::*, *};
@@ -37,7 +37,8 @@ fn judge(height: u64, testimony: Testimony) -> Result<Witness, Wait> {
 }
 
 fn heard(run_file: Option<(u64, u8)>, rows: Option<&Rows>) -> Testimony<'_> {
-    Testimony { has_applied_fresh_block: false, run_file: run_file.map(id), rows }
+    static ERAS: std::sync::LazyLock<Eras> = std::sync::LazyLock::new(Eras::default);
+    Testimony { eras: &ERAS, has_applied_fresh_block: false, run_file: run_file.map(id), rows }
 }
 
 #[test]

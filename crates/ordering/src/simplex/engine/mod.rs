@@ -36,10 +36,9 @@ use self::{
     slowed::Slowed,
 };
 use crate::{
-    Error, Runtime,
+    Digest, Error, Runtime,
     limits::{ENGINE_BACKLOG_MESSAGES_MAX, OPTIMISTIC_VIEWS, TERM_VIEWS, VIEW_TIMEOUTS},
     simplex::{
-        GENESIS,
         vote_log::journal::{BUFFER_BYTES, page_cache},
         votes::Finalization,
         witness::Witnessed,
@@ -47,6 +46,8 @@ use crate::{
 };
 
 pub(super) struct Engine<S> {
+    /// What the first view builds on.
+    pub genesis: Digest,
     pub scheme: Scheme,
     pub bridge: Bridge,
     pub absentees: Absentees,
@@ -98,7 +99,7 @@ impl<S: Sender<PublicKey = PublicKey>> Engine<S> {
             partition: Partition::VOTES.name.into(),
             mailbox_size: NZUsize!(ENGINE_BACKLOG_MESSAGES_MAX),
             epoch: Epoch::zero(),
-            floor: floor.map_or(Floor::Genesis(blake3::Digest(GENESIS)), Floor::Finalized),
+            floor: floor.map_or(Floor::Genesis(blake3::Digest(self.genesis)), Floor::Finalized),
             replay_buffer: BUFFER_BYTES,
             write_buffer: BUFFER_BYTES,
             page_cache: page_cache(),

@@ -235,7 +235,7 @@ impl<E: Runtime> Standing<E> {
             return;
         }
         let finalization = answer.finalization.and_then(|bytes| self.decode(bytes));
-        let Roster { namespace, keys, me } = roster;
+        let (Roster { keys, me, .. }, namespace) = (roster, &roster.era_namespace());
         let is_ours = |shown: Milestone| shown.is_signed_by(namespace, &keys[usize::from(*me)]);
         // No signature could show that a peer has kept it, and one that we once garbled must not bar us.
         if let Stage::Announcing { height, heard_by } = &mut self.stage

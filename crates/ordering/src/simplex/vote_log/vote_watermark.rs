@@ -76,6 +76,11 @@ impl<B> Clone for VoteWatermark<B> {
     }
 }
 
+/// Deletes the note on a journal that has been moved aside.
+pub(crate) async fn forget(storage: &impl Storage) -> Result<(), Error> {
+    Ok(PARTITION.remove(storage, NAME).await?)
+}
+
 /// The view whose section has this name.
 pub(crate) fn view_of(name: &[u8]) -> Option<u64> {
     name.try_into().ok().map(u64::from_be_bytes)

@@ -1,0 +1,113 @@
+//! Learns of a seal or a new era, saves it, and brings the data folder into line at the next start.
+
+use std::{convert::Infallible, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_macros::select;
+use harbormint_disk::{Partition, Quarantine, Register};
+use harbormint_ordering as ordering;
+use harbormint_protocol::{Eras, Federation};
+use harbormint_reserve::Board;
+use tokio::sync::{mpsc, watch};
+
+use crate::{
+    Error, RunFile, Runtime, checkpoint::shelf, guardian::Guardian, lifecycle::lineage,
+    limits::BOARD_INTERVAL, lost_history,
+};
+
+/// The era of a data folder.
+pub(crate) struct EraFile {
+    register: Register<Saved>,
+    pub eras: Eras,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Saved {
+    eras: Eras,
+    /// Set while the other files are still those of an earlier era.
+    handover: Option<Handover>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Handover {
+    /// The last block of that era.
+    height: u64,
+    /// See [`ordering::hand_over`].
+    is_new_voter: bool,
+}
+
+impl EraFile {
+    /// Reads it, and finishes any handover. No checkpoint, segment or vote may be open yet.
+    pub async fn open(
+        context: &impl Runtime,
+        quarantine: &Quarantine,
+        federation: &Federation,
+        run_file: &RunFile,
+    ) -> Result<Self, Error> {
+        let mut register = Register::open(context, quarantine, Partition::STATE, "era").await?;
+        let Saved { eras, handover } =
+            register.get().map_err(Error::EraLost)?.cloned().unwrap_or_default();
+        // The file would let a backup of this folder open in the era that has ended.
+        if eras.is_sealed() || handover.is_some() {
+            run_file.clear()?;
+        }
+        if let Some(Handover { height, is_new_voter }) = handover {
+            shelf::set_aside_void(context, quarantine, federation, &eras).await?;
+            lineage::forget_above(context, quarantine, height).await?;
+            lost_history::end_halt_before(context, quarantine, eras.start()).await?;
+            ordering::hand_over(context.child("handover"), quarantine, height, is_new_voter)
+                .await?;
+            register.set(context, Saved { eras: eras.clone(), handover: None }).await?;
+            tracing::info!(
+                era = eras.restarts().count(),
+                height,
+                "the data folder is in a new era"
+            );
+        }
+        Ok(Self { register, eras })
+    }
+
+    /// Ends with [`Error::Handover`] once the reserve or a peer has shown a later step.
+    pub async fn follow<E: Runtime>(
+        mut self,
+        guardian: Arc<Guardian<E>>,
+        reserve: impl Board,
+        ordering: watch::Receiver<ordering::Status>,
+        mut shown: mpsc::Receiver<Eras>,
+    ) -> Result<Infallible, Error> {
+        let eras = select! {
+            eras = from_reserve(&guardian, reserve) => eras,
+            eras = shown.recv() => eras.ok_or(Error::Stopped)?,
+        };
+        // A folder that is older than the new era is at worst a backup, which the probe notices. An
+        // empty one that never saw the seal alone may replace a folder that has voted in the new era.
+        let is_new_voter = self.eras.is_sealed() || !ordering.borrow().lost_disk;
+        let end = eras.restarts().find(|restart| restart.previous == self.eras.current());
+        let handover = end.map(|end| Handover { height: end.height, is_new_voter });
+        let (era, sealed) = (eras.restarts().count(), eras.is_sealed());
+        self.register.set(&guardian.context, Saved { eras, handover }).await?;
+        tracing::warn!(era, sealed, "the operators have ended or begun an era: starting again");
+        Err(Error::Handover)
+    }
+}
+
+/// Returns once the reserve is ahead of this guardian, and reminds it whenever it is behind.
+async fn from_reserve<E: Runtime>(guardian: &Guardian<E>, reserve: impl Board) -> Eras {
+    let Guardian { context, federation, eras: ours, .. } = guardian;
+    loop {
+        match guardian.ask_reserve(reserve.minutes()).await.map(|minutes| minutes.eras) {
+            Ok(theirs) if theirs.extends(ours, federation) => return theirs,
+            Ok(theirs) if ours.extends(&theirs, federation) => {
+                // The next round finds out whether that has worked.
+                let _ = guardian.ask_reserve(reserve.remind(ours.clone())).await;
+            }
+            Ok(theirs) if !theirs.agrees_with(ours) => {
+                tracing::error!(
+                    "the reserve names another restart than this guardian has followed"
+                );
+            }
+            _ => {}
+        }
+        context.sleep(BOARD_INTERVAL).await;
+    }
+}

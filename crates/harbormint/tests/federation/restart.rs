@@ -1,0 +1,397 @@
+//! Operators reopen a mint with `harbormint recover`, by "A signed restart" in `docs/operating.md`.
+//!
+//! A W- or V-number names the wrong variant of the rules, in `lab/models`, that a story refutes.
+
+use std::{
+    ops::Range,
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::{Duration, Instant},
+};
+
+use harbormint_client::Issued;
+use harbormint_guardian::{Phase, Wait};
+use harbormint_protocol::{EpochRules, OwnedNote, Query, Request};
+use harbormint_reserve::{Board, RowKeeper};
+use harbormint_testkit::local::{Local, Node};
+use tokio::{task::JoinHandle, time::sleep};
+
+use crate::{
+    backups::{GATEWAY, change_reserve, empty, log, lose_gateway},
+    gate::{assert_closed, load, reboot, save, secure, start, stop, wait_at_gate},
+    harness::{Member, PATIENCE, PROGRAM, guardian, issued, with_federation, with_rules},
+    shell::wait_until,
+};
+
+/// An empty guardian needs a checkpoint, its segments and some blocks.
+const SHORT_EPOCHS: EpochRules =
+    EpochRules { blocks_max: 5, batch_bytes_max: 1 << 20, segment_entries_min: 10 };
+
+#[test]
+fn three_disks_of_seven_are_lost_under_load() {
+    lose_under_load(3);
+}
+
+/// The three that are left include a signer of every receipt, whether or not a row holds it (W13).
+#[test]
+fn four_disks_of_seven_are_lost_under_load() {
+    lose_under_load(4);
+}
+
+fn lose_under_load(count: u8) {
+    with_rules(7, SHORT_EPOCHS, async |local, member| {
+        let traffic = Traffic::start(&member).await;
+        pass_epochs(local, 6, 3);
+        stop(local, 0..7);
+        lose(local, 0..count);
+        start(local, 0..7);
+        restart(local, 0, 0..5, "");
+        pass_epochs(local, 0, 2);
+        traffic.check(local, &member).await;
+    });
+}
+
+#[test]
+fn six_disks_of_seven_are_lost_and_then_six_again() {
+    with_rules(7, SHORT_EPOCHS, async |local, member| {
+        let mut history = History::begin(&member).await;
+        for (era, lost) in [0..6, 1..7].into_iter().enumerate() {
+            history.extend(&member, 17).await;
+            secure(local, &member).await;
+            let before = local.settled_status().unwrap().mark;
+            lose(local, lost.clone());
+            start(local, lost.clone());
+            assert_closed(local, &member, lost, &history.spent).await;
+            restart(local, era, 1..6, "");
+            assert_eq!(local.settled_status().unwrap().mark, before);
+            history.check(&member).await;
+        }
+        history.extend(&member, 1).await;
+    });
+}
+
+/// W14. The backups look whole, and only the rows know better.
+#[test]
+fn a_restart_below_the_rows_is_refused_and_the_true_folders_still_reopen_the_mint() {
+    with_federation(4, async |local, member| {
+        let mut history = History::begin(&member).await;
+        stop(local, 0..4);
+        save(local, 0..4, "old");
+        start(local, 0..4);
+        history.extend(&member, 1).await;
+        local.start_all().unwrap();
+        secure(local, &member).await;
+        stop(local, 0..4);
+        save(local, 0..4, "true");
+        load(local, 0..4, "old");
+        start(local, 0..4);
+        for operator in 0..4 {
+            insist(local, operator, "seal 0", "no ledger reaches the reserve's rows").unwrap_err();
+            insist(local, operator, "restart 0 --accept-loss", "not sealed yet").unwrap_err();
+        }
+        local.kill(Node::Reserve).unwrap();
+        insist(local, 0, "seal 0", "without the reserve").unwrap_err();
+
+        stop(local, 0..4);
+        load(local, 0..4, "true");
+        local.start_all().unwrap();
+        history.check(&member).await;
+    });
+}
+
+/// V2 and V3.
+#[test]
+fn fewer_than_t_operators_close_nothing_and_a_seal_that_was_left_can_be_finished() {
+    with_federation(4, async |local, member| {
+        let mut history = History::begin(&member).await;
+        for (operator, step) in [(0, "seal 0"), (1, "seal 0"), (0, "withdraw"), (2, "seal 0")] {
+            recover(local, operator, step).unwrap();
+        }
+        insist(local, 3, "", "2 of the 3 approvals that it needs: 1, 2.").unwrap();
+        insist(local, 3, "seal 1", "the mint is in era 0").unwrap_err();
+        stop(local, 0..4);
+        reboot(local, 0..4);
+        local.start_all().unwrap();
+        history.extend(&member, 1).await;
+
+        // W15 and V4: folders from before the seal open neither on the rows nor on their run files.
+        stop(local, 0..4);
+        save(local, 0..4, "unsealed");
+        start(local, 0..4);
+        insist(local, 3, "seal 0", "Era 0 is sealed").unwrap();
+        wait_at_gate(local, 0..4, |wait| wait == Wait::Restart);
+        assert!(member.reserve.rows().await.unwrap().is_frozen);
+        stop(local, 0..3);
+        load(local, 0..3, "unsealed");
+        local.kill(Node::Reserve).unwrap();
+        stop(local, 3..4);
+        start(local, 0..3);
+        assert_closed(local, &member, 0..3, &history.spent).await;
+
+        local.start(Node::Reserve).unwrap();
+        start(local, 3..4);
+        restart(local, 0, 0..4, "");
+        history.check(&member).await;
+    });
+}
+
+/// W12. Receipts are made until the very moment at which each guardian seals.
+#[test]
+fn an_open_mint_is_restarted_twice_under_load_and_loses_nothing() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let traffic = Traffic::start(&member).await;
+        (0..2).for_each(|era| restart(local, era, 0..3, ""));
+        pass_epochs(local, 0, 2);
+        traffic.check(local, &member).await;
+    });
+}
+
+#[test]
+fn every_server_is_killed_after_each_step_of_each_operator() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let traffic = Traffic::start(&member).await;
+        pass_epochs(local, 3, 2);
+        lose(local, 0..2);
+        start(local, 0..2);
+        for (step, outcome) in [("seal 0", "Era 0 is sealed"), ("restart 0", "Era 1 has begun")] {
+            for operator in (0..3).cycle() {
+                let said = insist(local, operator, step, "Signed").unwrap();
+                for _ in 0..3 {
+                    sleep(Duration::from_millis(rand::random_range(0..300))).await;
+                    let servers = local.guardians().chain([Node::Reserve]);
+                    servers.for_each(|node| local.restart(node).unwrap());
+                }
+                if said.contains(outcome) {
+                    break;
+                }
+            }
+        }
+        local.start_all().unwrap();
+        traffic.check(local, &member).await;
+    });
+}
+
+/// V5 and V6.
+#[test]
+fn backups_from_before_a_restart_revive_nothing_and_late_guardians_need_no_reserve() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let mut history = History::begin(&member).await;
+        stop(local, 0..4);
+        save(local, 0..4, "old");
+        start(local, 0..3);
+        restart(local, 0, 0..3, "");
+        history.extend(&member, 12).await;
+
+        local.kill(Node::Reserve).unwrap();
+        let late: fn(&mut Local) = |_| ();
+        for mishap in [late, |local| lose(local, 3..4), |local| load(local, 3..4, "old")] {
+            stop(local, 3..4);
+            mishap(local);
+            start(local, 3..4);
+            local.wait_until_ready(guardian(3)).unwrap();
+            stop(local, 0..1);
+            history.extend(&member, 1).await;
+            start(local, 0..1);
+            local.wait_until_ready(guardian(0)).unwrap();
+        }
+
+        // The guardians remind a reserve that has forgotten the restart.
+        local.start_all().unwrap();
+        change_reserve(local, "DELETE FROM eras");
+        local.start_all().unwrap();
+        while member.reserve.minutes().await.unwrap().eras.restarts().count() == 0 {
+            sleep(Duration::from_millis(20)).await;
+        }
+
+        stop(local, 0..4);
+        save(local, 0..4, "true");
+        load(local, 0..4, "old");
+        lose_gateway(local);
+        start(local, 0..4);
+        assert_closed(local, &member, 0..4, &history.spent[..1]).await;
+        stop(local, 0..4);
+        load(local, 0..4, "true");
+        local.start_all().unwrap();
+        history.check(&member).await;
+    });
+}
+
+/// The reserve is down, so no row holds the last receipts. Their only ledger turns up too late.
+#[test]
+fn a_loss_beyond_the_rows_halts_the_new_era_until_the_operators_accept_it() {
+    with_rules(4, SHORT_EPOCHS, async |local, member| {
+        let mut kept = History::begin(&member).await;
+        let mut lost = History::begin(&member).await;
+        secure(local, &member).await;
+        local.kill(Node::Reserve).unwrap();
+        let height = |node| local.status(node).unwrap().height;
+        let secured = local.guardians().map(height).max().unwrap();
+        wait_until(|| height(guardian(0)) >= secured);
+        stop(local, 0..1);
+        lost.extend(&member, 12).await;
+        wait_until(|| local.status(guardian(3)).is_ok_and(|it| it.certified_epoch >= 2));
+        lose_gateway(local);
+        stop(local, 1..4);
+        lose(local, 1..3);
+        local.start(Node::Reserve).unwrap();
+        start(local, 0..3);
+        restart(local, 0, 0..3, "");
+
+        let receipt = lost.served.last().unwrap().1.receipt.clone();
+        let show = Query::Show(Box::new(receipt.clone().into()));
+        let is_halted = |node| matches!(local.status(node).unwrap().phase, Phase::Halted { .. });
+        wait_until(|| (0..3).map(guardian).all(is_halted));
+        (0..3).for_each(|operator| drop(recover(local, operator, "seal 1").unwrap()));
+        insist(local, 0, "restart 1", "add `--accept-loss`").unwrap_err();
+        restart(local, 1, 0..3, "--accept-loss");
+
+        start(local, 3..4);
+        local.start_all().unwrap();
+        for id in local.federation().guardian_ids() {
+            let mut line = member.line(id).await;
+            line.tell(show.clone()).await;
+            assert_eq!(line.drain().await, []);
+        }
+        for aside in ["damaged-checkpoints", "damaged-ordering-log", "damaged-ordering-votes"] {
+            assert!(local.layout().data(guardian(3)).join(aside).is_dir(), "{aside}");
+        }
+        stop(local, 0..1);
+        kept.extend(&member, 12).await;
+        kept.check(&member).await;
+        assert!(kept.served[0].1.receipt.fact.position > receipt.fact.position);
+        assert!(!log(local, guardian(3)).contains("halting"));
+        local.wait_until_ready(GATEWAY).unwrap();
+    });
+}
+
+/// These operators take the guide's steps. Returns once every running guardian is in the new era,
+/// and serves or has halted there.
+pub fn restart(local: &mut Local, era: usize, operators: Range<u8>, flags: &str) {
+    let (seal, restart) = (format!("seal {era}"), format!("restart {era} {flags}"));
+    for operator in operators.clone() {
+        wait_until(|| recover(local, operator, &seal).is_ok());
+    }
+    let began = Instant::now();
+    for operator in operators.cycle() {
+        match recover(local, operator, &restart) {
+            Ok(said) if said.contains("has begun") => break,
+            said => assert!(began.elapsed() < PATIENCE, "{said:?}"),
+        }
+        local.check_running().unwrap();
+    }
+    for node in local.guardians().filter(|node| local.pid(*node).is_some()) {
+        let has_halted = || {
+            log(local, node).rsplit_once("in a new era").is_some_and(|it| it.1.contains("halting"))
+        };
+        let is_new = || log(local, node).contains(&format!("in a new era era={}", era + 1));
+        wait_until(|| is_new() && (local.get(node, "/ready").is_ok() || has_halted()));
+    }
+}
+
+/// What `harbormint recover` prints, as `Err` if it fails.
+fn recover(local: &Local, operator: u8, step: &str) -> Result<String, String> {
+    let mut command = Command::new(PROGRAM);
+    command.arg("recover").args(step.split_whitespace());
+    let output =
+        command.arg("--keys").arg(local.layout().keys(guardian(operator))).output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    if output.status.success() { Ok(said) } else { Err(said) }
+}
+
+/// Repeats a step until it prints `words`.
+fn insist(local: &Local, operator: u8, step: &str, words: &str) -> Result<String, String> {
+    let began = Instant::now();
+    loop {
+        let outcome = recover(local, operator, step);
+        let (Ok(said) | Err(said)) = &outcome;
+        if said.contains(words) {
+            return outcome;
+        }
+        assert!(began.elapsed() < PATIENCE, "{said}");
+    }
+}
+
+fn lose(local: &mut Local, numbers: Range<u8>) {
+    stop(local, numbers.clone());
+    empty(local, numbers.clone());
+    reboot(local, numbers);
+}
+
+/// Waits until a guardian has certified so many more checkpoints.
+fn pass_epochs(local: &Local, number: u8, count: usize) {
+    let certified = || local.status(guardian(number)).unwrap().certified_epoch;
+    for _ in 0..count {
+        let before = certified();
+        wait_until(|| certified() > before);
+    }
+}
+
+/// One note, reissued again and again, with every receipt.
+struct History {
+    notes: Vec<OwnedNote>,
+    spent: Vec<OwnedNote>,
+    served: Vec<(Arc<Request>, Issued)>,
+}
+
+impl History {
+    async fn begin(member: &Member) -> Self {
+        Self { notes: member.deposit(&[3]).await, spent: Vec::new(), served: Vec::new() }
+    }
+
+    async fn extend(&mut self, member: &Member, requests: usize) {
+        for _ in 0..requests {
+            let draft = member.replacing(&self.notes);
+            let request = draft.spend(&self.notes);
+            let issued = member.accepted(&request).await;
+            let notes = draft.notes(&issued.signatures).unwrap();
+            self.spent.extend(std::mem::replace(&mut self.notes, notes));
+            self.served.push((request, issued));
+        }
+    }
+
+    /// Each request gets the same receipt and notes again, and no note is spent a second time.
+    async fn check(&self, member: &Member) {
+        assert!(!self.served.is_empty());
+        for (request, first) in &self.served {
+            let again = member.accepted(request).await;
+            assert_eq!(
+                (again.receipt.fact, &again.signatures),
+                (first.receipt.fact, &first.signatures)
+            );
+        }
+        for note in self.spent.chunks(1) {
+            assert!(issued(member.submit(&member.replacing(note).spend(note)).await).is_none());
+        }
+    }
+}
+
+/// Members who go on spending, whatever happens to the mint.
+struct Traffic(Arc<AtomicBool>, Vec<JoinHandle<History>>);
+
+impl Traffic {
+    async fn start(member: &Member) -> Self {
+        let mut traffic = Self(Arc::default(), Vec::new());
+        for _ in 0..4 {
+            let mut history = History::begin(member).await;
+            let (member, is_over) = (member.clone(), traffic.0.clone());
+            traffic.1.push(tokio::spawn(async move {
+                while !is_over.load(SeqCst) {
+                    history.extend(&member, 1).await;
+                }
+                history
+            }));
+        }
+        traffic
+    }
+
+    async fn check(self, local: &mut Local, member: &Member) {
+        self.0.store(true, SeqCst);
+        for history in self.1 {
+            history.await.unwrap().check(member).await;
+        }
+        local.settled_status().unwrap();
+    }
+}
