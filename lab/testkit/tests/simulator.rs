@@ -77,6 +77,11 @@ fn more_than_f_backups_answer_nobody_and_the_true_disks_reopen_the_mint() {
 }
 
 #[test]
+fn a_signed_restart_keeps_every_answer_through_crashes_and_partitions() {
+    endure(Ordeal::Eras, 0..5, "all are live after a signed restart");
+}
+
+#[test]
 fn nobody_is_answered_during_a_slow_replay() {
     endure(Ordeal::SlowReplay, 0..4, "fault: CrashOne");
 }

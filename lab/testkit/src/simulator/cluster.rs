@@ -19,6 +19,7 @@ use tracing::info;
 use super::{
     Log,
     omissions::Omissions,
+    operators::Operators,
     reserve::RemoteReserve,
     runtime::{Context, Image, Machine, MachineId, Network, Stop},
     scenario::Scenario,
@@ -34,6 +35,8 @@ pub(super) struct Cluster {
     pub network: Arc<Network>,
     pub reserve: RemoteReserve,
     pub omissions: Omissions,
+    /// While they restart the mint, no further disk is harmed.
+    pub operators: Option<Operators>,
     machines: Vec<Machine>,
     setups: Vec<Setup<RemoteReserve>>,
     backups: Vec<Vec<Image>>,
@@ -134,6 +137,7 @@ impl Cluster {
             network,
             reserve,
             omissions: Omissions::default(),
+            operators: None,
             machines,
             setups,
             backups,
@@ -177,8 +181,12 @@ impl Cluster {
 
     /// The guardians that can be made faulty without there being more than f.
     pub fn expendable(&self) -> impl Iterator<Item = GuardianId> {
-        let has_room = self.faulty.len() < self.federation.f();
+        let has_room = self.faulty.len() < self.federation.f() && self.operators.is_none();
         self.federation.guardian_ids().filter(move |id| has_room || self.faulty.contains_key(id))
+    }
+
+    pub fn setup(&self, guardian: GuardianId) -> &Setup<RemoteReserve> {
+        &self.setups[guardian.index()]
     }
 
     pub fn status(&self, guardian: GuardianId) -> Option<Status> {
@@ -231,6 +239,7 @@ impl Cluster {
 
     /// Restarts guardians that a failing disk stopped. Any other exit fails the run, even a cheat's.
     pub fn supervise(&mut self) -> Result<(), String> {
+        self.run_operators();
         for id in self.machines() {
             self.observe(id);
             if self.is_wrongly_recovering(GuardianId(id)) {
@@ -242,7 +251,7 @@ impl Cluster {
             let Some(why) = self.machine(id).exit() else { continue };
             // A failing disk is to stop a guardian with a message.
             let is_excused = self.machine(id).disk.has_failed() && !why.starts_with("panicked");
-            if !is_excused {
+            if !is_excused && why != guardian::Error::Handover.to_string() {
                 return Err(format!("machine {id} stopped: {why}"));
             }
             info!(machine = id, why, "a guardian stopped, and is restarted");
@@ -277,6 +286,12 @@ impl Cluster {
         self.mark(guardian, Faultiness::Unaware(loss));
     }
 
+    /// Leaves `guardian` switched off, with an empty disk that only a signed restart makes up for.
+    pub fn wipe(&mut self, guardian: GuardianId) {
+        self.lose_disk(guardian, &Image::default(), Loss::Evident);
+        self.faulty.remove(&guardian);
+    }
+
     /// Undoes [`Self::lose_disk`], given the `image` that the disk had then.
     pub fn give_disk_back(&mut self, guardian: GuardianId, image: &Image) {
         self.stop(guardian.0, Stop::PowerCut);
@@ -288,7 +303,9 @@ impl Cluster {
     pub fn is_untroubled(&self) -> bool {
         let is_live =
             |id| self.status(id).is_some_and(|it| it.phase == Phase::Live && it.height > 0);
-        self.faulty.is_empty() && self.federation.guardian_ids().all(is_live)
+        self.faulty.is_empty()
+            && self.operators.is_none()
+            && self.federation.guardian_ids().all(is_live)
     }
 
     /// Damages one of `guardian`'s segments, if it has one.
@@ -350,7 +367,7 @@ impl Cluster {
         {
             self.log.record(match &*conviction.misconduct {
                 Misconduct::Statement(proof) => Event::Proof(proof.clone()),
-                Misconduct::Ordering(Evidence::DoubleVote(_))
+                Misconduct::Ordering(Evidence::DoubleVote(_) | Evidence::LaterDoubleVote(..))
                     if self.forgetful.contains(&conviction.guardian) =>
                 {
                     info!(guardian = %conviction.guardian, "a forgetful guardian voted twice");
@@ -390,6 +407,7 @@ impl Cluster {
     /// More than f such mistakes after one power cut would halt the mint for good.
     fn is_wrongly_recovering(&self, guardian: GuardianId) -> bool {
         guardian.index() < self.federation.n()
+            && self.operators.is_none()
             && self.faulty.get(&guardian).is_none_or(|faultiness| *faultiness == Faultiness::Rotten)
             && self.status(guardian).is_some_and(|status| status.phase == Phase::Recovering)
     }

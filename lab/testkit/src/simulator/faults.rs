@@ -81,6 +81,8 @@ pub enum Fault {
     /// More than f go back to copies that lack a secured block. None of them may answer until its
     /// true disk is back.
     RollbackBeyondF,
+    /// Up to all disks but one are lost, and t operators seal the era and begin another.
+    SignedRestart,
     /// f keys run twice, and the rest are split for good: t machines on one side, and all others
     /// on the other. With any quorum short of t, both sides can go on. It needs all f to itself.
     SplitBrain,
@@ -329,6 +331,10 @@ impl<'a> Storm<'a> {
             Fault::RollbackBeyondF => {
                 (self.agenda.is_empty() && cluster.is_untroubled()).then_some(())?;
                 self.copy_more_than_f(cluster);
+            }
+            Fault::SignedRestart => {
+                cluster.is_untroubled().then_some(())?;
+                self.begin_restart(cluster);
             }
             Fault::SplitBrain => self.split_brain(cluster)?,
         }

@@ -10,6 +10,7 @@ mod coverage;
 mod faults;
 mod members;
 mod omissions;
+mod operators;
 mod ordeal;
 mod prober;
 mod reserve;

@@ -42,6 +42,8 @@ pub enum Ordeal {
     MissingFolder,
     /// More than f go back to copies together, until their true disks are put back.
     Backups,
+    /// Operators restart the mint, while guardians crash, links break and old disks come back.
+    Eras,
     /// Wall clocks leap by up to a day, again and again. In odd seeds guardians restart as well.
     Leaps,
     /// The first leader shows single guardians false blocks, in a mint that is nearly idle.
@@ -160,6 +162,25 @@ impl Ordeal {
             }
             Self::MissingFolder => orderly(seed, Fault::FolderLostByAll),
             Self::Backups => orderly(seed, Fault::RollbackBeyondF),
+            Self::Eras => {
+                let troubles = [
+                    [Fault::CrashOne, Fault::CrashAll],
+                    [Fault::CrashLoop, Fault::CrashAllUnsynced],
+                    [Fault::Partition, Fault::ReserveDown],
+                    [Fault::OldDisk, Fault::EmptyDisk],
+                    [Fault::FullDisk, Fault::FailedSync],
+                ];
+                let faults = [[Fault::SignedRestart; 2], troubles[seed as usize % 5]].concat();
+                let n = [4, 4, 7][seed as usize % 3];
+                Scenario {
+                    n,
+                    faults,
+                    storm: ms(20_000),
+                    fault_gap: ms(700),
+                    errands: 50,
+                    ..plain(seed)
+                }
+            }
             Self::SlowReplay => Scenario {
                 epochs: EpochRules {
                     blocks_max: 32,

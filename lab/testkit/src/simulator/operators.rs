@@ -1,0 +1,85 @@
+//! Any number of disks are lost, and the operators take the steps of `harbormint recover`.
+
+use std::collections::BTreeMap;
+
+use futures::FutureExt;
+use harbormint_guardian::{
+    Phase,
+    era::{Choices, Survey},
+};
+use harbormint_protocol::{Era, GuardianId};
+use harbormint_reserve::{Board, Error, RowKeeper};
+use rand::{RngExt, seq::IteratorRandom};
+use tracing::info;
+
+use super::{cluster::Cluster, faults::Storm};
+
+/// A restart that is under way.
+#[derive(Clone)]
+pub(super) struct Operators {
+    /// The era that they are ending.
+    era: Era,
+    /// Just t of them take part.
+    signers: Vec<GuardianId>,
+}
+
+impl Storm<'_> {
+    /// Empties some disks, or none. The longest ledger survives, since the record is checked as
+    /// strictly as ever: all that any guardian has told a client must stay true.
+    pub fn begin_restart(&mut self, cluster: &mut Cluster) {
+        let (ids, n) = (Vec::from_iter(cluster.federation.guardian_ids()), cluster.federation.n());
+        let length = |id: &GuardianId| cluster.status(*id).map(|it| (it.mark.position, it.height));
+        let longest = ids.iter().copied().max_by_key(length);
+        let (others, count) =
+            (ids.iter().filter(|id| Some(**id) != longest), self.rng.random_range(0..n));
+        for &guardian in others.sample(&mut self.rng, count) {
+            cluster.wipe(guardian);
+            cluster.start(guardian.0);
+        }
+        let era = ready(cluster.reserve.local.minutes()).eras.current();
+        let signers = ids.into_iter().sample(&mut self.rng, cluster.federation.t());
+        cluster.operators = Some(Operators { era, signers });
+    }
+}
+
+impl Cluster {
+    /// Lets one operator sign, once every guardian answers.
+    pub fn run_operators(&mut self) {
+        let Some(Operators { era, signers }) = self.operators.clone() else { return };
+        let (federation, reserve) = (self.federation.clone(), &self.reserve.local);
+        let inventory = |id| Some((id, self.status(id).and(self.setup(id).monitor.inventory())?));
+        let inventories: Option<BTreeMap<_, _>> =
+            federation.guardian_ids().map(inventory).collect();
+        let Some(inventories) = inventories else { return };
+        let minutes = ready(reserve.minutes());
+        let is_informed = |it: &harbormint_guardian::era::Inventory| {
+            (it.era, it.is_sealed) == (minutes.eras.current(), minutes.eras.is_sealed())
+        };
+        if !inventories.values().all(is_informed) {
+            return;
+        }
+        if minutes.eras.current() != era {
+            if self.honest().all(|id| self.status(id).is_some_and(|it| it.phase == Phase::Live)) {
+                info!("all are live after a signed restart");
+                self.operators = None;
+            }
+            return;
+        }
+        let survey =
+            Survey::new(&federation, minutes.eras.clone(), &ready(reserve.rows()), inventories);
+        for id in signers {
+            let motion = match minutes.eras.is_sealed() {
+                true => survey.restart(id, &Choices::default()).ok(),
+                false => survey.seal().ok(),
+            };
+            if motion.is_some() && minutes.approval_of(id).is_none_or(|it| it.motion != motion) {
+                let approval = minutes.next_approval(&federation, &self.setup(id).keys, motion);
+                return ready(reserve.approve(approval.expect("the keys are a guardian's")));
+            }
+        }
+    }
+}
+
+fn ready<T>(call: impl Future<Output = Result<T, Error>>) -> T {
+    call.now_or_never().and_then(Result::ok).expect("the reserve is local")
+}
