@@ -25,11 +25,6 @@ pub fn fails(bug: u32, symptom: &str, test: impl FnOnce()) {
     record(bug, "failed as expected");
 }
 
-/// Runs a test whose failure depends on chance or on real time. It never fails.
-pub fn may_fail(bug: u32, test: impl FnOnce()) {
-    record(bug, if failure(test).is_some() { "failed as expected" } else { "passed by chance" });
-}
-
 fn failure(test: impl FnOnce()) -> Option<String> {
     let panic = catch_unwind(AssertUnwindSafe(test)).err()?;
     let text = panic.downcast_ref::<String>().map(String::as_str);

@@ -79,7 +79,8 @@ impl Survey {
         }
         let rows = rows.rows.iter().filter(|row| row.verify(federation));
         let heights = rows.map(|row| row.block.height()).chain(eras.restarts().map(|it| it.height));
-        let secured_height = heights.max().unwrap_or(0);
+        // No empty ledger is ever restarted, even if the rows are gone too.
+        let secured_height = heights.max().unwrap_or(1);
         Self { quorum: federation.t(), eras, secured_height, inventories }
     }
 

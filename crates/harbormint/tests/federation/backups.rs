@@ -18,6 +18,7 @@ use harbormint_testkit::local::{Local, Node};
 use crate::{
     harness::{Member, PATIENCE, PROGRAM, guardian, payout, with_federation},
     line::Heard,
+    restart::restart,
     shell::{Shell, wait_until},
 };
 
@@ -118,6 +119,12 @@ fn five_untouched_folders_lead_back_if_those_that_ran_beside_the_restored_are_em
         let notes = halt_five_beside_two(local, &member).await;
         put_back(local, 0..5, "right");
         empty(local, 5..7);
+        start_guardians(local);
+        let is_spoiled = || log(local, guardian(1)).contains("this disk is empty or old");
+        wait_until(|| {
+            is_spoiled() || local.guardians().all(|node| local.get(node, "/ready").is_ok())
+        });
+        assert!(!is_spoiled(), "a true folder was taken for old");
         assert_the_way_leads_back(local, &member, &notes).await;
     });
 }
@@ -125,13 +132,13 @@ fn five_untouched_folders_lead_back_if_those_that_ran_beside_the_restored_are_em
 /// Six whole ledgers are left, but two of them lie beside the votes of the false history.
 #[test]
 fn four_untouched_folders_and_two_that_ran_beside_the_restored_lead_back() {
-    harbormint_known_bug::may_fail(107, || {
-        with_federation(7, async |local, member| {
-            let notes = halt_five_beside_two(local, &member).await;
-            put_back(local, 1..5, "right");
-            empty(local, 0..1);
-            assert_the_way_leads_back(local, &member, &notes).await;
-        });
+    with_federation(7, async |local, member| {
+        let notes = halt_five_beside_two(local, &member).await;
+        put_back(local, 1..5, "right");
+        empty(local, 0..1);
+        start_guardians(local);
+        restart(local, 0, 2..7, "");
+        assert_the_way_leads_back(local, &member, &notes).await;
     });
 }
 
@@ -174,10 +181,6 @@ async fn halt_five_beside_two(local: &mut Local, member: &Member) -> Vec<OwnedNo
 }
 
 async fn assert_the_way_leads_back(local: &mut Local, member: &Member, notes: &[OwnedNote]) {
-    start_guardians(local);
-    let is_spoiled = || log(local, guardian(1)).contains("this disk is empty or old");
-    wait_until(|| is_spoiled() || local.guardians().all(|node| local.get(node, "/ready").is_ok()));
-    assert!(!is_spoiled(), "a true folder was taken for old");
     assert_eq!(member.are_spent(notes).await, [true, false]);
     member.reissue(&notes[1..]).await;
 
@@ -350,12 +353,12 @@ fn a_halt_for_a_members_receipt_stays_on_another_history() {
 /// A member's receipt comes without its summary, so the ledger has no key to look it up by.
 #[test]
 fn a_halt_for_a_members_receipt_ends_with_the_true_history() {
-    harbormint_known_bug::may_fail(109, || {
-        with_federation(4, async |local, member| {
-            let notes = halt_one_and_start_on(local, &member, "right").await;
-            assert!(log(local, guardian(0)).contains("the halt is over"), "it stays halted");
-            assert_eq!(member.are_spent(&notes).await, [true, false]);
-        });
+    with_federation(4, async |local, member| {
+        let notes = halt_one_and_start_on(local, &member, "right").await;
+        restart(local, 0, 0..3, "--without 0");
+        assert!(log(local, guardian(0)).contains("the halt is over"), "it stays halted");
+        local.kill(guardian(1)).unwrap();
+        assert_eq!(member.are_spent(&notes).await, [true, false]);
     });
 }
 

@@ -14,7 +14,7 @@ use std::{
 
 use harbormint_client::Issued;
 use harbormint_guardian::{Phase, Wait};
-use harbormint_protocol::{EpochRules, OwnedNote, Query, Request};
+use harbormint_protocol::{EpochRules, GuardianId, OwnedNote, Query, Request};
 use harbormint_reserve::{Board, RowKeeper};
 use harbormint_testkit::local::{Local, Node};
 use tokio::{task::JoinHandle, time::sleep};
@@ -242,6 +242,8 @@ fn a_loss_beyond_the_rows_halts_the_new_era_until_the_operators_accept_it() {
 
         let receipt = lost.served.last().unwrap().1.receipt.clone();
         let show = Query::Show(Box::new(receipt.clone().into()));
+        let mut line = member.line(GuardianId(0)).await;
+        line.tell(show.clone()).await;
         let is_halted = |node| matches!(local.status(node).unwrap().phase, Phase::Halted { .. });
         wait_until(|| (0..3).map(guardian).all(is_halted));
         (0..3).for_each(|operator| drop(recover(local, operator, "seal 1").unwrap()));
