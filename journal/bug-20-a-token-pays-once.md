@@ -1,6 +1,6 @@
 # Bug 20: One token pays two tills that share words
 
-**Partly mended.** All that is left is a locked token that is shown offline to a copy of a browser's data, or of a whole disk.
+**Mended.** A locked token that is taken offline is no longer called final, since an exact copy may have taken it too.
 
 ## How it showed
 
@@ -69,7 +69,7 @@ A wallet in the lower layer of two overlays, as in two containers from one image
 It costs three more syncs for each locked token, and version 4 of the wallet's files. A wallet that is moved to another disk gets a new address, as does one on a file system that does not keep its inodes.
 
 **What is left** is a copy that nothing on the device can tell from the original: an image or snapshot of a whole file system, or a browser's data, where a page sees only what it has stored. Such a copy has the same inputs as the
-original had, so it must give the same answer, and refusing in both would end offline payments. A restore ends it. The test of this in `web/test/tills.test.ts` is expected to fail.
+original had, so it must give the same answer, and refusing in both would end offline payments. We first kept the word "final" and listed this as open. But the word was the fault. The wallets now say "only you can spend it", and call the payment final once it is reissued, which pays one copy.
 
 ## The web wallet
 

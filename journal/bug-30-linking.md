@@ -1,6 +1,7 @@
 # Bug 30: The wallets' habits link issue and spend
 
-**Partly mended.**
+**Mended, but for amounts, which are a limit of the design.** [Restore notices and payout accounts](wallet-defaults.md) have replaced the sentinel and the one account that this entry describes.
+We retired the expected failure `redeeming_all_the_rest_shows_nothing_of_what_was_paid`, which no wallet with fixed denominations can pass. Another test still holds its figure, 99 in 100.
 
 ## How it showed, and the fix
 
@@ -55,8 +56,6 @@ Under a fee, more padding or a redemption's change would spend the member's mone
 [Security](../docs/security.md#what-can-still-be-learned) has the list.
 
 ## The web wallet
-
-**Partly mended.**
 
 The web wallet chooses notes and counters by the same rules. `web/browser-test/privacy.test.ts` holds the requests that it really sends to `docs/wallet-vectors.txt`, and checks padding and that spent tokens make it use no tag again. So the figures of the experiment hold for it too. Every request for notes has a salt, as in the command-line wallet.
 

@@ -7,6 +7,8 @@ sentence that either wallet shows, and asked how the wallet knows it.
 
 ## Noticing a restore
 
+[Restore notices](wallet-defaults.md#noticing-a-restore) have since replaced this.
+
 A wallet cannot learn of a restore without asking the mint something, and every question shows something.
 
 | ask about | |

@@ -89,7 +89,12 @@ impl Wallet {
         amount: Amount,
     ) -> Result<SigningKey, Error> {
         let (keys, fee) = (self.account_keys()?, network.transfer_fee().await?);
-        let held = at_once(keys.iter().map(|key| network.balance(account_of(key)))).await?;
+        let balance = |key| network.balance(account_of(key));
+        let mut held = vec![balance(&keys[0]).await?];
+        // To ask about the others shows the reserve's keeper that they are one member's.
+        if funding(&held, amount, fee).is_err() {
+            held.extend(at_once(keys[1..].iter().map(balance)).await?);
+        }
         let Funding { payer, moves } = funding(&held, amount, fee).map_err(Error::AccountsShort)?;
         for (index, amount) in moves {
             let (from, to) = (Some(account_of(&keys[index])), account_of(&keys[payer]));

@@ -10,7 +10,9 @@ use harbormint_protocol::{Amount, LockedToken, Note, Serial};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    AnyToken, Error, Kind, Network, Operation, Status, Wallet, store::State, wallet::worth,
+    AnyToken, Error, Kind, Network, Operation, Status, Wallet,
+    store::{Exposure, State},
+    wallet::worth,
 };
 
 impl Wallet {
@@ -86,7 +88,7 @@ impl Wallet {
         let (mut exposed, mut own) = (Vec::new(), Vec::new());
         for note in gone {
             match self.store.exposure(note.serial)? {
-                crate::store::Exposure::Token => exposed.push(*note),
+                Exposure::Token => exposed.push(*note),
                 _ => own.push(*note),
             }
         }

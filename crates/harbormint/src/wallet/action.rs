@@ -24,7 +24,7 @@ pub enum Action {
     Balance {
         /// Do not first ask the mint, or try to finish what is pending.
         // Gain: no wait for a mint that cannot be reached. Off, since the wallet then misses a restore
-        // elsewhere. Turn it on where there is no network. See journal/what-wallets-know.md.
+        // elsewhere. Turn it on where there is no network. See journal/wallet-defaults.md.
         #[arg(long)]
         offline: bool,
     },
@@ -44,7 +44,7 @@ pub enum Action {
         amount: u64,
         /// Ask the mint nothing, and fail if that leaves the wallet without change.
         // Gain: no wait for a mint that cannot be reached. Off, since the wallet then misses a restore
-        // elsewhere. Turn it on where there is no network. See journal/what-wallets-know.md.
+        // elsewhere. Turn it on where there is no network. See journal/wallet-defaults.md.
         #[arg(long)]
         offline: bool,
     },
@@ -110,7 +110,7 @@ pub enum Action {
         last: u32,
         /// Do not first ask the mint, or try to finish what is pending.
         // Gain: no wait for a mint that cannot be reached. Off, since the wallet then misses a restore
-        // elsewhere. Turn it on where there is no network. See journal/what-wallets-know.md.
+        // elsewhere. Turn it on where there is no network. See journal/wallet-defaults.md.
         #[arg(long)]
         offline: bool,
     },
@@ -120,7 +120,7 @@ pub enum Action {
         number: u64,
         /// Do not first ask the mint, or try to finish what is pending.
         // Gain: no wait for a mint that cannot be reached. Off, since the wallet then misses a restore
-        // elsewhere. Turn it on where there is no network. See journal/what-wallets-know.md.
+        // elsewhere. Turn it on where there is no network. See journal/wallet-defaults.md.
         #[arg(long)]
         offline: bool,
     },

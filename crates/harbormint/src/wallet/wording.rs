@@ -147,7 +147,8 @@ pub fn sentence(operation: &Operation) -> String {
         ),
         Kind::Overtaken => format!(
             "Another device with your 12 words has taken {amount}, by a restore or a payment. Look \
-             for the money there. If that was not you, someone else has your words."
+             for the money there, and restore here only if that device is lost. If \
+             that was not you, someone else has your words."
         ),
         Kind::Gone => format!(
             "Notes worth {amount} have left your balance. They were in a token that the mint did not \

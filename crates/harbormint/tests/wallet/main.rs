@@ -303,3 +303,23 @@ fn a_locked_payment_is_taken_offline_and_the_words_bring_back_the_rest() {
     assert_eq!(alice.succeeds("check")["balance"]["unclaimed"], 77);
     assert_eq!(alice.succeeds("check 2")["balance"]["unclaimed"], 0);
 }
+
+#[test]
+fn a_deposit_from_several_accounts_allows_for_the_reserves_fee_on_each() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let alice = Member::funded(&local, folder.path());
+    let [first, second] = ["redeem 50", "redeem 30"].map(|command| alice.succeeds(command));
+    assert_ne!(
+        first["operation"]["payouts"][0]["address"],
+        second["operation"]["payouts"][0]["address"]
+    );
+    local.kill(Node::Reserve).unwrap();
+    local.command_line(Node::Reserve).push("--transfer-fee=2".into());
+    local.start(Node::Reserve).unwrap();
+
+    assert!(alice.says("deposit 77").contains("can pay only 76"));
+    let said = alice.says("deposit 76");
+    assert!(said.contains("reserve takes 2") && said.contains("You can spend 996"), "{said}");
+    assert_eq!(alice.succeeds("account")["amount"], 0);
+}
