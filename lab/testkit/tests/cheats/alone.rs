@@ -13,7 +13,7 @@ fn trial(attack: Attack, deeds: &[&str], offences: &[&str]) {
     simulate(4, async |world| {
         world.cheat(CHEAT, attack, 1.0);
         world.pay_promptly(6).await;
-        world.assert_did(CHEAT, attack, deeds);
+        world.pay_until_it_did(CHEAT, attack, deeds).await;
         let found = world.assert_convicted(if attack.is_provable() { &[CHEAT] } else { &[] }).await;
         assert!(offences.iter().all(|offence| found.contains(offence)), "{found:?}");
         world.assert_honest_again().await;
@@ -81,12 +81,9 @@ fn framing() {
             "batch_in_false_name",
             "vote_in_false_name",
             "bulletin_in_false_name",
+            "forged_endorsement",
         ];
-        world.assert_did(CHEAT, Frame, &deeds);
-        // The first epoch ends with the last of those rounds. The cheat forges its endorsement in the
-        // news that follows, which goes out by the clock.
-        world.sleep(Duration::from_millis(500)).await;
-        world.assert_did(CHEAT, Frame, &["forged_endorsement"]);
+        world.pay_until_it_did(CHEAT, Frame, &deeds).await;
         world.assert_convicted(&[]).await;
         // Members are served as promptly while it goes on forging.
         world.pay_promptly(6).await;

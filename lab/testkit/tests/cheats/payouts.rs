@@ -77,8 +77,8 @@ fn a_client_brings_ten_thousand_and_is_then_told_that_payouts_wait() {
         back(world, Denomination::new(14).unwrap()).await;
         world.setups[0].reserve.is_down.store(true, Relaxed);
         let requests: Vec<_> = (0..10_010).map(|_| redemption(world, MEMBERS_ACCOUNT)).collect();
-        let is_accepted = async |request: &Arc<Request>| loop {
-            match world.client.submit_via(request.clone(), Route::Any).await {
+        let is_accepted = async |request: &Arc<Request>, route| loop {
+            match world.client.submit_via(request.clone(), route).await {
                 Ok(Answer::Issued(_)) => break true,
                 Err(ClientError::PayoutsBacklogged) => break false,
                 Err(ClientError::Busy { .. }) => {}
@@ -87,7 +87,14 @@ fn a_client_brings_ten_thousand_and_is_then_told_that_payouts_wait() {
         };
         let mut accepted = Vec::new();
         for some in requests.chunks(500) {
-            accepted.extend(join_all(some.iter().map(is_accepted)).await);
+            accepted.extend(join_all(some.iter().map(|it| is_accepted(it, Route::Any))).await);
+        }
+        assert!(accepted[..9_500].iter().all(|it| *it), "one was turned away early");
+        // A client gives up once t lanes are full. The last may have a few places left.
+        for (request, accepted) in requests.iter().zip(&mut accepted) {
+            for guardian in world.federation.guardian_ids() {
+                *accepted = *accepted || is_accepted(request, Route::Exactly(guardian)).await;
+            }
         }
         assert_eq!(accepted.into_iter().filter(|it| *it).count(), 10_000);
         // An alert goes by this label.

@@ -57,6 +57,7 @@ fn replies_that_are_far_longer_than_their_questions_do_not_overdraw_the_free_tim
         let (machine, request) =
             (world.stranger().await, largest_deposit(world, &world.client).await);
         submit(&world.client, &request).await.unwrap();
+        world.wait_until_level().await;
         // The record is still in memory, so no page is paid for.
         let find =
             Query::Find { nonce: Nonce([0; 32]), tags: vec![request.terms.tag; READ_ITEMS_MAX] };
@@ -106,6 +107,8 @@ fn a_session_that_has_earned_it_shares_batches_until_its_forgeries_have_used_tha
         assert_eq!(shared_by(&mut sound(&honest)).await, 0);
 
         join_all([&honest, &turncoat].repeat(72).into_iter().map(sound)).await;
+        // A receipt takes only t guardians. The last has yet to return the stakes.
+        world.sleep(Duration::from_secs(1)).await;
         let both = async { join(forged(), sound(&honest)).await.0 };
         assert!(shared_by(&mut Box::pin(both)).await >= 2, "they did not share");
 

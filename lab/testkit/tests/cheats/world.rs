@@ -102,6 +102,7 @@ fn simulate_with(
         (0..n).for_each(|guardian| world.start(guardian));
         world.wait_until_live().await;
         join_all(world.members.iter_mut().map(Member::deposit)).await;
+        world.wait_until_level().await;
         test(&mut world).await;
     });
 }
@@ -153,6 +154,18 @@ impl World {
             self.members[0].newcomer().deposit().await;
         };
         join_all((0..count).map(deposit)).await;
+    }
+
+    /// Has members pay promptly until `guardian` has had occasion for each of the `expected` deeds.
+    pub async fn pay_until_it_did(&mut self, guardian: u8, attack: Attack, expected: &[&str]) {
+        for _ in 0..60 {
+            let deeds = self.deeds(guardian, attack);
+            if expected.iter().all(|deed| deeds.contains_key(*deed)) {
+                break;
+            }
+            self.pay_promptly(1).await;
+        }
+        self.assert_did(guardian, attack, expected);
     }
 
     pub fn assert_did(&self, guardian: u8, attack: Attack, expected: &[&str]) {
@@ -207,6 +220,14 @@ impl World {
         guardians
             .filter(|it| !self.cheats.contains(it) && self.machines[usize::from(*it)].is_on())
             .collect()
+    }
+
+    /// Waits until all guardians have applied the same. A receipt shows that of only t.
+    pub async fn wait_until_level(&self) {
+        let mark = |guardian: GuardianId| self.status(guardian.0).mark;
+        while self.federation.guardian_ids().any(|it| mark(it) != mark(GuardianId(0))) {
+            self.sleep(Duration::from_millis(10)).await;
+        }
     }
 
     pub fn status(&self, guardian: u8) -> Status {
