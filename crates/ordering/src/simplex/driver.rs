@@ -445,9 +445,10 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
         // The leader keeps the quorum's pace. Cheats may have told it that they are slow, and us
         // that they are quick, so that it waits for any one slow disk. That is for half a timeout
-        // at most, of which a quarter is allowed anyway. It waits for its open proposals likewise.
-        let excused = peers.dearest_view(self.leader()).max(self.queued()).min(timeout / 4);
-        let pace = peers.view_cost().min(timeout / 2).max(excused);
+        // at most, of which a quarter is allowed anyway.
+        let excused = peers.dearest_view(self.leader()).min(timeout / 4);
+        // It also waits for its open proposals. They take three hops, of which we see the last two.
+        let pace = peers.view_cost().max(self.queued() * 3 / 2).min(timeout / 2).max(excused);
         Patience { timeout, slow_view: self.questions.lag.slow_view().max(pace) }
     }
 
