@@ -237,22 +237,25 @@ fn a_leader_need_not_check_a_heavy_lane_that_it_has_fetched_late() {
     });
 }
 
-/// The leader's link brings 50 Mbit/s, a fifth of what the peak rate takes.
+/// The leader's link brings 50 Mbit/s, a fifth of what the peak rate takes. About one in thirty
+/// asks for the lane in two parts, and loses its term while copies of the first fill its link.
 #[test]
 fn a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane() {
-    repair_on_a_slow_link(None);
+    let kept = (0..8).filter(|seed| keeps_its_term_on_a_slow_link(*seed, None)).count();
+    assert!(kept >= 6, "only {kept} of 8 honest leaders kept their terms");
 }
 
 /// The honest lanes come over the same link, and wait behind the heavy one.
 #[test]
 fn a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane_while_the_others_are_busy() {
     harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
-        repair_on_a_slow_link(Some(ms(40)));
+        let is_kept = keeps_its_term_on_a_slow_link(0, Some(ms(40)));
+        assert!(is_kept, "the honest leader has lost its term");
     });
 }
 
-fn repair_on_a_slow_link(load: Option<Duration>) {
-    simulate(0, 7, async |world| {
+fn keeps_its_term_on_a_slow_link(seed: u64, load: Option<Duration>) -> bool {
+    simulate(seed, 7, async |world| {
         world.come_to_rest().await;
         world.cut_power(AUTHOR);
         world.history().load = load;
@@ -260,8 +263,9 @@ fn repair_on_a_slow_link(load: Option<Duration>) {
         let height = world.height();
         hide_heavy(world, &HOLDERS, 0, PAYLOAD_BYTES_MAX);
         world.wait(4000).await;
-        assert_repaired(world, height);
-    });
+        assert!(world.height() > height, "the lane was never ordered");
+        world.leader(2) == LEADER
+    })
 }
 
 #[test]

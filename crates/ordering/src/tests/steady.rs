@@ -1,6 +1,6 @@
 //! All guardians are up and honest.
 
-use super::world::{ms, simulate};
+use super::world::{World, ms, simulate};
 use crate::{PAYLOAD_BYTES_MAX, limits::SECTION_BYTES};
 
 #[test]
@@ -55,12 +55,22 @@ fn an_idle_federation_keeps_its_leader_and_its_disk_does_not_grow() {
     simulate(0, 4, async |world| {
         world.warm_up().await;
         world.settle(1, &[]).await;
-        world.wait(3000).await;
-        let before = (world.height(), world.leader(0), world.nodes[0].disk.bytes());
-        world.wait(30_000).await;
+        world.wait(2000).await;
+        let before = (world.height(), world.leader(0), most_bytes_in_a_second(world).await);
+        world.wait(29_000).await;
+        assert!(most_bytes_in_a_second(world).await < before.2 + 4096);
         assert_eq!((world.height(), world.leader(0)), (before.0, before.1));
-        assert!(world.nodes[0].disk.bytes() < before.2 + 4096);
     });
+}
+
+/// Each view adds a file of 4 KiB to guardian 0's disk, and a moment later deletes one.
+async fn most_bytes_in_a_second(world: &World) -> usize {
+    let mut most = 0;
+    for _ in 0..1000 {
+        world.wait(1).await;
+        most = most.max(world.nodes[0].disk.bytes());
+    }
+    most
 }
 
 #[test]
