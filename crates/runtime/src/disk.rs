@@ -7,7 +7,8 @@ use std::{fs, io, ops::RangeInclusive, path::PathBuf};
 
 use commonware_runtime::{BlobVersion, Error, Storage, tokio};
 
-/// commonware's disk, except that listing a folder passes over what is not the runtime's.
+/// commonware's disk, except that listing a folder passes over what is not the runtime's, and
+/// that a file which cannot be deleted is not called missing.
 pub struct Disk {
     pub(crate) inner: tokio::Context,
     pub(crate) root: PathBuf,
@@ -44,7 +45,15 @@ impl Storage for Disk {
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.inner.remove(partition, name).await
+        match self.inner.remove(partition, name).await {
+            // commonware says this whatever kept it from deleting the file.
+            Err(Error::BlobMissing(_, file))
+                if fs::exists(self.root.join(partition).join(&file))? =>
+            {
+                Err(io::Error::other(format!("{partition}/{file} could not be deleted")).into())
+            }
+            removed => removed,
+        }
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
