@@ -130,9 +130,10 @@ fn rot_in_the_last_write_of_the_log_is_noticed() {
 }
 
 #[test]
-fn rot_in_any_open_vote_is_noticed_with_no_peers_help() {
+fn rot_in_any_open_vote_is_mended_from_its_spare_or_noticed_with_no_peers_help() {
     for nth in 0..4 {
-        assert_eq!(rot_in_an_open_vote(nth, kill).0, Role::Recovering, "{nth}");
+        assert_eq!(rot_in_an_open_vote(nth, 1, kill), (Role::Voting, true), "{nth}");
+        assert_eq!(rot_in_an_open_vote(nth, 2, kill).0, Role::Recovering, "{nth}");
     }
 }
 
@@ -143,8 +144,8 @@ fn no_open_vote_is_lost_to_rot_though_a_power_cut_took_the_watermark() {
         world.nodes[node].disk.take_from(&Disk::default(), "ordering-synced");
     };
     for nth in 0..4 {
-        assert_ne!(rot_in_an_open_vote(nth, lose_unsynced), (Role::Voting, false), "{nth}");
-        assert_eq!(rot_in_an_open_vote(nth, lose_all), (Role::Voting, true), "{nth}");
+        assert_ne!(rot_in_an_open_vote(nth, 1, lose_unsynced), (Role::Voting, false), "{nth}");
+        assert_eq!(rot_in_an_open_vote(nth, 1, lose_all), (Role::Voting, true), "{nth}");
     }
 }
 
@@ -253,9 +254,13 @@ fn rot_in_a_view_that_is_decided_costs_no_vote() {
     });
 }
 
-/// Guardian 0 votes unheard until ordering stalls. Its `nth` newest vote then rots. Returns its
-/// role after that, and whether its journal has the vote again.
-fn rot_in_an_open_vote(nth: usize, stop: impl Fn(&mut World, usize)) -> (Role, bool) {
+/// Guardian 0 votes unheard until ordering stalls. Its `nth` newest vote then rots in so many
+/// `copies`. Returns its role after that, and whether its journal has the vote again.
+fn rot_in_an_open_vote(
+    nth: usize,
+    copies: usize,
+    stop: impl Fn(&mut World, usize),
+) -> (Role, bool) {
     simulate(0, 4, async |world| {
         vote_unheard(world).await;
         stop(world, 0);
@@ -268,7 +273,7 @@ fn rot_in_an_open_vote(nth: usize, stop: impl Fn(&mut World, usize)) -> (Role, b
         let disk = &world.nodes[0].disk;
         let (_, contents) = disk.files(JOURNAL).into_iter().find(|it| it.0 == name).unwrap();
         let at = contents.windows(vote.len()).position(|bytes| bytes == vote).unwrap();
-        disk.flip(JOURNAL, &name, at + vote.len() - 1);
+        (0..copies).for_each(|copy| disk.flip(JOURNAL, &name, copy * 2048 + at + vote.len() - 1));
         // Alone, it cannot sign the vote anew.
         (1..3).for_each(|node| kill(world, node));
         world.start(0);

@@ -29,7 +29,7 @@ use commonware_codec::{Decode as _, DecodeExt as _, Encode as _};
 use commonware_consensus::{Viewable as _, simplex::scheme::ed25519::Scheme};
 use commonware_cryptography::certificate::Verifier as _;
 use commonware_parallel::Sequential;
-use harbormint_disk::{Partition, Quarantine, Register};
+use harbormint_disk::{Quarantine, Register};
 use tracing::{info, warn};
 
 use super::mark::Mark;
@@ -38,7 +38,7 @@ use crate::{
     limits::OPTIMISTIC_VIEWS,
     network::Roster,
     simplex::{
-        vote_log::{journal::Journal, vote_watermark::VoteWatermark},
+        vote_log::{Condition, VoteLog, journal::Journal, vote_watermark::VoteWatermark},
         votes::{Finalization, Vote, voter},
     },
 };
@@ -124,10 +124,6 @@ impl<E: Runtime> Standing<E> {
     ) -> Result<(Self, Option<Finalization>, VoteWatermark<E::Blob>), Error> {
         let store = Mark::open(&context, quarantine).await?;
         let (disk, mark) = (context.child("disk"), Mark::of(&store));
-        let (watermark, mut synced) = VoteWatermark::open(&context, quarantine).await?;
-        let noted = (&watermark, &mut synced);
-        let journal =
-            Journal::read(context.child("journal"), (&scheme, me), quarantine, noted).await;
         let stage = Stage::Recovering(None);
         let mut standing = Self { disk, scheme, store, mark, stage, known_view: 0 };
         let marked = match &standing.mark {
@@ -136,35 +132,29 @@ impl<E: Runtime> Standing<E> {
             }
             Mark::Recovering => None,
         };
-        let floor_of = |journal: &Journal| {
-            marked.iter().flatten().chain(&journal.last).max_by_key(|it| it.view()).cloned()
-        };
-        let view_of = |floor: &Option<Finalization>| floor.as_ref().map_or(0, |it| it.view().get());
-        let journal =
-            journal.and_then(|it| it.check(&synced, view_of(&floor_of(&it))).map(|()| it));
-        let journal = match journal.map_err(|error| error.judged(quarantine)) {
-            Ok(journal) if marked.is_some() => {
-                let floor = floor_of(&journal);
-                standing.known_view = view_of(&floor);
+        let floor = marked.as_ref().and_then(Option::as_ref);
+        let (log, condition) =
+            VoteLog::open(context.child("journal"), (&standing.scheme, me), quarantine, floor)
+                .await?;
+        let last = match (condition, marked) {
+            (Condition::Intact(journal), Some(floor)) => {
+                let floor = floor.iter().chain(&journal.last).max_by_key(|it| it.view()).cloned();
+                standing.known_view = floor.as_ref().map_or(0, |it| it.view().get());
                 standing.stage = Stage::Probing(Box::new(Probe {
                     nonce: context.next_u64(),
-                    finalized_view: view_of(&floor),
+                    finalized_view: standing.known_view,
                     floor,
-                    votes: journal.votes.clone(),
+                    votes: journal.votes,
                     ..Probe::default()
                 }));
-                journal
+                journal.last
             }
-            Ok(journal) => standing.begin_recovery().await.map(|()| journal)?,
-            Err(Error::Damaged(what)) => {
-                standing.distrust(&what).await?;
-                quarantine.take_all(&context, Partition::VOTES).await?;
-                Journal::default()
+            (Condition::Intact(journal), None) => {
+                standing.begin_recovery().await.map(|()| journal.last)?
             }
-            Err(error) => return Err(error),
+            (Condition::Suspect(what), _) => standing.distrust(&what).await.map(|()| None)?,
         };
-        watermark.reset(journal.lengths).await?;
-        Ok((standing, journal.last, watermark))
+        Ok((standing, last, log.resume(&context, quarantine).await?))
     }
 
     /// Notes that the log is damaged. Only after this may it be moved aside.

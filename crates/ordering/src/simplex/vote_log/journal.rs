@@ -7,14 +7,15 @@ use commonware_cryptography::certificate::Verifier as _;
 use commonware_runtime::{ReadOptions, Storage, buffer::paged::CacheRef};
 use commonware_storage::journal::{Error as JournalError, segmented::variable as journal};
 use commonware_utils::{NZU16, NZUsize};
-use harbormint_disk::{Partition, Quarantine};
+use harbormint_disk::{Error as FileError, Partition, Quarantine};
 use harbormint_runtime::Overlay;
+use tracing::warn;
 
 use super::{
     inspected::inspected,
     mirror::MirroredDisk,
     spare,
-    vote_watermark::{Lengths, VoteWatermark},
+    vote_watermark::{Lengths, VoteWatermark, view_of},
 };
 use crate::{
     Error, Runtime,
@@ -55,8 +56,21 @@ impl Journal {
         if names.is_empty() {
             return Err(Error::damaged(NAME, "it is missing"));
         }
+        for name in names {
+            let read = async {
+                let (file, len) = PARTITION.open(&context, &name).await?;
+                PARTITION.read(&name, &file, 0, len as usize).await
+            };
+            // A bad header or sector costs this section alone.
+            if let Err(error) = read.await.map_err(|it| quarantine.judge(it)) {
+                let FileError::Damaged { .. } = error else { return Err(error.into()) };
+                warn!("{error}");
+                watermark.condemn(synced, Vec::from_iter(view_of(&name))).await?;
+                quarantine.take(&context, PARTITION, &name).await?;
+            }
+        }
         watermark.condemn(synced, spare::rotten(&context).await?).await?;
-        spare::mend(&context, synced).await?;
+        spare::mend(&context, quarantine, synced).await?;
         let disk = inspected(context.child("file"), PARTITION, quarantine.clone());
         let context = Overlay::new(context).with_disk(MirroredDisk(disk));
         let config = journal::Config {

@@ -5,12 +5,12 @@
 
 use commonware_cryptography::Crc32;
 use commonware_runtime::{Blob, Storage, WriteOptions};
-use harbormint_disk::Partition;
+use harbormint_disk::{Partition, Quarantine};
 use tracing::warn;
 
 use super::{
     mirror::{PAIR_BYTES, STAMP, stamped_pairs},
-    vote_watermark::{Lengths, view_of},
+    vote_watermark::{Lengths, length_after, view_of},
 };
 use crate::{
     Error,
@@ -40,7 +40,7 @@ pub(crate) async fn rotten(storage: &impl Storage) -> Result<Vec<u64>, Error> {
     Ok(views)
 }
 
-/// A torn write keeps the stamp. Unless it is the page's first, it also keeps what the other
+/// A torn write keeps a stamp. Unless it is the page's first, it also keeps what the other
 /// checksum covers, and all the pages before, which were fsynced with that.
 fn is_rotten(pair: &[u8], follows_a_gap: bool) -> bool {
     let has_both = |copy: &[u8; COPY_BYTES]| {
@@ -49,8 +49,15 @@ fn is_rotten(pair: &[u8], follows_a_gap: bool) -> bool {
             .all(|slot| slot[..2] != [0, 0])
     };
     let is_rewritten = pair.as_chunks().0.iter().any(has_both);
-    let stamp = &pair[JOURNAL_PAGE_BYTES..COPY_BYTES];
-    stamp != STAMP || is_rewritten && (follows_a_gap || best_length(pair) == 0)
+    let (own, spare) = pair.split_at(COPY_BYTES);
+    let is_stamped = own.ends_with(STAMP) || is_whole(spare);
+    !is_stamped || is_rewritten && (follows_a_gap || best_length(pair) == 0)
+}
+
+/// Whether a copy has its stamp, and all the entries that its footer speaks of.
+fn is_whole(copy: &[u8]) -> bool {
+    let Some((page, stamp)) = copy.split_at_checked(JOURNAL_PAGE_BYTES) else { return false };
+    stamp == STAMP && length_after(0, page) == Some(sound_length(page)).filter(|it| *it > 0)
 }
 
 fn best_length(pair: &[u8]) -> u64 {
@@ -58,9 +65,13 @@ fn best_length(pair: &[u8]) -> u64 {
     copies.iter().map(|copy| sound_length(copy)).max().unwrap_or_default()
 }
 
-/// Mends every section. A page that has lost what was `synced` for certain has rotted, and is left
+/// Mends every section. A page of which both copies have lost what was `synced` for certain is left
 /// to be judged.
-pub(crate) async fn mend(storage: &impl Storage, synced: &Lengths) -> Result<(), Error> {
+pub(crate) async fn mend(
+    storage: &impl Storage,
+    quarantine: &Quarantine,
+    synced: &Lengths,
+) -> Result<(), Error> {
     for name in PARTITION.names(storage).await? {
         let (file, len) = PARTITION.open(storage, &name).await?;
         let Some(view) = view_of(&name).filter(|_| len > COPY_BYTES as u64) else { continue };
@@ -71,13 +82,23 @@ pub(crate) async fn mend(storage: &impl Storage, synced: &Lengths) -> Result<(),
             let pair = PARTITION.read(&name, &file, at, PAIR_BYTES).await?;
             let (own, spare) = pair.split_at(COPY_BYTES);
             let lengths = [own, spare].map(sound_length);
-            if own != spare && lengths != [0, 0] && lengths[0] >= certain.min(ROOM_BYTES as u64) {
+            let (best, needed) = (best_length(&pair), certain.min(ROOM_BYTES as u64));
+            if own != spare && best >= needed.max(1) {
                 warn!(view, "a page of the vote journal is torn or rotten: taking its better copy");
-                let (better, worse_at) =
-                    if lengths[0] < lengths[1] { (spare, 0) } else { (own, COPY_BYTES) };
-                let page = [&better[..JOURNAL_PAGE_BYTES], STAMP].concat();
-                let written = file.write_at(at + worse_at as u64, page, WriteOptions::SYNC);
-                written.await.map_err(failed)?;
+                if lengths.iter().any(|length| *length < needed) {
+                    quarantine.keep_copy(storage, PARTITION, &name, (&file, len)).await?;
+                }
+                let mut copies = [(at + COPY_BYTES as u64, spare), (at, own)];
+                // The worse is written first, so that a crash leaves one of them sound.
+                copies.sort_by_key(|(_, copy)| sound_length(copy));
+                let page = [&copies[1].1[..JOURNAL_PAGE_BYTES], STAMP].concat();
+                for (at, copy) in copies {
+                    if copy != page {
+                        file.write_at(at, page.clone(), WriteOptions::SYNC)
+                            .await
+                            .map_err(failed)?;
+                    }
+                }
             }
             certain = certain.saturating_sub(ROOM_BYTES as u64);
         }

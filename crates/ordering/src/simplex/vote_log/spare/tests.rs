@@ -32,7 +32,7 @@ async fn run(
     synced: &mut Vec<Vec<u8>>,
 ) {
     assert_eq!(rotten(&drive(context, disk)).await.unwrap(), [0; 0], "a tear passes for rot");
-    mend(&drive(context, disk), &Lengths::new()).await.unwrap();
+    mend(&drive(context, disk), &Quarantine::default(), &Lengths::new()).await.unwrap();
     let machine = Overlay::new(context.child("boot")).with_disk(MirroredDisk(drive(context, disk)));
     let config = Config {
         partition: PARTITION.name.into(),
@@ -78,6 +78,21 @@ fn no_power_cut_or_kill_in_a_long_view_passes_for_rot_or_loses_an_entry() {
             run(&context, &disk, &[], &mut synced).await;
         });
     }
+}
+
+#[test]
+fn no_flipped_bit_in_a_long_view_passes_for_a_loss_or_causes_one() {
+    deterministic::Runner::default().start(async |mut context| {
+        let (sound, mut synced) = (Disk::default(), Vec::new());
+        run(&context, &sound, &[100, ROOM_BYTES], &mut synced).await;
+        for at in 0..2 * PAIR_BYTES {
+            let disk = sound.after_power_cut(&mut context);
+            disk.flip(PARTITION.name, &VIEW.to_be_bytes(), at);
+            let mut synced = synced.clone();
+            run(&context, &disk, &[100], &mut synced).await;
+            run(&context, &disk, &[], &mut synced).await;
+        }
+    });
 }
 
 #[test]
