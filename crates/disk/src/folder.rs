@@ -7,12 +7,16 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use commonware_cryptography::Crc32;
 use commonware_runtime::Storage;
 
 use crate::{Error, Partition, Quarantine};
 
 /// What the runtime puts before the contents of each file.
 const HEADER_BYTES: u64 = 4096;
+
+/// How much of that is fields. The rest is zeros.
+const HEADER_FIELDS_BYTES: usize = 12;
 
 /// What the system says of a sector that the disk cannot read.
 const EIO: i32 = 5;
@@ -60,6 +64,46 @@ impl Folder {
             }
         }
         Ok(())
+    }
+
+    /// Readies the files of a folder that has been accepted: makes them durable, and repairs headers.
+    pub async fn prepare(&self, disk: &impl Storage) -> Result<(), Error> {
+        let Some(root) = &self.0 else { return Ok(()) };
+        for &partition in Partition::ALL {
+            for name in partition.names(disk).await? {
+                // After a mere kill, files may hold what was never fsynced. The runtime flushes only
+                // the folder's own file system, and skips the fsync of a file that it has not written.
+                self.at_path(&partition.path(&name), |path| {
+                    let is_elsewhere = fs::metadata(path)?.dev() != fs::metadata(root)?.dev();
+                    if is_elsewhere { File::open(path)?.sync_all() } else { Ok(()) }
+                })?;
+                self.repair_header(disk, partition, &name).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A header holds nothing but the partition's version, so one that is still recognisable is
+    /// written anew. The headers of two versions differ in several bytes, so neither passes for the other.
+    async fn repair_header(
+        &self,
+        disk: &impl Storage,
+        partition: Partition<'_>,
+        name: &[u8],
+    ) -> Result<(), Error> {
+        let (file, sound) = (partition.path(name), header(partition.version));
+        let found = self.at_path(&file, read_header)?;
+        let wrong = found.iter().zip(&sound[..HEADER_FIELDS_BYTES]).filter(|(a, b)| a != b).count();
+        if found == sound || found.len() < sound.len() || wrong > 1 {
+            return Ok(());
+        }
+        tracing::warn!("the header of {file} is damaged: writing it anew");
+        self.quarantine().keep_copy_of_closed(disk, partition, name).await?;
+        self.at_path(&file, |path| {
+            let opened = File::options().write(true).open(path)?;
+            opened.write_all_at(&sound, 0)?;
+            opened.sync_all()
+        })
     }
 
     /// Whether a new file beside `file` can be read. If so, `file`'s errors are its own.
@@ -133,10 +177,8 @@ impl Folder {
     /// its layout twice, by a letter and by a number, and no flipped bit changes both.
     fn has_header(&self, file: String) -> Result<bool, Error> {
         let Some(root) = &self.0 else { return Ok(true) };
-        let mut header = Vec::new();
-        File::open(root.join(&file))
-            .and_then(|opened| opened.take(HEADER_BYTES).read_to_end(&mut header))
-            .map_err(|cause| Error::unreadable(&file, cause))?;
+        let header =
+            read_header(&root.join(&file)).map_err(|cause| Error::unreadable(&file, cause))?;
         match header[..] {
             [b'C', b'W', b'I', letter, 0, 2..=255, ..] if letter != b'K' => {
                 Err(Error::Layout { file })
@@ -153,6 +195,19 @@ impl Folder {
         let root = self.0.as_ref().ok_or_else(|| Error::failed(file, "its header is damaged"))?;
         work(&root.join(file)).map_err(|cause| Error::failed(file, cause))
     }
+}
+
+/// The runtime's header: its magic number and layout, our version, and a CRC-32 of those.
+fn header(version: u16) -> Vec<u8> {
+    let mut header = [&b"CWIK\0\x01"[..], &version.to_be_bytes()].concat();
+    header.extend(Crc32::checksum(&header).to_be_bytes());
+    header.resize(HEADER_BYTES as usize, 0);
+    header
+}
+
+fn read_header(path: &Path) -> io::Result<Vec<u8>> {
+    let mut header = Vec::new();
+    File::open(path)?.take(HEADER_BYTES).read_to_end(&mut header).map(|_| header)
 }
 
 fn read_through(path: &Path) -> io::Result<()> {

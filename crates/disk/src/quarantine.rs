@@ -67,9 +67,19 @@ impl Quarantine {
         partition: Partition<'_>,
         name: &[u8],
     ) -> Result<(), Error> {
-        self.check_room(partition.path(name), &self.counted_with(disk, partition).await?)?;
-        self.copy_closed(disk, partition, name).await?;
+        self.keep_copy_of_closed(disk, partition, name).await?;
         partition.remove(disk, name).await
+    }
+
+    /// Keeps a copy of a file that is not open, even if its header is damaged.
+    pub(crate) async fn keep_copy_of_closed(
+        &self,
+        disk: &impl Storage,
+        partition: Partition<'_>,
+        name: &[u8],
+    ) -> Result<(), Error> {
+        self.check_room(partition.path(name), &self.counted_with(disk, partition).await?)?;
+        self.copy_closed(disk, partition, name).await
     }
 
     /// Takes a failed read for damage if it fails again, and for this file alone: that is how most

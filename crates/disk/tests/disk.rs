@@ -295,6 +295,41 @@ fn no_flipped_bit_passes_for_another_version_or_for_an_unfinished_write() {
 }
 
 #[test]
+fn a_flipped_bit_in_a_header_is_repaired_unless_the_file_is_of_another_version() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = Folder::at(root.path());
+    let config = runtime::Config::new().with_storage_directory(root.path());
+    runtime::Runner::new(config).start(async |disk| {
+        for (name, version) in [(A, LOG.version), (B, LOG.version ^ 2)] {
+            put_in(&disk, Partition { version, ..LOG }, name, b"contents").await;
+            let path = root.path().join(LOG.path(name));
+            let sound = fs::read(&path).unwrap();
+            for bit in (0..13 * 8).chain([4096 * 8 - 1]) {
+                let mut rotten = sound.clone();
+                rotten[bit / 8] ^= 1 << (bit % 8);
+                fs::write(&path, &rotten).unwrap();
+                folder.prepare(&disk).await.unwrap();
+                let expected = if version == LOG.version { &sound } else { &rotten };
+                assert!(fs::read(&path).unwrap() == *expected, "{bit}");
+            }
+        }
+        assert_eq!(folder.quarantine().entries(&disk).await.unwrap().len(), 13 * 8 + 1);
+    });
+}
+
+#[test]
+fn a_file_that_cannot_be_deleted_does_not_pass_for_gone() {
+    let root = tempfile::tempdir().unwrap();
+    let config = runtime::Config::new().with_storage_directory(root.path());
+    runtime::Runner::new(config).start(async |disk| {
+        // Not even root can unlink a folder.
+        fs::create_dir_all(root.path().join(LOG.path(A))).unwrap();
+        assert!(matches!(LOG.remove(&disk, A).await, Err(Error::Failed { .. })));
+        assert_eq!(LOG.remove(&disk, B).await, Ok(()));
+    });
+}
+
+#[test]
 fn another_version_in_any_partition_is_refused() {
     for &partition in Partition::ALL {
         Runner::default().start(async |disk| {

@@ -42,7 +42,8 @@ pub(crate) async fn claim(
     Ok(())
 }
 
-/// Marks the folder as this guardian's, unless another has run on it. The votes in it are that one's.
+/// Marks the folder as this guardian's and readies its files, unless another has run on it. The votes
+/// in it are that one's.
 pub(crate) async fn occupy(
     disk: &impl Storage,
     folder: &Folder,
@@ -53,5 +54,5 @@ pub(crate) async fn occupy(
         return Err(Error::AnothersFolder(partition.path(other)));
     }
     folder.quarantine().open_or_replace(disk, partition, &name).await?;
-    Ok(())
+    Ok(folder.prepare(disk).await?)
 }
