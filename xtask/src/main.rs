@@ -1,6 +1,7 @@
 //! `cargo xtask test`: every check that a change must pass. It installs the tools that it lacks.
 //! `cargo xtask bench`: builds both programs for release, and runs `harbormint-lab bench`.
 //! `cargo xtask simulate`: the deterministic simulator. See its `--help`.
+//! `cargo xtask seeds`: the simulated tests, on other seeds.
 //! `cargo xtask fuzz`: 10 million hostile inputs for each decoder. The tests try 20,000.
 //! `cargo xtask mutants`: plants bugs in the code that decides money. Its tests must notice each.
 //! `cargo xtask probe` and `storm`: faults on real processes of a release build.
@@ -10,6 +11,7 @@
 mod mutants;
 mod outside;
 mod probe;
+mod seeds;
 mod steps;
 mod web;
 
@@ -26,7 +28,7 @@ const CARGO_DENY_VERSION: &str = "0.22.3";
 const USAGE: &str = "usage: cargo xtask test | lint | simulate [--seeds A..B] [--ordeal NAME] \
                      | bench WORKLOAD [OPTIONS] | fuzz [--inputs N] [--threads N] [--seed N] \
                      | probe [SEED] [NAME...] | storm [FIRST_SEED] [COUNT] \
-                     | mutants [OPTIONS OF CARGO-MUTANTS]";
+                     | seeds A..B [NAME...] | mutants [OPTIONS OF CARGO-MUTANTS]";
 
 fn main() -> ExitCode {
     let outcome = match env::args().nth(1).as_deref() {
@@ -34,6 +36,7 @@ fn main() -> ExitCode {
         Some("lint") => lint(),
         Some("bench") => bench(env::args().skip(2)),
         Some("simulate") => simulate(env::args().skip(2)),
+        Some("seeds") => seeds::sweep(env::args().skip(2)),
         Some("fuzz") => fuzz(&env::args().skip(2).collect::<Vec<_>>()),
         Some("mutants") => mutants::run(env::args().skip(2)),
         Some("probe") => probe::probe(env::args().skip(2)),
