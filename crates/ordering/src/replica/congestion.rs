@@ -88,6 +88,11 @@ impl Congestion {
         let is_probe = need.is_final() && !self.has_room(&self.routes[usize::from(peer)], now);
         let route = &mut self.routes[usize::from(peer)];
         route.probes = route.probes.saturating_add(is_probe.into());
+        // A link that was full may still be, with the very pushes that we now miss. So after a
+        // pause the window starts anew, as in RFC 5681, section 4.1.
+        if route.round_trip > self.timeout && elapsed(route.last_answer, now) >= MEMORY {
+            route.window = 1;
+        }
         if route.asked.len() == OWED_ANSWERS_MAX {
             route.asked.pop_front();
         }
