@@ -17,6 +17,8 @@ use crate::{
 const FOUND: &str = "a segment file is damaged";
 const REFILLED: &str = "its blocks will be fetched again";
 const DISTRUSTED: &str = "this disk is empty or old";
+/// A header with so many wrong bytes is not repaired.
+const UNRECOGNISABLE: usize = 2;
 
 #[test]
 fn rotten_and_missing_segments_are_found_at_the_start() {
@@ -133,22 +135,22 @@ fn a_damaged_ordering_log_is_fetched_again_and_a_missing_one_counts_as_a_lost_di
     play(4, SHORT_EPOCHS, |stage| {
         // In the last section, rot must not pass for the torn end that a crash leaves.
         assert_refilled(stage, |data| folder::rot(&sections(data).pop().unwrap(), HEADER_BYTES, 1));
-        assert_refilled(stage, |data| folder::rot(&sections(data)[0], 0, 1));
+        assert_refilled(stage, |data| folder::rot(&sections(data)[0], 0, UNRECOGNISABLE));
         assert_distrusted(stage, |data| fs::remove_dir_all(data.join("ordering-log")).unwrap());
     });
 }
 
 #[test]
 fn a_damaged_record_of_votes_counts_as_a_lost_disk() {
-    let rot_all = |data: &Path, name: &str, offset: u64| {
+    let rot_all = |data: &Path, name: &str, offset: u64, bytes: usize| {
         let mut files = folder::files(&data.join(name));
         files.retain(|file| fs::metadata(file).unwrap().len() > offset);
-        files.iter().for_each(|file| folder::rot(file, offset, 1));
+        files.iter().for_each(|file| folder::rot(file, offset, bytes));
     };
     play(4, SHORT_EPOCHS, |stage| {
-        assert_distrusted(stage, |data| rot_all(data, "ordering-votes", HEADER_BYTES));
-        assert_distrusted(stage, |data| rot_all(data, "ordering-votes", 0));
-        assert_distrusted(stage, |data| rot_all(data, "ordering-standing", 0));
+        assert_distrusted(stage, |data| rot_all(data, "ordering-votes", HEADER_BYTES, usize::MAX));
+        assert_distrusted(stage, |data| rot_all(data, "ordering-votes", 0, UNRECOGNISABLE));
+        assert_distrusted(stage, |data| rot_all(data, "ordering-standing", 0, UNRECOGNISABLE));
     });
 }
 

@@ -14,7 +14,7 @@ fn stray_files_are_passed_over_and_outlive_a_repair() {
         stage.kill(&[3]);
         let folders = folder::KINDS.iter().chain(&["proofs"]).map(|it| stage.data(3).join(it));
         let folders: Vec<_> = folders.collect();
-        folder::rot(&folder::files(&stage.data(3).join("ordering-log"))[0], 0, 1);
+        folder::rot(&folder::files(&stage.data(3).join("ordering-log"))[0], 0, 2);
         for folder in &folders {
             fs::create_dir_all(folder.join("lost+found")).unwrap();
             fs::write(folder.join("notes.txt"), "keep these").unwrap();
