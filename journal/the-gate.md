@@ -51,7 +51,8 @@ In the simulator's `unsigned` seed 6, the guardian with a slow disk ended 240 bl
   We found this by accident. Restored guardians with restored run files opened, took the row's certificate as their floor, and stalled with a false message. Waiting longer cannot fork anything, and a valid row can always be fetched within f.
 - **Only blocks that change the ledger are witnessed, and only by a guardian that may answer.** Every start orders an empty batch. If those got rows, backups that opened inside the window and were halted by a gateway's receipt
   would leave rows of their own history, and the true folders could never pass again. So a row is the oldest certificate that covers the last change.
-- **The certificate is a record of its own in the log,** in front of the commits that it covers. Many blocks become final only through a descendant, and have no certificate of their own. Released logs read as before.
+- **Not every commit has a certificate of its own.** A block may become final only through a descendant, whose certificate is then logged in front of it.
+  We first logged every certificate that way, with a second copy of its block. That broke the bound in `pruning_bounds_the_disk`, so a block with its own certificate is now one record.
 
 ## A mint that never opened
 

@@ -25,6 +25,8 @@ pub(crate) enum Record {
     Proof(FinalBlock),
     /// An era has ended at this height. What comes earlier in the log is void above it.
     Rewind(u64),
+    /// A proof and the commit of its own block, which is the usual case. The block is written once.
+    ProvenCommit(FinalBlock, Vec<Ordered>),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -97,7 +99,11 @@ impl Frame {
     pub fn payload_is_intact(&self) -> bool {
         match &self.record {
             Record::Batch(signed) => blake3::hash(&self.payload) == signed.header.payload,
-            Record::Proposal(_) | Record::Commit(_) | Record::Proof(_) | Record::Rewind(_) => true,
+            Record::Proposal(_)
+            | Record::Commit(_)
+            | Record::Proof(_)
+            | Record::Rewind(_)
+            | Record::ProvenCommit(..) => true,
         }
     }
 
@@ -134,10 +140,12 @@ mod fuzz {
         let location = Location { offset: 9, length: 9 };
         let batches = vec![Ordered { author: 1, place: (lane, 1), location }];
         let era = harbormint_protocol::Era::FIRST;
+        let proof = FinalBlock { era, cut: cut.clone(), finalization: vec![1; 99] };
         let seeds = [
             (Record::Batch(SignedHeader { header, signature: [1; 64] }), &b"batch"[..]),
             (Record::Proposal(cut.clone()), b""),
-            (Record::Proof(FinalBlock { era, cut: cut.clone(), finalization: vec![1; 99] }), b""),
+            (Record::ProvenCommit(proof.clone(), batches.clone()), b""),
+            (Record::Proof(proof), b""),
             (Record::Commit(Commit { cut, batches }), b""),
         ];
         assert_eq!(Frame::head(0, &seeds[0].0, 0).len(), BATCH_HEAD_BYTES as usize);

@@ -173,6 +173,10 @@ impl Found {
             }
             Record::Proposal(cut) => self.proposals.push((cut, location)),
             Record::Proof(proof) => self.proof = Some((Arc::new(proof), location)),
+            Record::ProvenCommit(proof, batches) => {
+                self.add(Record::Commit(Commit { cut: proof.cut.clone(), batches }), location);
+                self.add(Record::Proof(proof), location);
+            }
             Record::Commit(commit) => {
                 let Cut { height, tips, .. } = &commit.cut;
                 self.greatest_height = self.greatest_height.max(*height);

@@ -11,7 +11,10 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::Sender;
 
 use super::Replica;
-use crate::{Digest, FinalBlock, Validator, log::Record};
+use crate::{
+    Digest, FinalBlock, Validator,
+    log::{Commit, Location, Record},
+};
 
 impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     /// The highest certificate in the log.
@@ -36,16 +39,34 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         self.finalize(cut.digest(), finalization.clone());
     }
 
-    /// Sees to it that the log has a certificate at or above `height`, which is final. The blocks
-    /// of earlier eras need none: the restart is their proof.
-    pub(super) fn log_proof(&mut self, height: u64) {
-        if height > self.restart_height && self.proof().is_none_or(|proof| proof.height() < height)
-        {
-            let certified = self.chain.certified().expect("only a certificate makes a block final");
-            let (cut, finalization) = certified.clone();
-            let proof = FinalBlock { era: self.roster.era, cut, finalization };
+    /// Logs a commit, together with a certificate at or above it.
+    pub(super) fn log_commit(&mut self, commit: &Commit) -> Location {
+        let Some(proof) = self.missing_proof(commit.cut.height).filter(|it| it.cut == commit.cut)
+        else {
+            self.log_proof(commit.cut.height);
+            return self.log.append(&Record::Commit(commit.clone()), Bytes::new());
+        };
+        let record = Record::ProvenCommit(proof.clone(), commit.batches.clone());
+        let location = self.log.append(&record, Bytes::new());
+        self.proof = Some((Arc::new(proof), location));
+        location
+    }
+
+    fn log_proof(&mut self, height: u64) {
+        if let Some(proof) = self.missing_proof(height) {
             let location = self.log.append(&Record::Proof(proof.clone()), Bytes::new());
             self.proof = Some((Arc::new(proof), location));
         }
+    }
+
+    /// A certificate at or above `height`, which is final, unless the log has one. The blocks of
+    /// earlier eras need none: the restart is their proof.
+    fn missing_proof(&self, height: u64) -> Option<FinalBlock> {
+        let proven_height = self.proof().map_or(0, |proof| proof.height());
+        (height > proven_height.max(self.restart_height)).then(|| {
+            let certified = self.chain.certified().expect("only a certificate makes a block final");
+            let (cut, finalization) = certified.clone();
+            FinalBlock { era: self.roster.era, cut, finalization }
+        })
     }
 }
