@@ -1,7 +1,7 @@
-// A mint whose guardians were all restored from backups, so that its keyset is overdrawn.
+// A mint that went back to a backup together with its reserve and every other witness, so that its keyset is overdrawn.
 
 import assert from "node:assert/strict";
-import { cpSync, readdirSync, rmSync } from "node:fs";
+import { cpSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { cashedOut, MemoryStore, Wallet } from "../core/index.ts";
@@ -11,11 +11,6 @@ const mint = new LocalFederation();
 after(() => mint.stop());
 
 test("at a closed keyset a member keeps the notes, hears why, and can redeem", async () => {
-  const eachFolder = (act: (data: string, backup: string) => void) => () => {
-    for (const i of [0, 1, 2, 3]) {
-      act(join(mint.folder, `mint/data/guardian-${i}`), join(mint.folder, `backup-${i}`));
-    }
-  };
   const member = async (amount: bigint) => {
     const wallet = await Wallet.join(new MemoryStore(), mint.invite, { patienceMs: PATIENCE_MS });
     await wallet.faucet(amount + 5n);
@@ -25,18 +20,12 @@ test("at a closed keyset a member keeps the notes, hears why, and can redeem", a
   const spendable = async (wallet: Wallet) => (await wallet.overview()).balance.spendable;
 
   await mint.start();
-  await mint.restart(eachFolder((data, backup) => cpSync(data, backup, { recursive: true })));
+  await mint.restart("mint", () =>
+    cpSync(join(mint.folder, "mint"), join(mint.folder, "backup"), { recursive: true }),
+  );
   const [ada, forgotten] = [await member(100n), await member(1n << 30n)];
   const tooLarge = await forgotten.lock(1n << 29n, (await ada.overview()).address);
-  await mint.restart(() => {
-    eachFolder((data, backup) => {
-      rmSync(data, { recursive: true });
-      cpSync(backup, data, { recursive: true });
-    })();
-    // The gateway forgets too. The receipt that it has saved would halt the guardians.
-    const root = join(mint.folder, "mint");
-    for (const name of readdirSync(root)) if (name.endsWith(".receipt")) rmSync(join(root, name));
-  });
+  await mint.restart("backup");
   const [bo, cy] = [await member(70n), await member(8n)];
   const locked = await cy.lock(8n, (await bo.overview()).address);
 

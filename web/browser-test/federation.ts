@@ -16,12 +16,13 @@ const PROGRAM = process.env["HARBORMINT_PROGRAM"] ?? resolve("../target/debug/ha
 export class LocalFederation {
   readonly folder = mkdtempSync(join(tmpdir(), "harbormint-web-"));
   readonly #children: ChildProcess[] = [];
+  #name = "mint";
   #printed = "";
   #site: Site | undefined;
 
   async start(...options: string[]): Promise<void> {
     this.#site ??= await serveWallet();
-    const dev = this.spawn("dev", "--guardians", "4", "--folder", "mint", ...options);
+    const dev = this.spawn("dev", "--guardians", "4", "--folder", this.#name, ...options);
     dev.stdout.on("data", (text) => (this.#printed += text));
     await until(() => {
       if (dev.exitCode !== null) throw new Error(`harbormint dev has ended: ${this.#printed}`);
@@ -29,10 +30,11 @@ export class LocalFederation {
     });
   }
 
-  /** Stops every process, and carries on from the folder as `meanwhile` leaves it. */
-  async restart(meanwhile: () => void): Promise<void> {
+  /** Stops every process, and after `meanwhile` carries on from the mint in the folder with this name. */
+  async restart(name: string, meanwhile = () => {}): Promise<void> {
     await this.#stopChildren();
     meanwhile();
+    this.#name = name;
     this.#printed = "";
     await this.start();
   }
