@@ -80,3 +80,5 @@ The web wallet drew a new series at every 202, and gave overlapping requests one
 `web/test/tills.test.ts` has two tills at one counter with one token, a payer who holds a request back, and twelve payments at once at a restored till, which must take twelve requests. The second and third failed before the fix, and the first fails if the salt is made constant.
 
 Requests of two tabs can still meet at one counter. The loser gets 202 and takes the next, which costs a round trip. The stored draft has a new field, so a wallet with a request pending from an earlier build cannot finish it.
+
+**Since then** it shows a locked token as "Not final" until its reissue. The marked test demanded that one of two exact copies refuse the token offline, which nothing can do. Its replacement demands that neither calls it final offline, and that only one does online.

@@ -64,3 +64,5 @@ Sweeping in lots of four leaves up to three more notes of each denomination. So 
 The question about the sentinel lets a gateway know a wallet again, and the page asked it in every visit and every minute. Since a separate review, it asks only when the member presses Check, before an unlocked token is made, after the mint has refused the wallet's own notes, and after it has finished a request that it had not just sent itself (one left by an earlier page, or under way in another tab). A visit that deposits and redeems shows no note that it keeps (`web/browser-test/outcomes.test.ts`, which failed before). The price is that an overtaken phone shows its old balance until then, above a line which says that it may be less. The review also found that one silent gateway made the answer come too late for a payment, and that it was then dropped. Now it still marks the token as spent (`web/test/restores.test.ts`).
 
 The wallet asks the invite's last gateway, and sends its requests to the first. A gateway still knows a wallet again from one token or check to the next, and sees that visit's requests too if it is the only one that answers. Two tests in `restores.test.ts` that are marked as expected to fail show this. Not asking before a token would close most of it, but an overtaken phone would then hand out worthless tokens while online, which is how bug 24 showed, and is worse.
+
+**Since then** the web wallet reads [restore notices](web-wallet-steps.md#noticing-another-device) in place of the sentinel, and pays out to fresh accounts. The two marked tests are replaced by a stricter one in `web/test/notices.test.ts`: no question names any of the wallet's notes.

@@ -32,6 +32,7 @@ import {
 import { ALONE } from "../core/crew.ts";
 import { pinnedBy } from "../core/protocol/federation.ts";
 import { serialsOf } from "../core/protocol/outputs.ts";
+import { memoOf } from "../core/wallet/memos.ts";
 import { Outputs, seedsOf } from "../core/wallet/outputs.ts";
 import { Secrets } from "../core/wallet/secrets.ts";
 import { exampleMint, repeated, vector } from "./example.ts";
@@ -188,6 +189,9 @@ test("a wallet's secrets", async () => {
   const locked = await Outputs.of({ crew: ALONE, secrets }, outline, payee);
   const derived = {
     "payee key": payee.key,
+    "payout key": publicKey(secrets.payout(repeated("02"))),
+    "notice MAC": secrets.noticeMac(secrets.noticeId(7)),
+    memo: memoOf(secrets, "04".repeat(16), payee),
     "locked, blinded": locked.summary.terms.outputs[1]?.blinded,
     "account seed": secrets.account(),
     "claim key": publicKey(secrets.claim(repeated("03"))),

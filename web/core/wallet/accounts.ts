@@ -58,15 +58,20 @@ export async function fundingFor(
   amount: bigint,
 ): Promise<Funding | undefined> {
   const accounts = accountsOf(secrets, purse);
-  const [amounts, { transferFee }] = await Promise.all([
-    reserve.balances(accounts),
+  const waiting = purse.operations.filter(({ step }) => step === "transferring");
+  const holdings = async (some: Hex[]): Promise<Holding[]> => {
+    const amounts = await reserve.balances(some);
+    return some.map((account, i) => ({
+      account,
+      amount: amounts[i]! - drawnFrom(account, waiting),
+    }));
+  };
+  const [[standing], { transferFee }] = await Promise.all([
+    holdings(accounts.slice(0, 1)),
     reserve.terms(),
   ]);
-  const waiting = purse.operations.filter(({ step }) => step === "transferring");
-  const [standing, ...others] = accounts.map((account, i) => ({
-    account,
-    amount: amounts[i]! - drawnFrom(account, waiting),
-  }));
+  // Asking about the others shows the reserve that they belong together.
+  const others = standing!.amount < amount + transferFee ? await holdings(accounts.slice(1)) : [];
   return planFunding(standing!, others, amount, transferFee);
 }
 
