@@ -1,4 +1,6 @@
 //! `cargo xtask test`: every check that a change must pass. It installs the tools that it lacks.
+//! `cargo xtask quick`: the lints, the unit tests and the short suites. It installs no system package.
+//! `cargo xtask setup`: only installs the Debian packages that the tests lack.
 //! `cargo xtask bench`: builds both programs for release, and runs `harbormint-lab bench`.
 //! `cargo xtask simulate`: the deterministic simulator. See its `--help`.
 //! `cargo xtask seeds`: the simulated tests, on other seeds.
@@ -8,8 +10,10 @@
 //!
 //! It has no dependencies, so that it starts at once on a clean clone.
 
+mod edges;
 mod mutants;
 mod outside;
+mod prerequisites;
 mod probe;
 mod seeds;
 mod steps;
@@ -22,10 +26,17 @@ use std::{
     thread,
 };
 
-use crate::steps::{endless_step, quiet_step, step};
+use crate::{
+    prerequisites::{install, require_faketime},
+    steps::{endless_step, quiet_step, step},
+};
 
 const CARGO_DENY_VERSION: &str = "0.22.3";
-const USAGE: &str = "usage: cargo xtask test | lint | simulate [--seeds A..B] [--ordeal NAME] \
+/// The files and folders of `tests/` that `quick` runs, besides all unit tests.
+const QUICK_SUITES: [&str; 7] =
+    ["disk", "history", "protocol", "quorum", "rules", "store", "threshold"];
+const USAGE: &str = "usage: cargo xtask test | quick | lint | setup \
+                     | simulate [--seeds A..B] [--ordeal NAME] \
                      | bench WORKLOAD [OPTIONS] | fuzz [--inputs N] [--threads N] [--seed N] \
                      | probe [SEED] [NAME...] | storm [FIRST_SEED] [COUNT] \
                      | seeds A..B [NAME...] | mutants [OPTIONS OF CARGO-MUTANTS]";
@@ -33,6 +44,8 @@ const USAGE: &str = "usage: cargo xtask test | lint | simulate [--seeds A..B] [-
 fn main() -> ExitCode {
     let outcome = match env::args().nth(1).as_deref() {
         Some("test") => test(),
+        Some("quick") => quick(),
+        Some("setup") => prerequisites::require_all(),
         Some("lint") => lint(),
         Some("bench") => bench(env::args().skip(2)),
         Some("simulate") => simulate(env::args().skip(2)),
@@ -60,6 +73,7 @@ fn lint() -> Outcome {
     step("lints", lints.args(["--", "--deny", "warnings"]))?;
     let mut documentation = cargo("doc --workspace --no-deps --locked --profile lint");
     step("documentation", documentation.env("RUSTDOCFLAGS", "--deny warnings"))?;
+    edges::check()?;
     require_tool("deny", CARGO_DENY_VERSION)?;
     step("dependencies", with_tools(&mut cargo("deny check licenses bans sources")))
 }
@@ -78,9 +92,16 @@ fn test() -> Outcome {
     outcome
 }
 
+/// It builds nothing that `test` would not, since it names tests and not packages.
+fn quick() -> Outcome {
+    let mut tests = cargo("test --workspace --locked --no-fail-fast --lib --bins");
+    tests.args(QUICK_SUITES.iter().flat_map(|suite| ["--test", suite]));
+    beside(lint, || step("quick tests", &mut tests))
+}
+
 fn build_and_test() -> Outcome {
     let tests = "test --workspace --locked --no-fail-fast";
-    require_faketime()?;
+    prerequisites::require_all()?;
     beside(web::prepare, || beside(lint, || step("building", cargo(tests).arg("--no-run"))))?;
     let against_the_program = || web::test_in_browser().and(outside::test());
     beside(against_the_program, || {
@@ -145,26 +166,6 @@ fn require_component(subcommand: &str, component: &str) -> Outcome {
         return Ok(());
     }
     step(component, command("rustup").args(["component", "add", component]))
-}
-
-/// A test steps real guardians' clocks with it, and looks for it in these folders.
-fn require_faketime() -> Outcome {
-    let debian = format!("/usr/lib/{}-linux-gnu", env::consts::ARCH);
-    let has_it = |folder| Path::new(folder).join("faketime/libfaketimeMT.so.1").exists();
-    if [&debian, "/usr/lib64", "/usr/lib", "/usr/local/lib"].into_iter().any(has_it) {
-        return Ok(());
-    }
-    install("libfaketime")
-}
-
-/// Installs a Debian package.
-fn install(package: &str) -> Outcome {
-    let script =
-        format!("apt-get update && apt-get install --yes --no-install-recommends {package}");
-    let mut install = command("sh");
-    install.args(["-c", &script]).env("DEBIAN_FRONTEND", "noninteractive");
-    quiet_step(&format!("installing {package}"), &mut install)
-        .map_err(|error| format!("{error}: install it by hand"))
 }
 
 /// Installs this subcommand of cargo in the target folder, unless it is there or on the path.
