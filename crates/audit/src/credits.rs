@@ -5,7 +5,7 @@
 use std::{ops::Range, pin::pin};
 
 use futures::StreamExt;
-use harbormint_guardian::PAGE_CREDITS_MAX;
+use harbormint_checkpoint::PAGE_CREDITS_MAX;
 use harbormint_ledger::Credit;
 use tokio::time::sleep;
 

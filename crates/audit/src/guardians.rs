@@ -4,10 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use borsh::BorshDeserialize;
 use futures::{Stream, StreamExt, future::join_all, stream::FuturesUnordered};
-use harbormint_guardian::{
-    Certified, Credits, Report, Totals,
-    era::{Inventory, SignedInventory},
-};
+use harbormint_checkpoint::{Certified, Credits, Inventory, Report, SignedInventory, Totals};
 use harbormint_ledger::Credit;
 use harbormint_protocol::{Federation, GuardianId, Nonce, decode};
 use harbormint_transport::{read_body, tls};

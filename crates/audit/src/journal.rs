@@ -148,9 +148,9 @@ impl Journal {
 
 #[cfg(test)]
 mod fuzz {
+    use harbormint_checkpoint::Totals;
     use harbormint_crypto::ed25519::SigningKey;
     use harbormint_fuzz::Target;
-    use harbormint_guardian::Totals;
     use harbormint_protocol::{
         Account, Bulletin, Dealt, Digest, Fact, GuardianId, Header, LedgerHead, Receipt, decode,
         encode,

@@ -14,7 +14,7 @@ mod reckoning;
 use std::{ops::Range, time::Duration};
 
 use futures::Stream;
-use harbormint_guardian::Totals;
+use harbormint_checkpoint::Totals;
 use harbormint_ledger::Credit;
 use harbormint_protocol::{Federation, GuardianId, Position};
 use harbormint_reserve::HttpReserve;

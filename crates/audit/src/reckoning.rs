@@ -4,7 +4,7 @@
 //! position, which tells whether a payout is in these books or came after them. A deposit has no
 //! position, but each that is not in these books is owed all the same, as notes or to its claimant.
 
-use harbormint_guardian::Totals;
+use harbormint_checkpoint::Totals;
 
 use crate::journal::Journal;
 

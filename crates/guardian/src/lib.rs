@@ -49,7 +49,6 @@ mod payouts;
 mod process;
 mod quarantine;
 mod readiness;
-mod report;
 mod run;
 mod serve;
 mod spread;
@@ -62,15 +61,14 @@ pub use checkpoint::{Certified, Checkpoint};
 pub use docket::Conviction;
 pub use error::Error;
 pub use folder::initialize_folder;
+pub use harbormint_checkpoint::{Credits, Report, Totals};
 pub use harbormint_disk::Folder;
 pub use lifecycle::{
     gate::{Wait, Witness},
     run_file::RunFile,
 };
-pub use limits::PAGE_CREDITS_MAX;
 pub use misconduct::Misconduct;
 pub use process::{Config, dashboard, initialize, initialize_from, secrets, serve};
 pub use readiness::{Census, Obstacle, Outage, Readiness};
-pub use report::{Credits, Report, Totals};
 pub use run::{Runtime, Setup, run, run_on};
 pub use status::{Monitor, Phase, Status};

@@ -72,8 +72,6 @@ pub const BOARD_INTERVAL: Duration = Duration::from_secs(1);
 pub const SHOWN_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A true receipt with its summary takes at most 41 KB.
 pub const SHOWN_BYTES_MAX: usize = 64 << 10;
-/// Credited deposits that an auditor may ask for at once.
-pub const PAGE_CREDITS_MAX: u64 = 1024;
 /// Connections to the status pages,
 pub const HTTP_CONNECTIONS_MAX: usize = 1024;
 /// what their calls and answers may hold,

@@ -14,7 +14,6 @@ mod descriptor;
 mod files;
 mod index;
 pub mod limits;
-mod manifest;
 mod page;
 mod remnant;
 mod scrub;
@@ -24,6 +23,8 @@ mod tail;
 pub mod transfer;
 
 use commonware_runtime::{Clock, Spawner, Storage};
+
+use harbormint_refs::manifest;
 
 pub use files::{Files, PARTITION};
 pub use manifest::{Manifest, SegmentRef};

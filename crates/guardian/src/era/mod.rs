@@ -16,8 +16,7 @@
 pub(crate) mod epochs;
 pub(crate) mod gossip;
 pub(crate) mod handover;
-mod inventory;
 mod survey;
 
-pub use inventory::{Inventory, SignedInventory};
+pub use harbormint_checkpoint::{Inventory, SignedInventory};
 pub use survey::{Choices, Objection, Survey};

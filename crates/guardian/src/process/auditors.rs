@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 
 use axum::{Extension, Router, extract::Path, http::StatusCode, routing::get};
-use harbormint_ledger::Credited;
+use harbormint_checkpoint::PAGE_CREDITS_MAX;
+use harbormint_ledger::{Credited, Settled};
 use harbormint_protocol::{Nonce, encode, price};
 use harbormint_transport::fair::Allowance;
 
-use crate::{Credits, Report, Setup, Totals, era::SignedInventory, limits::PAGE_CREDITS_MAX};
+use crate::{Credits, Report, Setup, Status, Totals, era::SignedInventory};
 
 pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
@@ -53,4 +54,24 @@ fn credits<R>(setup: &Setup<R>) -> Router {
             Ok(encode(&Credits::sign(&keys.identity, &federation, start, credits)))
         };
     Router::new().route("/credits/{start}/{end}", get(page))
+}
+
+impl From<&Status> for Totals {
+    fn from(status: &Status) -> Self {
+        let Status { mark, deposited, redeemed, fees, oldest_unpaid, .. } = *status;
+        let outstanding = Self::sum(status.outstanding.values());
+        let closed_keysets = status.closed.len() as u64;
+        Self {
+            position: mark.position,
+            deposited,
+            redeemed,
+            fees,
+            outstanding,
+            closed_keysets,
+            credits: status.credits,
+            settled: Settled(status.settled),
+            unpaid: status.unpaid_amount,
+            oldest_unpaid,
+        }
+    }
 }

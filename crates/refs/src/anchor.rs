@@ -8,9 +8,12 @@ pub type Digest = [u8; 32];
 /// All that is needed to follow on from a block. It is the same at every guardian.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Anchor {
-    pub(crate) height: u64,
-    pub(crate) digest: Digest,
-    pub(crate) tips: Vec<Tip>,
+    /// The block's height.
+    pub height: u64,
+    /// The block's digest.
+    pub digest: Digest,
+    /// How far it orders each lane.
+    pub tips: Vec<Tip>,
 }
 
 impl Anchor {
@@ -48,7 +51,8 @@ impl Cut {
         hash("harbormint ordering block", self)
     }
 
-    pub(crate) fn anchor(&self) -> Anchor {
+    /// What the next block follows on from.
+    pub fn anchor(&self) -> Anchor {
         Anchor { height: self.height, digest: self.digest(), tips: self.tips.clone() }
     }
 }
@@ -80,15 +84,17 @@ pub struct Tip {
 }
 
 impl Tip {
-    pub(crate) fn place(&self) -> Place {
+    /// Where the batch is.
+    pub fn place(&self) -> Place {
         (self.lane, self.sequence)
     }
 }
 
 /// A tip without its digest. Ordering only ever moves a lane's place forward.
-pub(crate) type Place = (LaneName, u64);
+pub type Place = (LaneName, u64);
 
-pub(crate) fn hash(purpose: &str, value: &impl BorshSerialize) -> Digest {
+/// The digest of `value`'s encoding, under a key of its own for each `purpose`.
+pub fn hash(purpose: &str, value: &impl BorshSerialize) -> Digest {
     let mut hasher = blake3::Hasher::new_derive_key(purpose);
     value.serialize(&mut hasher).expect("a hasher takes any bytes");
     hasher.finalize().into()

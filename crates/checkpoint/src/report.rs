@@ -9,7 +9,8 @@ use harbormint_crypto::ed25519::{Signature, SigningKey};
 use harbormint_ledger::{Books, Credit, Settled};
 use harbormint_protocol::{Federation, GuardianId, Nonce, Payout, Position, RequestId, hash};
 
-use crate::Status;
+/// Credited deposits that an auditor may ask for at once.
+pub const PAGE_CREDITS_MAX: u64 = 1024;
 
 /// The books in sum, at one position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -108,6 +109,11 @@ impl Credits {
 }
 
 impl Totals {
+    /// Adds up amounts that may be a liar's, and so as large as it likes.
+    pub fn sum<'a>(amounts: impl Iterator<Item = &'a u128>) -> u128 {
+        amounts.fold(0, |sum, amount| sum.saturating_add(*amount))
+    }
+
     /// The position up to which every redemption is in `settled`. No later one is.
     pub fn settled_to(&self) -> Position {
         self.oldest_unpaid.map_or(self.position, |(_, at, _)| Position(at.0.saturating_sub(1)))
@@ -121,7 +127,7 @@ impl From<&Books> for Totals {
             deposited: books.deposited(),
             redeemed: books.redeemed(),
             fees: books.fees(),
-            outstanding: sum(books.supply().outstanding().values()),
+            outstanding: Self::sum(books.supply().outstanding().values()),
             closed_keysets: books.supply().closed().len() as u64,
             credits: books.credited().count(),
             settled: books.unpaid().settled(),
@@ -132,31 +138,6 @@ impl From<&Books> for Totals {
                 .and_then(|it| Some((it.id, it.position, it.payout?))),
         }
     }
-}
-
-impl From<&Status> for Totals {
-    fn from(status: &Status) -> Self {
-        let Status { mark, deposited, redeemed, fees, oldest_unpaid, .. } = *status;
-        let outstanding = sum(status.outstanding.values());
-        let closed_keysets = status.closed.len() as u64;
-        Self {
-            position: mark.position,
-            deposited,
-            redeemed,
-            fees,
-            outstanding,
-            closed_keysets,
-            credits: status.credits,
-            settled: Settled(status.settled),
-            unpaid: status.unpaid_amount,
-            oldest_unpaid,
-        }
-    }
-}
-
-/// A status may be a liar's, and its amounts as large as it likes.
-fn sum<'a>(amounts: impl Iterator<Item = &'a u128>) -> u128 {
-    amounts.fold(0, |sum, amount| sum.saturating_add(*amount))
 }
 
 fn message(federation: &Federation, nonce: Nonce, said: (Totals, u64, bool)) -> [u8; 32] {

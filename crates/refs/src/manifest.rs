@@ -4,8 +4,6 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Hash;
-
 /// The whole contents of a store at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
@@ -19,7 +17,7 @@ pub struct Manifest {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SegmentRef {
     /// The root of the file's hash tree, and its name in the folder.
-    pub hash: Hash,
+    pub hash: [u8; 32],
     /// Its length in bytes.
     pub len: u64,
     /// How many entries it holds.

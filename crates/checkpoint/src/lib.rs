@@ -1,0 +1,10 @@
+//! What guardians sign about their whole ledger: checkpoints, reports for auditors, and inventories
+//! for operators. It does no I/O, and is all that an auditor shares with a guardian.
+
+mod checkpoint;
+mod inventory;
+mod report;
+
+pub use checkpoint::{Certified, Checkpoint, Endorsement, Heading, digest};
+pub use inventory::{Inventory, SignedInventory};
+pub use report::{Credits, PAGE_CREDITS_MAX, Report, Totals};

@@ -1,0 +1,6 @@
+//! References by hash to blocks, batches and segments.
+//!
+//! They are apart from ordering and the store so that a checkpoint can be read without either.
+
+pub mod anchor;
+pub mod manifest;
