@@ -1,13 +1,19 @@
 //! The channels to the other guardians, and what a peer may send on each.
 
-use commonware_p2p::Receiver;
-use harbormint_ordering as ordering;
+use std::collections::BTreeSet;
+
+use commonware_macros::select;
+use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_runtime::Clock;
+use harbormint_ordering::{self as ordering, Timing, wire::Control};
+use harbormint_protocol::encode;
 use harbormint_store::transfer;
 use harbormint_transport::{
     keys::{self, PeerKey},
     peers,
     policer::{Inbox, Outbox, Policer, Tariff},
 };
+use tracing::info;
 
 use crate::{
     Error, Runtime, Setup, checkpoint::wire, limits::TRANSFER_QUEUE_BYTES_MAX, lost_history,
@@ -81,6 +87,41 @@ impl<S, R: Receiver<PublicKey = PeerKey>> Channels<S, R> {
             checkpoints: guard(self.checkpoints, wire::TARIFF),
             transfer: guard(self.transfer, TRANSFER_TARIFF),
             receipts: guard(self.receipts, lost_history::peers::TARIFF),
+        }
+    }
+}
+
+impl<S: Sender<PublicKey = PeerKey>> Channels<S, Inbox> {
+    /// Waits until `needed` guardians run this version, this one included. No other can connect.
+    ///
+    /// It uses ordering's channel for small messages, where running peers report all the time.
+    pub(crate) async fn hear_quorum(&mut self, clock: &impl Clock, needed: usize) {
+        let [.., (sender, inbox)] = &mut self.ordering;
+        let call = async {
+            loop {
+                sender.send(Recipients::All, encode(&Control::Probe(0)), false);
+                clock.sleep(Timing::default().heartbeat).await;
+            }
+        };
+        let listen = async {
+            let mut peers = BTreeSet::new();
+            for upgraded in 1..needed {
+                info!(
+                    upgraded,
+                    needed,
+                    "waiting for a quorum of this version before it upgrades its data folder"
+                );
+                while peers.len() < upgraded {
+                    let Ok((peer, _)) = inbox.recv().await else {
+                        return std::future::pending().await;
+                    };
+                    peers.insert(peer);
+                }
+            }
+        };
+        select! {
+            () = call => {},
+            () = listen => {},
         }
     }
 }

@@ -14,7 +14,7 @@ pub async fn initialize_folder<E: Runtime>(
     federation: &Federation,
     opening: Option<&Certified>,
 ) -> Result<(), Error> {
-    claim(&context, &Folder::default(), federation).await?;
+    claim(&context, &Folder::default(), federation, async {}).await?;
     if let Some(opening) = opening {
         shelf::write(&context, opening).await?;
     }
@@ -22,10 +22,14 @@ pub async fn initialize_folder<E: Runtime>(
 }
 
 /// Marks the folder as this federation's, and as of this version, unless it is another's or of a later one.
+///
+/// The release that wrote an older folder can run on it until a quorum has `upgraded`. Nothing else
+/// changes before the new marker is durable, so a crash while there is none does no harm.
 pub(crate) async fn claim(
     disk: &impl Storage,
     folder: &Folder,
     federation: &Federation,
+    upgraded: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     // The name says it all, so there is nothing that a crash could tear.
     let name = hash("harbormint/1/folder", &federation.id()).0;
@@ -35,7 +39,10 @@ pub(crate) async fn claim(
     }
     let quarantine = folder.quarantine();
     match quarantine.open_or_replace(disk, Partition::OWNER, &name).await {
-        Err(FileError::Version { .. }) => Partition::OWNER.remove(disk, &name).await?,
+        Err(FileError::Version { .. }) => {
+            upgraded.await;
+            Partition::OWNER.remove(disk, &name).await?;
+        }
         opened => return Ok(opened.map(drop)?),
     }
     Partition::OWNER.open(disk, &name).await?;

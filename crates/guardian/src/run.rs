@@ -128,8 +128,9 @@ pub async fn run_on<E: Runtime>(
     let me = federation.charter().find(&keys.identity.public()).ok_or(Error::ForeignKeys)?;
     let roster = roster(&federation)?;
     // Before anything that may take long, since the network is up.
-    let channels = channels.guard(&context, &roster);
-    folder::claim(&context, &setup.folder, &federation).await?;
+    let mut channels = channels.guard(&context, &roster);
+    let upgraded = channels.hear_quorum(&context, federation.t());
+    folder::claim(&context, &setup.folder, &federation, upgraded).await?;
     folder::occupy(&context, &setup.folder, &keys).await?;
     let quarantine = setup.folder.quarantine();
     let listener = context.bind(setup.listen_clients).await;

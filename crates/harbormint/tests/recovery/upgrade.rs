@@ -53,6 +53,28 @@ fn an_unknown_version_in_any_file_stops_every_guardian_with_nothing_touched() {
     });
 }
 
+#[test]
+fn a_folder_of_the_first_release_stays_as_it_is_until_a_quorum_has_upgraded() {
+    play(4, SHORT_EPOCHS, |stage| {
+        stage.members.spend();
+        stage.kill(&stage.everyone());
+        let markers =
+            [0, 1, 2, 3].map(|it| folder::files(&stage.data(it).join("federation")).remove(0));
+        markers.iter().for_each(|marker| fs::write(marker, header(1)).unwrap());
+        let before = [0, 1].map(|guardian| contents(&stage.data(guardian)));
+        [0, 1].into_iter().for_each(|guardian| stage.launch(guardian));
+        stage.wait_for("the two to hear each other", |stage| {
+            [0, 1].iter().all(|it| stage.log(*it).contains("upgraded=2 needed=3")).then_some(())
+        });
+        assert!([0, 1].map(|guardian| contents(&stage.data(guardian))) == before);
+
+        stage.start(&[2]);
+        stage.members.spend();
+        stage.start(&[3]);
+        assert!(markers.iter().all(|marker| fs::read(marker).unwrap() == header(2)));
+    });
+}
+
 /// Puts `header` on one file of each guardian, sees all stop, and puts the old headers back.
 fn assert_refused(stage: &mut Stage, files: &[PathBuf], header: &[u8], complaint: &str) {
     let originals: Vec<_> = files.iter().map(|file| fs::read(file).unwrap()).collect();
