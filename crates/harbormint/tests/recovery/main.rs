@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod absence;
+mod bit_flips;
 mod damage;
 mod folder;
 mod last_copy;

@@ -1,0 +1,159 @@
+//! The same bit flips at all seven guardians, so that none has a sound copy to give the others.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use crate::{
+    folder::{self, HEADER_BYTES},
+    stage::{SHORT_EPOCHS, Stage, play},
+};
+
+/// Which byte is hit in a file of this length.
+type Region = fn(u64) -> u64;
+
+/// The magic number, the version, the checksum and the padding.
+const HEADER: [Region; 4] = [|_| 3, |_| 7, |_| 9, |_| 2000];
+const CONTENTS: [Region; 3] =
+    [|_| HEADER_BYTES, |len| HEADER_BYTES.midpoint(len) - 1, |len| len - 1];
+
+#[test]
+fn the_mint_serves_after_a_flip_in_the_header_of_every_file() {
+    play(7, SHORT_EPOCHS, |stage| {
+        stage.pass_epochs(0, 2);
+        for region in HEADER {
+            assert_serves_after(stage, |data| {
+                folder::files(data)
+                    .iter()
+                    .filter(|it| is_in_use(it))
+                    .for_each(|it| flip(it, region));
+            });
+        }
+    });
+}
+
+#[test]
+fn the_mint_serves_after_a_flip_in_every_file_of_votes() {
+    play(7, SHORT_EPOCHS, |stage| {
+        stage.members.spend();
+        for region in CONTENTS {
+            assert_serves_after(stage, |data| {
+                with_contents(data, "ordering-votes").iter().for_each(|file| flip(file, region));
+            });
+        }
+    });
+}
+
+#[test]
+fn the_mint_serves_after_a_flip_in_each_kind_of_small_file() {
+    play(7, SHORT_EPOCHS, |stage| {
+        stage.pass_epochs(0, 2);
+        for (turn, region) in CONTENTS.into_iter().enumerate() {
+            assert_serves_after(stage, |data| {
+                for kind in ["ordering-standing", "ordering-synced", "ordering-peers", "lineage"] {
+                    let files = with_contents(data, kind);
+                    flip(&files[turn % files.len()], region);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn the_mint_serves_after_a_flip_in_the_newest_checkpoint_or_in_a_segments_chunk_hashes() {
+    play(7, SHORT_EPOCHS, |stage| {
+        for region in CONTENTS {
+            stage.pass_epochs(0, 2);
+            assert_serves_after(stage, |data| {
+                flip(&folder::files(&data.join("checkpoints")).pop().unwrap(), region);
+            });
+        }
+        assert_serves_after(stage, |data| flip(&largest(data, "segments"), CONTENTS[2]));
+    });
+}
+
+#[test]
+fn a_flip_in_every_copy_of_the_ledger_is_named_with_the_way_out_and_the_files_are_kept() {
+    play(7, SHORT_EPOCHS, |stage| {
+        stage.pass_epochs(0, 2);
+        // Only the log has this.
+        stage.members.spend();
+        let everyone = stop_all(stage);
+        let folders = Vec::from_iter(everyone.iter().map(|guardian| stage.data(*guardian)));
+        folders.iter().for_each(|data| folder::copy(data, &data.with_extension("sound")));
+        let segments = CONTENTS[..2].iter().map(|region| (*region, "segments"));
+        for (region, kind) in segments.chain(CONTENTS.map(|region| (region, "ordering-log"))) {
+            let mut expected = Vec::new();
+            for (&guardian, data) in everyone.iter().zip(&folders) {
+                let file = largest(data, kind);
+                flip(&file, region);
+                expected.push((stage.log(guardian).len(), fs::read(&file).unwrap(), file));
+                stage.launch(guardian);
+            }
+            for ((&guardian, data), (logged, rotten, file)) in
+                everyone.iter().zip(&folders).zip(expected)
+            {
+                let name = format!("file={}", file.strip_prefix(data).unwrap().display());
+                let tells =
+                    |line: &str| line.contains(&name) && line.contains("harbormint recover");
+                stage.wait_for("the file to be named", |stage| {
+                    stage.log(guardian)[logged..].lines().any(tells).then_some(())
+                });
+                let copies = folder::files(&data.join(format!("damaged-{kind}")));
+                assert!(copies.iter().any(|copy| fs::read(copy).unwrap() == rotten));
+                assert!(stage.ready(guardian).is_none_or(|(code, _)| code == 503));
+            }
+            stage.kill(&everyone);
+            for data in &folders {
+                fs::remove_dir_all(data).unwrap();
+                folder::copy(&data.with_extension("sound"), data);
+            }
+        }
+        stage.start(&everyone);
+    });
+}
+
+/// No guardian takes its disk for lost, and every answer is as before.
+fn assert_serves_after(stage: &mut Stage, harm: impl Fn(&Path)) {
+    let everyone = stop_all(stage);
+    everyone.iter().for_each(|guardian| harm(&stage.data(*guardian)));
+    stage.start(&everyone);
+    assert!(everyone.iter().all(|guardian| !stage.status(*guardian).unwrap().lost_disk));
+    stage.members.spend();
+    stage.members.check_all();
+}
+
+fn stop_all(stage: &mut Stage) -> Vec<u8> {
+    let everyone = stage.everyone();
+    everyone.iter().for_each(|guardian| stage.settle(*guardian));
+    stage.kill(&everyone);
+    everyone
+}
+
+fn flip(file: &Path, region: Region) {
+    let mut contents = fs::read(file).unwrap();
+    contents[region(len(file)) as usize] ^= 1;
+    fs::write(file, contents).unwrap();
+}
+
+/// Whether it is outside the quarantine, and has got its header before the kill.
+fn is_in_use(file: &Path) -> bool {
+    let kind = file.parent().unwrap().file_name().unwrap().to_string_lossy();
+    !kind.starts_with("damaged-") && len(file) >= HEADER_BYTES
+}
+
+fn with_contents(data: &Path, kind: &str) -> Vec<PathBuf> {
+    let mut files = folder::files(&data.join(kind));
+    files.retain(|file| len(file) > HEADER_BYTES);
+    assert!(!files.is_empty(), "{kind} is empty");
+    files
+}
+
+fn largest(data: &Path, kind: &str) -> PathBuf {
+    with_contents(data, kind).into_iter().max_by_key(|file| len(file)).unwrap()
+}
+
+fn len(file: &Path) -> u64 {
+    fs::metadata(file).unwrap().len()
+}
