@@ -224,7 +224,10 @@ async fn return_with(world: &mut World, pick: Pick, harm: Harm) {
         pass_epochs(world, 1).await;
         world.deposit(3).await;
         world.sleep(Duration::from_secs(1)).await;
-        if pick(&manifests(&world.machines[3].disk.image())).is_some() {
+        let disk = world.machines[3].disk.image();
+        // With a log that still begins at the first block, no other file would be missed.
+        let is_pruned = !disk.files().contains_key(&("ordering-log", &[0; 8][..]));
+        if is_pruned && pick(&manifests(&disk)).is_some() {
             break;
         }
     }
