@@ -1,6 +1,6 @@
 # Bug 100: rot in the marks of three guardians closes the mint for good
 
-**Open.** It is beyond f, where P33 allows a halt. No answer was wrong.
+**Mended,** at the second try: see [the fix](#the-fix). No answer was wrong.
 
 **Who found it.** A tester, in a separate review of the fix for [bug 99](bug-99-old-folder-with-a-rotten-log.md). It is older than that fix.
 
@@ -9,12 +9,12 @@ With two guardians, or the older file's body, the mint served. It is [bug 43](bu
 
 **The cause.** The mark that a folder is whole is in only one of the two files. And a bad header sends both to the quarantine.
 
-**The test.** ordering: `rot_in_one_mark_costs_no_vote` is expected to fail.
+**The test.** ordering: `rot_in_one_mark_costs_no_vote` was expected to fail.
 
 **What was tried.** We built this: every mark goes into both files before anything relies on it, a file with a bad header or sector is moved aside alone, and a start that finds the two unlike writes the mark again.
 The test above then passed, with three new ones. On real processes the mint served after each of the tester's cases: either body, with and without a recovery before, and either header.
 
-**Why it is not in.** Three of ordering's 160 tests then failed, in which no mark is damaged. The one more fsync in a new folder shifts the schedule of every seeded run.
+**Why that was left out.** Three of ordering's 160 tests then failed, in which no mark is damaged. The one more fsync in a new folder shifts the schedule of every seeded run.
 
 | test | how it failed | on other seeds, without the fix | with it |
 |---|---|---|---|
@@ -27,3 +27,41 @@ We changed no seed or limit. Those failures must be mended first.
 
 **The votes.** The tester also closed the mint once with a header's padding in `ordering-votes/` at three guardians. The fix above does not cover that: P31 says that damaged votes mean recovering, and rot in an open view's votes does the same.
 Zeroing bad padding would spare only that one place. It was not built.
+
+## The fix
+
+The tests came first: [bug 118](bug-118-lucky-seeds.md). Then we looked for every file in which one bit cost more than it lost.
+
+| one bit in | before | now |
+|---|---|---|
+| a mark | recovering | The mark is in a `Register`: two copies, each with a sequence number and a hash, both fsynced before anything relies on them. A start repairs one from the other. If both are sound and differ, `Recovering` wins. |
+| any header | the file was lost, and with it the whole log or journal | A header holds only the version, so it is written anew. |
+| an open vote | recovering, though the page's spare was sound | The spare is taken, if it holds all that the watermark says was fsynced. |
+| the stamp of a page of votes | recovering | The same, if the spare is whole. |
+
+A section of votes that is beyond repair is moved aside alone, and costs the vote only if its view is undecided. `VoteLog::open` gives that one verdict, `Intact` or `Suspect`.
+The quarantine still gets a copy of what has rotted, so operators hear of a failing disk.
+
+**Which headers.** Only one with at most one wrong byte in its twelve, and any padding. We first meant to rewrite every invalid one. But a later version with a flipped bit must not pass for ours,
+and a file that is zeros throughout would then look like a torn write.
+
+**A wrong guess.** At first any stamp in either copy was enough. `rot_in_a_long_view_is_mended_or_noticed_after_a_power_cut` showed that this missed rot in both copies and one stamp.
+
+**What did not move to the register.** The two watermarks and the peers' last votes are written with every vote and not fsynced, and a guardian does without them. A register would add two fsyncs there.
+Checkpoints, proofs and the halt are written once, and peers have them too. The era is in one.
+
+## The tests
+
+recovery: `bit_flips::` flips the same bit at all seven real guardians: four places in the header of every file, and the start, middle and end of each kind of contents.
+The mint serves, except after a flip in the log or in a segment's entries. Then every guardian names the file and `harbormint recover`, and keeps a copy. Proofs and the halt are not flipped there.
+ordering: `no_flipped_bit_in_a_long_view…` tries each of 8,192 bytes of a section.
+
+Four tests needed a file to be lost, and now do it more harm, with the same assertions. In recovery, `damage::a_damaged_ordering_log…`, `damage::a_damaged_record_of_votes…` and `strays::stray_files…` spoil two bytes of a header,
+or all of a section of votes. In ordering, `rot_in_any_open_vote…` expects a repair for one copy, and recovery for both.
+
+## What is left
+
+A guardian moves its whole log aside for one bad frame. If that happens at all of them at once, the blocks since the last checkpoint are only in the quarantines, and no program puts them together,
+even if each log is damaged in another place. Segments are put together, chunk by chunk.
+
+A folder of `977a911` whose only mark has rotted before the upgrade is still taken for lost.

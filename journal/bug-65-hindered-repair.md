@@ -88,3 +88,8 @@ Voters that need a second to check one batch cost a term too, if its author send
 We did not try having the leader wait for a quorum's reports, since the author could send it to four and vouch for it itself.
 
 By reading, a separate review found no way to have an honest lane taken for forked, to count a guardian's word twice, or to get more bytes a second out of a peer by `GetStretch`.
+
+## Later
+
+Canaries now wait for a burst's time too, and in an idle mint 29 leaders of 30 keep their terms: see [bug 118](bug-118-lucky-seeds.md).
+A trace there showed that a repair is given up after one timeout although its answers are coming, so the leader was sent 22 MiB for 8.
