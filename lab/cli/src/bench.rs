@@ -143,7 +143,7 @@ struct Machines {
     #[arg(long, value_name = "FILE", requires = "parts")]
     results: Option<PathBuf>,
 
-    /// Add no delay, loss or limit from the workload's [network], because the network has its own.
+    /// Add no delay, loss or limit from the workload, because the network has its own.
     // Gain: the delay is not paid twice (not measured). Off, since machines in one room have too
     // little of their own. Turn it on if the guardians are really far apart. It has no journal
     // entry, but docs/benchmarks.md has its use.
