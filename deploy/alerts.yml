@@ -37,6 +37,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} has halted: its ledger lacks a request that has a receipt." }
 
+      - alert: ReserveWentBack
+        expr: harbormint_paused > 0
+        labels: { severity: page }
+        annotations: { summary: "The reserve's journal has lost movements that the mint relies on. Deposits and redemptions wait." }
+
       - alert: KeysetClosed
         expr: harbormint_closed_keysets > 0
         labels: { severity: page }

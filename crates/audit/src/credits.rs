@@ -21,6 +21,8 @@ use crate::{
 pub struct Credits {
     count: u64,
     missing: Vec<Credit>,
+    /// The number in the journal, and the amount, of each of the others.
+    found: Vec<(u64, u128)>,
 }
 
 impl Credits {
@@ -41,16 +43,31 @@ impl Credits {
         while self.count < count {
             let end = count.min(self.count + PAGE_CREDITS_MAX);
             let page = agreed(sources, self.count..end, f).await?;
+            self.found.extend(page.iter().filter_map(|it| locate(journal, it)));
             self.missing.extend(page.into_iter().filter(|it| journal.lacks(it) > 0));
             self.count = end;
         }
         Ok(())
     }
 
+    /// How many have been read.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// The number and amount of each that `journal` has.
+    pub fn found(&self, journal: &Journal) -> impl Iterator<Item = (u64, u128)> {
+        self.found.iter().copied().chain(self.missing.iter().filter_map(|it| locate(journal, it)))
+    }
+
     /// What `journal` lacks of them. A transfer that the reserve has forgotten can be made again.
     pub fn lost(&self, journal: &Journal) -> u128 {
         self.missing.iter().map(|it| journal.lacks(it)).sum()
     }
+}
+
+fn locate(journal: &Journal, (transfer, amount): &Credit) -> Option<(u64, u128)> {
+    Some((*journal.numbers.get(transfer)?, amount.0.into()))
 }
 
 /// The first page that more than f guardians have signed, so that no liar can alter or delay it.

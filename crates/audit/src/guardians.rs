@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use futures::{Stream, StreamExt, future::join_all, stream::FuturesUnordered};
 use harbormint_checkpoint::{Certified, Credits, Inventory, Report, SignedInventory, Totals};
 use harbormint_ledger::Credit;
-use harbormint_protocol::{Federation, GuardianId, Nonce, decode};
+use harbormint_protocol::{Federation, GuardianId, Nonce, Pin, PinReport, decode};
 use harbormint_transport::{read_body, tls};
 use reqwest::Client;
 use tokio::time::sleep;
@@ -24,6 +24,8 @@ pub struct Answer {
     pub guardian: GuardianId,
     pub totals: Totals,
     pub is_halted: bool,
+    /// A guardian of an earlier release shows none.
+    pub pin: Option<Pin>,
     pub certified: Option<Certified>,
 }
 
@@ -102,8 +104,15 @@ async fn ask_one(
     if !report.verify(federation, guardian, nonce) {
         return Err("the report is not its signed answer to this call".into());
     }
-    let mut answer =
-        Answer { guardian, totals: report.totals, is_halted: report.is_halted, certified: None };
+    let pin = get::<PinReport>(http, format!("{url}/pin/{nonce}"), REPORT_BYTES_MAX).await.ok();
+    let pin = pin.and_then(|it| it.open(federation, guardian, nonce));
+    let mut answer = Answer {
+        guardian,
+        totals: report.totals,
+        is_halted: report.is_halted,
+        pin,
+        certified: None,
+    };
     if report.certified_epoch > 0 {
         let it: Certified = get(http, format!("{url}/checkpoint"), CHECKPOINT_BYTES_MAX).await?;
         if !it.verify(federation) || it.checkpoint.epoch < report.certified_epoch {

@@ -8,7 +8,7 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::{Accounts, HttpReserve, Movement};
 
-use crate::Error;
+use crate::{Error, divergence::Chain};
 
 /// All that has gone in and out. Each amount is below 2^64, so no sum of them overflows.
 #[derive(Default)]
@@ -29,6 +29,11 @@ pub struct Journal {
     pub deposited: BTreeMap<TransferId, Amount>,
     /// The payouts by id, and also those that are disowned.
     pub paid: BTreeMap<RequestId, Payout>,
+    /// Where each deposit is among the movements, counting from 1.
+    pub numbers: BTreeMap<TransferId, u64>,
+    /// Each of the strays, after its number.
+    pub top_ups: Vec<(u64, u128)>,
+    pub(crate) chain: Chain,
 }
 
 impl Journal {
@@ -107,6 +112,7 @@ impl Journal {
             for (movement, _) in movements.iter().zip(self.length..end) {
                 self.post(federation, movement).map_err(|flaw| self.unsound(flaw))?;
                 self.length += 1;
+                self.chain.push(movement);
             }
         }
         Ok(())
@@ -134,8 +140,12 @@ impl Journal {
                         return Err("a deposit comes twice");
                     }
                     self.deposits += amount;
+                    self.numbers.insert(id, self.length + 1);
                 }
-                _ => self.strays += amount,
+                _ => {
+                    self.strays += amount;
+                    self.top_ups.push((self.length + 1, amount));
+                }
             }
         }
         Ok(())

@@ -4,6 +4,7 @@
 //! a total that it takes from the guardians. The arithmetic is all in `reckoning.rs`.
 
 mod credits;
+mod divergence;
 mod guardians;
 mod journal;
 mod limits;
@@ -27,6 +28,7 @@ use crate::{
     journal::Journal,
     limits::{ROUND_INTERVAL, ROUNDS_MAX},
 };
+pub use divergence::{Divergence, Objection};
 pub use guardians::inventories;
 pub use reckoning::Reckoning;
 
@@ -51,6 +53,8 @@ pub struct Findings {
     /// Whether more than f reports show that the reserve's payouts are not the ledger's. Then it has
     /// paid on a forged receipt, or one of the two has lost history, and sums mean as little.
     pub is_unmatched: bool,
+    /// Set if the reserve has gone back behind the ledger's pin. Deposits and redemptions then wait.
+    pub divergence: Option<Divergence>,
     /// How many of the reserve's movements were read.
     pub movements: u64,
 }
@@ -144,13 +148,18 @@ async fn decide(
     loop {
         sources.read_on(&mut journal).await?;
         let listed = credits.read_on(sources, &answers, federation.f(), &journal).await;
-        let findings = Findings::new(federation, &answers, &journal, credits.lost(&journal));
+        let findings = Findings::new(federation, &answers, &journal, &credits);
         let settled = answers.iter().filter(|answer| answer.totals.settled_to() >= paid_to);
         // A mismatch alone waits too, since the size of a theft shows only in settled books.
-        let is_grave = findings.shortfall() > 0 || findings.is_overdrawn || findings.is_halted;
+        let is_grave = findings.shortfall() > 0
+            || findings.is_overdrawn
+            || findings.is_halted
+            || findings.divergence.is_some();
         if is_grave || settled.count() >= federation.t() {
-            // Only clearing the mint takes the whole list.
-            return if findings.is_backed() { listed.map(|()| findings) } else { Ok(findings) };
+            // Only clearing the mint, or sizing what a reserve has lost, takes the whole list.
+            let needs_list =
+                findings.is_backed() || findings.divergence.is_some() && findings.shortfall() == 0;
+            return if needs_list { listed.map(|()| findings) } else { Ok(findings) };
         }
         if Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + timeout) {
             return findings.is_unmatched.then_some(findings).ok_or(Error::PayoutsWait);
@@ -161,7 +170,13 @@ async fn decide(
 }
 
 impl Findings {
-    fn new(federation: &Federation, answers: &[Answer], journal: &Journal, lost: u128) -> Self {
+    fn new(
+        federation: &Federation,
+        answers: &[Answer],
+        journal: &Journal,
+        credits: &Credits,
+    ) -> Self {
+        let lost = credits.lost(journal);
         let certified = answers.iter().filter_map(|answer| answer.certified.as_ref());
         let checkpoint =
             certified.max_by_key(|it| it.checkpoint.epoch).map(|it| CheckpointFindings {
@@ -185,13 +200,18 @@ impl Findings {
             is_overdrawn,
             is_halted: answers.iter().filter(|answer| answer.is_halted).count() > federation.f(),
             is_unmatched,
+            divergence: Divergence::find(answers, federation.f(), journal, credits),
             movements: journal.length,
         }
     }
 
     /// The verdict.
     pub fn is_backed(&self) -> bool {
-        self.shortfall() == 0 && !self.is_overdrawn && !self.is_halted && !self.is_unmatched
+        self.shortfall() == 0
+            && !self.is_overdrawn
+            && !self.is_halted
+            && !self.is_unmatched
+            && self.divergence.is_none()
     }
 
     /// What the reserve lacks, by the checkpoint or by the current books.

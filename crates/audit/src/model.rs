@@ -307,7 +307,8 @@ impl Sources for World {
             let truth = self.history[*reached];
             let totals = if number < self.f { self.lie() } else { Some(truth) };
             let guardian = GuardianId(number as u8);
-            let answer = |totals| Answer { guardian, totals, is_halted: false, certified: None };
+            let answer =
+                |totals| Answer { guardian, totals, is_halted: false, pin: None, certified: None };
             answers.extend(totals.map(answer));
             self.go_on(2);
         }

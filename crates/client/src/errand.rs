@@ -38,6 +38,8 @@ pub struct Errand {
     busy: Set,
     /// The guardians that had no room for its payout.
     full: Set,
+    /// Guardians that say that the reserve has gone back.
+    paused: Set,
     retry_after: Duration,
     /// How many times patience has run out.
     timeouts: usize,
@@ -67,6 +69,7 @@ impl Errand {
             tried: Set::default(),
             busy: Set::default(),
             full: Set::default(),
+            paused: Set::default(),
             retry_after: Duration::ZERO,
             timeouts: 0,
             soundness: Soundness::Presumed,
@@ -77,6 +80,9 @@ impl Errand {
     pub fn failure(&mut self, world: &World) -> Option<Error> {
         if let Soundness::Damaged(rejection) = self.soundness {
             return Some(rejection.into());
+        }
+        if world.federation.committee().includes_honest(self.paused.len()) {
+            return Some(Error::Paused);
         }
         // One lane may be full while the next is not, so all are tried that can be counted on.
         if self.full.len() >= world.federation.t() {
@@ -157,6 +163,12 @@ impl Errand {
             self.full.insert(guardian);
         }
         was_holder
+    }
+
+    /// Like [`Self::dropped_by`], for a guardian that takes no deposit or redemption for now.
+    pub fn paused_by(&mut self, guardian: GuardianId) -> bool {
+        self.paused.insert(guardian);
+        self.dropped_by(guardian)
     }
 
     /// Like [`Self::dropped_by`], for a guardian that calls some copy with this id bad.

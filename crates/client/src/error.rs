@@ -27,6 +27,9 @@ pub enum Error {
     /// A redemption found no room, because too many earlier ones await their payout.
     #[error("too many payouts are waiting for the reserve, which is slow or down: redeem later")]
     PayoutsBacklogged,
+    /// The reserve has gone back to a backup. Deposits and redemptions wait, and reissues go on.
+    #[error("the reserve has lost records, so deposits and redemptions wait for the operators")]
+    Paused,
     /// The question may have arrived, but no answer came in time.
     #[error("the outcome is unknown: {0}")]
     Unknown(String),
@@ -42,11 +45,14 @@ impl Error {
     /// The number of [`Self::PayoutsBacklogged`].
     pub const PAYOUTS_BACKLOGGED: u16 = 303;
 
+    /// The number of [`Self::Paused`].
+    pub const PAUSED: u16 = 304;
+
     /// When it may be worth asking again, if the mint has said "try later".
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
             Self::Busy { retry_after } => Some(*retry_after),
-            Self::PayoutsBacklogged => Some(PAYOUTS_RETRY_AFTER),
+            Self::PayoutsBacklogged | Self::Paused => Some(PAYOUTS_RETRY_AFTER),
             Self::Rejected(_) | Self::Unknown(_) => None,
         }
     }
@@ -57,6 +63,7 @@ impl Error {
             Self::Rejected(rejection) => rejection.code(),
             Self::Busy { .. } => Self::BUSY,
             Self::PayoutsBacklogged => Self::PAYOUTS_BACKLOGGED,
+            Self::Paused => Self::PAUSED,
             Self::Unknown(_) => Self::UNKNOWN,
         }
     }

@@ -219,6 +219,11 @@ impl Exchange {
                     was_holder |= errand.found_no_room_at(guardian);
                 }
             }
+            Notice::Paused(_) => {
+                for errand in &mut self.errands {
+                    was_holder |= errand.paused_by(guardian);
+                }
+            }
             Notice::Rejected { .. } => {
                 for errand in &mut self.errands {
                     was_holder |= errand.rejected_by(guardian, self.id, world);

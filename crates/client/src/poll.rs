@@ -25,6 +25,8 @@ pub struct Poll {
     answers: Vec<Option<Said>>,
     /// Guardians that know no such deposit.
     denied_by: Set,
+    /// Guardians that say that the reserve has gone back.
+    paused_by: Set,
     /// Guardians that have been asked in their present session.
     asked: Set,
     asked_at: SystemTime,
@@ -66,6 +68,7 @@ impl Poll {
             callers: Vec::new(),
             answers: vec![None; world.federation.n()],
             denied_by: Set::default(),
+            paused_by: Set::default(),
             asked: Set::default(),
             asked_at: world.now,
             reread_delay: REREAD_DELAY_MIN,
@@ -140,6 +143,15 @@ impl Poll {
         if !self.is_answered() && world.federation.committee().includes_honest(self.denied_by.len())
         {
             self.answer(Err(Rejection::NoSuchDeposit.into()), world.now);
+        }
+    }
+
+    /// Like [`Self::deny`], for a guardian that attests no deposit for now.
+    pub fn pause(&mut self, guardian: GuardianId, world: &World) {
+        self.paused_by.insert(guardian);
+        if !self.is_answered() && world.federation.committee().includes_honest(self.paused_by.len())
+        {
+            self.answer(Err(Error::Paused), world.now);
         }
     }
 

@@ -223,6 +223,7 @@ impl<E: Runtime> Switchboard<E> {
             News::Connected(session) => {
                 world.sessions.set(guardian, State::Connected(session));
                 world.pace.connected(guardian, world.now);
+                world.sessions.send(guardian, Query::ExplainPauses);
                 // The guardian may have lost its disk since it was last told.
                 if let Some(receipt) = world.receipts.furthest() {
                     world.sessions.send(guardian, Query::Show(Box::new(receipt)));
@@ -280,11 +281,17 @@ impl<E: Runtime> Switchboard<E> {
             | Notice::Busy { id, .. }
             | Notice::Known(id)
             | Notice::AskAgain(Topic::Request(id))
+            | Notice::Paused(Topic::Request(id))
             | Notice::NoPayoutRoom(id) => {
                 self.exchanges.update(id, &mut self.world, |exchange, world| {
                     exchange.notice(guardian, notice, world)
                 });
             }
+            Notice::Paused(Topic::Deposit(transfer)) => {
+                let key = poll::key(&Query::AttestDeposit(transfer));
+                self.update_poll(key, |poll, world| poll.pause(guardian, world));
+            }
+            Notice::Paused(Topic::Read(_)) => {}
             Notice::NoSuchDeposit(transfer) => {
                 let key = poll::key(&Query::AttestDeposit(transfer));
                 self.update_poll(key, |poll, world| poll.deny(guardian, world));

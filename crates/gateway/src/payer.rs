@@ -144,9 +144,9 @@ impl Payer {
                 self.http.add_merit();
             }
             // The member is not to blame for these.
-            Err(Error::Busy { .. } | Error::PayoutsBacklogged | Error::Unknown(_)) => {
-                stake.refund()
-            }
+            Err(
+                Error::Busy { .. } | Error::PayoutsBacklogged | Error::Paused | Error::Unknown(_),
+            ) => stake.refund(),
             Ok(_) | Err(Error::Rejected(_)) => {}
         }
         answer

@@ -301,7 +301,7 @@ fn problem(error: &Error) -> Response {
             (StatusCode::PAYLOAD_TOO_LARGE, body).into_response()
         }
         Error::Rejected(_) => (StatusCode::BAD_REQUEST, body).into_response(),
-        Error::Busy { .. } | Error::PayoutsBacklogged => {
+        Error::Busy { .. } | Error::PayoutsBacklogged | Error::Paused => {
             let seconds =
                 error.retry_after().unwrap_or_default().as_millis().div_ceil(1_000).to_string();
             (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, seconds)], body).into_response()

@@ -21,6 +21,7 @@ use crate::{
     lost_history::LostHistory,
     metrics::Metrics,
     payouts::PayoutRoom,
+    pin::{self, claims::Claim},
     serve::{admit::Staked, reply::Outbox, sign::DraftBudget, watches::Watches},
     spread::Admitted,
     state::State,
@@ -48,6 +49,8 @@ pub(crate) struct Guardian<E: Runtime> {
     pub lane: mpsc::Sender<Admitted>,
     pub unapplied_bytes: Arc<AtomicUsize>,
     pub payout_room: PayoutRoom,
+    pub pin: pin::Signals,
+    pub claims: mpsc::Sender<Claim>,
     /// Bounded by there being one conviction for each guardian and offence.
     pub docket: mpsc::UnboundedSender<Conviction>,
     pub monitor: Monitor,

@@ -46,6 +46,7 @@ mod lost_history;
 mod metrics;
 mod misconduct;
 mod payouts;
+mod pin;
 mod process;
 mod quarantine;
 mod readiness;
@@ -68,6 +69,7 @@ pub use lifecycle::{
     run_file::RunFile,
 };
 pub use misconduct::Misconduct;
+pub use pin::Pause;
 pub use process::{Config, dashboard, initialize, initialize_from, secrets, serve};
 pub use readiness::{Census, Obstacle, Outage, Readiness};
 pub use run::{Runtime, Setup, run, run_on};

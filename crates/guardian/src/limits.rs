@@ -190,8 +190,17 @@ pub const DELIVERY_PAYOUTS_MIN: usize = 128;
 
 /// One part in this many of the room for unpaid payouts is kept for clients that hold little of it.
 pub const PAYOUT_ROOM_KEPT_PARTS: usize = 8;
-/// How long an acknowledgement may take to be ordered before the payout is delivered again.
-pub const PAYOUT_ORDERING_PATIENCE: Duration = Duration::from_secs(5);
+
+// The pin.
+
+/// Between checks that the reserve's journal extends the pin.
+pub const PIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Claims of deposits that wait for the reserve's word, after an adoption.
+pub const CLAIMS_QUEUED_MAX: usize = 1024;
+/// Redemptions that one call asks about, in the search for payouts that an adopted reserve lacks.
+pub const REPAY_INQUIRY_PAYOUTS: usize = 1024;
+/// How long the reserve's word may take to be ordered before it is fetched and sent again.
+pub const ENTRY_ORDERING_PATIENCE: Duration = Duration::from_secs(5);
 
 // Checkpoints and catching up.
 

@@ -48,6 +48,7 @@ pub(crate) struct Metrics {
     pub halted: Gauge,
     pub closed_keysets: Gauge,
     pub own_unpaid: Gauge,
+    pub paused: Gauge,
     pub void_batches: Counter,
     /// The waits of [`Stage::Order`] since the dashboard last took them.
     pub order_waits: Mutex<Waits>,
@@ -91,6 +92,8 @@ impl Metrics {
             halted: context.gauge("halted", "1 while there is proof that the ledger lost history"),
             own_unpaid: context.gauge("own_unpaid", "Unpaid payouts that came through its lane"),
             closed_keysets: context.gauge("closed_keysets", "Keysets that an overdraft has closed"),
+            paused: context
+                .gauge("paused", "1 while the reserve's journal does not extend the pin"),
             void_batches: context.counter("void_batches", "Malformed batches in finalized blocks"),
             order_waits: Mutex::default(),
         };

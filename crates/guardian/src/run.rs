@@ -44,14 +44,14 @@ use crate::{
     lag::Lag,
     lifecycle::{lineage::Lineage, rows},
     limits::{
-        LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S, SHARED_QUEUE_REQUESTS_MAX,
-        SIGN_JOBS_MAX,
+        CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
+        SHARED_QUEUE_REQUESTS_MAX, SIGN_JOBS_MAX,
     },
     lock::WriterFirst,
     lost_history::{self, LostHistory},
     metrics::Metrics,
     payouts::{self, PayoutRoom},
-    quarantine, readiness,
+    pin, quarantine, readiness,
     serve::{admit, resources::Commons, session, sign::DraftBudget, watches::Watches},
     spread,
     state::State,
@@ -146,6 +146,7 @@ pub async fn run_on<E: Runtime>(
     let gauges = Arc::new(readiness::Gauges::new(&context));
     let (shared_batches, staked) = mpsc::channel(SHARED_QUEUE_REQUESTS_MAX);
     let (lane, admitted) = mpsc::channel(LANE_QUEUE_ENTRIES_MAX);
+    let (claims, claimed) = mpsc::channel(CLAIMS_QUEUED_MAX);
     let (docket, convictions) = mpsc::unbounded_channel();
     let guardian = Arc::new(Guardian {
         context: context.child("pipeline"),
@@ -166,6 +167,8 @@ pub async fn run_on<E: Runtime>(
         lane,
         unapplied_bytes: Arc::default(),
         payout_room: PayoutRoom::new(federation.unpaid_per_lane_max()),
+        pin: pin::Signals::default(),
+        claims,
         docket,
         monitor,
         metrics,
@@ -258,6 +261,9 @@ pub async fn run_on<E: Runtime>(
                 live,
             ),
         ),
+        spawn(&context, "pin", pin::run(guardian.clone(), reserve.clone())),
+        spawn(&context, "claims", pin::claims::run(guardian.clone(), reserve.clone(), claimed)),
+        spawn(&context, "repay", pin::repay::run(guardian.clone(), reserve.clone())),
         spawn(&context, "admit", admit::run_shared(guardian.clone(), staked)),
         spawn(&context, "spread", spread::run(guardian.clone(), admitted, ordering)),
         spawn(&context, "validate", validate::run(guardian.clone(), unvalidated)),

@@ -73,7 +73,11 @@ impl<E: Runtime> Guardian<E> {
                 tracing::error!(%keyset, "a keyset is closed: more was spent of it than was issued");
             }
         }
+        let pin = self.monitor.read(|status| status.pin);
         self.monitor.show_books(books);
+        if books.pinned().pin() != pin {
+            self.pin.moved.notify_waiters();
+        }
         let unpaid = books.unpaid().count_in(self.me);
         self.payout_room.set_unpaid(unpaid);
         show(&self.metrics.own_unpaid, unpaid);

@@ -13,13 +13,13 @@ use commonware_utils::sync::Mutex;
 use harbormint_ledger::{Books, Settled};
 use harbormint_ordering::Heard;
 use harbormint_protocol::{
-    Digest, Federation, GuardianId, KeysetId, LedgerHead, Payout, Position, RequestId,
+    Digest, Federation, GuardianId, KeysetId, LedgerHead, Payout, Pin, Position, RequestId,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{
-    Conviction, Readiness, Totals, Wait, era::Inventory, lifecycle::Lifecycle,
+    Conviction, Pause, Readiness, Totals, Wait, era::Inventory, lifecycle::Lifecycle,
     lost_history::roll_call::RollCall, metrics::Metrics, readiness::watchdog::Pulse,
     state::CreditList,
 };
@@ -88,6 +88,11 @@ pub struct Status {
     pub oldest_unpaid: Option<(RequestId, Position, Payout)>,
     /// The hash chain of the payouts that the reserve has acknowledged.
     pub settled: Digest,
+    /// The part of the reserve's journal that its ledger relies on.
+    #[serde(default)]
+    pub pin: Pin,
+    /// Set while the reserve's journal does not extend that part.
+    pub pause: Option<Pause>,
     /// The guardians that it holds proof against.
     pub convicted: Vec<GuardianId>,
 }
@@ -168,6 +173,8 @@ impl Monitor {
             unpaid_amount: 0,
             oldest_unpaid: None,
             settled: Settled::default().0,
+            pin: Pin::default(),
+            pause: None,
             convicted: Vec::new(),
         };
         Self {
@@ -242,6 +249,7 @@ impl Monitor {
             status.unpaid_amount = books.unpaid().amount();
             status.oldest_unpaid = Totals::from(books).oldest_unpaid;
             status.settled = books.unpaid().settled().0;
+            status.pin = books.pinned().pin();
         });
     }
 

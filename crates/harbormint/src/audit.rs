@@ -83,6 +83,11 @@ fn describe(federation: &Federation, findings: &Findings) {
             "The reserve's payouts are not the ledger's: one is forged, or either has lost some."
         );
     }
+    if findings.divergence.is_some() {
+        println!(
+            "The reserve has gone back behind the ledger's pin. Deposits and redemptions wait."
+        );
+    }
     match findings.shortfall() {
         0 if findings.is_halted => println!("The mint is NOT backed: its books are not whole."),
         0 if findings.is_overdrawn => {
@@ -90,6 +95,9 @@ fn describe(federation: &Federation, findings: &Findings) {
         }
         0 if findings.is_unmatched => {
             println!("The mint is NOT backed: its books do not account for the reserve's payouts.");
+        }
+        0 if findings.divergence.is_some() => {
+            println!("The mint is NOT backed: it relies on movements that the reserve has lost.");
         }
         0 => println!("The mint is fully backed."),
         shortfall => println!("The mint is NOT backed: it has a shortfall of {shortfall}."),

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use harbormint_protocol::{
-    Acceptance, Federation, GuardianId, LedgerKey, Record, Refusal, RequestId, Verified,
+    Acceptance, Federation, GuardianId, LedgerKey, Pin, Record, Refusal, RequestId, Verified,
     VerifiedEntry,
 };
 
-use crate::{Accepted, Books, Imbalance, ReadSet, RequestStatus};
+use crate::{Accepted, Books, Imbalance, Pinned, ReadSet, RequestStatus};
 
 /// An entry, after the guardian in whose lane it was ordered.
 pub type Ordered = (GuardianId, VerifiedEntry);
@@ -29,8 +29,8 @@ pub enum Decision {
     Accepted(Accepted),
     /// It never will be. It spent nothing, but it may have closed a keyset.
     Refused(Refusal),
-    /// It is a redemption, and its lane has no room for another unpaid payout. Nothing has changed,
-    /// and it may be ordered again, in any lane.
+    /// It is a redemption, and its lane has no room for another unpaid payout. Or it is a deposit that
+    /// its lane has not shown to be pinned. Nothing has changed, and it may be ordered again, in any lane.
     Deferred {
         /// The request.
         id: RequestId,
@@ -43,10 +43,17 @@ pub enum Decision {
 pub fn keys(entries: &[Ordered]) -> Vec<LedgerKey> {
     let mut keys = Vec::new();
     for (_, entry) in entries {
-        if let VerifiedEntry::Request(verified) = entry {
-            keys.push(verified.request().terms.tag.ledger_key());
-            keys.extend(verified.input_keys());
-            keys.extend(redemption_key(verified));
+        match entry {
+            VerifiedEntry::Excerpt(excerpt) => keys.extend(Pinned::keys(excerpt)),
+            VerifiedEntry::Adoption(step) => {
+                keys.extend(step.adoption().map(|(_, pin)| pin.ledger_key()))
+            }
+            VerifiedEntry::Paid(_) => {}
+            VerifiedEntry::Request(verified) => {
+                keys.push(verified.request().terms.tag.ledger_key());
+                keys.extend(verified.input_keys());
+                keys.extend(redemption_key(verified));
+            }
         }
     }
     keys
@@ -66,13 +73,28 @@ impl Books {
         let mut applied = Applied::default();
         let room = federation.unpaid_per_lane_max();
         for (lane, entry) in entries {
+            let pin = self.pinned.pin();
             match entry {
                 VerifiedEntry::Request(verified) => {
                     let decision =
                         self.decide(&mut read_set, verified, *lane, room, &mut applied.inserts)?;
                     applied.decisions.push(decision);
                 }
+                // Logs from before the pin hold these. Now a cheat could settle an unpinned payout by one.
+                VerifiedEntry::Paid(_) if pin != Pin::default() => {}
                 VerifiedEntry::Paid(ids) => ids.iter().for_each(|id| self.settle(*id)),
+                VerifiedEntry::Excerpt(excerpt) => {
+                    let paid = self.pinned.heed(*lane, excerpt, &read_set);
+                    paid.iter().for_each(|id| self.settle(*id));
+                }
+                VerifiedEntry::Adoption(step) => {
+                    let credits = self.credited().count();
+                    self.pinned.adopt(federation, *lane, step, credits);
+                }
+            }
+            if self.pinned.pin().head != pin.head {
+                let unfiled = Some(self.pinned.pin().ledger_key()).filter(|it| !read_set.holds(it));
+                applied.inserts.extend(unfiled.map(|key| read_set.spend(key)));
             }
         }
         self.check()?;
@@ -101,6 +123,9 @@ impl Books {
             RequestStatus::Open
                 if request.terms.payout.is_some() && self.unpaid().count_in(lane) >= room =>
             {
+                return Ok(Decision::Deferred { id, lane });
+            }
+            RequestStatus::Open if !self.pinned.admits(lane, &request.inputs) => {
                 return Ok(Decision::Deferred { id, lane });
             }
             RequestStatus::Open => {

@@ -9,7 +9,7 @@ use harbormint_protocol::{
     Position, Request, RequestId, hash,
 };
 
-use crate::{Credited, RestoreNotices, Section, Supply, Trailer, Unpaid};
+use crate::{Credited, Pinned, RestoreNotices, Section, Supply, Trailer, Unpaid};
 
 /// What the mint owes, and how it came to. A checkpoint holds a copy.
 ///
@@ -26,6 +26,8 @@ pub struct Books {
     credited: Credited,
     #[borsh(skip)]
     restore_notices: RestoreNotices,
+    #[borsh(skip)]
+    pub(crate) pinned: Pinned,
 }
 
 /// Promise 4 is broken. No entry can do that, only a bug, and the guardian must stop.
@@ -54,6 +56,7 @@ impl Books {
             unpaid: Unpaid::default(),
             credited: Credited::default(),
             restore_notices: RestoreNotices::default(),
+            pinned: Pinned::default(),
         }
     }
 
@@ -76,11 +79,13 @@ impl Books {
     /// Adds what the books' own encoding leaves out.
     pub fn write_trailer(&self, trailer: &mut Trailer) {
         trailer.put(Section::RestoreNotices, &self.restore_notices);
+        trailer.put(Section::Pin, &self.pinned);
     }
 
     /// Completes books that have just been decoded.
     pub fn read_trailer(&mut self, trailer: &mut Trailer) -> io::Result<()> {
         self.restore_notices = trailer.take(Section::RestoreNotices)?;
+        self.pinned = trailer.take(Section::Pin)?;
         Ok(())
     }
 
@@ -122,6 +127,11 @@ impl Books {
     /// The redemptions whose payout the reserve has not yet acknowledged.
     pub fn unpaid(&self) -> &Unpaid {
         &self.unpaid
+    }
+
+    /// The part of the reserve's journal that they rely on.
+    pub fn pinned(&self) -> &Pinned {
+        &self.pinned
     }
 
     /// Promise 4: the notes outstanding are the deposits minus the redemptions and the fees.

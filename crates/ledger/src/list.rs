@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use harbormint_protocol::{Amount, LedgerKey, RestoreNotice, TransferId, decode, encode, hash};
 
-use crate::ReadSet;
+use crate::{ReadSet, read_set::FILED_BYTES_MAX};
 
 /// A deposit that has been credited.
 pub type Credit = (TransferId, Amount);
@@ -81,7 +81,9 @@ impl<T: Item> List<T> {
         self.newest.push(item);
         (self.newest.len() as u64 == GROUP_ITEMS).then(|| {
             self.groups += 1;
-            (Self::key(self.groups - 1), encode(&mem::take(&mut self.newest)).into())
+            let group = encode(&mem::take(&mut self.newest));
+            assert!(group.len() > FILED_BYTES_MAX, "a group cannot pass for a record");
+            (Self::key(self.groups - 1), group.into())
         })
     }
 

@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use harbormint_protocol::{
     Acceptance, Conflict, FederationId, LedgerKey, Memo, Position, Record, Refusal, RequestId,
-    ShownReceipt, Summary, Tag, decode, encode,
+    ShownReceipt, Summary, Tag, decode, encode, limits::OUTPUTS_MAX,
 };
 
 use crate::Accepted;
@@ -35,6 +35,18 @@ pub fn receipt_key(ShownReceipt { receipt, summary }: &ShownReceipt) -> Option<L
         None => receipt.fact.payout.map(|_| receipt.fact.id.redemption_key()),
     }
 }
+
+/// The redemption of which `value`, under any key of the store, is the record.
+///
+/// Members choose most bytes of the other values, so only their length rules those out.
+pub fn redemption_in(mut value: &[u8]) -> Option<Acceptance> {
+    let record =
+        (value.len() <= FILED_BYTES_MAX).then(|| Record::deserialize(&mut value).ok())??;
+    record.acceptance.payout.map(|_| record.acceptance)
+}
+
+/// No record with its memo is as long. Any other value is longer, or too short to hold a payout.
+pub(crate) const FILED_BYTES_MAX: usize = 256 + OUTPUTS_MAX + size_of::<Memo>();
 
 impl ReadSet {
     /// Pairs each key with what the store holds under it.

@@ -18,6 +18,8 @@ pub struct Trailer(BTreeMap<u8, Vec<u8>>);
 pub enum Section {
     /// The end of the list of restore notices.
     RestoreNotices = 0,
+    /// The pin on the reserve's journal.
+    Pin = 1,
 }
 
 const VERSION: u8 = 1;

@@ -4,15 +4,21 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Paid, Request, RequestId, Verified};
+use crate::{AdoptionStep, Excerpt, Paid, Request, RequestId, Verified};
 
 /// One thing to be applied to the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Entry {
     /// A member's request.
-    Request(Arc<Request>),
-    /// The reserve's word that payouts are made, so that guardians stop delivering them.
-    Paid(Paid),
+    Request(Arc<Request>) = 0,
+    /// The reserve's word that payouts are made. It counts only in a ledger that has no pin yet.
+    Paid(Paid) = 1,
+    /// The reserve's word that moves the pin, or that says what the pin covers.
+    Excerpt(Arc<Excerpt>) = 5,
+    /// A step in going on with a reserve that has gone back.
+    Adoption(Arc<AdoptionStep>) = 6,
 }
 
 /// An [`Entry`] whose signatures are known to be good.
@@ -22,6 +28,10 @@ pub enum VerifiedEntry {
     Request(Arc<Verified>),
     /// The payouts of these requests have been made.
     Paid(Arc<[RequestId]>),
+    /// See [`Entry::Excerpt`].
+    Excerpt(Arc<Excerpt>),
+    /// See [`Entry::Adoption`].
+    Adoption(Arc<AdoptionStep>),
 }
 
 impl VerifiedEntry {
@@ -29,7 +39,7 @@ impl VerifiedEntry {
     pub fn request(&self) -> Option<&Arc<Verified>> {
         match self {
             Self::Request(verified) => Some(verified),
-            Self::Paid(_) => None,
+            _ => None,
         }
     }
 }

@@ -70,6 +70,8 @@ pub enum Query {
         /// The tags.
         tags: Vec<Tag>,
     },
+    /// In this session, say [`Notice::Paused`] where that is why something waits. There is no answer.
+    ExplainPauses,
 }
 
 /// What a guardian sends to a client.
@@ -112,6 +114,8 @@ pub enum Notice {
     NoPayoutRoom(RequestId),
     /// The guardian had no room to keep this question. A request that came with it is still taken up.
     AskAgain(Topic),
+    /// The reserve has gone back, so this deposit or redemption waits. Reissues go on.
+    Paused(Topic),
 }
 
 /// What a query is about.

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::ed25519::{Signature, SigningKey};
 
-use crate::{Era, Federation, FederationId, GuardianId, Restart, hash};
+use crate::{Adoption, Era, Federation, FederationId, GuardianId, Restart, hash};
 
 /// Something that operators can decide.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +15,8 @@ pub enum Motion {
     Seal(Era),
     /// A new era is to follow a sealed one.
     Restart(Restart),
+    /// The ledger is to go on with a reserve that has gone back.
+    Adopt(Adoption),
 }
 
 /// The one motion that an operator is in favour of, if there is one.

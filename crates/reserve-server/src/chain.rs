@@ -1,6 +1,6 @@
 //! The hash chain through the journal, by which a mint can tell that the reserve has gone back.
 
-use harbormint_protocol::JournalHead;
+use harbormint_protocol::{Digest, JournalHead};
 use harbormint_reserve::Movement;
 use rusqlite::{Connection, Result};
 
@@ -38,6 +38,12 @@ impl Tables {
         let head = self
             .read(query, (), |row| Ok(JournalHead { hash: decoded(row)?, length: row.get(1)? }));
         Ok(head?.unwrap_or(JournalHead::EMPTY))
+    }
+
+    /// Up to `count` hashes that follow the first `length`.
+    pub fn hashes_after(&self, length: u64, count: u32) -> Result<Vec<Digest>> {
+        let query = "SELECT hash FROM chain WHERE number > ? ORDER BY number LIMIT ?";
+        self.0.prepare_cached(query)?.query_map((length, count), decoded)?.collect()
     }
 
     /// Chains the movement that is being added to the journal.

@@ -7,6 +7,7 @@ mod board;
 mod book;
 mod chain;
 mod endorsements;
+mod excerpts;
 mod folder;
 mod local;
 mod merit;

@@ -4,9 +4,11 @@ use std::sync::{Arc, Mutex};
 
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Account, Amount, Bulletin, Deposit, Federation, Paid, Receipt, TransferId,
+    Account, Amount, Bulletin, Deposit, Excerpt, Federation, Nonce, Paid, Pin, Receipt, TransferId,
 };
-use harbormint_reserve::{Accounts, Error, Page, Reserve, SignedTransfer, Terms, Transfer};
+use harbormint_reserve::{
+    Accounts, Error, Page, Question, Reserve, SignedTransfer, Subject, Terms, Transfer,
+};
 use rusqlite::Connection;
 
 use crate::{
@@ -40,6 +42,11 @@ impl LocalReserve {
 const IN_MEMORY: &str = "a database in memory does not fail";
 
 impl Reserve for LocalReserve {
+    async fn excerpt(&self, pin: Pin, subject: Subject) -> Result<Excerpt, Error> {
+        let question = Question { salt: Nonce([0; 32]), pin, subject };
+        Ok(self.call(|book| book.excerpt(self.mint.id(), &question))?)
+    }
+
     async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
         Ok(self.call(|book| book.deposit_to_attest(self.mint.id(), transfer)))
     }

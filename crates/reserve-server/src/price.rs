@@ -6,7 +6,10 @@
 use std::time::Duration;
 
 use harbormint_protocol::{Bulletin, limits::GUARDIANS_MAX};
-use harbormint_reserve::limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX};
+use harbormint_reserve::{
+    Subject,
+    limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX},
+};
 
 /// Finding one row, and signing the answer.
 pub const LOOK_UP: Duration = Duration::from_micros(50);
@@ -35,4 +38,15 @@ pub fn delivery(bulletins: &[Bulletin]) -> Duration {
 /// It is high enough that pages alone cannot overdraw the budget for HTTP, which pays afterwards.
 pub fn page(movements: usize, signatures: usize) -> Duration {
     LOOK_UP + Duration::from_micros(24) * (movements * signatures) as u32
+}
+
+/// Finding the pin, and a row for each item of `subject`.
+pub fn excerpt(subject: &Subject) -> Duration {
+    let items = match subject {
+        Subject::Extension { hashes } => *hashes as usize,
+        Subject::Deposit(_) => 1,
+        Subject::Paid(paid) => paid.requests.len(),
+        Subject::Redemptions(ids) => ids.len(),
+    };
+    LOOK_UP + SIGNATURE + Duration::from_micros(3) * items.min(DELIVERY_PAYOUTS_MAX) as u32
 }

@@ -44,6 +44,7 @@ use tower_http::cors::CorsLayer;
 use crate::{
     book::{Book, Genuine},
     endorsements::Delivery,
+    excerpts::excerpt,
     folder,
     merit::Known,
     price,
@@ -96,6 +97,7 @@ pub async fn serve_on(
         .route("/ready", get(async || "ready\n"))
         .route("/mints/{mint}/deposits/{transfer}", get(deposit))
         .route("/mints/{mint}/endorsements", post(endorse))
+        .route("/mints/{mint}/excerpts", post(excerpt))
         .route("/mints/{mint}/holdings", post(holdings))
         .route("/mints/{mint}/payouts", post(present).get(latest_payouts))
         .route("/terms", get(async move || Json(terms)))

@@ -4,15 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_protocol::{
-    Account, Amount, Bulletin, Deposit, Federation, GuardianId, Nonce, Paid, Receipt, RequestId,
-    TransferId,
+    Account, Amount, Bulletin, Deposit, Excerpt, Federation, GuardianId, Nonce, Paid, Pin, Receipt,
+    RequestId, TransferId,
 };
 use harbormint_transport::{proxy::Proxy, read_body, tls};
 use reqwest::{Client, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Accounts, Adjustment, Error, Holdings, Page, Reserve, SignedTransfer, Terms, Transfer,
+    Accounts, Adjustment, Error, Holdings, Page, Question, Reserve, SignedTransfer, Subject, Terms,
+    Transfer,
     holdings::Inquiry,
     journal::redemption,
     limits::{BODY_BYTES_MAX, CALL_TIMEOUT_MS},
@@ -120,6 +121,14 @@ impl HttpReserve {
 }
 
 impl Reserve for HttpReserve {
+    async fn excerpt(&self, pin: Pin, subject: Subject) -> Result<Excerpt, Error> {
+        let question = Hex(Question { salt: Nonce(rand::random()), pin, subject });
+        let path = format!("/mints/{}/excerpts", self.federation.id());
+        let Hex::<Excerpt>(excerpt) = self.post(&path, &question).await?;
+        let is_true = excerpt.nonce == question.0.nonce() && excerpt.verify(&self.federation);
+        is_true.then_some(excerpt).ok_or_else(forged)
+    }
+
     async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
         let mint = self.federation.id();
         let found: Option<_> = self.get(format!("/mints/{mint}/deposits/{transfer}")).await?;

@@ -9,6 +9,7 @@
 mod board;
 mod client;
 mod error;
+mod excerpts;
 mod holdings;
 mod journal;
 mod keeper;
@@ -19,11 +20,14 @@ mod rows;
 mod transfer;
 pub mod wire;
 
-use harbormint_protocol::{Account, Amount, Bulletin, Deposit, Paid, Receipt, TransferId};
+use harbormint_protocol::{
+    Account, Amount, Bulletin, Deposit, Excerpt, Paid, Pin, Receipt, TransferId,
+};
 
 pub use board::{Board, FreshMinutes, Minutes};
 pub use client::{HttpReserve, adjust};
 pub use error::{Error, Refusal, Rejection};
+pub use excerpts::{Question, Subject};
 pub use holdings::{Holdings, Inquiry, Turnover};
 pub use journal::{Movement, MovementId, Page, payout_id, redemption};
 pub use keeper::{Adjustment, Direction, Terms};
@@ -36,11 +40,19 @@ pub use transfer::{SignedTransfer, Transfer};
 pub trait Reserve: Clone + Send + Sync + 'static {
     /// The deposit that `transfer` made into this federation's account, if it has made one.
     ///
-    /// `Some` is the reserve's own word and holds for ever. `None` proves nothing.
+    /// `Some` is the reserve's own word, which holds unless it goes back. `None` proves nothing.
     fn deposit(
         &self,
         transfer: TransferId,
     ) -> impl Future<Output = Result<Option<Deposit>, Error>> + Send;
+
+    /// The reserve's own word on `subject`, and on whether its journal extends `pin`. It is no older
+    /// than this call.
+    fn excerpt(
+        &self,
+        pin: Pin,
+        subject: Subject,
+    ) -> impl Future<Output = Result<Excerpt, Error>> + Send;
 
     /// Delivers one guardian's acceptances of redemptions, oldest first. Returns the reserve's word
     /// for those that are paid, up to the first that is not.

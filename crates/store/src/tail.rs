@@ -83,6 +83,11 @@ impl Tail {
         Frozen(self.closed_blocks.clone())
     }
 
+    /// Like [`Self::freeze`], but it copies the open block.
+    pub fn copy(&self) -> Frozen {
+        Frozen([&self.closed_blocks[..], &[Bytes::copy_from_slice(&self.open_block)]].concat())
+    }
+
     fn close_block(&mut self) {
         self.closed_blocks.push(mem::take(&mut self.open_block).into_boxed_slice().into());
     }

@@ -3,7 +3,10 @@
 use crate::search::{Model, Outcome, explore};
 
 pub fn all() -> Vec<Case> {
-    [crate::start::cases(), crate::eras::cases()].into_iter().flatten().collect()
+    [crate::start::cases(), crate::eras::cases(), crate::pin::cases()]
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 pub struct Case {

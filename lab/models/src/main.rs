@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `start` | the gate at every start, and what a restart keeps |
 //! | `eras` | sealing an era, rival restarts, and the era that follows |
+//! | `pin` | the pin on the reserve's journal, and adoption |
 //!
 //! The tests search the small cases. This searches all, or those whose names begin with a PREFIX:
 //!
@@ -16,6 +17,7 @@
 
 mod cases;
 mod eras;
+mod pin;
 mod search;
 mod start;
 

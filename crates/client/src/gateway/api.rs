@@ -114,6 +114,9 @@ impl From<Problem> for Error {
         if problem.code == Self::PAYOUTS_BACKLOGGED {
             return Self::PayoutsBacklogged;
         }
+        if problem.code == Self::PAUSED {
+            return Self::Paused;
+        }
         // A rejection's encoding is its number.
         if let Ok(Ok(rejection)) = u8::try_from(problem.code).map(|code| decode(&[code])) {
             return Self::Rejected(rejection);

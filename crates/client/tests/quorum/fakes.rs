@@ -190,7 +190,7 @@ impl State {
 
     fn ask(&mut self, me: usize, query: Query) {
         let is_ping = matches!(&query, Query::Check { serials, .. } if serials.is_empty());
-        if !is_ping && query != Query::Ready {
+        if !is_ping && !matches!(query, Query::Ready | Query::ExplainPauses) {
             self.queries.push((me, query.clone()));
         }
         let conduct = self.conduct[me];
@@ -229,7 +229,7 @@ impl State {
                 self.notify(me, Notice::NoSuchDeposit(id));
             }
             Query::AttestDeposit(_) => self.say(me, Statement::Deposited(DEPOSIT)),
-            Query::Accuse(_) | Query::Show(_) | Query::Recall { .. } => {}
+            Query::Accuse(_) | Query::Show(_) | Query::ExplainPauses | Query::Recall { .. } => {}
             Query::Ready => {
                 self.notify(me, Notice::Ready(conduct == Conduct::AlwaysReady || !self.stalled));
             }

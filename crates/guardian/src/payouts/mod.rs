@@ -11,9 +11,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use harbormint_protocol::{Acceptance, Bulletin, Fact, Paid, Position};
+use harbormint_protocol::{Acceptance, Bulletin, Fact, Finding, Paid, Position};
 use harbormint_reserve::{
-    Reserve,
+    Reserve, Subject,
     limits::{DELIVERY_BULLETINS_MAX, DELIVERY_PAYOUTS_MAX},
 };
 pub(crate) use room::PayoutRoom;
@@ -22,7 +22,7 @@ use crate::{
     Error, Runtime,
     guardian::Guardian,
     limits::{
-        DELIVERY_PAYOUTS_MIN, PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX, PAYOUT_ORDERING_PATIENCE,
+        DELIVERY_PAYOUTS_MIN, ENTRY_ORDERING_PATIENCE, PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX,
         RESERVE_TIMEOUT,
     },
     spread::Admitted,
@@ -48,13 +48,13 @@ pub(crate) async fn run<E: Runtime>(
         }
 
         let (began, is_behind) = (guardian.context.current(), due.len() == size);
-        let mut paid = deliver(&guardian, reserve.clone(), &due).await;
+        let mut paid = deliver(&guardian, &reserve, &due).await;
         if paid.is_some() && guardian.context.current() < began + RESERVE_TIMEOUT / 2 {
             size = (size * 2).min(DELIVERY_PAYOUTS_MAX);
         } else if paid.is_none() && due.len() > DELIVERY_PAYOUTS_MIN && may_deliver(&guardian) {
             // A narrow link never carries a long delivery in time, and a crowded reserve hangs up on
             // it. A short one tells those from an outage.
-            paid = deliver(&guardian, reserve.clone(), &due[..DELIVERY_PAYOUTS_MIN]).await;
+            paid = deliver(&guardian, &reserve, &due[..DELIVERY_PAYOUTS_MIN]).await;
             if paid.is_some() {
                 size = (due.len() / 4).max(DELIVERY_PAYOUTS_MIN);
             }
@@ -64,12 +64,9 @@ pub(crate) async fn run<E: Runtime>(
         }
         was_reachable = paid.is_some();
 
-        let made = paid.as_ref().and_then(|paid| due.get(..paid.requests.len())?.last());
-        if let Some(last) = made
-            && let Some(entry) = paid.and_then(|paid| Admitted::paid(paid, &guardian.federation))
-        {
+        if let Some((last, entry)) = settlement(&guardian, &reserve, &due, paid).await {
             guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
-            unordered.0.push_back((last.position, guardian.context.current()));
+            unordered.0.push_back((last, guardian.context.current()));
             pause = if is_behind { Duration::ZERO } else { PAYOUT_INTERVAL };
         } else {
             pause = (pause * 2).clamp(PAYOUT_INTERVAL, PAYOUT_INTERVAL_MAX);
@@ -88,7 +85,7 @@ async fn due<E: Runtime>(
     unordered: &mut Unordered,
     size: usize,
 ) -> Vec<Acceptance> {
-    if !may_deliver(guardian) {
+    if !may_deliver(guardian) || guardian.is_paused() {
         return Vec::new();
     }
     let state = guardian.state.read().await;
@@ -98,14 +95,26 @@ async fn due<E: Runtime>(
     unpaid.after(acknowledged).take(size).copied().collect()
 }
 
-async fn deliver<E: Runtime>(
+/// The entry that settles what is `paid` of `due` once the pin covers it, and how far that goes.
+async fn settlement<E: Runtime>(
     guardian: &Guardian<E>,
-    reserve: impl Reserve,
+    reserve: &impl Reserve,
+    due: &[Acceptance],
+    paid: Option<Paid>,
+) -> Option<(Position, Admitted)> {
+    let paid = paid.filter(|paid| !paid.requests.is_empty())?;
+    let excerpt = guardian.pinned_excerpt(reserve, Subject::Paid(paid)).await?;
+    let Finding::Paid(pinned) = &excerpt.finding else { return None };
+    let last = due.get(..pinned.len())?.last()?.position;
+    Some((last, Admitted::excerpt(excerpt, &guardian.federation)?))
+}
+
+pub(crate) async fn deliver<E: Runtime>(
+    guardian: &Guardian<E>,
+    reserve: &impl Reserve,
     due: &[Acceptance],
 ) -> Option<Paid> {
-    let bulletins = endorse(guardian, due);
-    let delivery = async move { reserve.endorse(bulletins).await };
-    guardian.context.timeout(RESERVE_TIMEOUT, delivery).await.ok()?.ok()
+    guardian.ask_reserve(reserve.endorse(endorse(guardian, due))).await.ok()
 }
 
 fn endorse<E: Runtime>(guardian: &Guardian<E>, due: &[Acceptance]) -> Vec<Bulletin> {
@@ -120,7 +129,7 @@ impl Unordered {
     fn reach(&mut self, oldest: Position, now: SystemTime) -> Position {
         self.0.retain(|(last, _)| *last >= oldest);
         // The ledger settles in order, so those behind a lost acknowledgement are lost too.
-        if self.0.front().is_some_and(|(_, since)| now >= *since + PAYOUT_ORDERING_PATIENCE) {
+        if self.0.front().is_some_and(|(_, since)| now >= *since + ENTRY_ORDERING_PATIENCE) {
             self.0.clear();
         }
         self.0.back().map_or(Position(0), |(last, _)| *last)
@@ -134,7 +143,7 @@ mod tests {
     #[test]
     fn delivery_starts_over_only_if_an_acknowledgement_is_not_ordered_in_time() {
         let start = SystemTime::UNIX_EPOCH;
-        let late = start + PAYOUT_ORDERING_PATIENCE;
+        let late = start + ENTRY_ORDERING_PATIENCE;
         let reach = |oldest, now| {
             let sent = [(Position(5), start), (Position(9), start + PAYOUT_INTERVAL)];
             Unordered(sent.into()).reach(Position(oldest), now).0

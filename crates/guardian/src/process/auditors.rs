@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use axum::{Extension, Router, extract::Path, http::StatusCode, routing::get};
 use harbormint_checkpoint::PAGE_CREDITS_MAX;
 use harbormint_ledger::{Credited, Settled};
-use harbormint_protocol::{Nonce, encode, price};
+use harbormint_protocol::{Nonce, PinReport, encode, price};
 use harbormint_transport::fair::Allowance;
 
 use crate::{Credits, Report, Setup, Status, Totals, era::SignedInventory};
@@ -30,8 +30,13 @@ pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
         let sign = |it| encode(&SignedInventory::new(&keys.identity, &federation, nonce, it));
         monitor.inventory().map(sign).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
+    let (mint, keys, monitor) = (setup.federation.id(), setup.keys.clone(), setup.monitor.clone());
+    let pin = async move |Path(nonce): Path<Nonce>| {
+        encode(&PinReport::sign(&keys.identity, mint, nonce, monitor.read(|status| status.pin)))
+    };
     Router::new()
         .route("/inventory/{nonce}", get(inventory))
+        .route("/pin/{nonce}", get(pin))
         .route("/report/{nonce}", get(report))
         .route("/checkpoint", get(checkpoint))
         .merge(credits(setup))

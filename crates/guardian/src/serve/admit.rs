@@ -12,7 +12,7 @@ use std::{
 
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
-use harbormint_protocol::{Notice, Request, RequestId, price, verify_all};
+use harbormint_protocol::{Inputs, Notice, Request, RequestId, Topic, price, verify_all};
 use harbormint_transport::{Place, batches::batches, fair::Stake};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -27,6 +27,7 @@ use crate::{
         VERIFY_NOTES_TARGET,
     },
     metrics::Stage,
+    pin::claims::Claim,
     spread::Admitted,
 };
 
@@ -61,6 +62,11 @@ impl Queue {
         let since = guardian.context.current();
         if guardian.watches.lock().is_admitted(id, since) {
             return;
+        }
+        let needs_reserve =
+            request.terms.payout.is_some() || matches!(request.inputs, Inputs::Deposit(_));
+        if needs_reserve && guardian.is_paused() {
+            return self.outbox.put_off(Topic::Request(id), true);
         }
         let source = self.outbox.resources().guest.source();
         if request.terms.payout.is_some() && !guardian.payout_room.is_open_to(source) {
@@ -172,11 +178,20 @@ async fn verify<E: Runtime>(guardian: &Guardian<E>, batch: Vec<Staked>) {
         let stake = paid.split_off(candidate.stake());
         paid.refund();
         let source = outbox.resources().guest.source();
-        let admitted = Admitted::request(verified, &guardian.payout_room, source);
-        match admitted.map(|admitted| guardian.lane.try_send(admitted).is_ok()) {
-            Some(true) => guardian.watches.lock().mark_admitted(*id, stake, now),
-            Some(false) => turn_away(guardian, outbox, *id),
-            None => no_payout_room(guardian, outbox, *id),
+        let Some(entry) = Admitted::request(verified, &guardian.payout_room, source) else {
+            no_payout_room(guardian, outbox, *id);
+            continue;
+        };
+        if let Inputs::Deposit(deposit) = &candidate.request.inputs
+            && guardian.monitor.read(|status| status.pin.generation.is_some())
+        {
+            let transfer = deposit.fact.transfer;
+            let claim = Claim { transfer, id: *id, entry, outbox: outbox.clone(), stake };
+            guardian.claims.try_send(claim).unwrap_or_else(|_| turn_away(guardian, outbox, *id));
+        } else if guardian.lane.try_send(entry).is_ok() {
+            guardian.watches.lock().mark_admitted(*id, stake, now);
+        } else {
+            turn_away(guardian, outbox, *id);
         }
     }
 }

@@ -7,8 +7,7 @@ use std::{
 
 use futures::{StreamExt, stream};
 use harbormint_ledger::Accepted;
-use harbormint_protocol::{Notice, Output, Statement, Topic, TransferId, price};
-use harbormint_reserve::Reserve;
+use harbormint_protocol::{Output, TransferId, price};
 use harbormint_transport::Place;
 use tokio::sync::mpsc;
 
@@ -23,7 +22,7 @@ use super::{
 use crate::{
     Runtime,
     guardian::Guardian,
-    limits::{CHORES_QUEUED_MAX, CHORES_RUNNING_MAX, DEPOSIT_WAIT_MAX, RESERVE_TIMEOUT},
+    limits::{CHORES_QUEUED_MAX, CHORES_RUNNING_MAX},
     metrics::Stage,
 };
 
@@ -54,7 +53,8 @@ impl<T> Queue<T> {
         (Self { items, resources }, Queued(receiver))
     }
 
-    fn push(&self, item: T, bytes: usize) -> bool {
+    /// `bytes` is what the item holds besides itself. Returns whether there was room.
+    pub fn push(&self, item: T, bytes: usize) -> bool {
         let Ok(slot) = self.items.try_reserve() else { return false };
         slot.send((item, self.resources.hold(size_of::<T>() + bytes)));
         true
@@ -84,7 +84,11 @@ impl Queue<Asked> {
 }
 
 impl<T> Queued<T> {
-    async fn for_each<F: Future<Output = ()>>(mut self, outbox: &Outbox, work: impl Fn(T) -> F) {
+    pub async fn for_each<F: Future<Output = ()>>(
+        mut self,
+        outbox: &Outbox,
+        work: impl Fn(T) -> F,
+    ) {
         let each = async |(item, place): (T, Place)| {
             outbox.resources().grow(&place, size_of::<F>());
             outbox.room().await;
@@ -128,32 +132,6 @@ pub(crate) async fn run<E: Runtime>(
         }
     };
     chores.for_each(outbox, each).await;
-}
-
-pub(crate) async fn attest_deposits<E: Runtime>(
-    guardian: &Guardian<E>,
-    reserve: &impl Reserve,
-    outbox: &Outbox,
-    transfers: Queued<Asked>,
-) {
-    let each = |(transfer, since)| async move {
-        // Or what piled up while the reserve hung would hold up new deposits long after.
-        if guardian.context.current() > since + DEPOSIT_WAIT_MAX {
-            return outbox.ask_again(Topic::Deposit(transfer));
-        }
-        let _payment = outbox.resources().deposits.pay(price::DEPOSIT).await;
-        let (_call, reserve) = (guardian.reserve_calls.acquire().await, reserve.clone());
-        let ask = async move { reserve.deposit(transfer).await };
-        match guardian.context.timeout(RESERVE_TIMEOUT, ask).await {
-            Ok(Ok(Some(deposit))) => outbox.state(vec![Statement::Deposited(deposit)]),
-            Ok(Ok(None)) => outbox.notify(Notice::NoSuchDeposit(transfer)),
-            Ok(Err(_)) | Err(_) => {
-                tracing::debug!(%transfer, "the reserve did not answer");
-                outbox.ask_again(Topic::Deposit(transfer));
-            }
-        }
-    };
-    transfers.for_each(outbox, each).await;
 }
 
 #[cfg(test)]

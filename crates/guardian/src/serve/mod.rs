@@ -7,6 +7,7 @@
 pub(crate) mod admit;
 pub(crate) mod chores;
 pub(crate) mod connection_slot;
+mod deposits;
 pub(crate) mod intake;
 pub(crate) mod read;
 pub(crate) mod reply;

@@ -1,6 +1,12 @@
 //! Sends a session its replies: all that is waiting goes under one signature.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use commonware_runtime::SinkOf;
 use commonware_utils::sync::Mutex;
@@ -34,6 +40,8 @@ struct Shared {
     queue: Mutex<Option<Queue>>,
     filled: Notify,
     drained: Notify,
+    /// Whether the client knows [`Notice::Paused`].
+    knows_pauses: AtomicBool,
 }
 
 #[derive(Default)]
@@ -52,9 +60,9 @@ const NOTICE_BYTES: usize = size_of::<Notice>();
 
 impl Outbox {
     pub fn new(resources: Arc<Resources>) -> (Self, Replies) {
-        let (filled, drained) = Default::default();
+        let (filled, drained, knows_pauses) = Default::default();
         let queue = Mutex::new(Some(Queue::default()));
-        let shared = Arc::new(Shared { resources, queue, filled, drained });
+        let shared = Arc::new(Shared { resources, queue, filled, drained, knows_pauses });
         (Self(shared.clone()), Replies(shared))
     }
 
@@ -80,6 +88,19 @@ impl Outbox {
 
     pub fn ask_again(&self, topic: Topic) {
         self.notify(Notice::AskAgain(topic));
+    }
+
+    pub fn explain_pauses(&self) {
+        self.0.knows_pauses.store(true, Relaxed);
+    }
+
+    /// Says "try later" to what needs the reserve. It is not `busy`, which would slow the client's reissues.
+    pub fn put_off(&self, topic: Topic, is_paused: bool) {
+        self.notify(match topic {
+            _ if is_paused && self.0.knows_pauses.load(Relaxed) => Notice::Paused(topic),
+            Topic::Request(id) => Notice::NoPayoutRoom(id),
+            _ => Notice::AskAgain(topic),
+        });
     }
 
     pub fn is_open(&self) -> bool {

@@ -25,6 +25,7 @@ use super::{
     admit,
     chores::{self, Chore},
     connection_slot::{ConnectionSlot, Seats, Stage},
+    deposits,
     intake::{self, Question},
     read::{self, Read},
     reply::{self, Outbox},
@@ -166,7 +167,8 @@ async fn serve<E: Runtime>(
     let (outbox, replies) = Outbox::new(resources.clone());
     let (admit, candidates) = admit::Queue::new(outbox.clone());
     let (chores, queued_chores) = chores::Queue::new(resources.clone());
-    let (deposits, transfers) = chores::Queue::new(resources);
+    let (deposits, transfers) = chores::Queue::new(resources.clone());
+    let unpinned = chores::Queue::new(resources);
     let session = Session { outbox, admit, chores, deposits };
     let (received, queries) = mpsc::channel(FRAME_QUERIES_MAX);
     let read = read_frames(&guardian, &session.outbox, &mut slot, receiver, received);
@@ -175,7 +177,7 @@ async fn serve<E: Runtime>(
         () = reply::write(&guardian, replies, sender) => {},
         () = admit::run(&guardian, &session.admit, candidates) => {},
         () = chores::run(&guardian, &session, queued_chores) => {},
-        () = chores::attest_deposits(&guardian, &reserve, &session.outbox, transfers) => {},
+        () = deposits::attest(&guardian, &reserve, &session.outbox, transfers, unpinned) => {},
     }
 }
 
@@ -300,6 +302,7 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
                 let obstacle = guardian.monitor.read(|status| status.readiness.obstacle);
                 session.outbox.notify(Notice::Ready(obstacle.is_none()));
             }
+            Query::ExplainPauses => session.outbox.explain_pauses(),
             Query::Show(_) => {}
         }
     }

@@ -1,5 +1,6 @@
 //! `harbormint recover`: what t operators do together when the mint stays closed.
 
+mod adopt;
 mod operator;
 mod restart;
 
@@ -40,6 +41,8 @@ enum Step {
         #[arg(long, value_name = "GUARDIAN,...", value_delimiter = ',')]
         without: Vec<u8>,
     },
+    /// Approve going on with a reserve that has gone back, once its shortfall is paid in.
+    Adopt,
     /// Take back your approval, if it has not taken effect.
     Withdraw,
 }
@@ -55,6 +58,7 @@ impl Command {
                     let without = without.into_iter().map(GuardianId).collect();
                     restart::restart(&operator, era, &Choices { accept_loss, without }).await
                 }
+                Some(Step::Adopt) => adopt::adopt(&operator).await,
                 Some(Step::Withdraw) => operator.approve(None).await.map(drop),
             }
         })

@@ -36,11 +36,11 @@ use crate::{
     shell::wait_until,
 };
 
-const SHORT_EPOCHS: EpochRules =
+pub const SHORT_EPOCHS: EpochRules =
     EpochRules { blocks_max: 2, batch_bytes_max: 1 << 20, segment_entries_min: 1 << 10 };
 
 /// Returns all that it printed.
-async fn audit(invite: &Invite, status: i32, saying: &str) -> String {
+pub async fn audit(invite: &Invite, status: i32, saying: &str) -> String {
     let mut command = Command::new(PROGRAM);
     command.args(["audit", &invite.to_string(), "--timeout", "180"]);
     run(command, status, saying).await
@@ -53,7 +53,7 @@ pub async fn run(mut command: Command, status: i32, saying: &str) -> String {
     said
 }
 
-fn invite(local: &Local) -> Invite {
+pub fn invite(local: &Local) -> Invite {
     Invite::new(local.federation(), vec![local.url(Node::Gateway(0))])
 }
 
@@ -122,7 +122,7 @@ pub async fn bury_thefts(local: &mut Local) -> Arc<RwLock<()>> {
     gate
 }
 
-fn copy_folder(from: &Path, to: &Path) {
+pub fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir(to).unwrap();
     for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), to.join(file.file_name())).unwrap();
@@ -145,16 +145,19 @@ pub async fn lose_deposit(local: &mut Local, member: &Member, denominations: &[u
 #[test]
 fn a_deposit_that_is_not_claimed_does_not_stand_in_for_one_that_the_reserve_lost() {
     with_rules(4, SHORT_EPOCHS, async |local, member| {
-        member.deposit(&[9]).await;
+        let mut notes = member.deposit(&[9]).await;
         member.transfer(Amount(1000)).await;
+        // The lost deposit fills a group of the list of credits.
+        join_all((0..62).map(|_| member.deposit(&[0]))).await;
         audit(&invite(local), 0, "fully backed").await;
         lose_deposit(local, &member, &[6]).await;
         audit(&invite(local), 1, "shortfall of 64.").await;
 
         // Now it is on the disk, and guardian 0 reads it from a checkpoint.
-        join_all((0..70).map(|_| member.deposit(&[0]))).await;
         let epoch = local.settled_status().unwrap().epoch;
-        pass_epoch(local, &member, epoch).await;
+        while local.guardians().any(|node| local.status(node).unwrap().certified_epoch <= epoch) {
+            notes = member.reissue(&notes).await;
+        }
         local.kill(guardian(0)).unwrap();
         local.start_all().unwrap();
         local.settled_status().unwrap();

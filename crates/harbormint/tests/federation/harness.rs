@@ -201,7 +201,12 @@ where
     let began = Instant::now();
     loop {
         match timeout(PATIENCE, call()).await.expect("no answer") {
-            Err(error @ (Error::Busy { .. } | Error::PayoutsBacklogged | Error::Unknown(_))) => {
+            Err(
+                error @ (Error::Busy { .. }
+                | Error::PayoutsBacklogged
+                | Error::Paused
+                | Error::Unknown(_)),
+            ) => {
                 assert!(began.elapsed() < PATIENCE, "no answer: {error}");
                 sleep(Duration::from_millis(50)).await;
             }

@@ -80,7 +80,7 @@ fn deposits_that_a_guardian_has_yet_to_hear_of_do_not_make_up_for_a_loss() {
                 })
             });
             is_cut.store(true, Relaxed);
-            member.deposit(&[7]).await;
+            member.transfer(Amount(128)).await;
             for _ in 0..15 {
                 let verdict = overview(local).backing.map(|it| it.verdict);
                 assert!(!matches!(verdict, Some(Verdict::Backed(_))), "{verdict:?}");

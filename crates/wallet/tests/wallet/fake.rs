@@ -450,6 +450,14 @@ impl Accounts for Route {
 }
 
 impl Reserve for Route {
+    async fn excerpt(
+        &self,
+        _: harbormint_protocol::Pin,
+        _: harbormint_reserve::Subject,
+    ) -> Result<harbormint_protocol::Excerpt, harbormint_reserve::Error> {
+        unreachable!("only guardians ask")
+    }
+
     async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, reserve::Error> {
         self.call(self.0.reserve.deposit(transfer)).await
     }

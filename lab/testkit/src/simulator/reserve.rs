@@ -9,8 +9,10 @@ use std::{
 };
 
 use commonware_runtime::{Clock, deterministic};
-use harbormint_protocol::{Approval, Bulletin, Deposit, Eras, Paid, Receipt, TransferId};
-use harbormint_reserve::{Board, Error, Minutes, Reserve, Row, RowKeeper, Rows};
+use harbormint_protocol::{
+    Approval, Bulletin, Deposit, Eras, Excerpt, Paid, Pin, Receipt, TransferId,
+};
+use harbormint_reserve::{Board, Error, Minutes, Reserve, Row, RowKeeper, Rows, Subject};
 use harbormint_reserve_server::LocalReserve;
 
 #[derive(Clone)]
@@ -46,6 +48,10 @@ impl RemoteReserve {
 }
 
 impl Reserve for RemoteReserve {
+    async fn excerpt(&self, pin: Pin, subject: Subject) -> Result<Excerpt, Error> {
+        self.call(self.local.excerpt(pin, subject)).await
+    }
+
     async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
         self.call(self.local.deposit(transfer)).await
     }

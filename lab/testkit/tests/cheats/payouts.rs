@@ -18,11 +18,12 @@ use harbormint_guardian::Phase;
 use harbormint_ordering::{Header, LaneName, SignedBatch, wire::Bulk};
 use harbormint_protocol::{
     Acceptance, Account, Amount, Approval, Bulletin, Denomination, Deposit, Digest, Entry, Eras,
-    Fact, GuardianId, LedgerHead, Nonce, Note, OpenBulletin, OutputSecret, OwnedNote, Paid, Payout,
-    Position, Receipt, Request, RequestId, Serial, Tag, Terms, TransferId, encode,
+    Excerpt, Fact, GuardianId, LedgerHead, Nonce, Note, OpenBulletin, OutputSecret, OwnedNote,
+    Paid, Payout, Pin, Position, Receipt, Request, RequestId, Serial, Tag, Terms, TransferId,
+    encode,
 };
 use harbormint_reserve::{
-    Accounts, Board, Error, Minutes, Reserve, Row, RowKeeper, Rows, Transfer,
+    Accounts, Board, Error, Minutes, Reserve, Row, RowKeeper, Rows, Subject, Transfer,
     limits::ENDORSEMENTS_PER_GUARDIAN_MAX,
 };
 use harbormint_reserve_server::LocalReserve;
@@ -283,6 +284,10 @@ impl SwitchedReserve {
 }
 
 impl Reserve for SwitchedReserve {
+    async fn excerpt(&self, pin: Pin, subject: Subject) -> Result<Excerpt, Error> {
+        self.reach()?.excerpt(pin, subject).await
+    }
+
     async fn deposit(&self, transfer: TransferId) -> Result<Option<Deposit>, Error> {
         self.reach()?.deposit(transfer).await
     }

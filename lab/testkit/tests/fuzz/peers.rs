@@ -24,7 +24,10 @@ use harbormint_ordering::{
     Cut, Evidence, Header, LaneName, Milestone, SignedBatch, Vote, vote_domain,
     wire::{Bulk, Control, Report},
 };
-use harbormint_protocol::{Amount, Entry, GuardianId, Paid, Position, decode};
+use harbormint_protocol::{
+    Adoption, AdoptionStep, Amount, Carried, Entry, Excerpt, Finding, GuardianId, JournalHead,
+    Motion, Nonce, Paid, Pin, Position, decode,
+};
 use harbormint_store::{Manifest, SegmentRef, transfer};
 use harbormint_transport::keys::{self, PeerKey};
 
@@ -33,10 +36,26 @@ use crate::samples::*;
 #[test]
 fn batch_entries() {
     let paid = Entry::Paid(Paid::sign(&DEALT.reserve, federation().id(), vec![acceptance().id]));
-    let seeds = [vec![Entry::Request(spend()), paid], vec![Entry::Request(claim())]];
+    let (asked, head) = ((Nonce([1; 32]), Pin::default()), JournalHead::EMPTY.then(&0));
+    let excerpt = Excerpt::sign(
+        &DEALT.reserve,
+        federation().id(),
+        asked,
+        head,
+        Finding::Extends(vec![head.hash]),
+    );
+    let motion = Motion::Adopt(Adoption { generation: None, credits: 1, head });
+    let adoption = AdoptionStep::Carried(Carried {
+        motion,
+        approvals: vec![(GuardianId(0), 0, excerpt.signature)],
+    });
+    let pin = vec![Entry::Excerpt(excerpt.into()), Entry::Adoption(adoption.into())];
+    let seeds = [vec![Entry::Request(spend()), paid], vec![Entry::Request(claim())], pin];
     let look = |entry| match entry {
         Entry::Request(request) => _ = request.check_shape(federation()),
         Entry::Paid(paid) => _ = paid.verify(federation()),
+        Entry::Excerpt(excerpt) => _ = excerpt.verify(federation()),
+        Entry::Adoption(step) => _ = step.verify(federation()),
     };
     let target = target("batch entries", seeds).check_every(20);
     target.run(canonical::<Vec<Entry>>, |all| all.into_iter().for_each(look));

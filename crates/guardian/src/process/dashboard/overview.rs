@@ -143,6 +143,9 @@ pub(super) fn judge(
 ) -> (Health, String) {
     let Census { guardians: n, ready, quorum, .. } = status.readiness.census;
     let unready = (!status.is_ready()).then(|| status.readiness.explain(&status.phase));
+    let paused = "The reserve has gone back, so deposits and redemptions wait: see \"A reserve that \
+                  went back\" in the guide for operators.";
+    let unready = unready.or(status.pause.map(|_| paused.into()));
     let verdict = backing.map(|backing| backing.verdict);
     if let Some(Verdict::Short(shortfall)) = verdict {
         let short = format!("The reserve holds {shortfall} less than the mint owes.");

@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod pin;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, LazyLock},

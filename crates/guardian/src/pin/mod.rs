@@ -1,0 +1,170 @@
+//! Holds the reserve's journal against the ledger's pin, and moves the pin when that is needed.
+//!
+//! The pause is each guardian's own finding, from the reserve's signed answer to a fresh question. No
+//! entry can cause it. The pin moves only to cover a deposit or a payout of this mint, so other
+//! transfers cost the ledger nothing. The ledger's side is `pinned.rs` in its crate.
+
+pub(crate) mod claims;
+pub(crate) mod repay;
+
+use std::{convert::Infallible, mem, sync::Arc};
+
+use commonware_macros::select;
+use commonware_utils::sync::Mutex;
+use harbormint_protocol::{AdoptionStep, Excerpt, Finding, Pin};
+use harbormint_reserve::{Board, Reserve, Subject, limits::EXCERPT_HASHES_MAX};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::{
+    Error, Runtime,
+    guardian::Guardian,
+    limits::{ENTRY_ORDERING_PATIENCE, PIN_CHECK_INTERVAL},
+    metrics::show,
+    spread::Admitted,
+};
+
+/// Why deposits and redemptions wait: the reserve's journal does not extend the pin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pause {
+    /// How many movements that journal has.
+    pub journal_length: u64,
+}
+
+/// What the tasks that wait for the pin share with the one that moves it.
+#[derive(Default)]
+pub(crate) struct Signals {
+    /// The longest pin that has been asked for since the mover last looked.
+    wanted: Mutex<u64>,
+    is_wanted: Notify,
+    /// For each change of the pin.
+    pub moved: Notify,
+}
+
+/// Checks the journal at intervals, and orders moves and adoptions.
+pub(crate) async fn run<E: Runtime>(
+    guardian: Arc<Guardian<E>>,
+    reserve: impl Reserve + Board,
+) -> Result<Infallible, Error> {
+    let mut wanted = 0;
+    loop {
+        let (pin, credits) = guardian.monitor.read(|status| (status.pin, status.credits));
+        wanted = mem::take(&mut *guardian.pin.wanted.lock()).max(wanted);
+        // A ledger from before the pin relies on the journal already.
+        wanted = wanted.max((pin == Pin::default() && credits > 0).into());
+
+        // Another guardian's move may come first. Ours still counts if that ends at one of these hashes.
+        let hashes = wanted.saturating_sub(pin.head.length + 1).min(EXCERPT_HASHES_MAX.into());
+        let subject = Subject::Extension { hashes: hashes as u32 };
+        let excerpt = guardian.excerpt(&reserve, subject).await.filter(|_| guardian.may_order());
+        let goal = pin.head.length + hashes + 1;
+        let entry = match excerpt {
+            Some(Excerpt { finding: Finding::Diverged, .. }) => {
+                adoption(&guardian, &reserve, pin).await
+            }
+            Some(it) if wanted.min(it.head.length) >= goal => {
+                Admitted::excerpt(it, &guardian.federation)
+            }
+            _ => None,
+        };
+        if let Some(entry) = entry {
+            guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
+            if guardian.pin_reaches(pin, goal).await {
+                continue;
+            }
+        }
+        wanted = 0;
+        select! {
+            () = guardian.pin.is_wanted.notified() => {},
+            () = guardian.context.sleep(PIN_CHECK_INTERVAL) => {},
+        }
+    }
+}
+
+/// The adoption that ends the generation of `pin`, if t operators have approved one.
+async fn adoption<E: Runtime>(
+    guardian: &Guardian<E>,
+    board: &impl Board,
+    pin: Pin,
+) -> Option<Admitted> {
+    let minutes = guardian.ask_reserve(board.minutes()).await.ok()?;
+    let step = AdoptionStep::Carried(minutes.carried(&guardian.federation)?);
+    step.adoption().filter(|(adoption, _)| adoption.generation == pin.generation)?;
+    Admitted::adoption(step, &guardian.federation)
+}
+
+impl<E: Runtime> Guardian<E> {
+    /// Whether deposits and redemptions wait.
+    pub fn is_paused(&self) -> bool {
+        self.monitor.read(|status| status.pause.is_some())
+    }
+
+    /// Asks the reserve about the present pin. An answer may begin or end the pause.
+    pub async fn excerpt(&self, reserve: &impl Reserve, subject: Subject) -> Option<Excerpt> {
+        let pin = self.monitor.read(|status| status.pin);
+        let excerpt = self.ask_reserve(reserve.excerpt(pin, subject)).await.ok()?;
+        if let Finding::Unpinned(length) = excerpt.finding {
+            let mut wanted = self.pin.wanted.lock();
+            *wanted = length.max(*wanted);
+            self.pin.is_wanted.notify_one();
+        }
+        self.note_pause(&excerpt);
+        Some(excerpt)
+    }
+
+    /// Like [`Self::excerpt`], but for a subject that is not pinned yet it waits and asks again.
+    pub async fn pinned_excerpt(
+        &self,
+        reserve: &impl Reserve,
+        subject: Subject,
+    ) -> Option<Excerpt> {
+        let excerpt = self.excerpt(reserve, subject.clone()).await?;
+        let Finding::Unpinned(length) = excerpt.finding else { return Some(excerpt) };
+        self.pin_reaches(excerpt.pin, length).await.then_some(())?;
+        self.excerpt(reserve, subject).await
+    }
+
+    /// Waits until the pin has `length`, or the generation of `from` is over. Returns whether that was in time.
+    pub async fn pin_reaches(&self, from: Pin, length: u64) -> bool {
+        let deadline = self.context.current() + ENTRY_ORDERING_PATIENCE;
+        loop {
+            let moved = self.pin.moved.notified();
+            if self
+                .monitor
+                .read(|it| it.pin.generation != from.generation || it.pin.head.length >= length)
+            {
+                return true;
+            }
+            select! {
+                () = moved => {},
+                () = self.context.sleep_until(deadline) => return false,
+            }
+        }
+    }
+
+    /// Whether it may act on what the reserve says.
+    fn may_order(&self) -> bool {
+        self.monitor.lifecycle().may_pay()
+    }
+
+    fn note_pause(&self, excerpt: &Excerpt) {
+        let journal_length = excerpt.head.length;
+        let pause = (excerpt.finding == Finding::Diverged).then_some(Pause { journal_length });
+        self.monitor.update(|status| {
+            if status.pin != excerpt.pin {
+                return;
+            }
+            match (mem::replace(&mut status.pause, pause), pause) {
+                (None, Some(_)) => tracing::error!(
+                    pinned = status.pin.head.length,
+                    journal_length,
+                    "the reserve has gone back: deposits and redemptions wait. \
+                     See \"A reserve that went back\" in the guide for operators"
+                ),
+                (Some(_), None) => tracing::warn!("deposits and redemptions go on"),
+                _ => {}
+            }
+            show(&self.metrics.paused, usize::from(pause.is_some()));
+        });
+    }
+}

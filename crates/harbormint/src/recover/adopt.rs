@@ -1,0 +1,48 @@
+//! The adoption of a reserve that has gone back.
+
+use std::{cmp::Reverse, time::Duration};
+
+use anyhow::{Result, bail};
+use harbormint_audit::{Objection, audit};
+use harbormint_protocol::{Address, Motion};
+
+use super::operator::{Operator, say};
+
+/// How long a guardian may take to answer.
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+pub async fn adopt(operator: &Operator) -> Result<()> {
+    let Operator { federation, reserve, .. } = operator;
+    // The board comes first, so that the audit reads as far as each proposal on it.
+    let approvals = operator.minutes().await?.approvals;
+    let motions = || approvals.iter().filter_map(|approval| approval.motion.as_ref());
+    let mut proposed: Vec<_> = motions()
+        .filter_map(|it| if let Motion::Adopt(adoption) = it { Some(*adoption) } else { None })
+        .collect();
+    proposed.sort_by_key(|it| {
+        Reverse(motions().filter(|motion| **motion == Motion::Adopt(*it)).count())
+    });
+
+    let adoption = match audit(federation, reserve, TIMEOUT).await?.adoption(&proposed) {
+        Ok(adoption) => adoption,
+        Err(Objection::NotNeeded) => {
+            return say(
+                "The reserve's journal extends the ledger's pin. There is nothing to adopt.",
+            );
+        }
+        Err(why @ Objection::Shortfall(amount)) => bail!(
+            "{why}, so nothing is signed. Once that is paid in, the keeper runs `harbormint reserve \
+             credit {} {amount} --data FOLDER`",
+            Address(federation.account())
+        ),
+        Err(why) => bail!(why),
+    };
+    let (length, hash) = (adoption.head.length, adoption.head.hash);
+    say(&format!("You approve the reserve's journal up to movement {length}, with hash {hash}."))?;
+    let motion = Motion::Adopt(adoption);
+    let carried = operator.approve(Some(motion.clone())).await?.carried(federation);
+    if carried.is_some_and(|it| it.motion == motion) {
+        say("The guardians now adopt it, and have the payouts that it lacks made again.")?;
+    }
+    Ok(())
+}

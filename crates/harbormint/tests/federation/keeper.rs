@@ -1,0 +1,46 @@
+//! A reserve as it runs outside `dev`: no faucet, and a keeper at the command line.
+
+use harbormint_testkit::local::Node;
+
+use crate::{audit::invite, harness::with_federation, shell::Shell};
+
+#[test]
+fn money_enters_and_leaves_only_by_the_keepers_commands() {
+    with_federation(4, async |local, _| {
+        local.command_line(Node::Reserve).retain(|word| word != "--faucet");
+        local.kill(Node::Reserve).unwrap();
+        let shell = Shell::new();
+        let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+        local.start_all().unwrap();
+        shell.wallet("ada", &format!("join {}", invite(local))).unwrap();
+        assert_eq!(shell.wallet("ada", "faucet 1"), Err(605));
+
+        let account = || shell.wallet("ada", "account").unwrap();
+        let address = account()["address"].as_str().unwrap().to_owned();
+        let entry = |way, amount| {
+            format!("reserve {way} {address} {amount} --url {url} --data {}", data.display())
+        };
+        local.kill(Node::Reserve).unwrap();
+        let unknown = shell.fail(&entry("credit", 100));
+        let reference = unknown.rsplit('"').nth(1).unwrap();
+        local.start_all().unwrap();
+        for _ in 0..2 {
+            shell.succeed(&format!("{} --reference {reference}", entry("credit", 100)));
+        }
+        shell.wallet("ada", "deposit 60").unwrap();
+        assert!(shell.fail(&entry("debit", 41)).contains("does not hold that much"));
+        shell.succeed(&entry("debit", 30));
+
+        // The next start replays these entries.
+        local.kill(Node::Reserve).unwrap();
+        local.start_all().unwrap();
+        assert_eq!(account()["amount"], 10);
+        shell.succeed(&format!("audit {}", invite(local)));
+        assert!(
+            shell
+                .fail(&format!("reserve credit {address} 1 --data typo"))
+                .contains("no reserve's key")
+        );
+        assert!(!shell.path("typo").exists());
+    });
+}

@@ -1,0 +1,219 @@
+//! A reserve that goes back to a backup. J1 to JA are the stories of `lab/models/src/pin.rs`.
+
+use std::{fs, sync::Arc};
+
+use futures::future::join_all;
+use harbormint_client::{Error, Mint};
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_guardian::Status;
+use harbormint_protocol::*;
+use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
+use harbormint_testkit::local::{Local, Node};
+
+use crate::{
+    audit::{SHORT_EPOCHS, audit, copy_folder, invite},
+    harness::{Member, guardian, payout, persist, random_key, with_federation, with_rules},
+    line::Heard,
+    shell::{Shell, wait_until},
+};
+
+/// J1 to J5: the coin is attested, the reserve goes back and grows again, and the coin is paid in anew.
+#[test]
+fn one_coin_is_not_attested_twice_and_the_true_journal_ends_the_pause() {
+    with_federation(4, async |local, member| {
+        let (notes, ada) = (member.deposit(&[3]).await, funded(&member, 64).await);
+        back_up(local, "old");
+        let first = Paying::new(&member, &ada, 64).await;
+        let certificate = member.attest(first.id).await;
+        let pinned = until_all(local, |it| it.pin.head.length == 4).pin;
+        back_up(local, "true");
+
+        restore(local, "old");
+        let second = Paying::new(&member, &ada, 64).await;
+        funded(&member, 1).await;
+        assert!(member.reserve.journal_length().await.unwrap() > pinned.head.length);
+        assert_eq!(member.gateway.attest_deposit(second.id).await, Err(Error::Paused));
+        assert_eq!(until_all(local, |it| it.pause.is_some()).pin, pinned);
+
+        // Nothing is refused, everybody is told why, and payments go on.
+        let claim = member.draft(&[6]).claim(certificate, &first.claim);
+        let notes = member.reissue(&notes).await;
+        let redemption = member.draft(&[]).paying(payout(8)).spend(&notes);
+        for request in [&claim, &redemption] {
+            assert_eq!(member.gateway.submit(request.clone()).await, Err(Error::Paused));
+        }
+        let mut released_client = member.line(GuardianId(0)).await;
+        let heard = released_client.ask(Query::Submit(redemption.clone())).await;
+        assert_eq!(heard, Heard::Notice(Notice::NoPayoutRoom(member.id(&redemption))));
+        let heard = released_client.ask(Query::AttestDeposit(second.id)).await;
+        assert_eq!(heard, Heard::Notice(Notice::AskAgain(Topic::Deposit(second.id))));
+        assert!(local.get(guardian(0), "/metrics").unwrap().contains("harbormint_paused 1"));
+        let status = Shell::new().refuse(&format!("status {}", local.url(guardian(0))));
+        assert!(status.contains("The reserve has gone back"), "{status}");
+        audit(&invite(local), 1, "The reserve has gone back").await;
+
+        restore(local, "true");
+        member.accepted(&claim).await;
+        member.accepted(&redemption).await;
+        let unknown = persist(|| member.gateway.attest_deposit(second.id)).await;
+        assert_eq!(unknown, Err(Rejection::NoSuchDeposit.into()));
+        until_all(local, |it| it.redeemed == 8 && it.unpaid == 0 && it.pause.is_none());
+        audit(&invite(local), 0, "fully backed").await;
+    });
+}
+
+/// J7 and JA: the reserve loses only payouts, twice. Guardians restart while those are due.
+#[test]
+fn lost_payouts_pause_the_mint_and_each_adoption_has_them_made_again() {
+    with_rules(4, EpochRules { segment_entries_min: 64, ..SHORT_EPOCHS }, async |local, member| {
+        let (mut notes, payout) = (member.deposit(&[0; 151]).await, payout(1));
+        let mut change = notes.split_off(150);
+        back_up(local, "old");
+        let redeem =
+            async |note| member.accepted(&member.draft(&[]).paying(payout).spend(note)).await;
+        join_all(notes.chunks(1).map(redeem)).await;
+        let Status { epoch, mut pin, .. } =
+            until_all(local, |it| it.redeemed == 150 && it.unpaid == 0);
+        while local.guardians().any(|node| local.status(node).unwrap().certified_epoch <= epoch) {
+            change = member.reissue(&change).await;
+        }
+
+        for _ in 0..2 {
+            restore(local, "old");
+            until_all(local, |it| it.pause.is_some());
+            assert_eq!(member.balance(payout.account).await, 0);
+            (0..3).for_each(|operator| drop(Shell::new().succeed(&adopt(local, operator))));
+            pin = until_all(local, |it| it.pin.generation != pin.generation).pin;
+            local.guardians().for_each(|node| local.kill(node).unwrap());
+            local.start_all().unwrap();
+            until_all(local, |it| it.pin.head.length == 152 && it.pause.is_none());
+            assert_eq!(member.balance(payout.account).await, 150);
+            audit(&invite(local), 0, "fully backed").await;
+        }
+    });
+}
+
+/// J8 and J9, with one guardian down throughout.
+#[test]
+fn an_adoption_needs_the_shortfall_paid_in_and_voids_the_certificates_of_lost_deposits() {
+    with_federation(4, async |local, member| {
+        let (shell, ada) = (Shell::new(), funded(&member, 6).await);
+        let kept = Paying::new(&member, &ada, 2).await;
+        back_up(local, "old");
+        let lost = Paying::new(&member, &ada, 4).await;
+        let (kept_claim, lost_claim) =
+            (kept.request(&member, 1).await, lost.request(&member, 2).await);
+        let notes = member.deposit(&[6]).await;
+        restore(local, "old");
+        until_all(local, |it| it.pause.is_some() && it.credits == 1);
+        local.kill(guardian(3)).unwrap();
+
+        // Neither this unclaimed deposit nor the one that is kept makes up for the loss.
+        member.transfer(Amount(100)).await;
+        let mint = Address(member.federation.account());
+        for (lacking, paid_in) in [(64, 63), (1, 1)] {
+            let said = shell.fail(&adopt(local, 0));
+            assert!(said.contains(&format!("reserve credit {mint} {lacking} ")), "{said}");
+            let (data, url) = (local.layout().data(Node::Reserve), local.url(Node::Reserve));
+            let data = data.display();
+            shell.succeed(&format!("reserve credit {mint} {paid_in} --data {data} --url {url}"));
+        }
+        for operator in 0..3 {
+            assert_eq!(member.gateway.submit(kept_claim.clone()).await, Err(Error::Paused));
+            let said = shell.succeed(&adopt(local, operator));
+            assert!(said.contains(&format!("{} of the 3 approvals", operator + 1)), "{said}");
+            funded(&member, 1).await;
+        }
+        local.start_all().unwrap();
+        until_all(local, |it| it.pin.generation.is_some() && it.pause.is_none());
+        assert!(shell.succeed(&adopt(local, 3)).contains("nothing to adopt"));
+
+        member.accepted(&kept_claim).await;
+        for id in member.federation.guardian_ids() {
+            let heard = member.line(id).await.ask(Query::Submit(lost_claim.clone())).await;
+            assert_eq!(heard, Heard::Notice(Notice::NoPayoutRoom(member.id(&lost_claim))));
+        }
+        let redemption = member.draft(&[]).paying(payout(64)).spend(&notes);
+        let receipt = member.accepted(&redemption).await.receipt;
+        assert_eq!(member.reserve.present(receipt).await, Ok(true));
+
+        // Ada has her money back, and the same certificate counts once she has paid it in again.
+        member.reserve.transfer(lost.transfer).await.unwrap();
+        member.accepted(&lost_claim).await;
+        member.deposit(&[0]).await;
+        until_all(local, |it| it.deposited == 71 && it.unpaid == 0);
+        audit(&invite(local), 0, "fully backed").await;
+    });
+}
+
+#[test]
+fn strangers_transfers_and_questions_do_not_move_the_pin() {
+    with_federation(4, async |local, member| {
+        let mut notes = member.deposit(&[0]).await;
+        let (deposit, _) = member.transfer(Amount(1)).await;
+        member.attest(deposit).await;
+        let pin = until_all(local, |it| it.pin.head.length == 4).pin;
+        back_up(local, "old");
+        for _ in 0..20 {
+            member.transfer(Amount(1)).await;
+            member.attest(deposit).await;
+            notes = member.reissue(&notes).await;
+        }
+        assert_eq!(local.settled_status().unwrap().pin, pin);
+
+        // So a reserve that loses only those pauses nothing.
+        restore(local, "old");
+        member.deposit(&[0]).await;
+    });
+}
+
+/// A deposit that the reserve has made.
+struct Paying {
+    transfer: SignedTransfer,
+    id: TransferId,
+    claim: SigningKey,
+}
+
+impl Paying {
+    async fn new(member: &Member, owner: &SigningKey, amount: u64) -> Self {
+        let (claim, mint) = (random_key(), member.federation.account());
+        let transfer = Transfer::deposit(owner.public(), mint, Amount(amount), claim.public());
+        let transfer = transfer.sign(&member.federation.charter().reserve.identity, owner);
+        Self { transfer, id: member.reserve.transfer(transfer).await.unwrap(), claim }
+    }
+
+    /// Has it attested, and drafts its claim for one note.
+    async fn request(&self, member: &Member, exponent: u8) -> Arc<Request> {
+        member.draft(&[exponent]).claim(member.attest(self.id).await, &self.claim)
+    }
+}
+
+async fn funded(member: &Member, amount: u64) -> SigningKey {
+    let (owner, reserve) = (random_key(), member.federation.charter().reserve.identity);
+    let gift = Transfer::faucet(owner.public(), Amount(amount), Nonce([0; 32]));
+    member.reserve.transfer(gift.sign(&reserve, &owner)).await.unwrap();
+    owner
+}
+
+fn back_up(local: &mut Local, name: &str) {
+    local.kill(Node::Reserve).unwrap();
+    copy_folder(&local.layout().data(Node::Reserve), &local.layout().root().join(name));
+    local.start_all().unwrap();
+}
+
+fn restore(local: &mut Local, name: &str) {
+    local.kill(Node::Reserve).unwrap();
+    fs::remove_dir_all(local.layout().data(Node::Reserve)).unwrap();
+    copy_folder(&local.layout().root().join(name), &local.layout().data(Node::Reserve));
+    local.start_all().unwrap();
+}
+
+fn adopt(local: &Local, operator: u8) -> String {
+    format!("recover adopt --keys {}", local.layout().keys(guardian(operator)).display())
+}
+
+fn until_all(local: &Local, holds: impl Fn(&Status) -> bool) -> Status {
+    let is_so = |node| local.status(node).is_ok_and(|it| it.is_ready() && holds(&it));
+    wait_until(|| local.guardians().all(is_so));
+    local.status(guardian(0)).unwrap()
+}

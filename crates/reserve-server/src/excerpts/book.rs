@@ -1,0 +1,68 @@
+//! Finds the answer to a question about a pin.
+
+use harbormint_protocol::{Excerpt, FederationId, Finding, JournalHead, RequestId};
+use harbormint_reserve::{
+    Question, Rejection, Subject,
+    limits::{DELIVERY_PAYOUTS_MAX, EXCERPT_HASHES_MAX},
+    payout_id,
+};
+use rusqlite::Result;
+
+use crate::{
+    book::{Answer, Book},
+    chain,
+};
+
+impl Book {
+    pub fn excerpt(&self, mint: FederationId, question: &Question) -> Answer<Excerpt> {
+        let Some(federation) = self.federations().find(|it| it.id() == mint) else {
+            return Ok(Err(Rejection::UnknownMint));
+        };
+        let pinned = question.pin.head;
+        let finding = match &question.subject {
+            _ if !chain::passes(&self.tables.0, pinned)? => Finding::Diverged,
+            Subject::Extension { hashes } if *hashes <= EXCERPT_HASHES_MAX => {
+                Finding::Extends(self.tables.hashes_after(pinned.length, *hashes)?)
+            }
+            Subject::Deposit(id) => match self.deposit(mint, *id)?.and(self.tables.number(id.0)?) {
+                Some(number) if number <= pinned.length => Finding::Deposited(*id),
+                Some(number) => Finding::Unpinned(number),
+                None => Finding::NoDeposit,
+            },
+            Subject::Paid(paid) if paid.requests.len() <= DELIVERY_PAYOUTS_MAX => {
+                if !paid.verify(federation) {
+                    return Ok(Err(Rejection::BadSignature));
+                }
+                self.find_payouts(mint, pinned, &paid.requests)?
+            }
+            Subject::Redemptions(ids) if ids.len() <= DELIVERY_PAYOUTS_MAX => {
+                let numbered = ids.iter().zip(self.payout_numbers(mint, ids)?);
+                let unpaid =
+                    numbered.filter(|(_, number)| number.is_none_or(|it| it > pinned.length));
+                Finding::Unpaid(unpaid.map(|(id, _)| *id).collect())
+            }
+            _ => return Ok(Err(Rejection::Malformed)),
+        };
+        let asked = (question.nonce(), question.pin);
+        Ok(Ok(Excerpt::sign(&self.identity, mint, asked, self.tables.head()?, finding)))
+    }
+
+    /// It is about the first of `ids`, as far as this journal has them.
+    fn find_payouts(
+        &self,
+        mint: FederationId,
+        pinned: JournalHead,
+        ids: &[RequestId],
+    ) -> Result<Finding> {
+        let numbers: Vec<_> =
+            self.payout_numbers(mint, ids)?.into_iter().map_while(|it| it).collect();
+        Ok(match numbers.iter().max() {
+            Some(&last) if last > pinned.length => Finding::Unpinned(last),
+            _ => Finding::Paid(ids[..numbers.len()].to_vec()),
+        })
+    }
+
+    fn payout_numbers(&self, mint: FederationId, ids: &[RequestId]) -> Result<Vec<Option<u64>>> {
+        ids.iter().map(|id| self.tables.number(payout_id(mint, *id))).collect()
+    }
+}

@@ -1,0 +1,6 @@
+//! Answers guardians' questions about their pin.
+
+mod book;
+mod server;
+
+pub(crate) use server::excerpt;

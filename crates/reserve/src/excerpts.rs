@@ -1,0 +1,38 @@
+//! How guardians ask whether the journal extends their pin, and what the pin covers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_protocol::{Nonce, Paid, Pin, RequestId, TransferId, hash};
+
+/// What an [`Excerpt`](harbormint_protocol::Excerpt) is to be about.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Subject {
+    /// The journal beyond the pin.
+    Extension {
+        /// How many of the hashes that follow the pin are wanted.
+        hashes: u32,
+    },
+    /// Whether the pin covers this deposit.
+    Deposit(TransferId),
+    /// Whether it covers the payouts that the reserve has acknowledged so.
+    Paid(Paid),
+    /// For which of these redemptions it covers no payout.
+    Redemptions(Vec<RequestId>),
+}
+
+/// Asks for an excerpt.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Question {
+    /// Fresh randomness.
+    pub salt: Nonce,
+    /// The ledger's pin.
+    pub pin: Pin,
+    /// What is asked.
+    pub subject: Subject,
+}
+
+impl Question {
+    /// What the excerpt echoes. It covers the subject, so nobody on the way can change that.
+    pub fn nonce(&self) -> Nonce {
+        Nonce(hash("harbormint/1/reserve/question", self).0)
+    }
+}
