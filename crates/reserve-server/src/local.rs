@@ -9,7 +9,7 @@ use harbormint_protocol::{
 use harbormint_reserve::{
     Accounts, Error, Page, Question, Reserve, SignedTransfer, Subject, Terms, Transfer,
 };
-use rusqlite::Connection;
+use rusqlite::{Connection, backup::Backup};
 
 use crate::{
     book::{Book, Genuine},
@@ -32,6 +32,23 @@ impl LocalReserve {
         let mut book = Book::open(connection, identity, Terms::PLAY).expect(IN_MEMORY);
         book.register(federation.clone()).expect("it names this reserve");
         Self { book: Arc::new(Mutex::new(book)), mint: Arc::new(federation.clone()) }
+    }
+
+    /// Another reserve, started from a copy of this one's database.
+    pub fn backup(&self) -> Self {
+        Self { book: Arc::new(Mutex::new(self.copy())), mint: self.mint.clone() }
+    }
+
+    /// Restarts this reserve from a copy of the database of `backup`.
+    pub fn restore(&self, backup: &Self) {
+        *self.book.lock().expect("no call panics") = backup.copy();
+    }
+
+    fn copy(&self) -> Book {
+        let book = self.book.lock().expect("no call panics");
+        let mut copy = Connection::open_in_memory().expect(IN_MEMORY);
+        Backup::new(&book.tables.0, &mut copy).and_then(|all| all.step(-1)).expect(IN_MEMORY);
+        Book::open(copy, book.identity.clone(), book.terms).expect(IN_MEMORY)
     }
 
     pub(crate) fn call<T>(&self, call: impl FnOnce(&mut Book) -> rusqlite::Result<T>) -> T {

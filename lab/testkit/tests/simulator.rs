@@ -127,6 +127,11 @@ fn fees_neither_make_nor_lose_money() {
     endure(Ordeal::Fees, 0..4, "errand: Redeem");
 }
 
+#[test]
+fn a_reserve_that_goes_back_neither_makes_nor_loses_money() {
+    endure(Ordeal::RestoredReserve, 0..12, "operators approved an adoption");
+}
+
 /// Asserts that the seeds pass, and that `line` was logged, without which they would show nothing.
 fn endure(ordeal: Ordeal, seeds: Range<u64>, line: &str) {
     let sweep = sweep(ordeal, seeds, NZUsize!(2), |_, _| ());

@@ -1,22 +1,27 @@
 //! Members, who share one purse and use the production client. All money starts as a deposit.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use commonware_runtime::{Clock, Supervisor};
 use commonware_utils::sync::Mutex;
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use harbormint_client::{Answer, Config, Direction, Error, Issued, Mint, Quorum, Route};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Account, Amount, Denomination, Federation, GuardianId, Nonce, OutputSecret, OwnedNote, Payout,
-    Request, Serial, Tag, Terms, encode,
+    Rejection, Request, Serial, Tag, Terms, TransferId, encode,
 };
-use harbormint_reserve::{Accounts, Transfer};
+use harbormint_reserve::Transfer;
 use harbormint_reserve_server::LocalReserve;
 use rand::{RngExt, seq::IndexedRandom};
 use tracing::{debug, info};
 
-use super::{Log, runtime::Context, scenario::pick};
+use super::{
+    Log,
+    keeper::{Funding, pay_in},
+    runtime::Context,
+    scenario::pick,
+};
 use crate::history::Event;
 
 /// Something that a member does.
@@ -45,6 +50,8 @@ pub(super) struct Members {
     log: Log,
     federation: Arc<Federation>,
     reserve: LocalReserve,
+    /// Whether it goes back to a backup in this run.
+    reserve_may_forget: bool,
     clients: Vec<Quorum>,
     purse: Mutex<Purse>,
 }
@@ -54,6 +61,7 @@ struct Purse {
     notes: Vec<OwnedNote>,
     spent: Vec<OwnedNote>,
     ended: Vec<(Arc<Request>, bool)>,
+    credited: Vec<Funding>,
 }
 
 /// A request, and the secrets that turn its answer into notes.
@@ -69,6 +77,8 @@ pub(super) struct Member {
 }
 
 const PAUSE_BEFORE_RETRY: Duration = Duration::from_millis(500);
+
+const RESEND_INTERVAL: Duration = Duration::from_secs(8);
 
 impl Errand {
     pub const MIX: [Self; 16] = [
@@ -97,6 +107,7 @@ impl Members {
         machines: &[Context],
         federation: Arc<Federation>,
         reserve: LocalReserve,
+        reserve_may_forget: bool,
         log: Log,
     ) -> Arc<Self> {
         let client = |context: &Context| {
@@ -111,7 +122,19 @@ impl Members {
             Quorum::start(context.child("client"), config)
         };
         let clients = machines.iter().map(client).collect();
-        Arc::new(Self { clients, log, federation, reserve, purse: Mutex::default() })
+        Arc::new(Self {
+            clients,
+            log,
+            federation,
+            reserve,
+            reserve_may_forget,
+            purse: Mutex::default(),
+        })
+    }
+
+    /// The deposits that members know to be credited.
+    pub fn credited(&self) -> Vec<Funding> {
+        self.purse.lock().credited.clone()
     }
 
     /// Records the proofs that the clients have made.
@@ -151,27 +174,45 @@ impl Member {
         let amount = Amount(amount.0 + (amount.0 + 1) * self.fee());
         let bank = members.federation.charter().reserve.identity;
         let fill = Transfer::faucet(owner.public(), amount, Nonce([0; 32]));
-        let pay_in =
+        let deposit =
             Transfer::deposit(owner.public(), members.federation.account(), amount, claim.public());
-        for transfer in [fill, pay_in] {
-            members
-                .reserve
-                .transfer(transfer.sign(&bank, &owner))
-                .await
-                .expect("the transfer is sound");
-        }
-        let client = self.client();
-        let attested = self.persist(|| client.attest_deposit(pay_in.id(&bank))).await;
+        let funding = [fill, deposit].map(|transfer| transfer.sign(&bank, &owner));
+        pay_in(&members.reserve, &funding).await;
+        // A wallet that is kept waiting sends its transfer again, which a restored reserve may lack.
+        let clock = self.context.child("resend");
+        let resend = async {
+            loop {
+                clock.sleep(RESEND_INTERVAL).await;
+                pay_in(&members.reserve, &funding).await;
+            }
+        };
+        select(pin!(self.claim(deposit.id(&bank), &claim, claims)), pin!(resend)).await;
+        members.purse.lock().credited.push(funding);
+        Some(())
+    }
+
+    /// Has a deposit attested, and sends so many requests for it at once.
+    async fn claim(&mut self, transfer: TransferId, claim: &SigningKey, claims: usize) {
+        let (members, client) = (self.members.clone(), self.client());
+        let attest = || async {
+            client.attest_deposit(transfer).await.map_err(|error| match error {
+                Error::Rejected(Rejection::NoSuchDeposit) if members.reserve_may_forget => {
+                    Error::Paused
+                }
+                other => other,
+            })
+        };
+        let attested = self.persist(attest).await;
+        let amount = attested.fact.amount;
         let mut drafts = Vec::new();
         for _ in 0..claims {
             let tag = self.key();
             let (terms, secrets) = self.terms(&tag, amount.0 - self.fee(), None);
             let request =
-                Request::deposit(members.federation.id(), attested.clone(), &claim, terms, &tag);
+                Request::deposit(members.federation.id(), attested.clone(), claim, terms, &tag);
             drafts.push(Draft { request: Arc::new(request), secrets });
         }
         self.submit_all(drafts).await;
-        Some(())
     }
 
     async fn reissue(&mut self, is_redemption: bool) -> Option<()> {

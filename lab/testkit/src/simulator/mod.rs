@@ -8,6 +8,7 @@
 mod cluster;
 mod coverage;
 mod faults;
+mod keeper;
 mod members;
 mod omissions;
 mod operators;
@@ -34,6 +35,7 @@ use tracing::Level;
 pub use self::{
     coverage::Coverage,
     faults::Fault,
+    keeper::ReserveMishap,
     omissions::Omission,
     ordeal::Ordeal,
     scenario::Scenario,

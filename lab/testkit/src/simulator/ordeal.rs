@@ -58,6 +58,8 @@ pub enum Ordeal {
     Hoarded,
     /// Anything, in a mint that takes a fee.
     Fees,
+    /// Anything, and the reserve goes back to a backup.
+    RestoredReserve,
 }
 
 impl Ordeal {
@@ -67,6 +69,8 @@ impl Ordeal {
         match self {
             Self::Mixed => Scenario::draw(seed),
             Self::Fees => Scenario { note_fee: NoteFee(Amount(1)), ..Scenario::draw(seed) },
+            Self::RestoredReserve => Scenario { starts_calm: true, ..Scenario::draw(seed) }
+                .with_restored_reserve(seed, 1.0),
             // If it has missed just one segment, the cheat is the first to be asked for it.
             Self::BadDonor => Scenario { errands: 2, ..hurried(seed) },
             Self::FleetingTail => {

@@ -15,6 +15,7 @@ use super::{
     Log,
     cluster::{BACKUP_INTERVAL, Cluster},
     faults::{Fault, Storm},
+    keeper::Keeper,
     members::{Errand, Member, Members},
     prober,
     runtime::Context,
@@ -33,6 +34,8 @@ pub(super) struct Run {
     pub cluster: Cluster,
     clients: Vec<Context>,
     members: Arc<Members>,
+    /// Only in a run whose reserve goes back.
+    keeper: Option<Keeper>,
     errands: Vec<(Errand, Handle<()>)>,
     last_words: Vec<watch::Receiver<Option<Attested>>>,
     log: Log,
@@ -47,11 +50,21 @@ impl Run {
     ) -> Self {
         let (cluster, clients) = Cluster::found(&runtime, scenario, dealt, log.clone()).await;
         let (federation, reserve) = (cluster.federation.clone(), cluster.reserve.local.clone());
-        let members = Members::new(&clients, federation, reserve, log.clone());
+        let members = Members::new(
+            &clients,
+            federation,
+            reserve,
+            !scenario.reserve_mishaps.is_empty(),
+            log.clone(),
+        );
         let probe =
             |guardian| prober::start(&clients[0], &cluster.federation, guardian, log.clone());
         let last_words = cluster.federation.guardian_ids().map(probe).collect();
-        Self { runtime, cluster, clients, members, errands: Vec::new(), last_words, log }
+        let keeper = (!scenario.reserve_mishaps.is_empty()).then(|| {
+            let rng = ChaCha8Rng::from_rng(&mut runtime.child("keeper"));
+            Keeper::new(scenario, cluster.reserve.local.clone(), rng)
+        });
+        Self { runtime, cluster, clients, members, keeper, errands: Vec::new(), last_words, log }
     }
 
     /// An error is a failure that the record cannot show: a guardian stopped, or progress did.
@@ -124,10 +137,21 @@ impl Run {
             }
             self.cluster.supervise()?;
             storm.advance(&mut self.cluster, now);
+            self.keeper.iter_mut().for_each(|keeper| keeper.blunder(now));
+            self.mend_reserve().await;
             self.runtime.sleep(TICK).await;
         }
         storm.heal(&mut self.cluster);
         Ok(())
+    }
+
+    async fn mend_reserve(&mut self) {
+        if self.keeper.as_mut().is_some_and(|keeper| keeper.is_due(self.log.now()))
+            && let Some(furthest) = { self.statuses().flatten().max_by_key(|status| status.height) }
+            && let Some(keeper) = &mut self.keeper
+        {
+            keeper.mend(&furthest, self.members.credited()).await;
+        }
     }
 
     fn begin(&mut self, errand: Errand) {
@@ -221,6 +245,7 @@ impl Run {
                 return Err(format!("waited in vain for {what}\n{}", self.describe()));
             }
             self.cluster.supervise()?;
+            self.mend_reserve().await;
             self.runtime.sleep(TICK).await;
         }
         Ok(())

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{
     faults::Fault,
+    keeper::ReserveMishap,
     omissions::Omission,
     runtime::{MachineId, Weather},
 };
@@ -49,6 +50,8 @@ pub struct Scenario {
     pub leaps: Vec<Leap>,
     /// Messages that are lost by their kind, on top of those faults too.
     pub omissions: Vec<Omission>,
+    /// What happens to the reserve's folder, and when from the start of the storm.
+    pub reserve_mishaps: Vec<(Duration, ReserveMishap)>,
     /// The guardian that is hit by faults which pick one at random, if it is always the same.
     pub victim: Option<GuardianId>,
     /// How many things members do during the storm.
@@ -90,7 +93,22 @@ impl Scenario {
             scenario.distances = (0..scenario.n).map(distance).collect();
         }
         let leaps = pick(rng, &[0, 0, 2, 12]);
-        scenario.with_leaps(leaps, rng).with_stalls(seed).with_hindrances(seed)
+        scenario
+            .with_leaps(leaps, rng)
+            .with_stalls(seed)
+            .with_hindrances(seed)
+            .with_restored_reserve(seed, 0.1)
+    }
+
+    /// The same, with this `chance` of a reserve that goes back to a backup once or twice.
+    pub(super) fn with_restored_reserve(mut self, seed: u64, chance: f64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(7);
+        if self.starts_calm && rng.random_bool(chance) {
+            let count = rng.random_range(1..=2);
+            self.reserve_mishaps = ReserveMishap::draw(rng, count, self.storm);
+        }
+        self
     }
 
     /// The same, perhaps with messages lost by their kind, false certificates and hoarding.
@@ -179,6 +197,7 @@ impl Scenario {
             faults,
             leaps: Vec::new(),
             omissions: Vec::new(),
+            reserve_mishaps: Vec::new(),
             victim: None,
             errands: rng.random_range(15..35),
             traffic_gap: None,
