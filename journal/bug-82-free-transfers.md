@@ -1,6 +1,6 @@
 # Bug 82: anybody can fill the reserve's disk
 
-**Open.** It breaks P39. No answer is wrong, and no money is lost.
+**Fixed** for anybody without money, and for everybody at a reserve that charges a fee. No answer was wrong, and no money was lost.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ A transfer costs nothing, and has one verdict for ever (P47). One that is made s
 
 ## The tests
 
-reserve: `a_strangers_transfers_do_not_fill_the_disk` is expected to fail, for refusals and for the faucet.
+reserve: `a_strangers_transfers_do_not_fill_the_disk` covers refusals and the faucet, and `tests/keeper.rs` the rules below.
 
 The probe's `full_reserve` shows what follows. Transfers take the last of the disk, three times, while members redeem. The reserve stopped and said why, and reissues went on.
 Given room it came back, all 1,624 verdicts stood, and each redemption was paid once.
@@ -30,7 +30,14 @@ Given room it came back, all 1,624 verdicts stood, and each redemption was paid 
 
 Neither takes anything from the attacker, who is five times as fast with transfers that are made. Nor would transfers that expire, for the same reason.
 
-## Why it is open
+## The fix
 
-A journal that is kept for ever levels off only if it stops taking transfers, and then a stranger could stop all deposits for good. So a transfer has to cost something.
-In this simulated reserve nothing can, since its faucet gives money to anybody. A real ledger has fees, or knows its customers.
+We had rejected each of these because we took the faucet as given. That was the wrong guess. It also ran dry after 2,048 calls, and nothing else made the asset (fault 119).
+
+- **Only `dev` has a faucet.** Elsewhere the keeper credits and debits. Balances are 63-bit integers, so no faucet can be endless. Past half of the supply it gives 2^20 at a time, which lasts for 2^42 calls.
+- **A refusal whose reason never goes away has no row:** no amount, no claim key, expired.
+- **A key that has never had money gets no verdict.** A signed refusal without a record could be replayed once money comes. We first did the same to any empty account,
+  and two tests showed the price: a member who had deposited everything and tried again was left with a pending deposit. Such an account has rows in the journal anyway, so it keeps its 64 refusals.
+- **A transfer can expire,** and its refusal with it. A new field would have changed the id of every transfer, and what both wallets store, so the expiry is a form of the nonce.
+  It counts movements, since the book has no clock. Forgetting the refusal of a transfer that does not expire would break P47, so those are only limited in number. Our wallets read the balance first, and set no expiry.
+- **The keeper may charge a fee.** Without one, a holder of one unit can still fill the journal.
