@@ -195,6 +195,8 @@ pub const PAYOUT_ROOM_KEPT_PARTS: usize = 8;
 
 /// Between checks that the reserve's journal extends the pin.
 pub const PIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between one guardian's moves of the pin.
+pub const PIN_MOVE_GAP: Duration = Duration::from_millis(50);
 /// Claims of deposits that wait for the reserve's word, after an adoption.
 pub const CLAIMS_QUEUED_MAX: usize = 1024;
 /// Redemptions that one call asks about, in the search for payouts that an adopted reserve lacks.

@@ -7,11 +7,11 @@
 pub(crate) mod claims;
 pub(crate) mod repay;
 
-use std::{convert::Infallible, mem, sync::Arc};
+use std::{convert::Infallible, mem, sync::Arc, time::SystemTime};
 
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
-use harbormint_protocol::{AdoptionStep, Excerpt, Finding, Pin};
+use harbormint_protocol::{AdoptionStep, Digest, Excerpt, Finding, Pin};
 use harbormint_reserve::{Board, Reserve, Subject, limits::EXCERPT_HASHES_MAX};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use crate::{
     Error, Runtime,
     guardian::Guardian,
-    limits::{ENTRY_ORDERING_PATIENCE, PIN_CHECK_INTERVAL},
+    limits::{ENTRY_ORDERING_PATIENCE, PIN_CHECK_INTERVAL, PIN_MOVE_GAP},
     metrics::show,
     spread::Admitted,
 };
@@ -41,42 +41,70 @@ pub(crate) struct Signals {
     pub moved: Notify,
 }
 
+/// The last move or adoption that this guardian has put in its lane.
+struct UnderWay {
+    generation: Option<Digest>,
+    /// It has counted, or never will, once the pin is this long.
+    ends_at: u64,
+    /// How much of the journal it pins.
+    length: u64,
+    since: SystemTime,
+}
+
 /// Checks the journal at intervals, and orders moves and adoptions.
+///
+/// A move does not wait for the one before, or a deposit in a busy mint would wait for two rounds.
 pub(crate) async fn run<E: Runtime>(
     guardian: Arc<Guardian<E>>,
     reserve: impl Reserve + Board,
 ) -> Result<Infallible, Error> {
-    let mut wanted = 0;
+    let (clock, signals) = (&guardian.context, &guardian.pin);
+    let (mut wanted, mut under_way, mut next_check) = (0, None::<UnderWay>, clock.current());
     loop {
+        let (moved, now) = (signals.moved.notified(), clock.current());
         let (pin, credits) = guardian.monitor.read(|status| (status.pin, status.credits));
-        wanted = mem::take(&mut *guardian.pin.wanted.lock()).max(wanted);
+        let (generation, pinned) = (pin.generation, pin.head.length);
+        under_way.take_if(|it| it.generation != generation || it.ends_at <= pinned);
+        if under_way.take_if(|it| now >= it.since + ENTRY_ORDERING_PATIENCE).is_some() {
+            // Whoever still waits will ask again.
+            wanted = 0;
+        }
         // A ledger from before the pin relies on the journal already.
-        wanted = wanted.max((pin == Pin::default() && credits > 0).into());
+        let first = (pin == Pin::default() && credits > 0).into();
+        wanted = mem::take(&mut *signals.wanted.lock()).max(wanted).max(first);
 
-        // Another guardian's move may come first. Ours still counts if that ends at one of these hashes.
-        let hashes = wanted.saturating_sub(pin.head.length + 1).min(EXCERPT_HASHES_MAX.into());
-        let subject = Subject::Extension { hashes: hashes as u32 };
-        let excerpt = guardian.excerpt(&reserve, subject).await.filter(|_| guardian.may_order());
-        let goal = pin.head.length + hashes + 1;
-        let entry = match excerpt {
-            Some(Excerpt { finding: Finding::Diverged, .. }) => {
-                adoption(&guardian, &reserve, pin).await
-            }
-            Some(it) if wanted.min(it.head.length) >= goal => {
-                Admitted::excerpt(it, &guardian.federation)
-            }
-            _ => None,
-        };
-        if let Some(entry) = entry {
-            guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
-            if guardian.pin_reaches(pin, goal).await {
-                continue;
+        let must_move = wanted > under_way.as_ref().map_or(0, |it| it.length).max(pinned);
+        if must_move || now >= next_check {
+            next_check = now + PIN_CHECK_INTERVAL;
+            // Other moves may come first. Ours still counts if they end at one of these hashes.
+            let hashes =
+                if must_move { (wanted - pinned - 1).min(EXCERPT_HASHES_MAX.into()) } else { 0 };
+            let subject = Subject::Extension { hashes: hashes as u32 };
+            let excerpt =
+                guardian.excerpt(&reserve, subject).await.filter(|_| guardian.may_order());
+            let (entry, ends_at, length) = match excerpt {
+                Some(it @ Excerpt { finding: Finding::Extends(_), head, .. })
+                    if must_move && head.length > pinned =>
+                {
+                    let ends_at = head.length.min(pinned + hashes + 1);
+                    (Admitted::excerpt(it, &guardian.federation), ends_at, head.length)
+                }
+                Some(Excerpt { finding: Finding::Diverged, .. }) if under_way.is_none() => {
+                    (adoption(&guardian, &reserve, pin).await, u64::MAX, 0)
+                }
+                _ => (None, 0, under_way.as_ref().map_or(0, |it| it.length)),
+            };
+            wanted = wanted.min(length);
+            if let Some(entry) = entry {
+                guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
+                under_way = Some(UnderWay { generation, ends_at, length, since: clock.current() });
+                clock.sleep_until(now + PIN_MOVE_GAP).await;
             }
         }
-        wanted = 0;
         select! {
-            () = guardian.pin.is_wanted.notified() => {},
-            () = guardian.context.sleep(PIN_CHECK_INTERVAL) => {},
+            () = signals.is_wanted.notified() => {},
+            () = moved => {},
+            () = clock.sleep_until(next_check) => {},
         }
     }
 }
