@@ -19,6 +19,8 @@ pub struct Inventory {
     pub block: Digest,
     /// Its ledger after that block.
     pub ledger: LedgerHead,
+    /// A block that its run file says it has answered from, or 0. It may have lost that block since.
+    pub answered_height: u64,
     /// Whether it has seen the frozen rows, and holds each of their blocks.
     pub holds_rows: bool,
     /// The receipt that it has halted for.

@@ -215,6 +215,7 @@ pub async fn run_on<E: Runtime>(
     guardian.resume_halt(&quarantine).await?;
     let rng = context.child("nonces");
     let (show_eras, shown_eras) = mpsc::channel(1);
+    let answered_height = era_file.answered_height;
     let eras = era_file.follow(guardian.clone(), reserve.clone(), ordering.status(), shown_eras);
     let gossip =
         Gossip { guardian: guardian.clone(), ordering: ordering.clone(), later: show_eras };
@@ -225,7 +226,7 @@ pub async fn run_on<E: Runtime>(
     let commons = Commons::start(front.child("commons"), setup.free_time_per_second);
     let (go_live, live) = watch::channel(false);
     let (hear_rows, rows) = watch::channel(None);
-    let witnesses = Witnesses { run_file: setup.run_file.clone(), rows };
+    let witnesses = Witnesses { run_file: setup.run_file.clone(), answered_height, rows };
     let rows =
         rows::run(guardian.clone(), reserve.clone(), ordering.status(), setup.run_file, hear_rows);
 

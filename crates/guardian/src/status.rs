@@ -223,6 +223,9 @@ impl Monitor {
         self.update(|status| {
             if !status.phase.is_like(&phase) {
                 tracing::info!(position = %status.mark.position, "{phase}");
+                if phase == Phase::Recovering {
+                    tracing::info!("if the whole mint stays closed, run `harbormint recover`");
+                }
             }
             status.phase = phase;
         });

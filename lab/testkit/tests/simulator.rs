@@ -78,7 +78,7 @@ fn more_than_f_backups_answer_nobody_and_the_true_disks_reopen_the_mint() {
 
 #[test]
 fn a_signed_restart_keeps_every_answer_through_crashes_and_partitions() {
-    endure(Ordeal::Eras, 0..5, "all are live after a signed restart");
+    endure(Ordeal::Eras, 0..6, "all are live after a signed restart");
 }
 
 #[test]

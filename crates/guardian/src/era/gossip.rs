@@ -42,6 +42,9 @@ impl<E: Runtime> Gossip<E> {
         let height = self.ordering.status().borrow().delivered_height;
         let is_wanted = |it: &Arc<FinalBlock>| it.era == ours.current() && it.height() > height;
         let highest = highest.filter(|it| ours.is_sealed() && is_wanted(it));
+        if eras == ours && highest.is_none() {
+            return;
+        }
         let verify = move |_: &mut _| {
             let later = eras.extends(&ours, &federation).then_some(eras);
             (later, highest.filter(|it| it.verify(&federation)))

@@ -18,12 +18,17 @@ use crate::{
 /// The era of a data folder.
 pub(crate) struct EraFile {
     register: Register<Saved>,
+    run_file: RunFile,
     pub eras: Eras,
+    /// See [`Inventory::answered_height`](super::Inventory::answered_height).
+    pub answered_height: u64,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 struct Saved {
     eras: Eras,
+    /// What the run file said when the era was sealed.
+    answered_height: u64,
     /// Set while the other files are still those of an earlier era.
     handover: Option<Handover>,
 }
@@ -45,7 +50,7 @@ impl EraFile {
         run_file: &RunFile,
     ) -> Result<Self, Error> {
         let mut register = Register::open(context, quarantine, Partition::STATE, "era").await?;
-        let Saved { eras, handover } =
+        let Saved { eras, answered_height, handover } =
             register.get().map_err(Error::EraLost)?.cloned().unwrap_or_default();
         // The file would let a backup of this folder open in the era that has ended.
         if eras.is_sealed() || handover.is_some() {
@@ -57,14 +62,18 @@ impl EraFile {
             lost_history::end_halt_before(context, quarantine, eras.start()).await?;
             ordering::hand_over(context.child("handover"), quarantine, height, is_new_voter)
                 .await?;
-            register.set(context, Saved { eras: eras.clone(), handover: None }).await?;
+            register
+                .set(context, Saved { eras: eras.clone(), answered_height, handover: None })
+                .await?;
             tracing::info!(
                 era = eras.restarts().count(),
                 height,
                 "the data folder is in a new era"
             );
         }
-        Ok(Self { register, eras })
+        let answered_height =
+            run_file.read(eras.current())?.map_or(answered_height, |it| it.height);
+        Ok(Self { register, run_file: run_file.clone(), eras, answered_height })
     }
 
     /// Ends with [`Error::Handover`] once the reserve or a peer has shown a later step.
@@ -85,7 +94,8 @@ impl EraFile {
         let end = eras.restarts().find(|restart| restart.previous == self.eras.current());
         let handover = end.map(|end| Handover { height: end.height, is_new_voter });
         let (era, sealed) = (eras.restarts().count(), eras.is_sealed());
-        self.register.set(&guardian.context, Saved { eras, handover }).await?;
+        let answered_height = self.run_file.read(eras.current())?.map_or(0, |it| it.height);
+        self.register.set(&guardian.context, Saved { eras, answered_height, handover }).await?;
         tracing::warn!(era, sealed, "the operators have ended or begun an era: starting again");
         Err(Error::Handover)
     }

@@ -63,6 +63,11 @@ pub enum Objection {
          ledger. Look for a data folder that holds it. If there is none, add `--accept-loss`"
     )]
     LostReceipt(GuardianId, Position),
+    #[error(
+        "guardian {0} has answered from block {1}, which no ledger reaches. Look for a data folder \
+         that holds it. If there is none, add `--accept-loss`"
+    )]
+    LostBlock(GuardianId, u64),
 }
 
 impl Survey {
@@ -110,16 +115,22 @@ impl Survey {
         if own.height < height {
             return Err(Objection::Behind { own: own.height, guardian, height });
         }
-        let halt = |(id, it): (_, &Inventory)| Some((id, it.halted_for.as_ref()?.position()));
-        match self.heeded(&choices.without).find_map(halt) {
-            _ if choices.accept_loss => {}
-            Some((guardian, position)) => return Err(Objection::LostReceipt(guardian, position)),
-            None if !own.holds_rows => return Err(Objection::OtherBranch),
-            None => {}
+        if let Some(loss) = self.loss(own, &choices.without).filter(|_| !choices.accept_loss) {
+            return Err(loss);
         }
         let Inventory { era: previous, height, block, ledger, .. } = *own;
         let writes_off = choices.accept_loss;
         Ok(Motion::Restart(Restart { previous, height, block, ledger, writes_off }))
+    }
+
+    /// A sign that the ledger of `own` lacks something that members were told.
+    fn loss(&self, own: &Inventory, without: &BTreeSet<GuardianId>) -> Option<Objection> {
+        let sign = |(id, it): (_, &Inventory)| {
+            let halt = it.halted_for.as_ref().map(|it| Objection::LostReceipt(id, it.position()));
+            halt.or((it.answered_height > own.height)
+                .then_some(Objection::LostBlock(id, it.answered_height)))
+        };
+        self.heeded(without).find_map(sign).or((!own.holds_rows).then_some(Objection::OtherBranch))
     }
 
     /// Who has the longest ledger, and its height.
@@ -182,6 +193,7 @@ mod tests {
                 height,
                 block,
                 ledger,
+                answered_height: 0,
                 holds_rows: true,
                 halted_for: None,
             };
@@ -229,6 +241,13 @@ mod tests {
         let survey = survey(true, &[6, 6, 6, 9], |_, _| ());
         let behind = Objection::Behind { own: 6, guardian: GuardianId(3), height: 9 };
         assert_eq!(restart(&survey, true, &[]), Err(behind));
+        assert_eq!(restart(&survey, false, &[3]), Ok(6));
+    }
+
+    #[test]
+    fn a_run_file_beyond_every_ledger_is_a_loss() {
+        let survey = survey(true, &[6; 4], |id, it| it.answered_height = 4 + u64::from(id));
+        assert_eq!(restart(&survey, false, &[]), Err(Objection::LostBlock(GuardianId(3), 7)));
         assert_eq!(restart(&survey, false, &[3]), Ok(6));
     }
 

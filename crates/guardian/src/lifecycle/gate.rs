@@ -169,7 +169,11 @@ impl fmt::Display for Wait {
                 write!(f, "the reserve says that the era of its data folder is not the open one")
             }
         }?;
-        write!(f, ". If this lasts, see \"A guardian waits\" in the guide for operators")
+        write!(
+            f,
+            ". If this lasts, run `harbormint recover`, and see \"A guardian waits\" in the guide \
+             for operators"
+        )
     }
 }
 

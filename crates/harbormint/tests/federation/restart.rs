@@ -14,7 +14,7 @@ use std::{
 
 use harbormint_client::Issued;
 use harbormint_guardian::{Phase, Wait};
-use harbormint_protocol::{EpochRules, GuardianId, OwnedNote, Query, Request};
+use harbormint_protocol::{EpochRules, GuardianId, Invite, OwnedNote, Query, Request};
 use harbormint_reserve::{Board, RowKeeper};
 use harbormint_testkit::local::{Local, Node};
 use tokio::{task::JoinHandle, time::sleep};
@@ -22,8 +22,8 @@ use tokio::{task::JoinHandle, time::sleep};
 use crate::{
     backups::{GATEWAY, change_reserve, empty, log, lose_gateway},
     gate::{assert_closed, load, reboot, save, secure, start, stop, wait_at_gate},
-    harness::{Member, PATIENCE, PROGRAM, guardian, issued, with_federation, with_rules},
-    shell::wait_until,
+    harness::{Member, PATIENCE, PROGRAM, guardian, issued, payout, with_federation, with_rules},
+    shell::{Shell, wait_until},
 };
 
 /// An empty guardian needs a checkpoint, its segments and some blocks.
@@ -69,7 +69,10 @@ fn six_disks_of_seven_are_lost_and_then_six_again() {
             assert_eq!(local.settled_status().unwrap().mark, before);
             history.check(&member).await;
         }
-        history.extend(&member, 1).await;
+        member.accepted(&member.draft(&[]).paying(payout(8)).spend(&history.notes)).await;
+        local.settled_status().unwrap();
+        let invite = Invite::new(local.federation(), vec![local.url(GATEWAY)]);
+        Shell::new().succeed(&format!("audit {invite}"));
     });
 }
 
@@ -266,6 +269,34 @@ fn a_loss_beyond_the_rows_halts_the_new_era_until_the_operators_accept_it() {
         assert!(kept.served[0].1.receipt.fact.position > receipt.fact.position);
         assert!(!log(local, guardian(3)).contains("halting"));
         local.wait_until_ready(GATEWAY).unwrap();
+    });
+}
+
+/// The reserve is down during the spend, so only the run files know of it. The seal empties them.
+#[test]
+fn a_loss_that_only_the_run_files_show_is_told_to_the_operators() {
+    with_federation(4, async |local, member| {
+        let mut history = History::begin(&member).await;
+        local.kill(Node::Reserve).unwrap();
+        stop(local, 0..4);
+        save(local, 0..4, "old");
+        start(local, 0..4);
+        history.extend(&member, 1).await;
+        local.guardians().for_each(|node| local.wait_until_ready(node).unwrap());
+        local.settled_status().unwrap();
+        stop(local, 0..4);
+        save(local, 3..4, "true");
+        load(local, 0..4, "old");
+        start(local, 0..4);
+        local.start(Node::Reserve).unwrap();
+        (0..3).for_each(|operator| drop(insist(local, operator, "seal 0", "Signed").unwrap()));
+        insist(local, 0, "restart 0", "has answered from block").unwrap_err();
+
+        stop(local, 3..4);
+        load(local, 3..4, "true");
+        start(local, 3..4);
+        restart(local, 0, 0..3, "");
+        history.check(&member).await;
     });
 }
 

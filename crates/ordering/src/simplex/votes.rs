@@ -108,3 +108,38 @@ pub(super) fn voter(scheme: &Scheme, vote: &Vote) -> Option<u8> {
     };
     u8::try_from(signer.get()).ok().filter(|_| signed)
 }
+
+#[cfg(test)]
+mod tests {
+    use commonware_codec::Encode as _;
+    use commonware_cryptography::Signer as _;
+    use harbormint_protocol::{Era, FederationId};
+
+    use super::*;
+    use crate::{Evidence, Verdict};
+
+    #[test]
+    fn two_votes_in_one_view_convict_only_if_they_are_of_one_era() {
+        let mut keys = Vec::from_iter((0..4).map(PrivateKey::from_seed));
+        keys.sort_by_key(PrivateKey::public_key);
+        let roster = Vec::from_iter(keys.iter().map(PrivateKey::public_key));
+        let (mint, first, later) = (FederationId([7; 32]), Era::FIRST, Era([1; 32]));
+        let vote = |era: Era, block| {
+            let (domain, voters) =
+                (vote_domain(&era.namespace(mint)), Set::from_iter_dedup(roster.clone()));
+            let scheme = Scheme::signer(&domain, voters, keys[2].clone()).unwrap();
+            let round = Round::new(Epoch::zero(), View::new(5));
+            let proposal = types::Proposal::new(round, View::new(4), blake3::Digest([block; 32]));
+            Vote::Finalize(types::Finalize::sign(&scheme, proposal).unwrap()).encode()
+        };
+        for (a, b, named, verdict) in [
+            (first, first, first, Some(Verdict::Guilty(2))),
+            (later, later, later, Some(Verdict::Guilty(2))),
+            (first, later, first, None),
+            (first, later, later, None),
+        ] {
+            let evidence = Evidence::DoubleVote([vote(a, 1), vote(b, 2)]).in_era(named);
+            assert_eq!(evidence.verify(&mint.0, &roster), verdict);
+        }
+    }
+}

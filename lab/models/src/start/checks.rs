@@ -74,7 +74,11 @@ impl Rules {
                 if is_offered && acts(&state.guardians[index]) {
                     state.guardians[index].ledger = X;
                 }
-                state.guardians[index].open |= self.witness(&state, index, 0, cheats_row).is_some();
+                // Rows that a guardian has heard hold it back even if its run file would do.
+                let heard = cheats_row.filter(|_| self.rows == Rows::All);
+                let has_rows = heard.is_none_or(|it| state.guardians[index].has(it | state.rows));
+                state.guardians[index].open |=
+                    has_rows && self.witness(&state, index, 0, cheats_row).is_some();
             }
             if state == before {
                 return false;

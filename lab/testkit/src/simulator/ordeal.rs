@@ -173,9 +173,10 @@ impl Ordeal {
                     [Fault::Partition, Fault::ReserveDown],
                     [Fault::OldDisk, Fault::EmptyDisk],
                     [Fault::FullDisk, Fault::FailedSync],
+                    [Fault::LostFolder, Fault::LateStarters],
                 ];
-                let faults = [[Fault::SignedRestart; 2], troubles[seed as usize % 5]].concat();
-                let n = [4, 4, 7][seed as usize % 3];
+                let faults = [[Fault::SignedRestart; 2], troubles[seed as usize % 6]].concat();
+                let n = [4, 4, 7, 4, 4][seed as usize % 5];
                 Scenario {
                     n,
                     faults,
