@@ -1,6 +1,6 @@
 # Bug 107: the guide's way back from a lost history closed the mint for good
 
-**Partly mended.** The guide's steps now lead back whenever five folders are untouched. With fewer it is open.
+**Mended.** With five untouched folders the guide's steps lead back. With fewer, [a signed restart](signed-restart.md) does.
 
 **Who found it.** A tester, in a separate review of the operator's tools.
 
@@ -22,7 +22,7 @@ By the old steps it still closed the mint, in the one run that we made.
 
 **What it cost.** Room for the copies, and up to two guardians fetch the ledger again. The program is unchanged.
 
-## What is left
+## What was left
 
 With fewer than five untouched folders, a bystander's is needed. That is so if a replaced folder is lost too, or if only three or four were restored and the others ran beside them.
 The ledger is whole, but the mint can stay closed. We tried two ways on real processes, counting runs in which the bystanders had heard a later term:
@@ -33,6 +33,12 @@ The ledger is whole, but the mint can stay closed. We tried two ways on real pro
 A bystander without its vote journal has forgotten its votes, and so cannot be one of the five. A cure must take the false history out of that journal and keep the rest, or keep it from getting in. We did not try that:
 it changes the memory that protects every mint within f from old folders.
 
-federation: `four_untouched_folders_and_two_that_ran_beside_the_restored_lead_back` is expected to fail, and did in 10 runs of 10. It depends on real time.
+federation: `four_untouched_folders_and_two_that_ran_beside_the_restored_lead_back` failed in 10 runs of 10.
 
 A separate review followed the new steps five times, with five, six or seven restored. The mint served each time, and refused the double spend. It did not try step 4.
+
+## The cure
+
+We had looked for a way to take the false history out of a vote journal. [A signed restart](signed-restart.md) needs none: a new era voids every vote, mark and milestone of the old one, true or false.
+That test now makes a restart after it has put the folders back, and must pass. It no longer asserts that no true folder is marked, since a mark now costs nothing.
+One thing had to change for it. A guardian heeded only the finalization with the latest view, which a bystander may have from the false history. A certificate from a row or a sealed peer now counts whatever its view.
