@@ -47,6 +47,8 @@ Neither ledger entry 7 nor section 2 of the trailer was needed. Replacing a guar
 - Jobs that wait for a core hold the guardian, which held their queue. That cycle would have kept the data folder locked after a handover under load. The workers now own the queue.
 - A sealed guardian may fetch blocks above the one that is then chosen, and so may all of them. So the log gets a `Rewind` record and is not thrown away, and a sealed guardian prunes nothing.
 - A seal empties the run file, which may be the only witness of a loss. The guardian saves that height first, and `recover` asks for `--accept-loss` if the ledger is short of it.
+- The command first signed as soon as t guardians had sealed. A survivor that was just starting again could then be passed over unasked. Now the operator must name each guardian that does not answer.
+- In a first sweep of 120 seeds, all 178 restarts ended well. But 19 seeds made none, since a harmed disk came first. Disks are now harmed only after the first restart.
 
 ## What is left
 

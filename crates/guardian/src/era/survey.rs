@@ -16,6 +16,7 @@ pub struct Survey {
     eras: Eras,
     secured_height: u64,
     inventories: BTreeMap<GuardianId, Inventory>,
+    absent: BTreeSet<GuardianId>,
 }
 
 /// What only an operator can decide about a restart.
@@ -23,7 +24,7 @@ pub struct Survey {
 pub struct Choices {
     /// To go on although the ledger lacks something that the mint has signed for.
     pub accept_loss: bool,
-    /// The guardians whose longer ledger or halt is not to hold up the restart. They may be lying.
+    /// The guardians whose silence, longer ledger or halt is not to hold up the restart. They may be lying.
     pub without: BTreeSet<GuardianId>,
 }
 
@@ -48,6 +49,11 @@ pub enum Objection {
     TooFewSealed(usize, usize),
     #[error("your own guardian does not answer, or has not sealed this era yet")]
     OwnNotSealed,
+    #[error(
+        "guardian {0} does not answer in this era, and may hold the last receipts. Start it, or add \
+         `--without {0}`"
+    )]
+    Absent(GuardianId),
     #[error(
         "your guardian is at block {own}, and guardian {guardian} says that it is at block {height}. \
          Try again when yours has caught up. If no guardian ever does, add `--without {guardian}`"
@@ -84,9 +90,9 @@ impl Survey {
         }
         let rows = rows.rows.iter().filter(|row| row.verify(federation));
         let heights = rows.map(|row| row.block.height()).chain(eras.restarts().map(|it| it.height));
-        // No empty ledger is ever restarted, even if the rows are gone too.
-        let secured_height = heights.max().unwrap_or(1);
-        Self { quorum: federation.t(), eras, secured_height, inventories }
+        let secured_height = heights.max().unwrap_or(0);
+        let absent = federation.guardian_ids().filter(|id| !inventories.contains_key(id)).collect();
+        Self { quorum: federation.t(), eras, secured_height, inventories, absent }
     }
 
     /// The height up to which no restart may lose anything.
@@ -115,6 +121,9 @@ impl Survey {
         if own.height < height {
             return Err(Objection::Behind { own: own.height, guardian, height });
         }
+        if let Some(absent) = self.absent.difference(&choices.without).next() {
+            return Err(Objection::Absent(*absent));
+        }
         if let Some(loss) = self.loss(own, &choices.without).filter(|_| !choices.accept_loss) {
             return Err(loss);
         }
@@ -139,8 +148,10 @@ impl Survey {
             return Err(Objection::TooFewAnswer(self.inventories.len(), self.quorum));
         }
         let longest = self.heeded(without).map(|(id, it)| (id, it.height)).max_by_key(|it| it.1);
-        longest.filter(|(_, height)| *height >= self.secured_height).ok_or(Objection::HistoryGone {
-            secured: self.secured_height,
+        // No empty ledger is ever restarted, even if the rows are gone too.
+        let secured = self.secured_height.max(1);
+        longest.filter(|(_, height)| *height >= secured).ok_or(Objection::HistoryGone {
+            secured,
             longest: longest.map_or(0, |(_, height)| height),
         })
     }
@@ -248,6 +259,13 @@ mod tests {
     fn a_run_file_beyond_every_ledger_is_a_loss() {
         let survey = survey(true, &[6; 4], |id, it| it.answered_height = 4 + u64::from(id));
         assert_eq!(restart(&survey, false, &[]), Err(Objection::LostBlock(GuardianId(3), 7)));
+        assert_eq!(restart(&survey, false, &[3]), Ok(6));
+    }
+
+    #[test]
+    fn only_the_operator_can_leave_out_a_guardian_that_does_not_answer() {
+        let survey = survey(true, &[6; 3], |_, _| ());
+        assert_eq!(restart(&survey, true, &[]), Err(Objection::Absent(GuardianId(3))));
         assert_eq!(restart(&survey, false, &[3]), Ok(6));
     }
 

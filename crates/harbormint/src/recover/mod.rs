@@ -37,7 +37,7 @@ enum Step {
         /// Go on although receipts are lost. The notes that they spent can then be spent again.
         #[arg(long)]
         accept_loss: bool,
-        /// Do not wait for these guardians' longer ledgers, nor heed their halts.
+        /// Do not wait for these guardians, nor heed their longer ledgers or their halts.
         #[arg(long, value_name = "GUARDIAN,...", value_delimiter = ',')]
         without: Vec<u8>,
     },

@@ -185,7 +185,7 @@ fn backups_from_before_a_restart_revive_nothing_and_late_guardians_need_no_reser
         stop(local, 0..4);
         save(local, 0..4, "old");
         start(local, 0..3);
-        restart(local, 0, 0..3, "");
+        restart(local, 0, 0..3, "--without 3");
         history.extend(&member, 12).await;
 
         local.kill(Node::Reserve).unwrap();
@@ -241,7 +241,7 @@ fn a_loss_beyond_the_rows_halts_the_new_era_until_the_operators_accept_it() {
         lose(local, 1..3);
         local.start(Node::Reserve).unwrap();
         start(local, 0..3);
-        restart(local, 0, 0..3, "");
+        restart(local, 0, 0..3, "--without 3");
 
         let receipt = lost.served.last().unwrap().1.receipt.clone();
         let show = Query::Show(Box::new(receipt.clone().into()));
@@ -250,8 +250,8 @@ fn a_loss_beyond_the_rows_halts_the_new_era_until_the_operators_accept_it() {
         let is_halted = |node| matches!(local.status(node).unwrap().phase, Phase::Halted { .. });
         wait_until(|| (0..3).map(guardian).all(is_halted));
         (0..3).for_each(|operator| drop(recover(local, operator, "seal 1").unwrap()));
-        insist(local, 0, "restart 1", "add `--accept-loss`").unwrap_err();
-        restart(local, 1, 0..3, "--accept-loss");
+        insist(local, 0, "restart 1 --without 3", "add `--accept-loss`").unwrap_err();
+        restart(local, 1, 0..3, "--accept-loss --without 3");
 
         start(local, 3..4);
         local.start_all().unwrap();

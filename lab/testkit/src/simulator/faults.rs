@@ -367,6 +367,7 @@ impl<'a> Storm<'a> {
         lasting: Duration,
     ) -> Option<()> {
         match fault {
+            _ if self.awaits_restart(cluster) => return None,
             Fault::RottenSegment => cluster.rot(guardian).then_some(())?,
             Fault::Twin => {
                 // A twin votes only once most of its peers have answered it.

@@ -12,7 +12,10 @@ use harbormint_reserve::{Board, Error, RowKeeper};
 use rand::{RngExt, seq::IteratorRandom};
 use tracing::info;
 
-use super::{cluster::Cluster, faults::Storm};
+use super::{
+    cluster::Cluster,
+    faults::{Fault, Storm},
+};
 
 /// A restart that is under way.
 #[derive(Clone)]
@@ -24,6 +27,12 @@ pub(super) struct Operators {
 }
 
 impl Storm<'_> {
+    /// Whether the first restart is still to come. A disk that is harmed before might prevent it.
+    pub fn awaits_restart(&self, cluster: &Cluster) -> bool {
+        self.scenario.faults.contains(&Fault::SignedRestart)
+            && ready(cluster.reserve.local.minutes()).eras.current() == Era::FIRST
+    }
+
     /// Empties some disks, or none. The longest ledger survives, since the record is checked as
     /// strictly as ever: all that any guardian has told a client must stay true.
     pub fn begin_restart(&mut self, cluster: &mut Cluster) {
