@@ -60,6 +60,8 @@ pub enum Error {
     EraLost(harbormint_disk::Error),
     #[error("an era has ended or begun, and the guardian must be started again")]
     Handover,
+    #[error("the disk is nearly full")]
+    NoSpace,
     #[error("a part of the guardian has stopped")]
     Stopped,
 }

@@ -106,6 +106,8 @@ pub const PEER_SILENCE_MAX: Duration = Duration::from_secs(3);
 pub const PEER_LAG_BLOCKS_MAX: u64 = 64;
 /// With less disk left, `status` warns. Recent blocks alone may take 3 GB.
 pub const DISK_FREE_BYTES_MIN: u64 = 8_000_000_000;
+/// With less, requests are turned away. It is room for the lanes under way, and for a checkpoint's tail.
+pub const DISK_MARGIN_BYTES: u64 = 1_000_000_000;
 /// So it does with more memory in use. The index grows by a quarter at a time.
 pub const MEMORY_USED_PERCENT_MAX: u64 = 60;
 /// Guesses at the password are not slowed, so it has to be long.

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     mem::discriminant,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicBool},
     time::SystemTime,
 };
 
@@ -37,6 +37,8 @@ pub struct Monitor {
     /// The guardian puts it to its peers for as long as it is here.
     pub(crate) roll_call: Arc<Mutex<Option<RollCall>>>,
     pub(crate) pulse: Arc<Pulse>,
+    /// While this is set, new requests are turned away.
+    pub(crate) is_short_of_disk: Arc<AtomicBool>,
     instruments: Arc<Mutex<Option<Instruments>>>,
 }
 
@@ -103,6 +105,8 @@ pub struct Status {
 pub enum Phase {
     /// Reading its own disk.
     Starting,
+    /// Its disk is nearly full. It does nothing until there is room.
+    DiskFull,
     /// Waiting to hear from enough peers to know whether its disk is up to date.
     Probing,
     /// No witness has confirmed that its data folder is current. It follows, and signs nothing.
@@ -185,6 +189,7 @@ impl Monitor {
             lifecycle: Arc::new(Mutex::new(Lifecycle::AT_START)),
             roll_call: Arc::default(),
             pulse: Arc::default(),
+            is_short_of_disk: Arc::default(),
             instruments: Arc::default(),
         }
     }
@@ -280,6 +285,7 @@ impl fmt::Display for Phase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Starting => write!(f, "starting: reading the data folder"),
+            Self::DiskFull => write!(f, "waiting: the disk is nearly full. Make room on it"),
             Self::Probing => write!(f, "starting: waiting to hear from enough other guardians"),
             Self::Waiting(wait) => write!(f, "waiting: {wait}"),
             Self::Recovering => write!(f, "recovering: the data folder was empty or old"),

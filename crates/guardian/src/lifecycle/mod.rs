@@ -75,7 +75,7 @@ impl Lifecycle {
     pub fn phase(&self) -> Phase {
         match *self {
             Self { halt: Some(receipt_position), .. } => Phase::Halted { receipt_position },
-            Self { progress: Phase::CatchingUp { .. }, .. } => self.progress,
+            Self { progress: Phase::CatchingUp { .. } | Phase::DiskFull, .. } => self.progress,
             Self { gate: Err(Wait::Restart), .. } => Phase::Waiting(Wait::Restart),
             Self { role: Role::Recovering, .. } => Phase::Recovering,
             Self { progress: Phase::Starting, .. } => Phase::Starting,

@@ -88,6 +88,10 @@ pub struct Config {
     /// The most to send each second to guardians that are catching up [default: 40000000].
     #[arg(long, env = "HARBORMINT_DONATE_BYTES_PER_S", value_name = "BYTES")]
     pub donate_bytes_per_s: Option<NonZeroU64>,
+
+    /// With less free disk, turn requests away [default: 1000, or a tenth of a smaller disk].
+    #[arg(long, env = "HARBORMINT_DISK_MARGIN_MB", value_name = "MB")]
+    pub disk_margin_mb: Option<u64>,
 }
 
 impl Config {

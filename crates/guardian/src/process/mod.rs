@@ -5,6 +5,7 @@ mod config;
 pub mod dashboard;
 mod http;
 pub mod secrets;
+mod space;
 
 use std::{
     convert::Infallible,
@@ -27,6 +28,8 @@ use tokio::{
 };
 
 pub use config::Config;
+use dashboard::Headroom;
+use space::Space;
 
 use crate::{
     Certified, Error, Monitor, Setup, connect, initialize_folder,
@@ -59,17 +62,21 @@ pub fn initialize_from(
 
 impl Config {
     /// Sets up the process as [`serve`] does, and leaves the guardian itself to `run`, which is
-    /// given the contexts that [`run_on`] takes. It is called again after each [`Error::Handover`].
+    /// given the contexts that [`run_on`] takes. It is called again after each [`Error::Handover`]
+    /// and [`Error::NoSpace`].
     pub fn serve_with(
         self,
         run: impl AsyncFn(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
         let (setup, listen_http) = self.load()?;
         let door = self.door()?;
+        let data = self.data.clone();
+        let headroom = Headroom::follow(move || Headroom::measure(Some(&data)));
+        let space = || Space::of(*headroom.lock(), self.disk_margin_mb);
         loop {
             let setup = Setup { monitor: Monitor::new(&setup.federation), ..setup.clone() };
-            match self.serve_once(setup, (listen_http, door), &run) {
-                Err(Error::Handover) => {}
+            match self.serve_once(setup, (listen_http, door), space, &run) {
+                Err(Error::Handover | Error::NoSpace) => {}
                 failure => return failure,
             }
         }
@@ -80,6 +87,7 @@ impl Config {
         &self,
         setup: Setup<HttpReserve>,
         (listen_http, door): (SocketAddr, dashboard::Door),
+        space: impl Fn() -> Space,
         run: impl AsyncFnOnce(Context, Context, Setup<HttpReserve>) -> Result<Infallible, Error>,
     ) -> Result<Infallible, Error> {
         wait_until_free(&self.data)?;
@@ -102,9 +110,11 @@ impl Config {
             );
             let monitor = setup.monitor.clone();
             front.child("watchdog").spawn(|clock| watchdog::run(clock, monitor));
+            let (clock, monitor) = (front.child("space"), setup.monitor.clone());
+            let guardian = run(front.child("harbormint"), context.child("harbormint"), setup);
             select! {
                 failure = front.child("pages").spawn(|_| pages) => failure.unwrap_or(Err(Error::Stopped)),
-                failure = run(front.child("harbormint"), context.child("harbormint"), setup) => failure,
+                failure = space::guard(clock, monitor, space, guardian) => failure,
             }
         });
         end_front();

@@ -41,6 +41,20 @@ impl Members {
 
     /// Turns two fresh notes into one, and waits for the receipt.
     pub fn spend(&self) {
+        let request = self.fresh_request();
+        match insist(|| self.quorum.submit(request.clone())) {
+            Answer::Issued(issued) => self.issued.lock().push((request, issued)),
+            Answer::Refused(refusal) => panic!("fresh notes were refused: {refusal:?}"),
+        }
+    }
+
+    /// Whether one try at that is told to come later.
+    pub fn is_turned_away(&self) -> bool {
+        block_on(self.quorum.wait_connected(self.dealt.federation.n())).unwrap();
+        matches!(block_on(self.quorum.submit(self.fresh_request())), Err(Error::Busy { .. }))
+    }
+
+    fn fresh_request(&self) -> Arc<Request> {
         let (federation, rng) = (&self.dealt.federation, &mut rand::rng());
         let [one, two] = [0, 1].map(|exponent| Denomination::new(exponent).unwrap());
         let notes = [(); 2].map(|()| self.dealt.mint(one, SigningKey::random(rng)));
@@ -51,11 +65,7 @@ impl Members {
             outputs: vec![OutputSecret::from_seed(two, &rng.random()).output()],
             payout: None,
         };
-        let request = Arc::new(Request::spend(federation.id(), &notes, terms, &tag));
-        match insist(|| self.quorum.submit(request.clone())) {
-            Answer::Issued(issued) => self.issued.lock().push((request, issued)),
-            Answer::Refused(refusal) => panic!("fresh notes were refused: {refusal:?}"),
-        }
+        Arc::new(Request::spend(federation.id(), &notes, terms, &tag))
     }
 
     /// Spends for as long as `story` takes, and then waits for the last receipts.

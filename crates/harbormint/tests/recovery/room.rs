@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use harbormint_guardian::Phase;
 use harbormint_protocol::EpochRules;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
@@ -34,6 +35,36 @@ fn a_full_disk_stops_a_guardian_with_a_message_until_there_is_room() {
         });
         assert!(!stage.log(3).contains("empty or old"));
         stage.rely_on(3);
+    });
+}
+
+/// A margin that is larger than the free space stands in for a disk that is nearly full.
+#[test]
+fn a_nearly_full_disk_makes_a_guardian_busy_and_then_idle_but_not_dead() {
+    play(4, EpochRules::default(), |stage| {
+        let disk = rustix::fs::statvfs(stage.data(3)).unwrap();
+        let free_mb = disk.f_bavail * disk.f_frsize / 1_000_000;
+        let relaunch = |stage: &mut Stage, guardian, margin_mb: u64| {
+            stage.kill(&[guardian]);
+            let setting = ("HARBORMINT_DISK_MARGIN_MB", margin_mb.to_string().into());
+            stage.local.launch(node(guardian)).environment.push(setting);
+            stage.launch(guardian);
+        };
+        relaunch(stage, 3, u64::MAX);
+        stage.wait_for("it to say why it waits", |stage| {
+            stage.status(3).filter(|status| status.phase == Phase::DiskFull)
+        });
+        stage.members.spend();
+
+        (0..4).for_each(|guardian| relaunch(stage, guardian, free_mb * 7 / 5));
+        (0..4).for_each(|guardian| stage.wait_until_live(guardian));
+        assert!(stage.members.is_turned_away());
+        stage.members.check_all();
+        stage.members.collect_all();
+
+        (0..4).for_each(|guardian| relaunch(stage, guardian, 0));
+        (0..4).for_each(|guardian| stage.wait_until_live(guardian));
+        stage.members.spend();
     });
 }
 

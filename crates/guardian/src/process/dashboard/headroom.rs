@@ -13,6 +13,8 @@ use crate::limits::{DISK_FREE_BYTES_MIN, MEMORY_USED_PERCENT_MAX, SAMPLE_INTERVA
 pub struct Headroom {
     /// On the disk that holds the data folder.
     pub disk_free_bytes: Option<u64>,
+    /// The size of that disk.
+    pub disk_bytes: Option<u64>,
     /// How much of the memory that this process may have it is using.
     pub memory_used_percent: Option<u64>,
 }
@@ -21,7 +23,7 @@ impl Headroom {
     /// The newest result of `measure`, which one thread repeats for as long as the result is held.
     ///
     /// On a network volume that hangs, so does `statvfs`. In a task it could stop the whole runtime.
-    pub(super) fn follow(measure: impl Fn() -> Self + Send + 'static) -> Arc<Mutex<Self>> {
+    pub(crate) fn follow(measure: impl Fn() -> Self + Send + 'static) -> Arc<Mutex<Self>> {
         let newest = Arc::<Mutex<Self>>::default();
         let held = Arc::downgrade(&newest);
         thread::spawn(move || {
@@ -34,12 +36,13 @@ impl Headroom {
         newest
     }
 
-    pub(super) fn measure(data: Option<&Path>) -> Self {
+    pub(crate) fn measure(data: Option<&Path>) -> Self {
         let disk = data.and_then(|data| rustix::fs::statvfs(data).ok());
         let allowed = [field_bytes("/proc/meminfo", "MemTotal:"), group_bytes_max()];
         let memory = field_bytes("/proc/self/status", "VmRSS:").zip(allowed.iter().flatten().min());
         Self {
-            disk_free_bytes: disk.map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize)),
+            disk_free_bytes: disk.as_ref().map(|it| it.f_bavail.saturating_mul(it.f_frsize)),
+            disk_bytes: disk.map(|it| it.f_blocks.saturating_mul(it.f_frsize)),
             memory_used_percent: memory.and_then(|(used, all)| (100 * used).checked_div(*all)),
         }
     }
@@ -81,7 +84,7 @@ mod tests {
         let newest = Headroom::follow(move || {
             assert_ne!(thread::current().id(), reader);
             let _ = begin.send(());
-            Headroom { disk_free_bytes: answers.recv().ok(), memory_used_percent: None }
+            Headroom { disk_free_bytes: answers.recv().ok(), ..Headroom::default() }
         });
         answer.send(7).unwrap();
         assert_eq!(begun.iter().take(2).count(), 2);
@@ -99,7 +102,8 @@ mod tests {
         assert!(measured.disk_free_bytes.is_some() && measured.memory_used_percent.is_some());
         let warnings = |free_gb: u64, used| {
             let disk_free_bytes = Some(free_gb * 1_000_000_000);
-            Headroom { disk_free_bytes, memory_used_percent: Some(used) }.warnings()
+            Headroom { disk_free_bytes, memory_used_percent: Some(used), disk_bytes: None }
+                .warnings()
         };
         assert!(warnings(13, 45).is_empty());
         let expected = ["only 4000 MB of disk are left", "this guardian uses 65% of its memory"];
