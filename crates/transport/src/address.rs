@@ -11,7 +11,7 @@ use crate::{Error, proxy::Proxy};
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum BadGateway {
-    #[error("the gateway {0:?} is not a URL such as https://mint.example.org")]
+    #[error("expected a URL such as https://mint.example.org for the gateway, and not {0:?}")]
     NoUrl(String),
     #[error("the gateway {0:?} needs https://, or anyone on the way could read what members send")]
     InTheClear(String),
