@@ -65,6 +65,13 @@ So the reserve keeps a flag. It is set by the first row, by a guardian's look-up
 The folder must be on a tmpfs, owned by the user, and outside the data folder. Tests and benchmarks get a fresh one, since they reuse keys.
 `dev` had that too at first. But it kills its processes when it stops, which can be before the last row, so it now keeps its run files until a reboot.
 
+## How it was checked
+
+- We planted W01, W02, W05, W06, W07, W09 and W11 in the program, one at a time. Each failed its story.
+- The simulator passed 100 fresh seeds of `backups`, which rolls back f+1 to n disks under load, and 400 mixed ones.
+- A mint made by `977a911` opened through the gate. Its backups from before the upgrade then waited, the true folders reopened it, and `977a911` refused those untouched.
+- The story of W09 failed once in four runs. It forks the mint on purpose, and its one client sometimes heard both histories at the same position, and rightly convicted a guardian. Each history now has its own client.
+
 ## Tests that changed
 
 The tests of the receipt check and of last copies need a fork, which the gate now prevents. They take the witnesses back too, and assert what they did before.

@@ -13,7 +13,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     backups::{GATEWAY, change_reserve, copy, empty, log, lose_gateway},
-    harness::{Folder, Member, PATIENCE, PROGRAM, guardian, persist, with_federation, with_rules},
+    harness::{
+        Folder, Member, PATIENCE, PROGRAM, guardian, persist, with_federation, with_new_member,
+    },
     shell::wait_until,
 };
 
@@ -247,29 +249,35 @@ fn a_mint_that_has_never_been_open_starts_from_empty_folders() {
 #[test]
 fn a_row_whose_block_is_long_pruned_still_tells_two_histories_apart() {
     let rules = EpochRules { blocks_max: 2, ..EpochRules::default() };
-    with_rules(4, rules, async |local, member| {
-        let contested = member.deposit(&[3]).await;
-        let go_on = async |local: &mut Local, mut notes: Vec<OwnedNote>| {
-            let goal = local.status(guardian(0)).unwrap().epoch + 12;
-            while (0..3).any(|it| local.status(guardian(it)).unwrap().certified_epoch < goal) {
-                notes = member.reissue(&notes).await;
-            }
-            stop(local, 0..4);
-            reboot(local, 0..4);
-            lose_gateway(local);
-        };
+    let folder = Folder::new();
+    let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
+    let local =
+        &mut Local::found(Path::new(PROGRAM), layout, ports, 4, |it| it.epochs = rules).unwrap();
+    let go_on = async |local: &mut Local, member: &Member, mut notes: Vec<OwnedNote>| {
+        let goal = local.status(guardian(0)).unwrap().epoch + 12;
+        while (0..3).any(|it| local.status(guardian(it)).unwrap().certified_epoch < goal) {
+            notes = member.reissue(&notes).await;
+        }
+        stop(local, 0..4);
+        reboot(local, 0..4);
+        lose_gateway(local);
+    };
+    let mut contested = Vec::new();
+    with_new_member(local, async |local, member| {
+        contested = member.deposit(&[3]).await;
         let notes = spend_after_a_backup(local, &member, &contested).await;
-        go_on(local, notes).await;
-        save(local, 0..4, "other");
+        go_on(local, &member, notes).await;
+    });
+    save(local, 0..4, "other");
 
-        // Every witness goes back too, so the mint forks.
-        load(local, 0..4, "old");
-        change_reserve(local, "DELETE FROM guardian_rows");
-        local.start_all().unwrap();
+    // Every witness goes back too, so the mint forks. A client that saw both sides would prove that.
+    load(local, 0..4, "old");
+    change_reserve(local, "DELETE FROM guardian_rows");
+    with_new_member(local, async |local, member| {
         let notes = member.reissue(&contested).await;
         secure(local, &member).await;
         stop(local, 3..4);
-        go_on(local, notes).await;
+        go_on(local, &member, notes).await;
         save(local, 0..3, "true");
         change_reserve(local, "DELETE FROM guardian_rows WHERE guardian != 3");
 

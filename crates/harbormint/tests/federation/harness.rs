@@ -49,10 +49,15 @@ pub fn with_program(
     let (layout, ports) = (Layout::new(folder.path()), Ports::any().unwrap());
     let mut local =
         Local::found(program, layout, ports, n, |charter| charter.epochs = rules).unwrap();
+    with_new_member(&mut local, test);
+}
+
+/// Starts `local`, and runs `test` with a client that has seen nothing of its past.
+pub fn with_new_member(local: &mut Local, test: impl AsyncFnOnce(&mut Local, Member)) {
     local.start_all().unwrap();
     runtime::without_disk(2, async |context| {
-        let member = Member::new(context, &local).await;
-        test(&mut local, member.clone()).await;
+        let member = Member::new(context, local).await;
+        test(local, member.clone()).await;
         assert_eq!(member.quorum.convictions(), []);
     })
     .unwrap();
