@@ -26,6 +26,8 @@ It showed 5,000 where 4,000 were left, and printed a spent token. The anchor cou
 
 As first designed, moving the folder of an overtaken device would have emptied the new one. So a copy reads the notices first, and does not restore if they show that it has lost everything.
 
+At first `balance` restored a copy too. A separate review showed that a job which only looks at backups would then cancel tokens and empty the live wallet. Now only `check` and commands that move money do.
+
 ## Payout accounts
 
 A counter of its own would collide between devices, and need a search at the reserve with a gap limit. The inputs digest is unique, is the same in every copy, and is in the record that a restore reads anyway.

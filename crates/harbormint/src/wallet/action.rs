@@ -159,11 +159,12 @@ impl Action {
         self.resumes_first() && !matches!(self, Self::Join { .. } | Self::Account)
     }
 
-    /// Whether a copy of the files must be brought up to date for it.
+    /// Whether a copy of the files must be brought up to date for it. Looking at a backup moves no money.
     pub fn uses_balance(&self) -> bool {
         let only_looks = matches!(
             self,
-            Self::History { .. }
+            Self::Balance { .. }
+                | Self::History { .. }
                 | Self::Token { .. }
                 | Self::Faucet { .. }
                 | Self::Check { payment: Some(_), .. }

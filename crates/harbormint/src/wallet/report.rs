@@ -13,6 +13,8 @@ use super::{
     wording::{self, failure_json, operation_json, sentence},
 };
 
+const STALE_COPY: &str = "These files are a copy or a backup, and may be out of date. `harbormint wallet \
+                          check` restores them, which moves the money here from the original.";
 const COPY_IN_USE: &str = "Another copy of this wallet may be in use. `harbormint wallet check --all` \
                            finds all that it has spent.";
 
@@ -200,10 +202,16 @@ pub fn payee(payee: Payee) -> Report {
 }
 
 /// The first of `accounts` is the standing one. Of the others, only those that hold money are shown.
-pub fn account(accounts: &[Address], held: Result<Vec<Amount>, Error>) -> Result<Report, Error> {
+pub fn account(
+    wallet: &Wallet,
+    accounts: &[Address],
+    held: Result<Vec<Amount>, Error>,
+) -> Result<Report, Error> {
     let text = accounts[0].to_string();
     let mut json = json!({ "address": text, "amount": null });
     let aside = match held {
+        // The original may have had payouts since, to accounts that a copy does not know.
+        _ if wallet.is_copy()? => format!("What your accounts hold is not known. {STALE_COPY}"),
         Ok(held) => {
             let total = held.iter().copied().try_sum()?;
             let rows = accounts.iter().zip(held).filter(|(_, amount)| *amount > Amount::ZERO);
@@ -238,7 +246,7 @@ pub fn balance(wallet: &Wallet) -> Result<Report, Error> {
             unfinished
                 .iter()
                 .map(wording::unfinished)
-                .chain(wallet.is_copy()?.then(|| format!("Note that {}.", Error::StaleCopy)))
+                .chain(wallet.is_copy()?.then(|| STALE_COPY.into()))
                 .chain(short_of_change(wallet)?),
         ),
         json: json!({

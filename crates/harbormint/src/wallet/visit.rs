@@ -213,7 +213,7 @@ impl Visit<'_> {
     async fn account(&mut self) -> Result<Report, Error> {
         let accounts = self.wallet.accounts()?;
         self.network.timeout = self.network.timeout.min(RESUME_TIMEOUT);
-        report::account(&accounts, self.network.reserve_balances(&accounts).await)
+        report::account(&self.wallet, &accounts, self.network.reserve_balances(&accounts).await)
     }
 
     async fn check_payment(&mut self, payment: &str) -> Result<Report, Error> {

@@ -106,6 +106,10 @@ fn a_backup_that_is_put_back_is_brought_up_to_date_before_it_pays() {
     bob.succeeds(&format!("receive {}", alice.token("send 200")));
 
     assert_eq!(backup.exits(1, "send 200 --offline")["error"]["code"], 727);
+    // To look at it shows nothing false, and takes nothing from the original.
+    assert_eq!(backup.succeeds("balance")["balance"]["spendable"], 0);
+    assert!(backup.succeeds("account")["amount"].is_null());
+    assert_eq!(alice.succeeds("check")["balance"]["spendable"], 800);
     let checked = backup.succeeds("check");
     assert_eq!(json!([checked["balance"]["spendable"], checked["was_copy"]]), json!([800, true]));
     bob.succeeds(&format!("receive {}", backup.token("send 200")));
