@@ -15,7 +15,7 @@ use super::{
     faults::Fault,
     keeper::ReserveMishap,
     omissions::Omission,
-    runtime::{MachineId, Weather},
+    runtime::{MachineId, SlowLink, Weather},
 };
 use crate::attackers::{Attack, Orders};
 
@@ -50,6 +50,8 @@ pub struct Scenario {
     pub leaps: Vec<Leap>,
     /// Messages that are lost by their kind, on top of those faults too.
     pub omissions: Vec<Omission>,
+    /// Links that are slow or full for a while, also on top.
+    pub slow_links: Vec<SlowLink>,
     /// What happens to the reserve's folder, and when from the start of the storm.
     pub reserve_mishaps: Vec<(Duration, ReserveMishap)>,
     /// The guardian that is hit by faults which pick one at random, if it is always the same.
@@ -97,6 +99,7 @@ impl Scenario {
             .with_leaps(leaps, rng)
             .with_stalls(seed)
             .with_hindrances(seed)
+            .with_slow_links(seed)
             .with_restored_reserve(seed, 0.1)
     }
 
@@ -126,6 +129,22 @@ impl Scenario {
             }
         }
         self.with_omissions(pick(rng, &[0, 0, 0, 2, 8]), rng)
+    }
+
+    /// The same, perhaps with a stretch in which some guardians' links are slow, or all are.
+    fn with_slow_links(mut self, seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(9);
+        for _ in 0..pick(rng, &[0, 0, 0, 1, 2]) {
+            let start = rng.random_range(Duration::ZERO..self.storm / 2);
+            let during = start..start + rng.random_range(self.storm / 4..self.storm / 2);
+            let bytes_per_s = pick(rng, &[2_000, 10_000, 50_000, 250_000]);
+            let share = pick(rng, &[0.3, 1.0]);
+            let link = |machine| SlowLink { machine, during: during.clone(), bytes_per_s };
+            let machines = (0..self.n as MachineId).filter(|_| rng.random_bool(share));
+            self.slow_links.extend(machines.map(link));
+        }
+        self
     }
 
     /// The same with `count` omissions, at any time in the storm.
@@ -197,6 +216,7 @@ impl Scenario {
             faults,
             leaps: Vec::new(),
             omissions: Vec::new(),
+            slow_links: Vec::new(),
             reserve_mishaps: Vec::new(),
             victim: None,
             errands: rng.random_range(15..35),

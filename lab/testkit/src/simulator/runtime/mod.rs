@@ -7,10 +7,12 @@ mod clock;
 mod context;
 mod disk;
 mod file;
+mod link;
 mod machine;
 mod network;
 
 pub use context::{Bare, Context};
 pub use disk::{DiskFault, Image};
+pub use link::SlowLink;
 pub use machine::{Machine, Stop, running_machine};
 pub use network::{MachineId, Network, Weather};

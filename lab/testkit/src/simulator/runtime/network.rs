@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::{Notify, mpsc};
 
-use super::Stop;
+use super::{SlowLink, Stop, link::Queues};
 
 /// A machine's number.
 pub type MachineId = u8;
@@ -64,6 +64,7 @@ struct State {
     listeners: BTreeMap<(SocketAddr, MachineId), mpsc::Sender<Incoming>>,
     wires: Vec<Weak<Wire>>,
     weather: BTreeMap<MachineId, Weather>,
+    slow_links: Vec<Queues>,
     /// From which machine to which nothing gets through.
     cuts: BTreeSet<(MachineId, MachineId)>,
     powerless: BTreeSet<MachineId>,
@@ -105,6 +106,7 @@ impl Network {
             listeners: BTreeMap::new(),
             wires: Vec::new(),
             weather: BTreeMap::new(),
+            slow_links: Vec::new(),
             cuts: BTreeSet::new(),
             powerless: BTreeSet::new(),
             trace: blake3::Hasher::new(),
@@ -116,6 +118,12 @@ impl Network {
     /// Sets how packets from `machine` fare from now on.
     pub fn set_weather(&self, machine: MachineId, weather: Weather) {
         self.state.lock().weather.insert(machine, weather);
+    }
+
+    /// Has these links be slow at their times, which count from now.
+    pub fn schedule(&self, links: &[SlowLink]) {
+        let queues = |link: &SlowLink| Queues::new(link.clone(), self.clock.current());
+        self.state.lock().slow_links = links.iter().map(queues).collect();
     }
 
     /// Blocks these directions, and heals all others.
@@ -224,9 +232,14 @@ impl Network {
 
     fn transmit(&self, wire: &Wire, packet: Bytes) {
         let (mut state, mut flow) = (self.state.lock(), wire.flow.lock());
+        let now = self.clock.current();
         // A machine that talks to itself is out of the weather.
-        let way = (wire.from != wire.to).then(|| state.travel_time(wire.from));
-        let arrival = self.clock.current() + way.unwrap_or_default();
+        let way = (wire.from != wire.to).then(|| {
+            let wait = |link: &mut Queues| link.wait([wire.from, wire.to], packet.len(), now);
+            let queued = state.slow_links.iter_mut().map(wait).max().unwrap_or_default();
+            queued + state.travel_time(wire.from)
+        });
+        let arrival = now + way.unwrap_or_default();
         let since_start = arrival.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         state.trace.update(&[wire.from, wire.to]).update(&since_start.as_nanos().to_le_bytes());
         state.trace.update(&packet);
