@@ -39,7 +39,7 @@ pub struct Command {
     #[arg(long)]
     seed: Option<u64>,
 
-    /// The `harbormint` to measure, such as another release [default: the one beside this
+    /// The `harbormint` to measure, such as another build [default: the one beside this
     /// program, if it was built from the same source].
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,

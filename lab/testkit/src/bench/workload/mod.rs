@@ -309,7 +309,8 @@ pub(crate) mod tests {
     #[test]
     fn every_workload_in_the_repository_is_valid() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        let entries = ["", "engines", "floods"].map(|it| fs::read_dir(folder.join(it)).unwrap());
+        let entries =
+            ["", "engines", "floods", "network"].map(|it| fs::read_dir(folder.join(it)).unwrap());
         let paths = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
         let files: Vec<_> =
             paths.filter(|path| path.extension().is_some_and(|it| it == "toml")).collect();
