@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { wordingOf } from "../app/outcomes.ts";
+import { isWorthShowing, wordingOf } from "../app/outcomes.ts";
 import type { Quote, Started } from "../core/index.ts";
 import { TokenText } from "../core/protocol/text.ts";
 import { Simulation, SOUND, without, type Device } from "./simulation.ts";
@@ -50,6 +50,28 @@ test("a restore takes no fee that the member has not agreed to", async (t) => {
   const { fee } = await heir.wallet.quoteReissue(offer);
   await world.run(heir.wallet.approve(offer));
   assert.equal(await heir.spendable(), (await phone.spendable()) - fee);
+});
+
+test("an offer that is taken up late leaves nothing on the old phone", async (t) => {
+  const world = new Simulation(t, { noteFee: 2n });
+  const phone = await world.member(1000n);
+  const heir = await world.device(await phone.wallet.words());
+  const offer = await world.run(heir.wallet.restore([], 0n));
+  const { address } = await heir.wallet.overview();
+  await world.run(phone.wallet.redeem(300n));
+  await world.run(phone.wallet.faucet(50_000n));
+  await world.run(phone.wallet.deposit(50_000n));
+  const held = await phone.spendable();
+
+  // The fee has grown, so the member is asked again.
+  const second = await world.run(heir.wallet.approve(offer));
+  assert.deepEqual([second.status, second.amount], ["offered", held]);
+  const { fee } = await world.run(heir.wallet.approve(second));
+  await world.run(phone.wallet.checkOvertaken());
+  assert.deepEqual([await heir.spendable(), await phone.spendable()], [held - fee, 0n]);
+  const after = await heir.wallet.overview();
+  const lines = after.operations.filter(isWorthShowing).map((it) => wordingOf(it).change);
+  assert.deepEqual([lines, after.address], [[held - fee], address]);
 });
 
 test("a restore pays out what is too little for a new note", async (t) => {

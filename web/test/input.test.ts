@@ -27,6 +27,15 @@ for (const { name, want, text, found, error, names = "" } of CASES) {
   });
 }
 
+test("a list is found under a title of listed words, and words cut short are named", () => {
+  const clean = "legal winner thank year wave sausage worth useful legal winner thank yellow";
+  const words = clean.split(" ");
+  for (const list of [words.map((it, i) => `${i + 1}. ${it}`), words.map((it) => `- ${it}`)])
+    assert.equal(parseWords(`\nSeed phrase\n${list.join("\n")}`), clean);
+  const stems = words.map((it) => it.slice(0, 4)).join(" ");
+  assert.throws(() => parseWords(stems), { code: 719, message: /^Word 1 / });
+});
+
 test("a huge text is refused, whatever it is made of", () => {
   for (const piece of ["hmtoken1", "h ", "zoo ", "\n ", "hmtoken1q q q q q q q q ", "1"]) {
     for (const length of [PASTED_CHARACTERS_MAX / 8, 10 * PASTED_CHARACTERS_MAX]) {

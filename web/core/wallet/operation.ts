@@ -69,7 +69,8 @@ interface Kinds {
     /** It is `offered` while its fee is more than the member has agreed to. */
     state:
       | (Step<"searching"> & { search: { payees: Payee[]; feeMax: bigint | undefined } })
-      | Ended<"offered" | "done">
+      | (Ended<"offered"> & { payees: Payee[] })
+      | Ended<"done">
       | AtMint<"reissuing">
       | Stopped<"failed">;
   };
@@ -155,6 +156,7 @@ const STATE_FIELDS: Record<KeysOf<State<Kind>>, true> = {
   draft: true,
   padding: true,
   search: true,
+  payees: true,
   claimed: true,
   token: true,
   serials: true,

@@ -14,7 +14,7 @@ import { beginPayment } from "./drafts.ts";
 import { isEmpty, join, type JoinOptions } from "./joining.ts";
 import { migrating } from "./migration.ts";
 import { noneLeftForFee, type PaymentKind } from "./needs.ts";
-import { moveTo, started, type Operation, type Started } from "./operation.ts";
+import { started, type Operation, type Started } from "./operation.ts";
 import { catchUp, catchUpBriefly } from "./overtaken.ts";
 import { pay, tidy, type Payment } from "./paying.ts";
 import { at, balanceOf, begin, type Balance, type Purse } from "./purse.ts";
@@ -22,7 +22,7 @@ import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } fr
 import type { Quote } from "./quotes.ts";
 import { beginReceiving, beginRecovering, beginReturning } from "./receiving.ts";
 import { Repeated } from "./repeats.ts";
-import { beginRestore } from "./restore.ts";
+import { beginRestore, takeUpOffer } from "./restore.ts";
 import { allOf, awaited, Runner } from "./runner.ts";
 import type { Store } from "./store.ts";
 import { handOver, openToken, parsePayee } from "./tokens.ts";
@@ -298,11 +298,11 @@ export class Wallet {
     }
   }
 
-  /** Agrees to the fee of a restore that is `offered`. */
+  /** Agrees to the fee of a restore that is `offered`. If the fee has grown since, it is offered again. */
   approve(restore: Operation): Promise<Started> {
     return this.#run((purse) => {
       const offer = lookUp(purse, restore);
-      if (offer.status === "offered") moveTo(offer, at("reissuing"));
+      if (offer.status === "offered") takeUpOffer(purse, offer, this.mint.noteFee);
       return offer;
     });
   }

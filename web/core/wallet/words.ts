@@ -29,6 +29,10 @@ export function parseWords(pasted: string): string {
   }
   const all = wordsIn(text);
   if (isValid(all)) return all.join(" ");
+  // Last, since the later rows of 15 or 18 words may pass for 12.
+  const untitled = attemptIn(text.trimStart().replace(/.*/, ""));
+  if (untitled && isValid(untitled)) return untitled.join(" ");
+  first ??= untitled ?? (hasLength(all) ? all : undefined);
   throw new Problem(Code.badWords, flawOf(first, all.length));
 }
 
@@ -58,8 +62,13 @@ function wordsIn(piece: string): string[] {
 
 function attemptIn(piece: string): string[] | undefined {
   const words = wordsIn(piece);
-  const hasLength = words.length === WORDS_COUNT || words.length === 2 * WORDS_COUNT;
-  return hasLength && words.filter((word) => !LISTED.has(word)).length <= 2 ? words : undefined;
+  return hasLength(words) && words.filter((word) => !LISTED.has(word)).length <= 2
+    ? words
+    : undefined;
+}
+
+function hasLength({ length }: string[]): boolean {
+  return length === WORDS_COUNT || length === 2 * WORDS_COUNT;
 }
 
 function isValid(words: string[]): boolean {
