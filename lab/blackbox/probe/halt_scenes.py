@@ -4,7 +4,9 @@ import asyncio
 import glob
 import os
 import shutil
+import sqlite3
 from asyncio import sleep
+from contextlib import closing
 
 from stage import EVERYONE, TINY, scene
 from wallet_scenes import GATEWAY_NAMES, joined
@@ -35,6 +37,15 @@ def restore(s, guardians=EVERYONE):
         os.rename(s.rig.data(g), s.rig.data(g) + "-true")
     s.put_back(guardians)
     s.rig.start(*EVERYONE)
+
+
+async def witnesses_forget(s):
+    """The run files and the reserve's rows are lost, so that only a receipt can show a rollback."""
+    s.rig.reboot(*EVERYONE, "reserve")
+    with closing(sqlite3.connect(f"{s.rig.folder}/reserve/reserve.sqlite")) as database, database:
+        database.execute("DELETE FROM guardian_rows")
+    s.rig.start("reserve")
+    assert await s.until(lambda: s.balance(s.mint.id), 30), "the reserve did not start"
 
 
 def gateways_forget(s):
@@ -76,6 +87,7 @@ async def halt_and_back(s):
     await back_up(s)
     await s.traffic(s.random.choice((1, 20)), 10)
     await sleep(1)
+    await witnesses_forget(s)
     restore(s)
     if not await all_halt(s, what := "a gateway's receipt"):
         return
@@ -98,6 +110,7 @@ async def halt_on_a_payout(s):
     await s.traffic(1, 10)
     s.rig.kill(*EVERYONE)
     gateways_forget(s)
+    await witnesses_forget(s)
     restore(s)
     await asyncio.gather(s.denies_nothing(33, what := "a payout"), s.tells_the_truth(what))
     await all_halt(s, what)
@@ -112,6 +125,7 @@ async def halt_on_a_members_receipt(s):
     await s.traffic(1, 10)
     s.rig.kill(*EVERYONE)
     gateways_forget(s)
+    await witnesses_forget(s)
     restore(s)
     await s.rig.unready(within=20)
     (deposit,) = (op for op in (await wallet("history"))["operations"] if op["kind"] == "deposit")
