@@ -17,5 +17,6 @@ pub fn test() -> Outcome {
     quiet_step("Python packages", &mut python("-m pip install --quiet -r requirements.txt"))?;
     quiet_step("Python format", &mut python("-m ruff format --check --no-cache"))?;
     quiet_step("Python lints", &mut python("-m ruff check --no-cache"))?;
+    quiet_step("Python types", &mut python("-m mypy"))?;
     quiet_step("outside checker", python("-m unittest").env("HARBORMINT_PROGRAM", program()))
 }

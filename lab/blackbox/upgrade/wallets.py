@@ -1,0 +1,49 @@
+"""Both kinds of wallet, as commands that print JSON."""
+
+import json
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .mint import PATIENCE_S, Mint
+
+FIXTURES = Path(__file__).parents[2] / "fixtures"
+
+
+@dataclass
+class Wallet:
+    command: list[str]
+
+    @classmethod
+    def command_line(cls, mint: Mint, name: str) -> "Wallet":
+        folder = f"--folder={mint.folder}/wallets/{name}"
+        return cls([str(mint.program), "wallet", folder, "--json", f"--timeout={PATIENCE_S}"])
+
+    @classmethod
+    def web(cls, mint: Mint, name: str, bundle: Path) -> "Wallet":
+        return cls(["node", str(bundle), f"{mint.folder}/purses/{name}.json"])
+
+    def begin(self, *words: object) -> "subprocess.Popen[bytes]":
+        command, pipe = [*self.command, *map(str, words)], subprocess.PIPE
+        return subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe)
+
+    def attempt(self, *words: object, given: str = "") -> tuple[int, Any]:
+        """The exit status, and what was printed."""
+        process = self.begin(*words)
+        printed, aside = process.communicate(given.encode())
+        return process.returncode, json.loads(printed) if printed else aside.decode()
+
+    def __call__(self, *words: object, given: str = "") -> Any:
+        status, printed = self.attempt(*words, given=given)
+        assert status == 0, f"{self.command[2]} {words[0]}: {printed}"
+        return printed
+
+
+def bundle(web: Path, folder: Path) -> Path:
+    """Builds the command for `Wallet.web` from this web/ folder."""
+    options = ["--bundle", "--platform=node", "--format=esm", f"--outfile={folder}/purse.mjs"]
+    library = "--alias:harbormint-web=./core/index.ts"
+    command = ["node_modules/.bin/esbuild", str(FIXTURES / "purse.ts"), library, *options]
+    subprocess.run(command, cwd=web, check=True)
+    return folder / "purse.mjs"
