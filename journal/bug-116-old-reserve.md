@@ -16,6 +16,7 @@ Its variants J2 to JB are the simpler rules that fail. This entry is about what 
 | **the reserve signs its head and up to 4,096 hashes after the pin** | A move counts if the present pin is among them. To void one, a cheat must move the pin further than it reached. |
 
 At first a guardian had one move under way. In a stream of deposits each then waited for up to two rounds, and a simulated test with a limit of one second failed. The hashes let moves overlap.
+Then a guardian that was cut off filled its lane with ever longer ones, and tests of its return failed on 3 seeds of 12. So the gap between moves doubles while the pin stands still.
 
 We first meant to count adoptions with a number. But the reserve signs for any pin that it is shown, so a cheat could get a move for the next number from the true journal,
 and undo the adoption with it (J6 again). A generation is therefore the hash of the operators' signatures.

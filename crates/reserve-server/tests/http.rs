@@ -16,11 +16,13 @@ use axum::{Router, extract::Request};
 use common::{Cast, PAYEE, redemption};
 use futures::future::join_all;
 use harbormint_protocol::{
-    Acceptance, Amount, Federation, GuardianId, Paid, Position, TransferId, encode, hash,
+    Acceptance, Amount, Federation, Finding, GuardianId, JournalHead, Paid, Pin, Position,
+    TransferId, encode, hash,
 };
 use harbormint_reserve::{
-    Accounts, Error, HttpReserve, Refusal, Rejection, Reserve, Terms, Turnover,
+    Accounts, Error, HttpReserve, Movement, Refusal, Rejection, Reserve, Subject, Terms, Turnover,
     limits::{DELIVERY_PAYOUTS_MAX, INQUIRY_TRANSFERS_MAX},
+    wire::Hex,
 };
 use harbormint_reserve_server::{identity, save_identity, serve_on};
 use rusqlite::Connection;
@@ -363,4 +365,32 @@ fn a_strangers_transfers_do_not_fill_the_disk() {
         let [first, second] = [0, 1].map(pages_after);
         assert!(second <= first + 2, "it goes on growing: {first} pages, and then {second}");
     }
+}
+
+/// Or whoever sits on the way could pause a mint, or keep it from pausing.
+#[tokio::test]
+async fn an_excerpt_answers_only_its_own_question() {
+    let (cast, folder) = (Cast::new(1), tempfile::tempdir().unwrap());
+    let (reserve, _) = start(&cast, folder.path()).await;
+    let mut heads = vec![JournalHead::EMPTY];
+    for transfer in [cast.faucet(9, 0), cast.deposit(9, 0)] {
+        reserve.transfer(transfer).await.unwrap();
+        heads.push(heads[heads.len() - 1].then(&Movement::Transfer(transfer)));
+    }
+    let (subject, unknown) = (Subject::Extension { hashes: 1 }, JournalHead::EMPTY.then(&0));
+    for (head, finding) in [
+        (heads[0], Finding::Extends(vec![heads[1].hash])),
+        (heads[2], Finding::Extends(vec![])),
+        (unknown, Finding::Diverged),
+        (JournalHead { length: u64::MAX, ..heads[2] }, Finding::Diverged),
+    ] {
+        let pin = Pin { generation: None, head };
+        let excerpt = reserve.excerpt(pin, subject.clone()).await.unwrap();
+        assert_eq!((excerpt.head, &excerpt.finding), (heads[2], &finding));
+        let recording = serde_json::to_string(&Hex(excerpt)).unwrap();
+        let liar = impostor(&cast.dealt.federation, recording).await;
+        assert!(matches!(liar.excerpt(pin, subject.clone()).await, Err(Error::Unknown(_))));
+    }
+    let greedy = reserve.excerpt(Pin::default(), Subject::Extension { hashes: u32::MAX }).await;
+    assert_eq!(greedy, Err(Rejection::Malformed.into()));
 }

@@ -7,7 +7,12 @@
 pub(crate) mod claims;
 pub(crate) mod repay;
 
-use std::{convert::Infallible, mem, sync::Arc, time::SystemTime};
+use std::{
+    convert::Infallible,
+    mem,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use commonware_macros::select;
 use commonware_utils::sync::Mutex;
@@ -49,6 +54,11 @@ struct UnderWay {
     /// How much of the journal it pins.
     length: u64,
     since: SystemTime,
+    /// How long the pin was then.
+    pinned: u64,
+    /// How long the next waits unless the pin moves. It doubles, or a guardian that is cut off would
+    /// fill its lane with ever longer moves.
+    gap: Duration,
 }
 
 /// Checks the journal at intervals, and orders moves and adoptions.
@@ -73,7 +83,11 @@ pub(crate) async fn run<E: Runtime>(
         let first = (pin == Pin::default() && credits > 0).into();
         wanted = mem::take(&mut *signals.wanted.lock()).max(wanted).max(first);
 
-        let must_move = wanted > under_way.as_ref().map_or(0, |it| it.length).max(pinned);
+        let stuck = under_way.as_ref().filter(|it| it.pinned == pinned);
+        let (next_move, gap) =
+            stuck.map_or((now, PIN_MOVE_GAP), |it| (it.since + it.gap, it.gap * 2));
+        let is_wanted = wanted > under_way.as_ref().map_or(0, |it| it.length).max(pinned);
+        let must_move = is_wanted && now >= next_move;
         if must_move || now >= next_check {
             next_check = now + PIN_CHECK_INTERVAL;
             // Other moves may come first. Ours still counts if they end at one of these hashes.
@@ -94,17 +108,20 @@ pub(crate) async fn run<E: Runtime>(
                 }
                 _ => (None, 0, under_way.as_ref().map_or(0, |it| it.length)),
             };
-            wanted = wanted.min(length);
+            if must_move {
+                wanted = wanted.min(length);
+            }
             if let Some(entry) = entry {
                 guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;
-                under_way = Some(UnderWay { generation, ends_at, length, since: clock.current() });
+                under_way = Some(UnderWay { generation, ends_at, length, since: now, pinned, gap });
                 clock.sleep_until(now + PIN_MOVE_GAP).await;
             }
         }
+        let wake_at = if is_wanted && !must_move { next_move.min(next_check) } else { next_check };
         select! {
             () = signals.is_wanted.notified() => {},
             () = moved => {},
-            () = clock.sleep_until(next_check) => {},
+            () = clock.sleep_until(wake_at) => {},
         }
     }
 }

@@ -20,6 +20,7 @@ pub async fn show(operator: &Operator) -> Result<()> {
         let motion = survey.restart(operator.guardian, &Choices::default())?;
         say(&format!("`harbormint recover restart {era}` approves {}.", describe(&motion)))
     } else {
+        say("If only the reserve has gone back, `harbormint recover adopt` is the way on.")?;
         survey.seal()?;
         say(&format!("If the mint stays closed, `harbormint recover seal {era}` begins a restart."))
     }

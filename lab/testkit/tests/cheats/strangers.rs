@@ -105,6 +105,11 @@ fn a_session_that_has_earned_it_shares_batches_until_its_forgeries_have_used_tha
             );
         };
         assert_eq!(shared_by(&mut sound(&honest)).await, 0);
+        // Earnings would fade while these waited for the pin, so they are attested beforehand.
+        let last = join(largest_deposit(world, &turncoat), largest_deposit(world, &honest)).await;
+        let claim = |client, request| {
+            Box::pin(async move { assert!(submit(client, request).await.is_ok()) })
+        };
 
         join_all([&honest, &turncoat].repeat(72).into_iter().map(sound)).await;
         // A receipt takes only t guardians. The last has yet to return the stakes.
@@ -113,11 +118,11 @@ fn a_session_that_has_earned_it_shares_batches_until_its_forgeries_have_used_tha
         assert!(shared_by(&mut Box::pin(both)).await >= 2, "they did not share");
 
         let many = async { drop(join_all((0..60).map(|_| forged())).await) };
-        let earned = price::reward(&*largest_deposit(world, &honest).await) * 72;
+        let earned = price::reward(&last.1) * 72;
         let shared = shared_by(&mut Box::pin(many)).await;
         assert!(price::SEARCH * shared as u32 <= earned / 2, "{shared} forgeries were shared");
-        assert_eq!(shared_by(&mut sound(&turncoat)).await, 0);
-        assert_eq!(shared_by(&mut sound(&honest)).await, 1);
+        assert_eq!(shared_by(&mut claim(&turncoat, &last.0)).await, 0);
+        assert_eq!(shared_by(&mut claim(&honest, &last.1)).await, 1);
     });
 }
 
