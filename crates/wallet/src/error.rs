@@ -80,6 +80,8 @@ pub enum Error {
         "too many payouts are waiting for the reserve, which is slow or down. Payments still work"
     )]
     PayoutsBacklogged,
+    #[error("{}. Payments still work", harbormint_client::Error::Paused)]
+    Paused,
     #[error(
         "nothing was paid, because the change for it is not made yet: {cause}. Operation {number} \
          will finish the change, but not the payment: try that again later"
@@ -123,6 +125,7 @@ impl Error {
             Self::Words(_) => 719,
             Self::NoAnswer { .. } => 721,
             Self::PayoutsBacklogged => harbormint_client::Error::PAYOUTS_BACKLOGGED,
+            Self::Paused => harbormint_client::Error::PAUSED,
             Self::ChangeUnfinished { .. } => 724,
             Self::Stopped => 725,
             Self::StaleCopy => 727,

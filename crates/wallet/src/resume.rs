@@ -38,7 +38,7 @@ impl Wallet {
     ) -> Result<Vec<Operation>, Error> {
         let Round { ended, delays } = self.carry_on(network).await?;
         for (number, why) in delays {
-            if !matches!(why, Error::NoAnswer { .. } | Error::PayoutsBacklogged) {
+            if !matches!(why, Error::NoAnswer { .. } | Error::PayoutsBacklogged | Error::Paused) {
                 tracing::warn!("operation {number} is not finished, because {why}");
             }
         }

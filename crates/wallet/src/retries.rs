@@ -35,8 +35,8 @@ pub struct Miss {
     why: String,
     /// If the route said that the mint is busy.
     retry_after: Option<Duration>,
-    /// The route said that the mint has no room for another payout.
-    is_backlogged: bool,
+    /// The route said that this waits for the reserve, and why.
+    holdup: Option<Error>,
 }
 
 const ROUTE_PATIENCE: Duration = Duration::from_millis(ROUTE_PATIENCE_MS);
@@ -83,8 +83,8 @@ impl<T> Routes<T> {
         idle.rotate_left(self.best.load(Relaxed).min(self.usable));
         let (mut asking, mut cause, mut was_busy) = (FuturesUnordered::new(), None, false);
         let mut untried = self.usable;
-        // One route's word for a backlog of payouts may be a lie, so it takes all to end the wait.
-        let mut backlogged = vec![false; self.usable];
+        // One route's word for a holdup at the reserve may be a lie, so it takes all to end the wait.
+        let mut holdups: Vec<Option<Error>> = (0..self.usable).map(|_| None).collect();
         loop {
             let now = Instant::now();
             if let Some((index, _)) = idle.pop_front_if(|(_, at)| now >= next_at.max(*at)) {
@@ -97,38 +97,38 @@ impl<T> Routes<T> {
             }
             let wake_at = idle.front().map_or(deadline, |(_, at)| next_at.max(*at).min(deadline));
             tokio::select! {
-                biased;
-                Some((index, answer)) = asking.next() => match answer {
-                    Ok(answer) => {
-                        self.best.store(index, Relaxed);
-                        return Ok(answer);
-                    }
-                    Err(Miss { why, retry_after, is_backlogged }) => {
-                        backlogged[index] = is_backlogged;
-                        if !backlogged.contains(&false) {
-                            return Err(Error::PayoutsBacklogged);
+                            biased;
+                            Some((index, answer)) = asking.next() => match answer {
+                                Ok(answer) => {
+                                    self.best.store(index, Relaxed);
+                                    return Ok(answer);
+                                }
+                                Err(Miss { why, retry_after, holdup }) => {
+            holdups[index] = holdup;
+            if holdups.iter().all(Option::is_some) && let Some(holdup) = holdups[index].take() {
+            return Err(holdup);
+                                    }
+                                    tracing::debug!(party = %self.party, route = index, why, "no answer");
+                                    let now = Instant::now();
+                                    idle.push_back((index, now + Duration::from_millis(RETRY_DELAY_MS)));
+                                    next_at = now;
+                                    if let Some(hint) = retry_after.filter(|_| holdups[index].is_none()) {
+                                        let pause = pause(hint, was_busy, untried, deadline - now);
+                                        next_at += pause.min(turn(now, untried));
+                                        was_busy = true;
+                                    }
+                                    cause = Some(why);
+                                }
+                            },
+                            () = sleep_until(wake_at) => {
+                                if wake_at == deadline && let Some(holdup) = holdups.iter_mut().find_map(Option::take) {
+            return Err(holdup);
+                                } else if wake_at == deadline {
+                                    let cause = cause.unwrap_or_else(|| "time ran out".into());
+                                    return Err(Error::NoAnswer { party: self.party, cause });
+                                }
+                            }
                         }
-                        tracing::debug!(party = %self.party, route = index, why, "no answer");
-                        let now = Instant::now();
-                        idle.push_back((index, now + Duration::from_millis(RETRY_DELAY_MS)));
-                        next_at = now;
-                        if let Some(hint) = retry_after.filter(|_| !is_backlogged) {
-                            let pause = pause(hint, was_busy, untried, deadline - now);
-                            next_at += pause.min(turn(now, untried));
-                            was_busy = true;
-                        }
-                        cause = Some(why);
-                    }
-                },
-                () = sleep_until(wake_at) => {
-                    if wake_at == deadline && backlogged.contains(&true) {
-                        return Err(Error::PayoutsBacklogged);
-                    } else if wake_at == deadline {
-                        let cause = cause.unwrap_or_else(|| "time ran out".into());
-                        return Err(Error::NoAnswer { party: self.party, cause });
-                    }
-                }
-            }
         }
     }
 
@@ -139,14 +139,25 @@ impl<T> Routes<T> {
 
 impl Miss {
     pub(crate) fn new(why: &str) -> Self {
-        Self { why: why.into(), retry_after: None, is_backlogged: false }
+        Self { why: why.into(), retry_after: None, holdup: None }
     }
 
-    /// Only about a redemption is a backlog of payouts believed.
+    /// A holdup at the reserve is believed only about a request that needs the reserve.
     pub(crate) fn of_request(request: &Request, error: harbormint_client::Error) -> Self {
-        let is_backlogged =
-            request.terms.payout.is_some() && error == harbormint_client::Error::PayoutsBacklogged;
-        Self { is_backlogged, ..error.into() }
+        let is_redemption = request.terms.payout.is_some();
+        if is_redemption && error == harbormint_client::Error::PayoutsBacklogged {
+            Self { holdup: Some(Error::PayoutsBacklogged), ..error.into() }
+        } else if is_redemption || request.inputs.notes().is_empty() {
+            Self::of_pausable(error)
+        } else {
+            error.into()
+        }
+    }
+
+    /// For a call about a deposit or a redemption.
+    pub(crate) fn of_pausable(error: harbormint_client::Error) -> Self {
+        let holdup = (error == harbormint_client::Error::Paused).then_some(Error::Paused);
+        Self { holdup, ..error.into() }
     }
 }
 
@@ -159,7 +170,7 @@ impl<E: std::error::Error + 'static> From<E> for Miss {
             cause = deeper;
         }
         let why = cause.to_string().chars().filter(|c| !c.is_control()).take(160).collect();
-        Self { why, retry_after, is_backlogged: false }
+        Self { why, retry_after, holdup: None }
     }
 }
 

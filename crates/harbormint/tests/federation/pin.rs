@@ -1,6 +1,6 @@
 //! A reserve that goes back to a backup. J1 to JA are the stories of `lab/models/src/pin.rs`.
 
-use std::{fs, sync::Arc};
+use std::{fs, process::Command, sync::Arc};
 
 use futures::future::join_all;
 use harbormint_client::{Error, Mint};
@@ -11,8 +11,10 @@ use harbormint_reserve::{Accounts, Reserve, SignedTransfer, Transfer};
 use harbormint_testkit::local::{Local, Node};
 
 use crate::{
-    audit::{SHORT_EPOCHS, audit, copy_folder, invite},
-    harness::{Member, guardian, payout, persist, random_key, with_federation, with_rules},
+    audit::{SHORT_EPOCHS, audit, copy_folder, invite, run},
+    harness::{
+        Member, PROGRAM, guardian, payout, persist, random_key, with_federation, with_rules,
+    },
     line::Heard,
     shell::{Shell, wait_until},
 };
@@ -143,6 +145,37 @@ fn an_adoption_needs_the_shortfall_paid_in_and_voids_the_certificates_of_lost_de
         member.deposit(&[0]).await;
         until_all(local, |it| it.deposited == 71 && it.unpaid == 0);
         audit(&invite(local), 0, "fully backed").await;
+    });
+}
+
+#[test]
+fn a_wallet_is_told_why_it_waits_and_finishes_once_the_true_journal_is_back() {
+    with_federation(4, async |local, _| {
+        let shell = Shell::new();
+        let wallet = |line: &str| shell.wallet("ada", line);
+        wallet(&format!("join {}", invite(local))).and_then(|_| wallet("faucet 100")).unwrap();
+        back_up(local, "old");
+        wallet("deposit 60").unwrap();
+        back_up(local, "true");
+        restore(local, "old");
+        until_all(local, |it| it.pause.is_some());
+        for order in ["deposit", "redeem"] {
+            let mut command = Command::new(PROGRAM);
+            command
+                .args(["wallet", "--timeout", "180", "--folder"])
+                .arg(shell.path("ada"))
+                .args([order, "7"]);
+            run(command, 3, "redemptions wait for the operators. Payments still work").await;
+        }
+        restore(local, "true");
+        let is_finished = || {
+            wallet("balance").is_ok()
+                && local
+                    .status(guardian(0))
+                    .is_ok_and(|it| (it.deposited, it.redeemed, it.unpaid) == (67, 7, 0))
+        };
+        wait_until(is_finished);
+        assert_eq!(wallet("account").unwrap()["amount"], 40);
     });
 }
 

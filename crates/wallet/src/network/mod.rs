@@ -125,7 +125,7 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
     pub(crate) async fn attest(&self, transfer: &Transfer) -> Result<Certificate<Deposit>, Error> {
         let id = transfer.id(&self.federation.charter().reserve.identity);
         let attested = self.mint.ask(self.timeout, |mint| async move {
-            let attested = mint.attest_deposit(id).await?;
+            let attested = mint.attest_deposit(id).await.map_err(Miss::of_pausable)?;
             let genuine = attested.fact.transfer == id && attested.verify(&self.federation);
             genuine.then_some(attested).ok_or_else(forged)
         });
