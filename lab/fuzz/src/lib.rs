@@ -8,6 +8,7 @@
 //! decoder), `FUZZ_THREADS` and `FUZZ_SEED`. The same three give the same inputs.
 
 mod mutate;
+mod pins;
 
 use std::{
     env,
@@ -68,6 +69,9 @@ impl Target {
 
     /// Panics, showing the input, if `decode` or `check` fails on one. Memory is counted in `decode`.
     pub fn run<T>(self, decode: impl Fn(&[u8]) -> Option<T> + Sync, check: impl Fn(T) + Sync) {
+        if !self.is_text {
+            pins::check(self.name, &self.seeds);
+        }
         for seed in &self.seeds {
             check(decode(seed).unwrap_or_else(|| panic!("{}: a seed is not valid", self.name)));
         }
