@@ -132,7 +132,11 @@ fn find_seed(prose: &str) -> Result<Seed, WordsError> {
             break;
         }
     }
-    seed(&all).ok_or(match first_attempt.map(|words| words.iter().position(|w| !is_listed(w))) {
+    // A title such as "Seed phrase" is made of listed words.
+    let untitled = || attempt(words(prose.split_once('\n')?.1));
+    let found = seed(&all).or_else(|| seed(&untitled()?));
+    let blamed = first_attempt.or(Some(all.clone()).filter(|all| [12, 24].contains(&all.len())));
+    found.ok_or(match blamed.map(|words| words.iter().position(|w| !is_listed(w))) {
         Some(Some(index)) => WordsError::Misspelt(index + 1),
         Some(None) => WordsError::Checksum,
         None => WordsError::Count(all.len()),

@@ -5,6 +5,7 @@ use std::{
     process::ExitCode,
 };
 
+use harbormint_protocol::NoteFee;
 use harbormint_wallet::{Error, Operation};
 
 use super::{
@@ -20,6 +21,7 @@ const UNFINISHED: u8 = 3;
 pub struct News {
     /// Earlier operations that have ended.
     pub finished: Vec<Operation>,
+    pub note_fee: NoteFee,
     pub has_gateways: bool,
     pub went_direct: bool,
     pub was_copy: bool,
@@ -61,7 +63,9 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
         }
     }
     let Report { text, aside, mut json, ending, deed, .. } = report;
-    let tell_news = || news.finished.iter().for_each(|operation| tell(&wording::news(operation)));
+    let tell_news = || {
+        news.finished.iter().for_each(|operation| tell(&wording::news(operation, news.note_fee)))
+    };
     let printed = if as_json {
         json["finished"] = news.finished.iter().map(wording::operation_json).collect();
         write_line(io::stdout(), &json.to_string()).inspect_err(|_| tell_news())

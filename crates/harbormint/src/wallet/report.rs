@@ -268,7 +268,7 @@ pub fn checked_payment(wallet: &Wallet, payment: &Operation) -> Report {
         Status::Unclaimed if payment.lost == Amount::ZERO => {
             format!("The token for {} is not claimed yet.", payment.amount)
         }
-        _ => wording::news(payment),
+        _ => wording::news(payment, wallet.fee()),
     };
     Report { text, json: operation(wallet, payment).json, ..Report::default() }
 }
@@ -293,7 +293,7 @@ fn operation(wallet: &Wallet, operation: &Operation) -> Report {
     let balance = wallet.balance().ok().map(balance_json);
     let mut json = json!({ "operation": operation_json(operation), "balance": balance });
     let text = match (operation.kind, operation.status) {
-        (Kind::Faucet(_), _) => sentence(operation),
+        (Kind::Faucet(_), _) => sentence(operation, wallet.fee()),
         (Kind::Receive, Status::Pending) => {
             let warning = "The token can still be double-spent until it is reissued: the payer \
                            can spend it again, and may have done so already.";
@@ -315,7 +315,7 @@ fn operation(wallet: &Wallet, operation: &Operation) -> Report {
                 operation.amount
             )
         }
-        _ => format!("{}{}", sentence(operation), what_is_left(wallet)),
+        _ => format!("{}{}", sentence(operation, wallet.fee()), what_is_left(wallet)),
     };
     let deed = Some(format!("Operation {}: {text}", operation.number));
     let aside = wording::doubt(operation).unwrap_or_default();

@@ -42,6 +42,7 @@ impl Visit<'_> {
         let outcome = outcome.unwrap_or_else(|| self.stopped(begun_after));
         // The outcome stands, whatever else cannot be read.
         let _ = self.add_news(before, &was_pending);
+        self.news.note_fee = self.wallet.fee();
         self.news.went_direct = self.network.went_direct();
         self.news.needs_backup =
             action.asks_for_backup() && matches!(self.wallet.is_backed_up(), Ok(false));

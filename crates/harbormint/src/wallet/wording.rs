@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use harbormint_protocol::{Address, Amount, Conflict, encode};
+use harbormint_protocol::{Address, Amount, Conflict, NoteFee, encode};
 use harbormint_wallet::{
     Cause, DepositStep, Destination, Failure, Kind, Operation, RedeemStep, RestoreStep, Status,
 };
@@ -12,12 +12,12 @@ const TAKEN_ELSEWHERE: &str = "another device with your 12 words has taken it";
 const CLAIMED_ELSEWHERE: &str = "another device with your 12 words has claimed this deposit";
 
 /// How an operation stands that the command did not start.
-pub fn news(operation: &Operation) -> String {
+pub fn news(operation: &Operation, note_fee: NoteFee) -> String {
     if operation.status == Status::Pending {
         return unfinished(operation);
     }
     let doubt = doubt(operation).map(|doubt| format!(" {doubt}")).unwrap_or_default();
-    format!("Operation {}: {}{doubt}", operation.number, sentence(operation))
+    format!("Operation {}: {}{doubt}", operation.number, sentence(operation, note_fee))
 }
 
 /// What the wallet cannot know about an operation that has ended, and what the member can do.
@@ -101,7 +101,7 @@ fn is_partly_spent(operation: &Operation) -> bool {
 }
 
 /// How an operation stands.
-pub fn sentence(operation: &Operation) -> String {
+pub fn sentence(operation: &Operation, note_fee: NoteFee) -> String {
     let amount = amount(operation);
     if let Some(failure) = operation.failure() {
         return format!("FAILED to {} {amount}: {failure}.", kind(operation));
@@ -122,8 +122,13 @@ pub fn sentence(operation: &Operation) -> String {
             format!("The token for {amount} is {}.", standing(operation))
         }
         _ if cashed_out > Amount::ZERO => format!(
-            "The mint has stopped issuing notes, or this is too little to buy one. So {cashed_out} \
-             goes to a new account of yours at the reserve: see `harbormint wallet account`."
+            "{}, so {cashed_out} goes to a new account of yours at the reserve: see `harbormint \
+             wallet account`.",
+            if cashed_out <= note_fee.0 {
+                "It is too little to pay the fee of a new note"
+            } else {
+                "The mint has stopped issuing notes"
+            }
         ),
         Kind::Faucet(_) => format!("The faucet put {amount} in your account at the reserve."),
         Kind::Deposit(..) => format!("Deposited {amount}."),
