@@ -46,6 +46,11 @@ impl Proxy {
         }
     }
 
+    /// Whether the member has named one.
+    pub fn is_set(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// Whether a connection to `url` must go through the proxy.
     pub fn covers(&self, url: &str) -> bool {
         self.0.as_ref().is_some_and(|via| {

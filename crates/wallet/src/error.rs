@@ -24,6 +24,8 @@ pub enum Error {
     Gateway(#[from] BadGateway),
     #[error(transparent)]
     Proxy(#[from] BadProxy),
+    #[error("the wallet has no way to the mint: {0}")]
+    NoRoute(String),
     /// The change, or the transfer between own accounts, that had to come first was refused.
     #[error(transparent)]
     Preparing(Failure),
@@ -129,7 +131,7 @@ impl Error {
             Self::ChangeUnfinished { .. } => 724,
             Self::Stopped => 725,
             Self::StaleCopy => 727,
-            Self::Gateway(_) | Self::Proxy(_) => 728,
+            Self::Gateway(_) | Self::Proxy(_) | Self::NoRoute(_) => 728,
         }
     }
 }

@@ -39,8 +39,8 @@ impl Network<Route, HttpReserve> {
         timeout: Duration,
     ) -> Self {
         let gateway = |url: &String| {
-            check_gateway_via(url, proxy).map_err(|bad| Error::Unknown(bad.to_string()))?;
-            Gateway::via(url, proxy).map(Way::Gateway)
+            check_gateway_via(url, proxy).map_err(|bad| bad.to_string())?;
+            Gateway::via(url, proxy).map(Way::Gateway).map_err(|error| error.to_string())
         };
         let mut ways: Vec<_> = gateways
             .iter()
@@ -53,11 +53,22 @@ impl Network<Route, HttpReserve> {
             ways.push(Way::Direct(Config::new(federation.clone()), OnceLock::new()));
         } else if ways.is_empty() {
             let why = "the guardians cannot be reached through a proxy: name a gateway";
-            ways.push(Way::Barred(Error::Unknown(why.into())));
+            ways.push(Way::Barred(why.into()));
         }
         let reserve = HttpReserve::via(federation, None, proxy);
         Self::new(federation.clone(), ways.into_iter().map(Route).collect(), reserve, timeout)
             .with_fallbacks_after(question_routes)
+    }
+
+    /// Fails if every route would expose the member. A payment that began then could only stay pending.
+    pub fn check_routes(&self) -> Result<(), crate::Error> {
+        let reasons = self.routes().iter().map(|Route(way)| match way {
+            Way::Barred(why) => Some(why.as_str()),
+            _ => None,
+        });
+        reasons
+            .collect::<Option<Vec<_>>>()
+            .map_or(Ok(()), |all| Err(crate::Error::NoRoute(all.join("; "))))
     }
 
     /// Whether it has gone past its gateways, so that the guardians have seen the member's address.
@@ -84,7 +95,7 @@ enum Way {
     /// Dialled when first used, so that guardians do not see members whom a gateway serves.
     Direct(Config, OnceLock<io::Result<Sessions>>),
     /// It would expose the member, so every call fails with this.
-    Barred(Error),
+    Barred(String),
 }
 
 /// A [`Quorum`], with a thread for the runtime that it needs.
@@ -128,7 +139,7 @@ macro_rules! by_way {
     ($route:expr, $($call:tt)*) => {
         match &$route.0 {
             Way::Gateway(gateway) => gateway.$($call)*.await,
-            Way::Barred(why) => Err(why.clone()),
+            Way::Barred(why) => Err(Error::Unknown(why.clone())),
             Way::Direct(config, cell) => match cell.get_or_init(|| Sessions::start(config.clone())) {
                 Ok(sessions) => sessions.quorum.$($call)*.await,
                 Err(error) => Err(Error::Unknown(format!("cannot dial the guardians: {error}"))),

@@ -80,6 +80,7 @@ impl Command {
         let home = || std::env::home_dir().unwrap_or_default().join(".harbormint/wallet");
         let folder = self.folder.clone().unwrap_or_else(home);
         let proxy = if self.action.is_online() { Proxy::from_env()? } else { Proxy::default() };
+        news.has_proxy = proxy.is_set();
         // Before the wallet is locked: whoever writes the input may need the wallet first.
         let (invite, backup) = self.read_input(&folder)?;
         let wallet = match invite {
@@ -92,6 +93,12 @@ impl Command {
         let gateways = self.gateways(wallet.gateways());
         news.has_gateways = !gateways.is_empty();
         let network = Network::over(wallet.federation(), gateways, &proxy, self.timeout());
+        // A token can be made with no network.
+        if (self.action.uses_balance() && !matches!(self.action, Action::Send { .. }))
+            || matches!(self.action, Action::Restore { .. })
+        {
+            network.check_routes()?;
+        }
         let audience = Audience::new(self.json);
         Visit { wallet, network, audience, backup, news }.perform(&self.action).await
     }

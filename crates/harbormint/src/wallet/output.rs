@@ -22,6 +22,7 @@ pub struct News {
     /// Earlier operations that have ended.
     pub finished: Vec<Operation>,
     pub note_fee: NoteFee,
+    pub has_proxy: bool,
     pub has_gateways: bool,
     pub went_direct: bool,
     pub was_copy: bool,
@@ -31,7 +32,9 @@ pub struct News {
 /// Prints a command's outcome, with its `news`.
 pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> ExitCode {
     let mut report = outcome.unwrap_or_else(|error| report::error(&error));
-    if report.is_mint_silent && news.has_gateways && !news.went_direct {
+    if report.is_mint_silent && news.has_proxy {
+        report = report.adding("The environment names a proxy. See that it is running.");
+    } else if report.is_mint_silent && news.has_gateways && !news.went_direct {
         report = report.adding(
             "If only the gateway is down, `--direct` asks the guardians. They then see your network address.",
         );

@@ -104,8 +104,8 @@ fn only_a_payment_with_no_proxy_goes_past_a_silent_gateway_and_it_says_so() {
     ] {
         alice.exits(status, &format!("{command} --timeout 1"));
     }
-    for command in ["redeem 40 --timeout 1", "redeem 40 --timeout 1 --direct"] {
-        assert_eq!(alice.behind(("ALL_PROXY", &proxy), command)["error"]["code"], 722);
+    for (command, code) in [("redeem 40 --timeout 1", 722), ("redeem 40 --direct", 728)] {
+        assert_eq!(alice.behind(("ALL_PROXY", &proxy), command)["error"]["code"], code);
     }
     assert!(!was_called());
     let goes_direct =
