@@ -387,3 +387,22 @@ This is about the earlier checker. [The probe](#the-probe) has since tried slow 
   rate limits and TLS. [Security](../docs/security.md) names the project's own tests for these.
 - The checker takes the record from the bench, which is our own code. It speaks to gateways and to the
   guardians' pages, but opens no session with a guardian itself. Only 16 bytes of each id and key are compared.
+
+## Where the documents of `4fccf01` weakened the brief
+
+1. **P2.** "exactly one succeeds, unless each loses on another input" (`README.md`). The brief has no exception.
+2. **P3, P4, P30.** A guardian "that is recovering a lost disk counts among" the f (`docs/security.md`), and so does one with unnoticed rot: "Such a guardian counts towards f, perhaps unknowingly." A lost key file "counts for ever among the two that may fail" (`docs/operating.md`). The brief's "any f guardians crash" is then fewer.
+3. **P4, P32.** "Service after more than f disks are lost at once" is not promised (`docs/security.md`), and "There is no tool for that case" (`docs/operating.md`). The brief says that outputs "can always be issued", and with more than f away only that requests are delayed.
+4. **P9.** "Never restore a data folder" (`docs/operating.md`) makes old disks the operator's fault, though `README.md` promises P30. That the mint "halts rather than risk a fork" speaks only of disks that are lost. The brief says "never forks".
+5. **P1.** A note is known by a 128-bit key, and a locked payment falls to a payer who "does 2^64 work" (`docs/security.md`). A token can pay two devices "one time in 1,023".
+6. **P7.** The audit "takes the totals on" the guardians' word, and the reserve "can invent a deposit or keep a payout" (`docs/security.md`). f+1 guardians, not t, "can also make money", since the rest take their word for a batch. That is beyond f, but is a lower bar than the brief's t-of-n signature.
+7. **P11.** Not promised: "That timing and amounts hide links" and "Privacy after a restore" (`docs/security.md`). "Asking whether notes are spent shows the guardians that they belong together" (`docs/wallet.md`). A gateway can "see whom you paid" (`web/README.md`). The brief, and the first paragraph of `README.md`, have no such exceptions.
+8. **P12.** Not promised: "That an unlocked note received offline is yours" (`docs/security.md`). A final offline payment needs a payer "who is online" (`docs/wallet.md`), and `send` needs a network when it lacks change.
+9. **P13, P36, P39.** With f cheats and one slow or dead guardian "the others' disks fill". "A cheat's lane passes no admission control, and can take half of its peers' cores." "Floods by a cheat slow everyone". A leader can hold a lane back "for as long as it likes" (`docs/security.md`).
+10. **P13, P38.** Without a fee "anyone can compete with members on equal terms, and fill the disks by reissuing". "Shares that are collected wait in one line, which anyone can fill". "The peers' port has not been attacked." (`docs/security.md`)
+11. **P13, P20.** The brief asks for research into "asynchronous Byzantine consensus". Progress here needs messages to "arrive within some bound", and the timeouts stop doubling at "19 s and 32 s" (`README.md`).
+12. **P13, P23.** A browser "needs one honest gateway" (`docs/protocol.md`), though `docs/security.md` promises against "Every gateway".
+13. **P16.** "A signature on a false checkpoint is ignored, and names nobody." "Proof of a lie among guardians stays with those that saw it." "a proof expels nobody" (`docs/security.md`). Proofs are "gone from this guardian" with its disk (`docs/architecture.md`). A cheat in the ceremony leaves "no proof to pass on" (`docs/operating.md`).
+14. **P17.** Against a cheat that hurries epochs, "We have not tried it with epochs of the real size", and an honest guardian "needs a link" that is fast enough (`docs/security.md`).
+15. **P18.** The workloads allow `rejoin_slowdown = 1.1`, and the one run shows "p99 2% higher" (`docs/benchmarks.md`). The brief says "without slowing".
+16. **P19.** "All that needs processors with AVX-512 IFMA", and the figures are "single runs" (`README.md`) of a few minutes. At peak the sizing's 180 bytes a request come to 233 GB a day, and `docs/operating.md` says to size "by the average rate".
