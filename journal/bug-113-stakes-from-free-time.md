@@ -18,4 +18,4 @@ It fails on 3 of 12 other seeds, and on 4 of 12 without that fix. So it had pass
 
 **What is left.** Larger rewards, or a larger burst of free time, should cure it. Both also give floods more, and we have tried neither. Whether it shows at peak, where that guardian's part of the load is about half as much for its free time, has not been measured.
 
-**Later.** Both tests now go by quantiles that hold on any seed: see [bug 118](bug-118-lucky-seeds.md).
+**Later.** Both tests were changed to hold on other seeds: see [bug 118](bug-118-lucky-seeds.md).

@@ -1,6 +1,6 @@
 # Bug 118: tests that held by the luck of their seed
 
-**Mended,** with two faults of speed left open: [65](bug-65-hindered-repair.md) and [113](bug-113-stakes-from-free-time.md).
+**Mostly mended.** Where the system misses an old limit on some seeds, that limit stays, in a test that is expected to fail. See [what is left](#what-is-left).
 
 ## The problem
 
@@ -9,7 +9,7 @@ One more fsync at the start had already kept the fix for [bug 100](bug-100-rotte
 
 `HARBORMINT_SEED=N` now gives every test other seeds, and `cargo xtask seeds A..B [NAME...]` sweeps. CI still runs each test once: a pass over both suites takes about 750 s of CPU.
 
-We expected tight limits. Of ordering's seven lucky tests, five had found faults.
+We expected tight limits. Of ordering's eight lucky tests, five had found faults.
 
 ## Faults of the system
 
@@ -32,14 +32,21 @@ Also tried for the copies: to stop each request's clock for the time that useful
 
 | test, and how often it failed | old | new | figures |
 |---|---|---|---|
-| ordering: `pruning_bounds_the_disk`, 3 of 6 | At one moment, the disk is under an eighth of what was ordered. | The median of 1,000 moments is, and none is over that by a section of 32 KiB. | The bound is 265 KB. Medians were 253 to 255, and peaks 279 to 284, on 16 seeds. |
+| ordering: `pruning_bounds_the_disk`, 3 of 6 | At one moment, the disk is under an eighth of what was ordered. | The median of 1,000 moments is. That the peak is too is expected to fail, and it may not be over by a section of 32 KiB. | The bound is 265 KB. Medians were 253 to 255, and peaks 279 to 284, on 16 seeds. |
 | `an_idle_federation…does_not_grow`, 1 of 9 | One moment against one 30 s before, plus 4,095 bytes. | The largest of a second against the largest of one 30 s before, with the same slack. | Each view adds a file of 4,096 bytes, and then deletes one. |
-| `a_leader_on_a_slow_link…`, 1 of 30 after the fix | On one seed, the lane is ordered and the leader keeps its term. | On eight, the lane is always ordered, and six keep their terms. **Looser for each seed.** | One that asks for the lane in two parts still drowns in copies (bugs 65 and 111). |
+| `a_leader_on_a_slow_link…`, 1 of 30 after the fix | On one seed, the lane is ordered and the leader keeps its term. | The same on eight seeds of eight, with the first batch 30 ms late, so that the lane is reported whole. With the last one late it is expected to fail (bug 65). | Jitter used to choose between the two cases. A leader that asks in two parts drowns in copies. |
+| `a_lone_batch_wakes_an_idle_leader`, 26 of 90 | Under 45 ms on one seed, with up to 1 ms of jitter. | Under 42 ms on four seeds with no jitter. With jitter, 45 ms is expected to fail. | 41.3 ms without, and 43.3 to 46.2 ms with jitter. It had failed in none of 16 runs before the gate at every start was built, and we did not find out why it now does. |
 | cheats: `alone::*`, two of them 1 of 6 | The attacker has done each trick after six rounds. | Members go on paying, as promptly, until it has, for 60 more at most. | |
 | `two_forgers…`, 2 of 6, and `copies_of_old_requests…`, 1 of 6 | They counted from guardian 0's position just after the deposits. | The same assertions. Every test starts once all guardians have applied the deposits. | 19 against 16 was the *honest* round's count, and no forgery. |
 | `a_session_that_has_earned_it…` and `replies_that_are_far_longer…`, 1 of 6 each | They went on at a receipt, which takes only t guardians. | The same assertions, after a wait for the last guardian. | Both causes are inferred. The second did not fail again in 70 seeds, even before the change. |
 | `a_client_brings_ten_thousand…`, 5 of 6 | Exactly 10,000 of 10,010 are accepted. | The first 9,500 are. Exactly 10,000 are, once each refused one has been offered to every guardian. | A client gives up when t lanes are full. That was at 9,966 and 9,969. |
-| `leaders::*`, two of them 1 of 6 | The seed drew each disk's fsync, up to 32 ms. | The same assertions, with the disks that the old seed drew. A new test has four slow disks, and allows 4 s. | Slow disks buy a leader time, by design. With four, a censor costs members 1.8 to 2.5 s. |
+| `leaders::*`, two of them 1 of 6 | The seed drew each disk's fsync, up to 32 ms. | The same assertions, with the disks that the old seed drew, and after 6 s in which the timeouts come to fit those. A new test has four slow disks, and allows 4 s. | Slow disks buy a leader time, by design. With four, a censor costs members 1.8 to 2.5 s. |
 | `last_copy::*`, two of them 1 of 9 | They took the log's start to be pruned. | The same assertions, once it is. | With a whole log the guardian rebuilds its ledger, and stops for the better reason. |
-| `a_guardian_that_goes_live_slows_no_request`, 2 of 6 | In each of 8 s, the slowest is within 1.2 times the first second's. | That holds for the 6 s around its return. In all 8 s, p90 is within 1.2 times, and the slowest within 1.5. **Looser for the slowest tenth of the last 2 s.** | Bug 113 begins there: up to 1.22 for the slowest, and 1.08 for p90, on 8 seeds. Bug 63, which the test is for, gave 2.4. |
-| `…slows_no_request_later_on_either`, 2 of 6 | Expected to fail at 1.2 times the slowest. | Expected to fail at 1.02 times p90. | 1.05 to 1.09 on 8 seeds. |
+| `a_guardian_that_goes_live_slows_no_request`, 2 of 6 | In each of 8 s, the slowest is within 1.2 times the first second's. | That holds for the 6 s around its return. In all 8 s, p90 is within 1.2 times, and the slowest within 1.5. The old limit for the slowest of later seconds is in the next test. | Bug 113 begins there: up to 1.22 for the slowest, and 1.08 for p90, on 8 seeds. Bug 63, which the test is for, gave 2.4. |
+| `…slows_no_request_later_on_either`, 2 of 6 | Expected to fail at 1.2 times the slowest. | The same limit, expected to fail on one of six seeds. | 1.11 to 1.30 on 8 seeds. |
+
+## What is left
+
+- Four cases are expected to fail: a lane that is reported in two parts ([65](bug-65-hindered-repair.md)), little free time ([113](bug-113-stakes-from-free-time.md)), a lone batch with jitter, and the peak of a pruned disk.
+  We had first given them quantiles and wider limits. A separate review found that less strict, so the old limits are back.
+- `leaders::one_that_paces_itself_just_under_the_timeout` allows eight rounds of payments. On 40 seeds the leader was replaced after three to eight. It failed on 1 seed of 15, and on 2 of 40 without the fix for long round trips. Its limit is unchanged.

@@ -237,31 +237,47 @@ fn a_leader_need_not_check_a_heavy_lane_that_it_has_fetched_late() {
     });
 }
 
-/// The leader's link brings 50 Mbit/s, a fifth of what the peak rate takes. About one in thirty
-/// asks for the lane in two parts, and loses its term while copies of the first fill its link.
+/// The leader's link brings 50 Mbit/s, a fifth of what the peak rate takes.
 #[test]
 fn a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane() {
-    let kept = (0..8).filter(|seed| keeps_its_term_on_a_slow_link(*seed, None)).count();
-    assert!(kept >= 6, "only {kept} of 8 honest leaders kept their terms");
+    let kept = (0..8).filter(|seed| keeps_its_term_on_a_slow_link(*seed, None, FIRST_LATE)).count();
+    assert_eq!(kept, 8, "an honest leader has lost its term");
+}
+
+/// It asks for the second part again and again, and copies of the first fill its link.
+#[test]
+fn a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane_that_is_reported_in_two_parts() {
+    harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
+        let is_kept = (0..8).all(|seed| keeps_its_term_on_a_slow_link(seed, None, LAST_LATE));
+        assert!(is_kept, "the honest leader has lost its term");
+    });
 }
 
 /// The honest lanes come over the same link, and wait behind the heavy one.
 #[test]
 fn a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane_while_the_others_are_busy() {
     harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
-        let is_kept = keeps_its_term_on_a_slow_link(0, Some(ms(40)));
+        let is_kept = keeps_its_term_on_a_slow_link(0, Some(ms(40)), FIRST_LATE);
         assert!(is_kept, "the honest leader has lost its term");
     });
 }
 
-fn keeps_its_term_on_a_slow_link(seed: u64, load: Option<Duration>) -> bool {
+/// Which batch reaches the holders a moment after the rest. Without the first they can report none.
+const FIRST_LATE: usize = 0;
+const LAST_LATE: usize = LANE_WINDOW_BYTES / PAYLOAD_BYTES_MAX - 1;
+
+fn keeps_its_term_on_a_slow_link(seed: u64, load: Option<Duration>, late: usize) -> bool {
     simulate(seed, 7, async |world| {
         world.come_to_rest().await;
         world.cut_power(AUTHOR);
         world.history().load = load;
         world.network.links().narrow.insert(LEADER, ms(170));
         let height = world.height();
-        hide_heavy(world, &HOLDERS, 0, PAYLOAD_BYTES_MAX);
+        let mut lane = heavy_lane(world, 0, PAYLOAD_BYTES_MAX);
+        let late = lane.remove(late);
+        lane.iter().for_each(|batch| push(world, &HOLDERS, batch));
+        world.wait(30).await;
+        push(world, &HOLDERS, &late);
         world.wait(4000).await;
         assert!(world.height() > height, "the lane was never ordered");
         world.leader(2) == LEADER

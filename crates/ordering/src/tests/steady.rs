@@ -1,5 +1,7 @@
 //! All guardians are up and honest.
 
+use std::time::Duration;
+
 use super::world::{World, ms, simulate};
 use crate::{PAYLOAD_BYTES_MAX, limits::SECTION_BYTES};
 
@@ -39,20 +41,31 @@ fn each_peers_batches_are_timed_from_arrival_to_order() {
 
 #[test]
 fn a_lone_batch_wakes_an_idle_leader() {
-    let slowest = |seed| {
-        simulate(seed, 7, async |world| {
-            world.network.links().delay = ms(0);
-            world.warm_up().await;
-            world.settle(1, &[]).await;
-            (world.history().slowest, world.history().load) = (ms(0), Some(ms(1030)));
-            world.wait(3500).await;
-            world.history().slowest
-        })
-    };
-    let runs = Vec::from_iter((0..9).map(slowest));
-    let [least, quartile, most] = [0, 25, 100].map(|it| harbormint_seeds::percentile(&runs, it));
-    // Each hop has up to 1 ms of jitter.
-    assert!(ms(0) < least && quartile < ms(45) && most < ms(48), "{runs:?}");
+    for slowest in (0..4).map(|seed| slowest_lone_batch(seed, ms(0))) {
+        assert!(ms(0) < slowest && slowest < ms(42), "{slowest:?}");
+    }
+}
+
+/// About three seeds in ten take 45 or 46 ms.
+#[test]
+fn a_lone_batch_is_as_quick_on_a_network_with_jitter() {
+    harbormint_known_bug::fails(118, "it took 4", || {
+        for slowest in (0..40).map(|seed| slowest_lone_batch(seed, ms(1))) {
+            assert!(slowest < ms(45), "it took {slowest:?}");
+        }
+    });
+}
+
+fn slowest_lone_batch(seed: u64, jitter: Duration) -> Duration {
+    simulate(seed, 7, async |world| {
+        world.network.links().delay = ms(0);
+        world.network.links().jitter = jitter;
+        world.warm_up().await;
+        world.settle(1, &[]).await;
+        (world.history().slowest, world.history().load) = (ms(0), Some(ms(1030)));
+        world.wait(3500).await;
+        world.history().slowest
+    })
 }
 
 #[test]
@@ -92,6 +105,9 @@ fn pruning_bounds_the_disk() {
         let bound = world.history().ordered.len() * 2000 / 8;
         let [median, most] = [50, 100].map(|percent| harbormint_seeds::percentile(&sizes, percent));
         assert!(median < bound && most < bound + SECTION_BYTES as usize, "{median}, {most}");
+        harbormint_known_bug::fails(118, "at its peak", || {
+            assert!(most < bound, "{most} at its peak")
+        });
         world.cut_power(0);
         world.start(0);
         world.settle(5, &[]).await;

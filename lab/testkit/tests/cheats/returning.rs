@@ -13,7 +13,7 @@ use harbormint_protocol::{
 use harbormint_reserve::{Accounts, Transfer};
 use rand::RngExt;
 
-use crate::world::{World, simulate, simulate_one_epoch};
+use crate::world::{SEED, World, simulate, simulate_one_epoch_on};
 
 /// A fiftieth of the peak rate, and of the free time of a guardian with eight cores.
 const RATE: u32 = 300;
@@ -26,7 +26,7 @@ const SECONDS_BEFORE_ITS_PART: usize = 7;
 
 #[test]
 fn a_guardian_that_goes_live_slows_no_request() {
-    let waits = come_back_under_load(SECONDS);
+    let waits = come_back_under_load(SEED, SECONDS);
     assert_no_second_is_slower(&waits[..SECONDS_BEFORE_ITS_PART * RATE as usize], 100, 1.2);
     // Then a few of its requests wait for its free time, as the next test shows.
     assert_no_second_is_slower(&waits, 90, 1.2);
@@ -36,8 +36,12 @@ fn a_guardian_that_goes_live_slows_no_request() {
 /// Its own requests wait for its free time, as they would if it had never been away.
 #[test]
 fn a_guardian_with_little_free_time_slows_no_request_later_on_either() {
-    let waits = come_back_under_load(SECONDS + 5);
-    harbormint_known_bug::fails(113, "ms]", || assert_no_second_is_slower(&waits, 90, 1.02));
+    harbormint_known_bug::fails(113, "ms]", || {
+        // Three seeds in four show it.
+        for seed in SEED..SEED + 6 {
+            assert_no_second_is_slower(&come_back_under_load(seed, SECONDS + 5), 100, 1.2);
+        }
+    });
 }
 
 /// In the first second the gateway has earned nothing anywhere. The next is the measure.
@@ -48,9 +52,9 @@ fn assert_no_second_is_slower(waits: &[Duration], percent: usize, factor: f64) {
 }
 
 /// Returns how long each request took.
-fn come_back_under_load(seconds: u32) -> Vec<Duration> {
+fn come_back_under_load(seed: u64, seconds: u32) -> Vec<Duration> {
     let mut waits = Vec::new();
-    simulate_one_epoch(4, async |world| {
+    simulate_one_epoch_on(seed, 4, async |world| {
         world.machines.iter().for_each(|it| it.disk.set_sync_time(Duration::from_millis(1)));
         let away = (world.leader() + 3) % 4;
         world.stop(away);

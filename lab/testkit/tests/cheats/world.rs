@@ -38,6 +38,8 @@ pub const DEPOSIT_GAP: Duration = Duration::from_millis(40);
 /// What each guardian gives to clients that have earned nothing.
 pub const FREE_TIME_PER_SECOND: Duration = Duration::from_millis(250);
 
+pub const SEED: u64 = 42;
+
 const EPOCHS: EpochRules =
     EpochRules { blocks_max: 16, batch_bytes_max: 4 << 20, segment_entries_min: 8 };
 
@@ -57,7 +59,7 @@ pub struct World {
 
 /// Runs `test` once `n` guardians are live and the members have notes.
 pub fn simulate(n: u8, test: impl AsyncFnOnce(&mut World)) {
-    simulate_with(n, EPOCHS, None, test);
+    simulate_with(SEED, n, EPOCHS, None, test);
 }
 
 /// Makes up a federation's past.
@@ -65,36 +67,42 @@ pub type Opening = fn(&Federation) -> Checkpoint;
 
 /// Like [`simulate_short_epochs`], from a made-up past.
 pub fn simulate_from(n: u8, opening: Opening, test: impl AsyncFnOnce(&mut World)) {
-    simulate_with(n, EpochRules { blocks_max: 2, ..EPOCHS }, Some(opening), test);
+    simulate_with(SEED, n, EpochRules { blocks_max: 2, ..EPOCHS }, Some(opening), test);
 }
 
 /// Like [`simulate`], but no epoch ends. So only the blocks can bring a guardian back.
 pub fn simulate_one_epoch(n: u8, test: impl AsyncFnOnce(&mut World)) {
-    simulate_with(n, EpochRules { blocks_max: 1 << 12, ..EPOCHS }, None, test);
+    simulate_one_epoch_on(SEED, n, test);
+}
+
+/// The same, for a test that tries several seeds.
+pub fn simulate_one_epoch_on(seed: u64, n: u8, test: impl AsyncFnOnce(&mut World)) {
+    simulate_with(seed, n, EpochRules { blocks_max: 1 << 12, ..EPOCHS }, None, test);
 }
 
 /// Like [`simulate`], but no segment is ever sealed.
 pub fn simulate_unsealed(n: u8, test: impl AsyncFnOnce(&mut World)) {
-    simulate_with(n, EpochRules { segment_entries_min: 1 << 20, ..EPOCHS }, None, test);
+    simulate_with(SEED, n, EpochRules { segment_entries_min: 1 << 20, ..EPOCHS }, None, test);
 }
 
 /// Like [`simulate`], but a segment has at least so many `entries`.
 pub fn simulate_sealing_at(n: u8, entries: u64, test: impl AsyncFnOnce(&mut World)) {
-    simulate_with(n, EpochRules { segment_entries_min: entries, ..EPOCHS }, None, test);
+    simulate_with(SEED, n, EpochRules { segment_entries_min: entries, ..EPOCHS }, None, test);
 }
 
 /// Like [`simulate`], but 128 epochs fit in the window above the newest certified checkpoint.
 pub fn simulate_short_epochs(n: u8, test: impl AsyncFnOnce(&mut World)) {
-    simulate_with(n, EpochRules { blocks_max: 2, ..EPOCHS }, None, test);
+    simulate_with(SEED, n, EpochRules { blocks_max: 2, ..EPOCHS }, None, test);
 }
 
 fn simulate_with(
+    seed: u64,
     n: u8,
     epochs: EpochRules,
     opening: Option<Opening>,
     test: impl AsyncFnOnce(&mut World),
 ) {
-    let config = deterministic::Config::default().with_seed(harbormint_seeds::shifted(42));
+    let config = deterministic::Config::default().with_seed(harbormint_seeds::shifted(seed));
     let config = config.with_cycle(Duration::from_micros(50));
     let config = config.with_timeout(Some(Duration::from_mins(30)));
     deterministic::Runner::new(config).start(async |runtime| {
