@@ -48,3 +48,12 @@ Values in the store have no kind, and members choose the bytes of a group of res
 ## What it costs
 
 A deposit and a settlement each take one more round of ordering, and two or three more calls to the reserve. An idle guardian asks the reserve once a second. Neither was timed, nor was the scan of a large store.
+
+## Tests that counted on a deposit of one round
+
+| test | what it showed | now |
+|---|---|---|
+| `a_guardian_that_comes_back_is_level_within_a_second…` | It failed on 2 seeds of 8. In one the guardian that came back was *ahead*, at 202 against 201, since the last deposit was still under way. In the other it left nothing unsigned. | Its transfers are pinned before the cut. |
+| `a_session_that_has_earned_it…` | Earnings faded during three more rounds, to 107 ms where 119 are needed. Without the pin they were 134. | Its last deposits are attested beforehand. |
+
+Their limits and assertions are the same.

@@ -7,6 +7,7 @@ use harbormint_client::{Answer, Error, Mint, Quorum, Route};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Amount, Denomination, GuardianId, Nonce, OutputSecret, OwnedNote, Request, Tag, Terms,
+    TransferId,
 };
 use harbormint_reserve::{Accounts, Transfer};
 use harbormint_reserve_server::LocalReserve;
@@ -35,8 +36,14 @@ impl Member {
     }
 
     pub async fn deposit(&mut self) {
+        let paid_in = self.pay_in().await;
+        self.claim(paid_in).await;
+    }
+
+    /// Returns the transfer to the mint, and its claim key.
+    pub async fn pay_in(&mut self) -> (TransferId, SigningKey) {
         let federation = self.client.federation().clone();
-        let (owner, claim, tag) = (self.key(), self.key(), self.key());
+        let (owner, claim) = (self.key(), self.key());
         let (bank, amount) = (federation.charter().reserve.identity, Amount(NOTES));
         let fill = Transfer::faucet(owner.public(), amount, Nonce([0; 32]));
         let pay_in =
@@ -44,7 +51,12 @@ impl Member {
         for transfer in [fill, pay_in] {
             self.reserve.transfer(transfer.sign(&bank, &owner)).await.unwrap();
         }
-        let attested = self.client.attest_deposit(pay_in.id(&bank)).await.unwrap();
+        (pay_in.id(&bank), claim)
+    }
+
+    pub async fn claim(&mut self, (transfer, claim): (TransferId, SigningKey)) {
+        let (federation, tag) = (self.client.federation().clone(), self.key());
+        let attested = self.client.attest_deposit(transfer).await.unwrap();
         let (terms, secrets) = self.terms(&tag);
         let request = Request::deposit(federation.id(), attested, &claim, terms, &tag);
         self.notes = self.submit(request, secrets, Route::Any).await.unwrap();

@@ -9,7 +9,7 @@ use std::{
 
 use commonware_runtime::{Clock, Metrics, Runner, Supervisor, deterministic};
 use futures::future::{join, join_all};
-use harbormint_client::{Config, Quorum};
+use harbormint_client::{Config, Mint, Quorum};
 use harbormint_crypto::bls::SecretKey;
 use harbormint_guardian::{
     Checkpoint, Misconduct, Monitor, Phase, Setup, Status, initialize_folder,
@@ -142,7 +142,17 @@ impl World {
 
     /// Cuts `guardian` off from its peers, but not from clients, while `count` newcomers deposit one
     /// after another. Returns how long after the healing the last of them had its notes.
+    ///
+    /// Their transfers are pinned beforehand, so that each is one request and one round of ordering.
     pub async fn deposit_without(&self, guardian: u8, count: u32) -> Duration {
+        let mut newcomers: Vec<_> = (0..count).map(|_| self.members[0].newcomer()).collect();
+        let paid_in = join_all(newcomers.iter_mut().map(Member::pay_in)).await;
+        self.client.attest_deposit(paid_in.last().unwrap().0).await.unwrap();
+        let claims =
+            (0..).zip(newcomers).zip(paid_in).map(async |((number, mut member), paid_in)| {
+                self.sleep(DEPOSIT_GAP * number).await;
+                member.claim(paid_in).await;
+            });
         let peers = self.federation.guardian_ids().map(|peer| peer.0);
         let cuts = peers.flat_map(|peer| [(guardian, peer), (peer, guardian)]);
         self.network.set_cuts(cuts.collect());
@@ -151,7 +161,7 @@ impl World {
             self.network.set_cuts(BTreeSet::new());
             self.runtime.current()
         };
-        let (_, healed_at) = join(self.deposit(count), heal).await;
+        let (_, healed_at) = join(join_all(claims), heal).await;
         self.runtime.current().duration_since(healed_at).unwrap()
     }
 
