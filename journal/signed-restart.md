@@ -19,6 +19,8 @@ Then we added a second model, of four guardians, for what follows the signing. `
 | V6: voided rows pass for none | A backup opens on the reserve's empty list. |
 | V7: sign the highest finalization that anyone shows | A cheat shows one and keeps its blocks. Nobody can begin the new era. |
 | V8: an operator signs once in an era | A longer ledger turns up between two signatures, and neither restart gets t. |
+| V9: a run file of a later era counts as none | The guardians and the reserve go back to before the restart, and the old era opens. |
+| VA: a seal empties any run file | A backup that learns only of the seal forgets that it has answered in the next era. |
 
 V3 and V7 were the rules as we first had them. So two rules changed:
 
@@ -27,6 +29,9 @@ V3 and V7 were the rules as we first had them. So two rules changed:
 
 **Two wrong guesses.** We expected V1 to fork the ledger. It does not, because the gate compares eras with the reserve: it only closes the mint.
 And V4 passed at first, since we had forbidden the old era to finalize only after its successor had. The property now begins at the signing.
+
+**One that we built.** Our first code had V9 and VA, and a separate review made one token pay twice with it, on machines that had not rebooted.
+The model had shown that story, as L8, and we had taken it for a limit. It is one only after a reboot, which E5 now checks.
 
 ## Options
 

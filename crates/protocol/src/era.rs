@@ -77,6 +77,11 @@ impl Eras {
         matches!(self.motions().last(), Some(Motion::Seal(_)))
     }
 
+    /// Whether `era` has been sealed.
+    pub fn has_ended(&self, era: Era) -> bool {
+        self.motions().any(|motion| *motion == Motion::Seal(era))
+    }
+
     /// The restart that began each era but the first, oldest first.
     pub fn restarts(&self) -> impl Iterator<Item = &Restart> {
         self.motions().filter_map(|it| if let Motion::Restart(it) = it { Some(it) } else { None })

@@ -52,8 +52,9 @@ impl EraFile {
         let mut register = Register::open(context, quarantine, Partition::STATE, "era").await?;
         let Saved { eras, answered_height, handover } =
             register.get().map_err(Error::EraLost)?.cloned().unwrap_or_default();
-        // The file would let a backup of this folder open in the era that has ended.
-        if eras.is_sealed() || handover.is_some() {
+        // The file would let a backup of this folder open in the era that has ended. One of a later
+        // era stays: it shows that this folder is itself a backup.
+        if run_file.contents()?.is_some_and(|(era, _)| eras.has_ended(era)) {
             run_file.clear()?;
         }
         if let Some(Handover { height, is_new_voter }) = handover {
@@ -71,8 +72,7 @@ impl EraFile {
                 "the data folder is in a new era"
             );
         }
-        let answered_height =
-            run_file.read(eras.current())?.map_or(answered_height, |it| it.height);
+        let answered_height = run_file.contents()?.map_or(answered_height, |(_, it)| it.height);
         Ok(Self { register, run_file: run_file.clone(), eras, answered_height })
     }
 

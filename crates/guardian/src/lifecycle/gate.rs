@@ -5,7 +5,7 @@
 use std::fmt;
 
 use harbormint_ordering::FinalBlock;
-use harbormint_protocol::Eras;
+use harbormint_protocol::{Era, Eras};
 use harbormint_reserve::Rows;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ pub enum Witness {
     Reserve,
 }
 
-/// What keeps a guardian at the gate. A fresh block would end any but the last.
+/// What keeps a guardian at the gate. A fresh block would end any but the last two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "for", rename_all = "snake_case")]
 pub enum Wait {
@@ -48,6 +48,8 @@ pub enum Wait {
     Ledger,
     /// The reserve says that the ledger's era has been sealed, or is of another.
     Era,
+    /// The run file is of an era that the data folder has not come to.
+    LaterEra,
     /// The guardian has left its era. Only the operators' restart ends this.
     Restart,
 }
@@ -56,7 +58,7 @@ pub enum Wait {
 pub(crate) struct Testimony<'a> {
     pub eras: &'a Eras,
     pub has_applied_fresh_block: bool,
-    pub run_file: Option<BlockId>,
+    pub run_file: Option<(Era, BlockId)>,
     /// Only the valid ones, once the reserve has answered.
     pub rows: Option<&'a Rows>,
 }
@@ -69,6 +71,7 @@ impl Testimony<'_> {
     ) -> Result<Result<Witness, Wait>, Error> {
         let opener = match (self.run_file, self.rows) {
             _ if self.eras.is_sealed() => return Ok(Err(Wait::Restart)),
+            (Some((era, _)), _) if era != self.eras.current() => return Ok(Err(Wait::LaterEra)),
             _ if self.has_applied_fresh_block => return Ok(Ok(Witness::FreshBlock)),
             (None, None) => return Ok(Err(Wait::Reserve)),
             (_, Some(rows)) if rows.era != self.eras.current() || rows.is_frozen => {
@@ -86,7 +89,7 @@ impl Testimony<'_> {
         let mut verdict = Ok(opener);
         let mut furthest = 0;
         for (witness, block) in
-            self.run_file.map(|it| (Witness::RunFile, it)).into_iter().chain(rows)
+            self.run_file.map(|(_, it)| (Witness::RunFile, it)).into_iter().chain(rows)
         {
             let height = block.height;
             match lineage.fit(block).await? {
@@ -165,6 +168,7 @@ impl fmt::Display for Wait {
                     "its era is sealed, until `harbormint recover` restarts the mint"
                 );
             }
+            Self::LaterEra => write!(f, "its run file is of an era that its data folder lacks"),
             Self::Era => {
                 write!(f, "the reserve says that the era of its data folder is not the open one")
             }

@@ -75,6 +75,11 @@ impl RunFile {
 
     /// The block that it names, if that is of `era`.
     pub(crate) fn read(&self, era: Era) -> Result<Option<BlockId>, Error> {
+        Ok(self.contents()?.and_then(|(its_era, block)| (its_era == era).then_some(block)))
+    }
+
+    /// The block that it names, and that block's era.
+    pub(crate) fn contents(&self) -> Result<Option<(Era, BlockId)>, Error> {
         let bytes = match &*self.0 {
             Medium::Tmpfs(file) => {
                 let mut bytes = vec![0; FILE_BYTES];
@@ -84,8 +89,7 @@ impl RunFile {
             }
             Medium::Process(bytes) => bytes.lock().clone(),
         };
-        let found = decode::<(Era, BlockId)>(&bytes).ok();
-        Ok(found.and_then(|(its_era, block)| (its_era == era).then_some(block)))
+        Ok(decode(&bytes).ok())
     }
 
     /// A failure must stop the guardian: a file that trails its answers would vouch for a backup.

@@ -13,7 +13,7 @@ use std::{
 };
 
 use harbormint_client::Issued;
-use harbormint_guardian::{Phase, Wait};
+use harbormint_guardian::{Phase, Wait, Witness};
 use harbormint_protocol::{EpochRules, GuardianId, Invite, OwnedNote, Query, Request};
 use harbormint_reserve::{Board, RowKeeper};
 use harbormint_testkit::local::{Local, Node};
@@ -297,6 +297,34 @@ fn a_loss_that_only_the_run_files_show_is_told_to_the_operators() {
         start(local, 3..4);
         restart(local, 0, 0..3, "");
         history.check(&member).await;
+    });
+}
+
+/// V9 and VA. No machine reboots, so the run files are the only witnesses of the new era.
+#[test]
+fn run_files_of_a_later_era_hold_back_backups_though_the_reserve_went_back_too() {
+    with_federation(4, async |local, member| {
+        let mut history = History::begin(&member).await;
+        stop(local, 0..4);
+        save(local, 0..4, "old");
+        start(local, 0..4);
+        restart(local, 0, 0..3, "");
+        history.extend(&member, 1).await;
+        local.settled_status().unwrap();
+        lose_gateway(local);
+
+        // The reserve goes back to just after the restart, and then to before it.
+        for table in ["guardian_rows", "eras"] {
+            stop(local, 0..4);
+            load(local, 0..4, "old");
+            change_reserve(local, &format!("DELETE FROM {table}"));
+            start(local, 0..4);
+            wait_at_gate(local, 0..4, |wait| match table {
+                "eras" => wait == Wait::LaterEra,
+                _ => matches!(wait, Wait::Block { witness: Witness::RunFile, .. }),
+            });
+            assert_closed(local, &member, 0..4, &history.spent).await;
+        }
     });
 }
 

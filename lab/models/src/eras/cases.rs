@@ -16,6 +16,8 @@ const RULES: Rules = Rules {
     approval_seals: false,
     seal_deletes_run: true,
     run_names_era: true,
+    later_run_holds_gate: true,
+    seal_keeps_later_run: true,
     gate_reads_era: true,
     signs_only_what_it_holds: true,
     may_sign_again: true,
@@ -23,6 +25,7 @@ const RULES: Rules = Rules {
     reserve_goes_back: false,
 };
 const NO_ARBITER: Rules = Rules { needs_countersignature: false, ..RULES };
+const UNHEEDED: Rules = Rules { later_run_holds_gate: false, ..RULES };
 const OLD_RESERVE: Rules = Rules { reserve_goes_back: true, ..RULES };
 
 #[rustfmt::skip]
@@ -31,14 +34,17 @@ const CASES: &[(&str, Rules, Check, Verdict)] = &[
     ("E2 the reserve and f go back", Rules { backups_max: F, ..OLD_RESERVE }, OneHistory, Holds),
     ("E3 the rules", RULES, Consent, Holds),
     ("E4 the rules", RULES, WayOut, Holds),
+    ("E5 the reserve and any number go back", OLD_RESERVE, RunFilesHold, Holds),
     ("V1 t signatures make an era", NO_ARBITER, WayOut, Fails),
     ("V2 t signatures seal an era", NO_ARBITER, Consent, Fails),
     ("V3 each operator seals alone", Rules { approval_seals: true, ..RULES }, Consent, Fails),
     ("V4 a seal keeps /run", Rules { seal_deletes_run: false, ..RULES }, OneHistory, Fails),
-    ("V5 /run names no era", Rules { run_names_era: false, ..RULES }, OneHistory, Fails),
+    ("V5 /run names no era", Rules { run_names_era: false, ..UNHEEDED }, OneHistory, Fails),
     ("V6 voided rows pass for none", Rules { gate_reads_era: false, ..RULES }, OneHistory, Fails),
     ("V7 sign the highest shown", Rules { signs_only_what_it_holds: false, ..RULES }, WayOut, Fails),
     ("V8 sign once in an era", Rules { may_sign_again: false, ..RULES }, WayOut, Fails),
+    ("V9 a later /run is none", Rules { reserve_goes_back: true, ..UNHEEDED }, RunFilesHold, Fails),
+    ("VA a seal ends it", Rules { seal_keeps_later_run: false, ..OLD_RESERVE }, RunFilesHold, Fails),
     ("L8 the reserve and more than f go back", OLD_RESERVE, OneHistory, Fails),
 ];
 

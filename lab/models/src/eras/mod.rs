@@ -57,7 +57,7 @@ struct State {
     resolved: Stages,
     /// The successors that have finalized a block.
     begun: Stages,
-    /// The old era has finalized a block after a restart was resolved.
+    /// The old era has finalized a block when it no longer may.
     revived: bool,
 }
 
@@ -69,6 +69,8 @@ const T: usize = N - F;
 enum Check {
     /// At most one successor finalizes blocks, and the old era none once a restart is resolved.
     OneHistory,
+    /// While no machine reboots, the old era finalizes no block once a successor has.
+    RunFilesHold,
     /// No guardian seals unless t operators wanted that at one moment.
     Consent,
     /// From every state, honest operators reopen the mint, with the cheats silent.
@@ -84,6 +86,8 @@ struct Rules {
     approval_seals: bool,
     seal_deletes_run: bool,
     run_names_era: bool,
+    later_run_holds_gate: bool,
+    seal_keeps_later_run: bool,
     gate_reads_era: bool,
     signs_only_what_it_holds: bool,
     may_sign_again: bool,
@@ -123,6 +127,7 @@ impl Model for Rules {
         match self.check {
             Check::OneHistory if state.revived => Some("the old era goes on beside its successor"),
             Check::OneHistory => (state.begun.0.count_ones() > 1).then_some("two successors run"),
+            Check::RunFilesHold => state.revived.then_some("the old era is back"),
             Check::Consent => {
                 let has_left = self.count(state, |it| it.stage != Stage::Old) > 0;
                 (has_left && !state.resolved.has(Stage::Sealed))

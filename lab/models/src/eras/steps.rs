@@ -26,7 +26,9 @@ impl Rules {
 
     pub fn faults(&self, state: &State, me: Guardian, out: Out<Guardian>) {
         out("is killed", None, Guardian { open: false, ..me });
-        out("reboots", None, Guardian { open: false, run: None, ..me });
+        if self.check != Check::RunFilesHold {
+            out("reboots", None, Guardian { open: false, run: None, ..me });
+        }
         if me.bad || self.count(state, |it| it.bad) + self.cheats < self.backups_max {
             let old = Guardian { open: false, bad: self.backups_max < N, ..me };
             for stage in [Old, Sealed].into_iter().filter(|stage| *stage < me.stage) {
@@ -40,9 +42,15 @@ impl Rules {
             let next = self.resolve(state, motion, self.cheats);
             next.inspect(|next| out("the reserve countersigns", Some(motion), *next));
         }
-        for era in [Old, WithoutX, WithX].into_iter().filter(|_| self.check == Check::OneHistory) {
+        for era in [Old, WithoutX, WithX]
+            .into_iter()
+            .filter(|_| matches!(self.check, Check::OneHistory | Check::RunFilesHold))
+        {
             if self.count(state, |it| it.open && it.stage == era) + self.cheats >= T {
                 let next = match era {
+                    Old if self.check == Check::RunFilesHold => {
+                        State { revived: state.begun.0 != 0, ..*state }
+                    }
                     Old => State {
                         revived: state.resolved.has(WithX) || state.resolved.has(WithoutX),
                         ..*state
@@ -118,7 +126,9 @@ impl Rules {
     }
 
     fn enter(&self, me: Guardian, stage: Stage) -> Guardian {
-        Guardian { stage, open: false, run: me.run.filter(|_| !self.seal_deletes_run), ..me }
+        let stays =
+            |era: &Stage| !self.seal_deletes_run || self.seal_keeps_later_run && *era != Old;
+        Guardian { stage, open: false, run: me.run.filter(stays), ..me }
     }
 
     fn fetch(&self, state: &State, me: Guardian) -> Guardian {
@@ -130,7 +140,9 @@ impl Rules {
         let by_reserve =
             state.reserve == me.stage || !self.gate_reads_era && state.reserve != Sealed;
         let can_vote = me.stage != Sealed && (me.stage != WithX || me.has_x);
-        if can_vote && (by_file || by_reserve) {
+        let is_held =
+            self.later_run_holds_gate && me.run.is_some_and(|era| era != Old && era != me.stage);
+        if can_vote && !is_held && (by_file || by_reserve) {
             Guardian { open: true, run: Some(me.stage), ..me }
         } else {
             me

@@ -2,7 +2,7 @@ use commonware_runtime::{Runner, deterministic};
 use harbormint_crypto::ed25519::Signature;
 use harbormint_disk::Quarantine;
 use harbormint_ordering::Cut;
-use harbormint_protocol::{Era, GuardianId};
+use harbormint_protocol::GuardianId;
 use harbormint_reserve::Row;
 
 use super::{Witness::*, *};
@@ -38,7 +38,12 @@ fn judge(height: u64, testimony: Testimony) -> Result<Witness, Wait> {
 
 fn heard(run_file: Option<(u64, u8)>, rows: Option<&Rows>) -> Testimony<'_> {
     static ERAS: std::sync::LazyLock<Eras> = std::sync::LazyLock::new(Eras::default);
-    Testimony { eras: &ERAS, has_applied_fresh_block: false, run_file: run_file.map(id), rows }
+    Testimony {
+        eras: &ERAS,
+        has_applied_fresh_block: false,
+        run_file: run_file.map(|at| (Era::FIRST, id(at))),
+        rows,
+    }
 }
 
 #[test]
