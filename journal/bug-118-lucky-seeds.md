@@ -35,7 +35,7 @@ Also tried for the copies: to stop each request's clock for the time that useful
 | ordering: `pruning_bounds_the_disk`, 3 of 6 | At one moment, the disk is under an eighth of what was ordered. | The median of 1,000 moments is. That the peak is too is expected to fail, and it may not be over by a section of 32 KiB. | The bound is 265 KB. Medians were 253 to 255, and peaks 279 to 284, on 16 seeds. |
 | `an_idle_federation…does_not_grow`, 1 of 9 | One moment against one 30 s before, plus 4,095 bytes. | The largest of a second against the largest of one 30 s before, with the same slack. | Each view adds a file of 4,096 bytes, and then deletes one. |
 | `a_leader_on_a_slow_link…`, 1 of 30 after the fix | On one seed, the lane is ordered and the leader keeps its term. | The same on eight seeds of eight, with the first batch 30 ms late, so that the lane is reported whole. With the last one late it is expected to fail (bug 65). | Jitter used to choose between the two cases. A leader that asks in two parts drowns in copies. |
-| `a_lone_batch_wakes_an_idle_leader`, 26 of 90 | Under 45 ms on one seed, with up to 1 ms of jitter. | Under 42 ms on four seeds with no jitter. With jitter, 45 ms is expected to fail. | 41.3 ms without, and 43.3 to 46.2 ms with jitter. It had failed in none of 16 runs before the gate at every start was built, and we did not find out why it now does. |
+| `a_lone_batch_wakes_an_idle_leader`, 26 of 90 | Under 45 ms on one seed, with up to 1 ms of jitter. | Under 42 ms on four seeds with no jitter. With jitter, 45 ms is expected to fail. | 41.3 ms without, and 43.3 to 46.2 ms with jitter. It had passed our first 16 runs, so we suspected the gate at every start. That was wrong: before the gate it fails on 24 of 90 seeds, and takes the same 41 ms without jitter. |
 | cheats: `alone::*`, two of them 1 of 6 | The attacker has done each trick after six rounds. | Members go on paying, as promptly, until it has, for 60 more at most. | |
 | `two_forgers…`, 2 of 6, and `copies_of_old_requests…`, 1 of 6 | They counted from guardian 0's position just after the deposits. | The same assertions. Every test starts once all guardians have applied the deposits. | 19 against 16 was the *honest* round's count, and no forgery. |
 | `a_session_that_has_earned_it…` and `replies_that_are_far_longer…`, 1 of 6 each | They went on at a receipt, which takes only t guardians. | The same assertions, after a wait for the last guardian. | Both causes are inferred. The second did not fail again in 70 seeds, even before the change. |
