@@ -9,7 +9,7 @@ The one followed it past the receipt and stayed halted, in 3 runs of 3. This is 
 
 **The cause.** Only finding the request ends a halt. Records are filed by tag, and a member's receipt comes without the summary that has the tag. So unless it was a redemption's, the ledger could never tell.
 
-**The test.** federation: `a_halt_for_a_members_receipt_ends_with_the_true_history` failed. `a_halt_for_a_members_receipt_stays_on_another_history` guards the other side.
+**The test.** federation: `a_halt_for_a_members_receipt_ends_with_a_restart` failed. `a_halt_for_a_members_receipt_stays_on_another_history` guards the other side.
 
 **What was tried.** A halted guardian searched its whole ledger for a record with the receipt's id and position. In the tester's case it then went live unaided, and a halt stayed on a ledger that had the request one place later.
 

@@ -352,7 +352,7 @@ fn a_halt_for_a_members_receipt_stays_on_another_history() {
 
 /// A member's receipt comes without its summary, so the ledger has no key to look it up by.
 #[test]
-fn a_halt_for_a_members_receipt_ends_with_the_true_history() {
+fn a_halt_for_a_members_receipt_ends_with_a_restart() {
     with_federation(4, async |local, member| {
         let notes = halt_one_and_start_on(local, &member, "right").await;
         restart(local, 0, 0..3, "--without 0");
