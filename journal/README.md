@@ -20,6 +20,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [rollbacks](rollbacks.md): an old disk that answered, and why the simulator did not mind.
 - [quarantine](quarantine.md): telling damage from another version, a failed read and a torn write, and deleting none but the last.
 - [lost-history](lost-history.md): an overdrawn keyset, and guardians that have all forgotten the same thing.
+- [the-gate](the-gate.md): why a start waits for a witness from outside its data folder.
+- [signed-restart](signed-restart.md): how t operators reopen a mint that stays closed.
 - [short-absences](short-absences.md): why a guardian that was away for five seconds stayed useless for five more.
 - [peer-network](peer-network.md): connections among guardians that heal by themselves, whatever strangers do.
 - [clocks](clocks.md): timers that no setting of the clock can stop.
@@ -34,6 +36,10 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [locked-notes](locked-notes.md): a payment that is final without a network.
 - [restore](restore.md): from the 12 words back to the money.
 - [what-wallets-know](what-wallets-know.md): noticing a restore, and saying no more than is known.
+- [restore-notices](restore-notices.md): noticing it with a question that is the same for all.
+- [locked-payments-in-a-restore](locked-payments-in-a-restore.md): finding them from the words alone.
+- [wallet-defaults](wallet-defaults.md): what the command-line wallet does unasked.
+- [web-wallet-steps](web-wallet-steps.md): versioned data and typed steps in the browser.
 - [linking](linking.md): what denominations and tags give away, and what hiding that costs.
 - [web-wallet](web-wallet.md): a second wallet, written from the documents alone.
 
@@ -48,6 +54,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 **Speed**
 
 - [measuring](measuring.md): how the benchmark keeps us from fooling ourselves.
+- [real-packets](real-packets.md): losing and queueing them in the benchmark.
+- [benchmark-runs](benchmark-runs.md): the runs up to the first release.
 - [earlier-runs](earlier-runs.md): what earlier versions measured, back to the first.
 - [ifma](ifma.md): curve arithmetic on eight points at once.
 - [pairings](pairings.md): the fixed cost of a batch.
@@ -62,6 +70,8 @@ An entry tells what was true when it was written, and its figures are of the cod
 
 - [history-checker](history-checker.md): judging a run from bytes and public keys.
 - [outside-checker](outside-checker.md): judging it again, with none of our code.
+- [promise-checks](promise-checks.md): the runs of the probe and that checker, up to the first release.
+- [rollback-review](rollback-review.md), [wallet-review](wallet-review.md): separate reviews on real processes.
 - [simulator](simulator.md): whole federations under seeded faults, and the bugs that they showed.
 - [mutants](mutants.md): planting bugs, to see whether the tests can fail.
 - [cheats](cheats.md): what cheating guardians achieved.
@@ -80,7 +90,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [5](bug-05-last-copy-deleted.md): one failed read, or another format, deletes the last copy.
 - [6](bug-06-missing-folders.md): missing logs, and missing votes, go unnoticed.
 - [7](bug-07-reserve-unsynced.md): the reserve signed a verdict that was not on its disk.
-- [8](bug-08-all-from-backups.md): after all are restored from backups, a note is spent twice. **Partly mended.**
+- [8](bug-08-all-from-backups.md): after all are restored from backups, a note is spent twice.
 - [9](bug-09-false-checkpoint.md): a guardian with the true history jumps to a false checkpoint.
 - [10](bug-10-status-says-open.md): `status` said that the mint was open while nothing was ordered.
 - [11](bug-11-audit-of-an-empty-account.md): the audit called an empty account fully backed.
@@ -92,7 +102,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [17](bug-17-surviving-bugs.md): four planted bugs passed every test.
 - [18](bug-18-walked-away.md): A payment that the member walked away from is made later.
 - [19](bug-19-failed-but-paid.md): "Failed" is shown for a payout that was made.
-- [20](bug-20-a-token-pays-once.md): One token pays two tills that share words. **Partly mended.**
+- [20](bug-20-a-token-pays-once.md): One token pays two tills that share words.
 - [21](bug-21-counted-twice.md): A restore counts a request in flight twice.
 - [22](bug-22-backup-shares-its-notes.md): A restored backup shares its notes with tokens that are still out.
 - [23](bug-23-unsynced-commit.md): After a kill, the wallet acts on a commit that is not on its disk.
@@ -102,7 +112,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [27](bug-27-redeeming-everything.md): Redeeming the whole balance pays fees and then fails.
 - [28](bug-28-replayed-page.md): A replayed page from the reserve hides a deposit from a restore.
 - [29](bug-29-one-gateway-blocks-a-join.md): One gateway blocks every join.
-- [30](bug-30-linking.md): The wallets' habits link issue and spend. **Partly mended.**
+- [30](bug-30-linking.md): The wallets' habits link issue and spend. Amounts remain, as a limit of the design.
 - [31](bug-31-smaller-untruths.md): Smaller untruths.
 - [32](bug-32-crowded-out-block.md): a leader kept two guardians from fetching a notarized block.
 - [33](bug-33-appeasing-censor.md): a leader censored everything for its whole term.
@@ -154,7 +164,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [79](bug-79-hashes-in-the-quarantine.md): a power cut during a joint repair leaves the chunk hashes where nobody looks.
 - [80](bug-80-quitter-and-lost-packet.md): while a cheat voted to quit, each lost packet cost a term.
 - [81](bug-81-backed-while-busy.md): the dashboard called a robbed mint "fully backed" for as long as it was busy.
-- [82](bug-82-free-transfers.md): anybody can fill the reserve's disk. **Open.**
+- [82](bug-82-free-transfers.md): anybody can fill the reserve's disk. Those who have money still can, unless the keeper charges a fee.
 - [83](bug-83-behind-a-receipt.md): queries that wait behind a shown receipt take memory that is not counted.
 - [84](bug-84-gateway-holds-most.md): a crowd that fills a guardian's memory throws out a gateway that brings requests.
 - [85](bug-85-leader-that-waited.md): a leader that waited for its open proposals lost its term.
@@ -172,19 +182,23 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [97](bug-97-silent-gateways-hide-a-restore.md): behind silent gateways, a wallet showed money that was gone, and paid with it.
 - [98](bug-98-panics-at-the-start.md): a guardian panicked at a port that was taken, or a folder that it could not write.
 - [99](bug-99-old-folder-with-a-rotten-log.md): an old folder with a rotten log was not noticed, and voted twice.
-- [100](bug-100-rotten-marks.md): rot in the marks of three guardians closes the mint for good. **Open.**
+- [100](bug-100-rotten-marks.md): rot in the marks of three guardians closes the mint for good.
 - [101](bug-101-parts-with-a-spent-note.md): a redemption in parts began with a note that the wallet had just found spent.
 - [102](bug-102-unchecked-token-in-the-browser.md): with no answer from the mint, the web wallet said that a worthless token could be claimed.
 - [103](bug-103-tab-outlives-its-wallet.md): a tab that outlived its wallet ran the next one with the old words.
 - [104](bug-104-silent-connection-to-the-reserve.md): one silent connection stopped a guardian's payouts until it was restarted.
 - [105](bug-105-late-chunks.md): on a slow link a guardian threw away every chunk that it was sent.
 - [106](bug-106-recovered-and-taken-again.md): a backup took offline a locked token that had been recovered.
-- [107](bug-107-bystanders.md): the guide's way back from a lost history closed the mint for good. **Partly mended.**
+- [107](bug-107-bystanders.md): the guide's way back from a lost history closed the mint for good.
 - [108](bug-108-ready-on-a-hung-volume.md): a guardian whose volume hung went on saying that it was ready.
-- [109](bug-109-a-halt-without-end.md): a halt for a member's receipt never ends. **Open.**
+- [109](bug-109-a-halt-without-end.md): a halt for a member's receipt never ends.
 - [110](bug-110-rotten-receipt.md): one flipped bit at the reserve made the audit report a shortfall that did not exist.
 - [111](bug-111-copies-after-a-thaw.md): guardians that thaw on slow links drown in copies, and the mint stays closed. **Open.**
 - [112](bug-112-sentinel-paid-first.md): the web wallet paid first with the note that it had asked about.
 - [113](bug-113-stakes-from-free-time.md): requests at a guardian with little free time wait up to a third longer. **Open.**
 - [114](bug-114-rotten-list-of-transfers.md): after one flipped bit at the reserve, a restore missed a deposit.
 - [115](bug-115-draft-without-a-salt.md): after an upgrade, the web wallet never finished a pending request.
+- [116](bug-116-old-reserve.md): a reserve that went back to a backup let money be deposited twice.
+- [118](bug-118-lucky-seeds.md): tests that passed by the luck of their seed.
+- [120](bug-120-full-disks.md): one unit filled every disk.
+- [122](bug-122-failed-unlink.md): a failed unlink counted as done.
