@@ -43,7 +43,7 @@ The probe's `two_tills` passes, as it did just before this fix.
 
 A separate review held two tills' requests for one token at a gateway, on real processes. With the program of `4fccf01` both were paid, and now one is.
 The scripted walk that first showed the bug, taught to read salts, now passes too: in 200 turns the second till never came to a tag of the first.
-It also found that the [outside checker](../tests/README.md) took every salted request for malformed, and so called true refusals broken promises. That reads them now, and its
+It also found that the [outside checker](../lab/blackbox/README.md) took every salted request for malformed, and so called true refusals broken promises. That reads them now, and its
 wallet strips a salt, changes one, and spends a note again under another. The mint takes none of those. That test failed before the checker was mended.
 
 ## Cost, and what is left

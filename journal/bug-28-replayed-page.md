@@ -17,7 +17,7 @@ older than that answer. `account` holds the member's balance to the same test. A
 
 ## The test
 
-`a_page_that_was_true_earlier_cannot_hide_a_deposit`, in the reserve's [`http.rs`](../crates/reserve/tests/http.rs). It fails when the comparison is taken out. The scripted case now passes.
+`a_page_that_was_true_earlier_cannot_hide_a_deposit`, in the reserve's [`http.rs`](../crates/reserve-server/tests/http.rs). It fails when the comparison is taken out. The scripted case now passes.
 
 ## Cost
 
