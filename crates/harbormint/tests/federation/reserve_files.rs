@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use harbormint_protocol::Amount;
 use harbormint_testkit::local::Node;
 
 use crate::harness::{PATIENCE, PROGRAM, with_federation};
@@ -17,6 +18,10 @@ const FILES: [&str; 3] = ["reserve.sqlite", "reserve.sqlite-wal", "commits"];
 fn a_reserve_that_has_lost_an_answer_does_not_start_and_deletes_nothing() {
     with_federation(4, async |local, member| {
         member.deposit(&[9]).await;
+        // Guardians write their rows at any time, and a commit that the kill cuts short may be lost.
+        // The last commit must be one that the reserve has answered from.
+        local.guardians().for_each(|guardian| local.kill(guardian).unwrap());
+        member.transfer(Amount(1)).await;
         local.kill(Node::Reserve).unwrap();
         let folder = local.layout().data(Node::Reserve);
         let contents = || FILES.map(|name| fs::read(folder.join(name)).ok());
