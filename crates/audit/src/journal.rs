@@ -54,7 +54,12 @@ impl Journal {
 
     /// Counts as unordered what has been paid for positions that the ledger has not reached.
     pub fn disown_payouts_after(&mut self, ledger_end: Position) {
-        let unknown = self.payouts.extract_if(.., |(position, _), _| *position > ledger_end);
+        self.disown_payouts(|position| position > ledger_end);
+    }
+
+    /// Counts as unordered what has been paid for positions that the ledger `lacks`.
+    pub fn disown_payouts(&mut self, lacks: impl Fn(Position) -> bool) {
+        let unknown = self.payouts.extract_if(.., |(position, _), _| lacks(*position));
         self.unordered += unknown.map(|(_, payout)| u128::from(payout.amount.0)).sum::<u128>();
     }
 

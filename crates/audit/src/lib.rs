@@ -17,7 +17,7 @@ use std::{ops::Range, time::Duration};
 use futures::Stream;
 use harbormint_checkpoint::Totals;
 use harbormint_ledger::Credit;
-use harbormint_protocol::{Federation, GuardianId, Position};
+use harbormint_protocol::{Eras, Federation, GuardianId, Position};
 use harbormint_reserve::HttpReserve;
 use reqwest::Client;
 use tokio::time::{Instant, sleep};
@@ -97,8 +97,19 @@ pub async fn audit(
     reserve: &HttpReserve,
     timeout: Duration,
 ) -> Result<Findings, Error> {
+    audit_in(&Eras::default(), federation, reserve, timeout).await
+}
+
+/// [`audit`], for a caller that has verified the mint's `eras`. A payout that a restart has written
+/// off then cannot pass for one that the reserve has lost, and must make again.
+pub async fn audit_in(
+    eras: &Eras,
+    federation: &Federation,
+    reserve: &HttpReserve,
+    timeout: Duration,
+) -> Result<Findings, Error> {
     let http = guardians::client(federation, timeout)?;
-    decide(&mut Network { federation, reserve, http }, federation, timeout).await
+    decide(&mut Network { eras, federation, reserve, http }, federation, timeout).await
 }
 
 /// Those whom an audit hears. Each answer is verified, and no older than the call.
@@ -111,6 +122,7 @@ trait Sources {
 }
 
 struct Network<'a> {
+    eras: &'a Eras,
     federation: &'a Federation,
     reserve: &'a HttpReserve,
     http: Client,
@@ -118,7 +130,9 @@ struct Network<'a> {
 
 impl Sources for Network<'_> {
     async fn read_on(&mut self, journal: &mut Journal) -> Result<(), Error> {
-        journal.read_on(self.federation, self.reserve).await
+        journal.read_on(self.federation, self.reserve).await?;
+        journal.disown_payouts(|position| self.eras.skips(position));
+        Ok(())
     }
 
     async fn ask(&mut self) -> Result<Vec<Answer>, Error> {

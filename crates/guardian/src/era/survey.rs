@@ -40,7 +40,8 @@ pub enum Objection {
     #[error(
         "no ledger reaches the reserve's rows: block {secured} is final, and the longest ledger ends \
          at block {longest}. A restart from there would let spent notes be spent again. Find a data \
-         folder that holds the missing blocks, and start its guardian on a copy of it"
+         folder that holds the missing blocks, and start its guardian on a copy of it. Keep every \
+         `damaged-*` folder: it may hold them, although this program cannot read them from there"
     )]
     HistoryGone { secured: u64, longest: u64 },
     #[error("this era is not sealed yet")]

@@ -20,7 +20,7 @@ use harbormint_testkit::local::{Local, Node};
 use tokio::{task::JoinHandle, time::sleep};
 
 use crate::{
-    backups::{GATEWAY, change_reserve, empty, log, lose_gateway},
+    backups::{GATEWAY, change_reserve, copy, empty, log, lose_gateway},
     gate::{assert_closed, load, reboot, save, secure, start, stop, wait_at_gate},
     harness::{Member, PATIENCE, PROGRAM, guardian, issued, payout, with_federation, with_rules},
     shell::{Shell, wait_until},
@@ -325,6 +325,40 @@ fn run_files_of_a_later_era_hold_back_backups_though_the_reserve_went_back_too()
             });
             assert_closed(local, &member, 0..4, &history.spent).await;
         }
+    });
+}
+
+/// The reserve that turns up has a payout of the lost history, and lacks one of the new era.
+#[test]
+fn a_payout_that_was_written_off_hides_no_shortfall_from_an_adoption() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3, 4]).await;
+        let reserve = local.layout().data(Node::Reserve);
+        let swap_reserve = |local: &mut Local, away: &str, back: &str| {
+            local.kill(Node::Reserve).unwrap();
+            std::fs::rename(&reserve, reserve.with_extension(away)).unwrap();
+            copy(reserve.with_extension(back), reserve.clone());
+            local.start_all().unwrap();
+        };
+        stop(local, 0..4);
+        save(local, 0..4, "old");
+        swap_reserve(local, "old", "old");
+        member.accepted(&member.draft(&[]).paying(payout(16)).spend(&notes[1..])).await;
+        local.settled_status().unwrap();
+
+        lose_gateway(local);
+        stop(local, 0..4);
+        load(local, 0..4, "old");
+        reboot(local, 0..4);
+        swap_reserve(local, "true", "old");
+        restart(local, 0, 0..3, "--accept-loss");
+        member.accepted(&member.draft(&[]).paying(payout(8)).spend(&notes[..1])).await;
+        local.settled_status().unwrap();
+
+        // It holds 8, and must cover a note of 16 and pay the 8 again.
+        swap_reserve(local, "new", "true");
+        let said = insist(local, 0, "adopt", "at the reserve lacks").unwrap_err();
+        assert!(said.contains("lacks 16,"), "{said}");
     });
 }
 

@@ -74,7 +74,7 @@ fn the_mint_serves_after_a_flip_in_the_newest_checkpoint_or_in_a_segments_chunk_
 }
 
 #[test]
-fn a_flip_in_every_copy_of_the_ledger_is_named_with_the_way_out_and_the_files_are_kept() {
+fn a_flip_in_every_copy_of_the_ledger_is_named_and_the_files_are_kept() {
     play(7, SHORT_EPOCHS, |stage| {
         stage.pass_epochs(0, 2);
         // Only the log has this.
