@@ -61,5 +61,5 @@ pub const TOKEN_NOTES_MAX: usize = 4096;
 /// An invite, token or address as text. The largest token has about 583,000 characters.
 pub const TEXT_CHARS_MAX: usize = 1 << 20;
 
-/// Text in which a code is looked for. It has room for the longest, wrapped and in a letter.
+/// Text in which a code is looked for. It has room for the largest token, wrapped and in a letter.
 pub const PASTED_BYTES_MAX: usize = 1 << 20;

@@ -25,5 +25,5 @@ fn the_longest_text_is_read_and_a_longer_one_is_not_cut_to_fit() {
     assert_eq!(text.len(), TEXT_CHARS_MAX);
     assert!(text.parse() == Ok(code));
     let longer = (text + "q").parse::<GuardianCode>();
-    assert_eq!(longer.err(), Some(TextError::Mistyped(TextKind::GuardianCode)));
+    assert_eq!(longer.err(), Some(TextError::TooLong));
 }

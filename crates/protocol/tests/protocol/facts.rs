@@ -107,7 +107,8 @@ fn people_are_shown_the_numbers_that_travel() {
     assert_eq!([Rejection::ForgedNote.code(), Conflict::TagUsed.code()], [111, 202]);
     assert_eq!(
         "hmaddr1".parse::<Invite>().unwrap_err().to_string(),
-        "this is not an invite code, which would begin with \"hminvite1\""
+        "this is the address of an account at the reserve, and not an invite code, \
+         which would begin with \"hminvite1\""
     );
     assert_eq!(
         "hminvite1".parse::<Invite>().unwrap_err().to_string(),
