@@ -71,6 +71,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [history-checker](history-checker.md): judging a run from bytes and public keys.
 - [outside-checker](outside-checker.md): judging it again, with none of our code.
 - [promise-checks](promise-checks.md): the runs of the probe and that checker, up to the first release.
+- [upgrade-fixtures-and-probe-runs](upgrade-fixtures-and-probe-runs.md): opening released data, and the probe's runs since.
 - [rollback-review](rollback-review.md), [wallet-review](wallet-review.md): separate reviews on real processes.
 - [simulator](simulator.md): whole federations under seeded faults, and the bugs that they showed.
 - [mutants](mutants.md): planting bugs, to see whether the tests can fail.

@@ -50,3 +50,12 @@ Also tried for the copies: to stop each request's clock for the time that useful
 - Four cases are expected to fail: a lane that is reported in two parts ([65](bug-65-hindered-repair.md)), little free time ([113](bug-113-stakes-from-free-time.md)), a lone batch with jitter, and the peak of a pruned disk.
   We had first given them quantiles and wider limits. A separate review found that less strict, so the old limits are back.
 - `leaders::one_that_paces_itself_just_under_the_timeout` allows eight rounds of payments. On 40 seeds the leader was replaced after three to eight. It failed on 1 seed of 15, and on 2 of 40 without the fix for long round trips. Its limit is unchanged.
+
+## Two tests on real processes that a kill could mislead
+
+Each failed once in a whole run on a busy machine. Both damaged the newest write after a kill, and expected it to be treated as
+saved data. But the kill can fall inside that write, and then nothing has relied on it.
+
+- `reserve_files::` now ends the reserve's log with an answered commit. A separate review found it as strict.
+- `quarantine::rotten_contents_are_kept_and_counted` now damages a section of votes that the watermark names. The log of the
+  failed run shows that the page was repaired from its spare. The assertions are the same.

@@ -137,7 +137,8 @@ fn assert_moved_aside(stage: &mut Stage, kind: &str, offset: u64) {
     stage.settle(3);
     stage.kill(&[3]);
     let data = stage.data(3);
-    let files = folder::files(&data.join(kind));
+    let mut files = folder::files(&data.join(kind));
+    files.retain(|file| kind != "ordering-votes" || holds_a_sent_vote(&data, file));
     let file = files.iter().max_by_key(|file| fs::metadata(file).unwrap().len()).unwrap();
     folder::rot(file, offset, 1);
     let rotten = fs::read(file).unwrap();
@@ -145,6 +146,14 @@ fn assert_moved_aside(stage: &mut Stage, kind: &str, offset: u64) {
     assert!(holds(&data, kind, &rotten), "{file:?} was not kept");
     let name = file.strip_prefix(&data).unwrap().display();
     assert!(stage.log(3).contains(&format!("copy=damaged-{name}")));
+}
+
+/// A kill during a section's first fsync leaves it out of the watermark. No vote in it has been sent,
+/// so it is an unfinished write, of which no copy is kept.
+fn holds_a_sent_vote(data: &Path, section: &Path) -> bool {
+    let view = u64::from_str_radix(section.file_name().unwrap().to_str().unwrap(), 16).unwrap();
+    let watermark = fs::read(data.join("ordering-synced").join(hex::encode("votes"))).unwrap();
+    watermark.windows(16).any(|entry| entry[..8] == view.to_le_bytes() && entry[8..] != [0; 8])
 }
 
 fn holds(data: &Path, kind: &str, bytes: &[u8]) -> bool {
