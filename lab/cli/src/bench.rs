@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use harbormint_testkit::{
     bench::{
         Hosts, Machine, Packets, Part, Report, Results, Run, Seed, Setup, Workload, claim_rights,
-        highest_rate,
+        highest_rate, is_first_release,
     },
     local::{Ports, companion},
 };
@@ -272,8 +272,10 @@ impl Command {
             some => some.iter().copied().collect(),
         };
         let lab = env::current_exe()?;
+        let program = self.program.clone().map_or_else(|| companion(&lab, "harbormint"), Ok)?;
         let machine = Machine {
-            program: self.program.clone().map_or_else(|| companion(&lab, "harbormint"), Ok)?,
+            is_first_release: is_first_release(&program)?,
+            program,
             lab,
             hosts,
             ports,

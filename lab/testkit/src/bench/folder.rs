@@ -22,7 +22,7 @@ pub struct Folder(PathBuf);
 
 impl Folder {
     pub fn of(setup: &Setup, machine: &Machine, dealt: &Dealt) -> Result<Self> {
-        let contents = serde_json::to_vec(&(setup, &machine.parts))?;
+        let contents = serde_json::to_vec(&(setup, &machine.parts, machine.is_first_release))?;
         let name = hash("harbormint/1/bench-folder", &(contents, dealt.federation.fingerprint()));
         Ok(Self(machine.work_dir.join(format!("harbormint-bench-{name:.12}"))))
     }

@@ -16,6 +16,7 @@
 #![expect(clippy::disallowed_methods, reason = "the machines of a run agree on time by wall clock")]
 
 mod clock;
+mod first_release;
 mod folder;
 mod limits;
 mod links;
@@ -34,6 +35,7 @@ mod tls;
 mod watch;
 mod workload;
 
+pub use first_release::is_first_release;
 pub use harbormint_wan::claim_rights;
 pub use links::Packets;
 pub use report::Report;

@@ -18,6 +18,7 @@ use harbormint_transport::descriptors_max;
 use super::{
     Machine, Part, Results, Setup,
     clock::Clock,
+    first_release,
     folder::Folder,
     limits::LEAD_IN,
     load::{Generator, Surroundings},
@@ -27,7 +28,7 @@ use super::{
     servers::Servers,
     watch::Watch,
 };
-use crate::local::{Local, write_keys};
+use crate::local::{Local, Node, write_keys};
 
 /// A run whose data is on disk, ready to be played.
 pub struct Run {
@@ -57,6 +58,9 @@ impl Run {
             write_keys(&folder.layout(), &dealt)?;
             let guardians: Vec<_> = machine.parts.iter().filter_map(Part::guardian).collect();
             prepare::initialize_guardians(&setup, &dealt, outstanding, &guardians, &folder)?;
+            for guardian in guardians.into_iter().filter(|_| machine.is_first_release) {
+                first_release::rewrite_folder(&folder.layout().data(Node::Guardian(guardian)))?;
+            }
             for generator in machine.parts.iter().filter_map(Part::generator) {
                 let plan = Plan::new(&setup, generator);
                 let workshop = Workshop { plan, dealt: &dealt, outputs: &outputs };

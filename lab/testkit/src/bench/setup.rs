@@ -42,6 +42,8 @@ pub struct Hosts {
 pub struct Machine {
     /// The `harbormint` binary.
     pub program: PathBuf,
+    /// Whether that [is the first release](super::is_first_release).
+    pub is_first_release: bool,
     /// The `harbormint-lab` binary, which plays the guardians that cheat.
     pub lab: PathBuf,
     /// Where all servers are.
@@ -108,6 +110,9 @@ impl Setup {
             "`loss_percent`, `link_mbit_s` and `lossy` are imitated only on one machine: \
              leave out --parts, or give the machines such a network and pass --real-network"
         );
+        if machine.is_first_release {
+            super::first_release::check(&self.workload)?;
+        }
         let guardians = self.workload.guardians;
         ensure!(hosts.guardians.len() == guardians, "the workload has {guardians} guardians");
         let gateways = 1..=GATEWAYS_MAX;

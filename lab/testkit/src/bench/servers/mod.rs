@@ -18,6 +18,7 @@ use self::{floods::Floods, processes::Processes};
 use super::{
     Machine, Packets, Part, Setup,
     clock::Clock,
+    first_release,
     folder::Folder,
     limits::{CLOSING_S, FAULT_TICK, HEALING_S, LEAD_IN, POLL_INTERVAL, STARTUP_S},
     links::{End, Links, Site},
@@ -103,6 +104,9 @@ impl<'a> Servers<'a> {
         }
         let threads = threads_each(guardians)?.to_string();
         for node in servers.processes.nodes() {
+            if machine.is_first_release {
+                first_release::drop_new_flags(&mut servers.processes.local, node);
+            }
             if node != Node::Reserve {
                 servers
                     .processes
