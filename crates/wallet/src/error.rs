@@ -58,6 +58,12 @@ pub enum Error {
          must reach the mint once before it can pay"
     )]
     StaleCopy,
+    #[error(
+        "these files are a copy of the wallet in {}. Use that one, or `restore` this one, which \
+         moves the money here and takes back the unclaimed tokens that were made there since",
+        .0.display()
+    )]
+    CopyOf(std::path::PathBuf),
     #[error("the token or address is from another mint")]
     OtherMint,
     #[error("this wallet has had notes of this token before, and cannot receive them again")]
@@ -130,7 +136,7 @@ impl Error {
             Self::Paused => harbormint_client::Error::PAUSED,
             Self::ChangeUnfinished { .. } => 724,
             Self::Stopped => 725,
-            Self::StaleCopy => 727,
+            Self::StaleCopy | Self::CopyOf(_) => 727,
             Self::Gateway(_) | Self::Proxy(_) | Self::NoRoute(_) => 728,
         }
     }

@@ -1,6 +1,10 @@
 //! The wallet, and all that it can do without a network.
 
-use std::{collections::BTreeSet, path::Path, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use harbormint_crypto::bls;
 use harbormint_protocol::{
@@ -130,6 +134,12 @@ impl Wallet {
     /// away since, so the wallet pays nobody until [`Self::restore`] has reissued them.
     pub fn is_copy(&self) -> Result<bool, Error> {
         Ok(self.store.is_marked_copy()? || !self.store.is_anchored()?)
+    }
+
+    /// The folder on this machine that these files are a copy of, if it still holds a wallet. A
+    /// restore here would empty that one, and take back the tokens that it has made since.
+    pub fn original(&self) -> Result<Option<PathBuf>, Error> {
+        if self.is_copy()? { self.store.original() } else { Ok(None) }
     }
 
     /// What it holds, as far as it knows.

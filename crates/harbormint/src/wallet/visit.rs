@@ -84,6 +84,12 @@ impl Visit<'_> {
 
     /// What it leaves unfinished shows in the balance, and pays nobody.
     async fn update_copy(&mut self) -> Result<(), Error> {
+        // Nobody can be asked, and the original may be in use.
+        if self.audience != Audience::Person
+            && let Some(original) = self.wallet.original()?
+        {
+            return Err(Error::CopyOf(original));
+        }
         self.audience.agree(Some(Proposal::updating_copy(&self.wallet))).await?;
         let progress = self.wallet.restore(&self.network, &[]).await?;
         self.news.was_copy = true;

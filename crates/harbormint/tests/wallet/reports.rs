@@ -109,7 +109,15 @@ fn a_backup_that_is_put_back_is_brought_up_to_date_before_it_pays() {
     // To look at it shows nothing false, and takes nothing from the original.
     assert_eq!(backup.succeeds("balance")["balance"]["spendable"], 0);
     assert!(backup.succeeds("account")["amount"].is_null());
+    // Nor does a script's `check` or payment, while the original is there.
+    for command in ["check", "send 200"] {
+        let error = &backup.exits(1, command)["error"];
+        assert_eq!(error["code"], 727);
+        assert!(error["message"].as_str().unwrap().contains("`restore`"), "{error}");
+    }
     assert_eq!(alice.succeeds("check")["balance"]["spendable"], 800);
+
+    std::fs::remove_dir_all(&alice.0).unwrap();
     let checked = backup.succeeds("check");
     assert_eq!(json!([checked["balance"]["spendable"], checked["was_copy"]]), json!([800, true]));
     bob.succeeds(&format!("receive {}", backup.token("send 200")));
@@ -161,6 +169,7 @@ fn a_copy_takes_no_locked_token_for_a_payment_and_one_that_it_recovers_has_not_f
     let locked = alice.token(&format!("lock 16 --to {payee}"));
     assert_eq!(copy.exits(1, &format!("receive --offline {locked}"))["error"]["code"], 718);
 
+    copy.succeeds("restore");
     copy.succeeds(&format!("recover {locked}"));
     assert_eq!(shop.exits(3, &format!("receive {locked} --timeout 600"))["error"]["code"], 726);
     let said = shop.says("history");

@@ -6,7 +6,9 @@ mod notes;
 
 use std::{
     cell::Cell,
+    ffi::OsString,
     fs::{self, DirBuilder, File, Permissions, TryLockError},
+    os::unix::ffi::OsStringExt,
     os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
 };
@@ -207,7 +209,18 @@ impl Store {
     /// From now on no earlier copy of the files passes for these, once [`Self::remove_old_anchors`] has run.
     pub fn anchor_anew(&self) -> Result<(), Error> {
         let anchor = Anchor::create(&self.folder)?;
+        let home = fs::canonicalize(&self.folder)?.into_os_string().into_vec();
+        self.write("UPDATE wallet SET home = ? WHERE NOT is_copy", [home])?;
         Ok(self.write("REPLACE INTO anchor VALUES (0, ?)", [encode(&anchor)])?)
+    }
+
+    /// The other folder that these files were last used in, if it still holds a wallet.
+    pub fn original(&self) -> Result<Option<PathBuf>, Error> {
+        let home: Option<Vec<u8>> =
+            self.connection.query_row("SELECT home FROM wallet", (), |row| row.get(0))?;
+        let here = fs::canonicalize(&self.folder)?;
+        let home = home.map(|bytes| PathBuf::from(OsString::from_vec(bytes)));
+        Ok(home.filter(|home| *home != here && home.join(FILE).exists()))
     }
 
     /// Outside a transaction only. If it fails, the next opening tries again.

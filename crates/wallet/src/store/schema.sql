@@ -12,6 +12,8 @@ CREATE TABLE wallet (
     is_backed_up INTEGER NOT NULL DEFAULT 0,
     -- The files were found to be a copy, and no restore has begun since.
     is_copy INTEGER NOT NULL DEFAULT 0,
+    -- The folder in which the last operation began, unless that was in a copy.
+    home BLOB,
     notices_read INTEGER NOT NULL DEFAULT 0,
     suspicion BLOB NOT NULL DEFAULT x'00'
 ) STRICT;
