@@ -44,6 +44,7 @@ impl Local {
         charter.check()?;
         ports.assign(&mut charter);
         amend(&mut charter);
+        charter.check()?;
 
         let federation = hold_ceremony(program, &layout, &ports, &charter, files)?;
         fs::rename(federation, layout.federation())?;
@@ -98,6 +99,7 @@ fn charter(guardians: Vec<PublicKey>, reserve: PublicKey) -> Charter {
         reserve: ReserveInfo { identity: reserve, url: String::new() },
         epochs: EpochRules::default(),
         note_fee: NoteFee::default(),
+        unit: None,
     }
 }
 

@@ -39,6 +39,9 @@ pub struct Command {
     // on to try a wallet under a fee. See journal/fees-and-audit.md.
     #[arg(long, value_name = "AMOUNT", value_parser = clap::value_parser!(u64).range(..=NOTE_FEE_MAX))]
     note_fee: Option<u64>,
+
+    #[command(flatten)]
+    unit: crate::unit::UnitOptions,
 }
 
 const GUARDIANS_DEFAULT: usize = 7;
@@ -69,6 +72,10 @@ impl Command {
                 self.note_fee.is_none_or(|wanted| wanted == fee.0),
                 "the federation in {folder} has a fee of {fee}: choose another --folder"
             );
+            ensure!(
+                self.unit.unit().is_none() || self.unit.unit() == local.federation().charter().unit,
+                "the federation in {folder} has another unit: choose another --folder"
+            );
             println!("Carrying on with the {n} guardians in {folder}.");
             return Ok(local);
         }
@@ -76,7 +83,9 @@ impl Command {
         println!("Holding the ceremony for {n} guardians in {folder}.");
         let ports = self.first_port.map_or_else(Ports::any, Ports::at)?;
         let note_fee = NoteFee(Amount(self.note_fee.unwrap_or_default()));
-        Local::found(&program, layout, ports, n, |charter| charter.note_fee = note_fee)
+        Local::found(&program, layout, ports, n, |charter| {
+            (charter.note_fee, charter.unit) = (note_fee, self.unit.unit());
+        })
     }
 }
 

@@ -12,6 +12,7 @@ mod reserve;
 mod setup;
 mod show_receipt;
 mod status;
+mod unit;
 mod wallet;
 mod web_wallet;
 

@@ -7,11 +7,12 @@ use harbormint_crypto::{Committee, byte_array, ed25519};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Digest, Keyset, KeysetId, KeysetSpec, NoteFee, hash,
+    Account, Digest, Keyset, KeysetId, KeysetSpec, NoteFee, Unit, hash,
     limits::{
         EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX, NOTE_FEE_MAX,
         SEGMENT_ENTRIES_MAX,
     },
+    unit::{self, CODE_LEN_MAX, DECIMALS_MAX},
 };
 
 /// A federation file that has been checked. Its serde form is the file.
@@ -34,7 +35,7 @@ byte_array! {
 }
 
 /// What the guardians agree on before the ceremony makes their keys.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Charter {
     /// What members call the mint.
@@ -47,6 +48,10 @@ pub struct Charter {
     pub epochs: EpochRules,
     /// What each new note costs.
     pub note_fee: NoteFee,
+    /// What amounts are counted in. Without one, they are plain whole numbers.
+    #[borsh(serialize_with = "unit::encode_if_some")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unit: Option<Unit>,
 }
 
 /// One guardian, as the public knows it.
@@ -125,6 +130,10 @@ pub enum FederationError {
     Epochs,
     #[error("the fee for a note may be at most {NOTE_FEE_MAX}")]
     Fee,
+    #[error(
+        "a unit is 1 to {CODE_LEN_MAX} letters, such as EUR, with at most {DECIMALS_MAX} decimals"
+    )]
+    Unit,
     #[error("the file is for protocol version {0}, and this program speaks version {VERSION}")]
     Version(u32),
 }
@@ -250,6 +259,9 @@ impl Charter {
         if self.note_fee.0.0 > NOTE_FEE_MAX {
             return Err(FederationError::Fee);
         }
+        if self.unit.as_ref().is_some_and(|unit| !unit.is_valid()) {
+            return Err(FederationError::Unit);
+        }
         let EpochRules { blocks_max, batch_bytes_max, segment_entries_min } = self.epochs;
         let is_workable = blocks_max > 0
             && (1..=EPOCH_BATCH_BYTES_MAX).contains(&batch_bytes_max)
@@ -334,7 +346,7 @@ impl TryFrom<File> for Federation {
     type Error = FederationError;
 
     fn try_from(file: File) -> Result<Self, FederationError> {
-        let Charter { name, guardians, reserve, epochs, note_fee } = &file.charter;
+        let Charter { name, guardians, reserve, epochs, note_fee, unit } = &file.charter;
         file.charter.check()?;
         let keysets: Option<Vec<_>> =
             file.keysets.iter().map(|spec| Keyset::decode(spec, guardians.len())).collect();
@@ -347,8 +359,11 @@ impl TryFrom<File> for Federation {
 
         let roster: Vec<_> = guardians.iter().map(|g| (&g.name, g.identity)).collect();
         let constitution = (name, roster, reserve.identity, epochs, note_fee, &file.keysets[..1]);
-        let id = FederationId(hash("harbormint/1/federation", &constitution).0);
-        Ok(Self { id, file, keysets })
+        let id = match unit {
+            None => hash("harbormint/1/federation", &constitution),
+            Some(unit) => hash("harbormint/1/federation", &(constitution, unit)),
+        };
+        Ok(Self { id: FederationId(id.0), file, keysets })
     }
 }
 

@@ -104,6 +104,7 @@ impl Dealt {
             reserve: ReserveInfo { identity: reserve.public(), url: String::new() },
             epochs: EpochRules::default(),
             note_fee: NoteFee::default(),
+            unit: None,
         };
         describe(&mut charter);
         charter.check()?;

@@ -17,7 +17,7 @@ use harbormint_runtime as runtime;
 use harbormint_transport::address::every_interface;
 
 use super::{FederationFile, Identity, protect, roster};
-use crate::files;
+use crate::{files, unit::UnitOptions};
 
 /// No fee suits every mint. `journal/fees-and-audit.md` and `journal/bug-30-linking.md` have the figures.
 const CHOOSE_A_FEE: &str = "agree on a fee with the other operators, and give it as --note-fee. \
@@ -38,9 +38,12 @@ pub struct Founder {
     #[arg(long, value_name = "KEY,URL", value_parser = parse_reserve, requires = "codes")]
     reserve: Option<ReserveInfo>,
 
-    /// What a member pays for each new note, or 0. All must give the same, and it can never change.
+    /// What a member pays for each new note, in the smallest amounts, or 0. All must give the same, and it can never change.
     #[arg(long, value_name = "AMOUNT", requires = "codes")]
     note_fee: Option<u64>,
+
+    #[command(flatten)]
+    unit: UnitOptions,
 
     /// The others have finished with this fingerprint: keep the keys that were saved for it.
     // Gain: a founder that was cut short at the last step keeps its keys, and the others need not
@@ -162,7 +165,8 @@ impl Founder {
         };
         let (guardians, epochs) = (roster::from_codes(&self.codes)?, EpochRules::default());
         let note_fee = NoteFee(Amount(self.note_fee.context(CHOOSE_A_FEE)?));
-        let charter = Charter { name, guardians, reserve, epochs, note_fee };
+        let charter =
+            Charter { name, guardians, reserve, epochs, note_fee, unit: self.unit.unit() };
         charter.check()?;
         files::write_json(&self.charter, &charter)?;
         Ok(charter)

@@ -60,8 +60,9 @@ fn the_id_survives_a_move_and_the_fingerprint_does_not() {
     assert_eq!(moved.id(), id);
     assert_ne!(moved.fingerprint(), fingerprint);
 
-    let changes: [fn(&mut Value); 5] = [
+    let changes: [fn(&mut Value); 6] = [
         |file| file["charter"]["name"] = json!("new"),
+        |file| file["charter"]["unit"] = json!({ "code": "EUR", "decimals": 2 }),
         |file| file["charter"]["note_fee"] = json!(1),
         |file| file["charter"]["epochs"]["blocks_max"] = json!(7),
         |file| file["charter"]["reserve"]["identity"] = json!("00".repeat(32)),
@@ -86,8 +87,11 @@ fn the_id_survives_a_new_keyset_and_the_fingerprint_does_not() {
 
 #[test]
 fn an_unsound_file_is_refused() {
-    let changes: [fn(&mut Value); 9] = [
+    let changes: [fn(&mut Value); 12] = [
         |file| file["version"] = json!(2),
+        |file| file["charter"]["unit"] = json!({ "code": "", "decimals": 2 }),
+        |file| file["charter"]["unit"] = json!({ "code": "<b>", "decimals": 2 }),
+        |file| file["charter"]["unit"] = json!({ "code": "EUR", "decimals": 10 }),
         |file| file["charter"]["note_fee"] = json!(limits::NOTE_FEE_MAX + 1),
         |file| file["surprise"] = json!(1),
         |file| list(file, "/charter/guardians").swap(0, 1),

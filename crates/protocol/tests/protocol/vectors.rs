@@ -64,7 +64,7 @@ impl Vectors {
 fn vectors() -> Vec<String> {
     let (mint, mut out) = (mint(), Vectors::default());
     let federation = mint.federation();
-    out.bytes("federation.charter", federation.charter().clone());
+    out.text("federation.charter", hex::encode(encode(federation.charter())));
     out.bytes(
         "federation.mint_key_3",
         federation.active_keyset().mint_key(denomination(3)).encode(),
@@ -323,6 +323,7 @@ fn mint() -> Mint {
         reserve: ReserveInfo { identity: reserve.public(), url: "http://reserve".into() },
         epochs: EpochRules { blocks_max: 10, batch_bytes_max: 20_000_000, segment_entries_min: 30 },
         note_fee: NoteFee(Amount(1)),
+        unit: None,
     };
     let keys = |(identity, held)| GuardianKeys { identity, shares: [(keyset.id(), held)].into() };
     let guardians = identities.into_iter().zip(shares).map(keys).collect();
