@@ -63,6 +63,6 @@ Neither ledger entry 7 nor section 2 of the trailer was needed. Replacing a guar
 - If no ledger reaches the rows, the mint stays closed. With six disks lost under load, the survivor may be a block short.
 - A separate review flipped one bit in the log of all seven, each at another place. All moved their whole logs aside, and `recover` refused. The cure would be to serve the sound records of quarantined logs.
 - A guardian that was catching up may hold blocks that it cannot prove, since its certificate is for a later one. Operators then need `--without`, and lose those blocks, which lie beyond the rows.
-- Statements carry no era. After a loss, an honest guardian's old statement can make a proof against it.
+- A cheat that [names a false era](eras-in-statements.md) escapes some proofs.
 - Peers keep each other's newest vote unchecked. One that a late guardian sends from the old era can hide its later votes of that kind from the probe. Its milestones still show an old folder, once they are higher.
 - The list of eras must fit one message of 64 KiB between guardians: about 60 restarts with seven, and 18 with 31.

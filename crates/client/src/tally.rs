@@ -101,5 +101,7 @@ fn judge(said: &Said, truth: &Outcome, world: &mut World) {
     if !fits {
         let (lie, truth) = (said.attested.clone(), truth.clone());
         world.convict(Proof::FalseOutcome { lie, truth }, said.at);
+        // No proof holds if it has named another era, but its word is no better for that.
+        world.evidence.ban(said.guardian(), world.now);
     }
 }

@@ -31,10 +31,11 @@ pub(crate) async fn block<E: Runtime>(
     block: &Block<Checked>,
 ) -> Result<(), Error> {
     let (since, _queued) = (guardian.context.current(), guardian.metrics.enqueue(Stage::Apply));
+    let era = guardian.eras.number_at(block.anchor.height()) as u32;
     let era_start = guardian.eras.start_at(block.anchor.height());
     if guardian.monitor.read(|status| status.mark.position) < era_start {
         let mut state = guardian.state.write().await;
-        state.books.skip_to(era_start);
+        state.books.skip_to(era_start, era);
         guardian.show_books(&state.books);
     }
     let (mut awaited, mut batches) = (Vec::new(), block.batches.iter().peekable());
@@ -49,7 +50,7 @@ pub(crate) async fn block<E: Runtime>(
                 guardian.metrics.void_batches.inc();
             }
         }
-        let decisions = decide(guardian, &stretch.entries).await?;
+        let decisions = decide(guardian, era, &stretch.entries).await?;
         awaited.extend(announce(guardian, decisions, &stretch.drafts));
     }
     guardian.metrics.observe(Stage::Apply, since, guardian.context.current());
@@ -76,13 +77,14 @@ impl Stretch {
 
 async fn decide<E: Runtime>(
     guardian: &Guardian<E>,
+    era: u32,
     entries: &[Ordered],
 ) -> Result<Vec<Decision>, Error> {
     // Only this task writes to the state, so the read set is still true when the lock is taken.
     let read_set = read_set(guardian, entries).await?;
     let mut state = guardian.state.write().await;
     guardian.metrics.charge(Stage::Apply, || {
-        let applied = state.books.apply(&guardian.federation, read_set, entries)?;
+        let applied = state.books.apply(&guardian.federation, era, read_set, entries)?;
         for (key, value) in &applied.inserts {
             state.store.insert(*key, value);
         }

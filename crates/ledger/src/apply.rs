@@ -60,13 +60,14 @@ pub fn keys(entries: &[Ordered]) -> Vec<LedgerKey> {
 }
 
 impl Books {
-    /// Applies `entries`. `read_set` holds their [`keys`] at the books' position.
+    /// Applies `entries`, which were ordered after `era` restarts. `read_set` holds their [`keys`] at the books' position.
     ///
     /// Every entry has an outcome. A guardian replays its blocks at each start, so one entry that
     /// failed here would stop the mint for ever.
     pub fn apply(
         &mut self,
         federation: &Federation,
+        era: u32,
         mut read_set: ReadSet,
         entries: &[Ordered],
     ) -> Result<Applied, Imbalance> {
@@ -76,16 +77,22 @@ impl Books {
             let pin = self.pinned.pin();
             match entry {
                 VerifiedEntry::Request(verified) => {
-                    let decision =
-                        self.decide(&mut read_set, verified, *lane, room, &mut applied.inserts)?;
+                    let decision = self.decide(
+                        &mut read_set,
+                        verified,
+                        *lane,
+                        room,
+                        era,
+                        &mut applied.inserts,
+                    )?;
                     applied.decisions.push(decision);
                 }
                 // Logs from before the pin hold these. Now a cheat could settle an unpinned payout by one.
                 VerifiedEntry::Paid(_) if pin != Pin::default() => {}
-                VerifiedEntry::Paid(ids) => ids.iter().for_each(|id| self.settle(*id)),
+                VerifiedEntry::Paid(ids) => ids.iter().for_each(|id| self.settle(*id, era)),
                 VerifiedEntry::Excerpt(excerpt) => {
                     let paid = self.pinned.heed(*lane, excerpt, &read_set);
-                    paid.iter().for_each(|id| self.settle(*id));
+                    paid.iter().for_each(|id| self.settle(*id, era));
                 }
                 VerifiedEntry::Adoption(step) => {
                     let credits = self.credited().count();
@@ -107,13 +114,14 @@ impl Books {
         verified: &Arc<Verified>,
         lane: GuardianId,
         room: usize,
+        era: u32,
         inserts: &mut Vec<(LedgerKey, Bytes)>,
     ) -> Result<Decision, Imbalance> {
         let (id, request) = (verified.id(), verified.request());
         let status = read_set.judge(id, &request.terms.tag, verified.input_keys());
         let mut status = self.supply().judge(status, id, request);
         // Promise 4: no keyset pays out more than it took in. Closing it makes the refusal final.
-        if status == RequestStatus::Open && self.close_overdrawn(request) {
+        if status == RequestStatus::Open && self.close_overdrawn(request, era) {
             status = self.supply().judge(status, id, request);
         }
         let acceptance = match status {
@@ -129,7 +137,7 @@ impl Books {
                 return Ok(Decision::Deferred { id, lane });
             }
             RequestStatus::Open => {
-                let acceptance = self.accept(id, request, lane, inserts)?;
+                let acceptance = self.accept(id, request, lane, era, inserts)?;
                 // Through the read set, so that the very next entry sees these notes as spent.
                 inserts.extend(verified.input_keys().iter().map(|key| read_set.spend(*key)));
                 let record = record(acceptance, verified);

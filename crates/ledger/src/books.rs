@@ -148,9 +148,10 @@ impl Books {
         id: RequestId,
         request: &Request,
         lane: GuardianId,
+        era: u32,
         inserts: &mut Vec<(LedgerKey, Bytes)>,
     ) -> Result<Acceptance, Imbalance> {
-        let position = self.advance(Change::Accepted(id));
+        let position = self.advance(Change::Accepted(id), era);
         self.post(request).ok_or(Imbalance(position))?;
         if let Inputs::Deposit(deposit) = &request.inputs {
             inserts.extend(self.credited.push((deposit.fact.transfer, deposit.fact.amount)));
@@ -166,18 +167,18 @@ impl Books {
     /// Several guardians pass on the same acknowledgement. Only the first changes anything.
     ///
     /// Payouts are settled strictly oldest first, so the receipts alone give the whole history.
-    pub(crate) fn settle(&mut self, id: RequestId) {
+    pub(crate) fn settle(&mut self, id: RequestId, era: u32) {
         if self.unpaid.pop(id) {
-            self.advance(Change::Paid(id));
+            self.advance(Change::Paid(id), era);
         }
     }
 
     /// Closes each keyset that `request` would overdraw. Returns whether there was one.
-    pub(crate) fn close_overdrawn(&mut self, request: &Request) -> bool {
+    pub(crate) fn close_overdrawn(&mut self, request: &Request, era: u32) -> bool {
         let overdrawn: Vec<_> = self.supply.overdrawn_by(request).collect();
         for &keyset in &overdrawn {
             self.supply.close(keyset);
-            self.advance(Change::Closed(keyset));
+            self.advance(Change::Closed(keyset), era);
         }
         !overdrawn.is_empty()
     }
@@ -195,15 +196,17 @@ impl Books {
         Some(())
     }
 
-    /// Leaves out the positions up to `start`, which a restart has written off.
-    pub fn skip_to(&mut self, start: Position) {
-        self.mark.position = self.mark.position.max(start);
+    /// Leaves out the positions up to `start`, which the restart that began `era` has written off.
+    pub fn skip_to(&mut self, start: Position, era: u32) {
+        if self.mark.position < start {
+            self.mark = LedgerHead { position: start, ..self.mark }.stamped(era);
+        }
     }
 
-    fn advance(&mut self, change: Change) -> Position {
+    fn advance(&mut self, change: Change, era: u32) -> Position {
         let LedgerHead { position, head } = self.mark;
         let head = hash("harbormint/1/head", &(head, change));
-        self.mark = LedgerHead { position: Position(position.0 + 1), head };
+        self.mark = LedgerHead { position: Position(position.0 + 1), head }.stamped(era);
         self.mark.position
     }
 }

@@ -33,7 +33,7 @@ pub struct OpenBulletin {
 pub struct Header {
     /// The signer.
     pub guardian: GuardianId,
-    /// Promise 3 in the open: honest guardians never sign two heads for one position.
+    /// Promise 3 in the open: honest guardians never sign two heads for one position and era.
     pub mark: LedgerHead,
 }
 
@@ -44,7 +44,7 @@ pub struct Header {
 pub struct LedgerHead {
     /// How many changes have been applied.
     pub position: Position,
-    /// The end of a hash chain through all of them.
+    /// The end of a hash chain through all of them. See also [`Self::era_number`].
     pub head: Digest,
 }
 

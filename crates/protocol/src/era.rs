@@ -11,6 +11,9 @@ use crate::{Carried, Digest, Federation, FederationId, LedgerHead, Motion, Posit
 /// How many positions a restart leaves out if it writes off lost receipts. No loss is that long.
 const WRITTEN_OFF_POSITIONS: u64 = 1_000_000_000_000;
 
+/// How every head after a restart begins. The era's number follows.
+const STAMP: [u8; 8] = *b"hmnt-era";
+
 byte_array! {
     /// Names an era. It is a hash and no counter, since a restored guardian forgets what it counted.
     pub struct Era([u8; 32]);
@@ -56,6 +59,27 @@ impl Era {
             Self::FIRST => federation.0,
             _ => hash("harbormint/1/era-namespace", &(federation, self)).0,
         }
+    }
+}
+
+impl LedgerHead {
+    /// How many restarts came before the change that led here.
+    ///
+    /// A restart can void the end of an era, so one position may have a head in each of two eras.
+    /// What a guardian states under a head is true of that head's era, and need not be of another.
+    pub fn era_number(&self) -> u32 {
+        let number = self.head.0.strip_prefix(&STAMP).and_then(<[u8]>::first_chunk);
+        number.map_or(0, |number| u32::from_le_bytes(*number))
+    }
+
+    /// The same, with the era's number written over the head's first bytes. Era 0 has no stamp.
+    #[must_use]
+    pub fn stamped(mut self, era_number: u32) -> Self {
+        if era_number > 0 {
+            let stamp = STAMP.into_iter().chain(era_number.to_le_bytes());
+            self.head.0.iter_mut().zip(stamp).for_each(|(byte, new)| *byte = new);
+        }
+        self
     }
 }
 

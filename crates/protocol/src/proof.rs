@@ -2,6 +2,9 @@
 //!
 //! Promise 7: with at most f cheats, no proof names an honest guardian. Each kind rests on the
 //! guardian's own signature, set against mathematics or against f+1 others, one of them honest.
+//!
+//! A signed restart can void what honest guardians have said. So the others' word counts only
+//! against a statement of the same era, as the heads in their headers show it.
 
 use std::sync::Arc;
 
@@ -53,8 +56,10 @@ pub enum Proof {
 impl Proof {
     /// The guardian that this convicts, if it holds.
     pub fn culprit(&self, federation: &Federation) -> Option<GuardianId> {
-        let guardian = self.lie().signer(federation)?;
-        let said = &self.lie().statement;
+        let (guardian, said) = (self.lie().attestation.guardian(), &self.lie().statement);
+        if !self.is_of_one_era(federation) || self.lie().signer(federation).is_none() {
+            return None;
+        }
         let holds = match self {
             Self::BadShare { summary, output, .. } => {
                 is_bad_share(federation, guardian, said, summary, usize::from(*output))?
@@ -73,6 +78,20 @@ impl Proof {
             }
         };
         holds.then_some(guardian)
+    }
+
+    /// Whether an honest guardian is among those who signed the truth in the lie's era.
+    fn is_of_one_era(&self, federation: &Federation) -> bool {
+        let witnesses = match self {
+            // A share is the same in every era, and `contradicts` compares eras itself.
+            Self::BadShare { .. } | Self::Outvoted { .. } => return true,
+            Self::FalseOutcome { truth: Outcome::Refused(refusal), .. } => &refusal.attestations,
+            Self::FalseOutcome { truth: Outcome::Accepted(receipt), .. }
+            | Self::FalseAbsence { receipt, .. } => &receipt.attestations,
+        };
+        let era = self.lie().attestation.header.mark.era_number();
+        let in_era = witnesses.iter().filter(|it| it.header.mark.era_number() == era);
+        federation.committee().includes_honest(in_era.count())
     }
 
     /// The statement that is said to be false.
@@ -99,6 +118,9 @@ impl Attested {
     /// Whether the two cannot both be true.
     pub fn contradicts(&self, other: &Self) -> bool {
         let (ours, theirs) = (self.attestation.header.mark, other.attestation.header.mark);
+        if ours.era_number() != theirs.era_number() {
+            return false;
+        }
         if ours.position == theirs.position && ours.head != theirs.head {
             return true;
         }

@@ -70,6 +70,8 @@ pub enum Conduct {
 
 pub struct State {
     pub conduct: [Conduct; 7],
+    /// The era that each guardian's heads name.
+    pub era: [u32; 7],
     /// How long each guardian's replies take.
     pub delay: [Duration; 7],
     /// From a guardian's taking a request to the block that holds it.
@@ -96,6 +98,7 @@ impl Fakes {
     pub async fn start(context: &impl Runtime) -> (Self, Config) {
         let fakes = Self(Arc::new(Mutex::new(State {
             conduct: [Conduct::Honest; 7],
+            era: [0; 7],
             delay: [Duration::from_millis(40); 7],
             ordering: Duration::from_millis(190),
             stalled: false,
@@ -348,7 +351,8 @@ impl State {
         let (position, conduct) = (self.position(), self.conduct[me]);
         let Some(session) = &mut self.sessions[me] else { return };
         let head = hash("head", &(position, conduct == Conduct::FalseHead));
-        let header = Header { guardian: GuardianId(me as u8), mark: LedgerHead { position, head } };
+        let mark = LedgerHead { position, head }.stamped(self.era[me]);
+        let header = Header { guardian: GuardianId(me as u8), mark };
         let sign = |statements: &[Statement]| {
             let identity = &DEALT.guardians[me].identity;
             let open = Bulletin::sign(identity, FEDERATION.id(), header, statements.to_vec());

@@ -115,6 +115,19 @@ fn a_false_refusal_is_named_and_stops_nothing() {
 }
 
 #[test]
+fn a_false_era_hides_no_bad_share_and_saves_nobody_from_a_ban() {
+    simulate(async |scene| {
+        scene.fakes.state().era = [7, 0, 0, 0, 7, 0, 0];
+        scene.fakes.set(0, Conduct::WrongShares(1));
+        scene.fakes.set(4, Conduct::Refuses);
+        scene.reissue(0, exactly(4)).await;
+        scene.quorum.finish().await.unwrap();
+        assert_eq!(scene.convicted(), [(0, "bad_share")]);
+        assert_eq!(scene.metric("quorum_banned"), 2);
+    });
+}
+
+#[test]
 fn a_false_head_is_outvoted() {
     simulate(async |scene| {
         scene.fakes.set(0, Conduct::FalseHead);

@@ -237,7 +237,7 @@ mod tests {
         )];
         let empty = ReadSet::new(keys(&spend), vec![None; 2]);
         let store = BTreeMap::from_iter(
-            books.apply(federation, empty, &spend).expect("it balances").inserts,
+            books.apply(federation, 0, empty, &spend).expect("it balances").inserts,
         );
 
         let keyed = Keyed::new(federation, question).expect("it is well formed");

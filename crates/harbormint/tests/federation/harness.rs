@@ -110,6 +110,11 @@ impl Member {
         Self { federation, gateway, quorum, reserve, context: Arc::new(context) }
     }
 
+    /// A client that remembers nothing.
+    pub fn new_quorum(&self) -> Quorum {
+        Quorum::start(self.context.child("another"), Config::new(self.federation.clone()))
+    }
+
     /// A session of its own with one guardian.
     pub async fn line(&self, guardian: GuardianId) -> Line {
         Line::dial(self.context.child("line"), self.federation.clone(), guardian).await

@@ -12,9 +12,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use harbormint_client::Issued;
+use harbormint_client::{Issued, Mint};
 use harbormint_guardian::{Phase, Wait, Witness};
-use harbormint_protocol::{EpochRules, GuardianId, Invite, OwnedNote, Query, Request};
+use harbormint_protocol::{
+    Attested, EpochRules, GuardianId, Invite, Nonce, OwnedNote, Proof, Query, Request, Statement,
+};
 use harbormint_reserve::{Board, RowKeeper};
 use harbormint_testkit::local::{Local, Node};
 use tokio::{task::JoinHandle, time::sleep};
@@ -22,7 +24,9 @@ use tokio::{task::JoinHandle, time::sleep};
 use crate::{
     backups::{GATEWAY, change_reserve, copy, empty, log, lose_gateway},
     gate::{assert_closed, load, reboot, save, secure, start, stop, wait_at_gate},
-    harness::{Member, PATIENCE, PROGRAM, guardian, issued, payout, with_federation, with_rules},
+    harness::{
+        Member, PATIENCE, PROGRAM, guardian, issued, payout, persist, with_federation, with_rules,
+    },
     shell::{Shell, wait_until},
 };
 
@@ -360,6 +364,62 @@ fn a_payout_that_was_written_off_hides_no_shortfall_from_an_adoption() {
         let said = insist(local, 0, "adopt", "at the reserve lacks").unwrap_err();
         assert!(said.contains("lacks 16,"), "{said}");
     });
+}
+
+/// All go back to backups, so the spend is lost, whether or not the operators know and accept that.
+#[test]
+fn what_honest_guardians_said_before_and_after_a_loss_is_no_proof_against_them() {
+    for flags in ["--accept-loss", ""] {
+        with_federation(4, async |local, member| {
+            let notes = member.deposit(&[3]).await;
+            let serials = vec![notes[0].note.serial];
+            let read = || persist(|| member.quorum.check(Nonce(rand::random()), serials.clone()));
+            secure(local, &member).await;
+            lose_gateway(local);
+            local.kill(Node::Reserve).unwrap();
+            stop(local, 0..4);
+            save(local, 0..4, "old");
+            start(local, 0..4);
+
+            // This client ends before the restart, or it would show its receipt and halt the mint.
+            let (early, request) = (member.new_quorum(), member.replacing(&notes).spend(&notes));
+            let receipt = issued(persist(|| early.submit(request.clone())).await.unwrap());
+            let receipt = receipt.unwrap().receipt;
+            drop(early);
+            let before = read().await.unwrap().0;
+            stop(local, 0..4);
+            load(local, 0..4, "old");
+            reboot(local, 0..4);
+            local.start_all().unwrap();
+            restart(local, 0, 0..3, flags);
+            member.deposit(&[2]).await;
+            let after = read().await.unwrap().0;
+
+            let says = |all: &[Attested], spent| {
+                all.iter()
+                    .filter(|it| {
+                        matches!(&it.statement, Statement::Checked(it)
+                        if it.position >= receipt.fact.position && it.items[0].1 == spent)
+                    })
+                    .count()
+            };
+            assert!(says(&before, true) >= 2 && says(&after, false) >= 2);
+
+            let outvoted = |lies: &[Attested], others: &[Attested]| {
+                let outvote = |lie| Proof::Outvoted { lie, others: others.to_vec() };
+                lies.iter().cloned().map(outvote).collect::<Vec<_>>()
+            };
+            let overlooked = after.iter().cloned().map(|lie| Proof::FalseAbsence {
+                lie,
+                request: request.clone(),
+                receipt: receipt.clone(),
+            });
+            let proofs = [outvoted(&before, &after), outvoted(&after, &before)].concat();
+            for proof in overlooked.chain(proofs) {
+                assert_eq!(proof.culprit(&member.federation), None, "{}", proof.offence());
+            }
+        });
+    }
 }
 
 /// These operators take the guide's steps. Returns once every running guardian is in the new era,

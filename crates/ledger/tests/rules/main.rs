@@ -65,7 +65,7 @@ impl Ledger {
     fn decide(&mut self, lane: u8, entries: &[VerifiedEntry]) -> Result<Vec<Decision>, Imbalance> {
         let entries: Vec<Ordered> = entries.iter().map(|e| (GuardianId(lane), e.clone())).collect();
         let applied =
-            self.books.apply(&DEALT.federation, self.read_set(keys(&entries)), &entries)?;
+            self.books.apply(&DEALT.federation, 0, self.read_set(keys(&entries)), &entries)?;
         self.store.extend(applied.inserts);
         Ok(applied.decisions)
     }

@@ -267,3 +267,50 @@ fn an_honest_guardian_cannot_be_outvoted() {
         assert_fails(Proof::Outvoted { lie: lie.clone(), others });
     }
 }
+
+/// Every kind of proof that sets `lie_by`'s word in one era against others' word in theirs.
+fn proofs_across(lie_by: u8, lie_era: u32, truth_eras: [u32; 7]) -> Vec<Proof> {
+    let (request, id) = request("a");
+    let say = |by, era, said| MINT.say_at(by, mark(9, "true").stamped(era), said);
+    let lie = |said| say(lie_by, lie_era, said);
+    let truth = |by: u8, said| say(by, truth_eras[usize::from(by)], said);
+    let sign = |said: Statement, from: u8| {
+        (from..7).map(|by| truth(by, said.clone()).attestation).collect()
+    };
+    let receipt = Receipt::new(acceptance(id, 5), sign(acceptance(id, 5).statement(), 2));
+    let refused = FinalRefusal::new(refusal(id), sign(refusal(id).statement(), 4));
+    let serial = request.inputs.notes()[0].serial;
+    let read = |spent| Statement::Checked(reading(9, vec![(serial, spent)]));
+    let others = || (4..7).map(|by| truth(by, read(true))).collect();
+    let forked = MINT.say_at(lie_by, mark(9, "false").stamped(lie_era), read(true));
+    let false_outcome = |said, truth| Proof::FalseOutcome { lie: lie(said), truth };
+    vec![
+        false_outcome(refusal(id).statement(), Outcome::Accepted(receipt.clone())),
+        false_outcome(acceptance(id, 6).statement(), Outcome::Accepted(receipt.clone())),
+        false_outcome(acceptance(id, 5).statement(), Outcome::Refused(refused)),
+        Proof::FalseAbsence { lie: lie(read(false)), request, receipt },
+        Proof::Outvoted { lie: lie(read(false)), others: others() },
+        Proof::Outvoted { lie: forked, others: others() },
+    ]
+}
+
+#[test]
+fn what_was_true_in_one_era_convicts_nobody_in_another() {
+    for (said_in, truth_in) in [(0, 1), (1, 0), (1, 2)] {
+        let mut eras = [truth_in; 7];
+        proofs_across(HONEST, said_in, eras).into_iter().for_each(assert_fails);
+        CHEATS.into_iter().for_each(|cheat| eras[usize::from(cheat)] = said_in);
+        proofs_across(HONEST, said_in, eras).into_iter().for_each(assert_fails);
+    }
+}
+
+#[test]
+fn a_lie_convicts_within_any_era_and_a_bad_share_whatever_its_era() {
+    for era in [0, 1, u32::MAX] {
+        proofs_across(LIAR, era, [era; 7]).into_iter().for_each(assert_convicts);
+        let (request, id) = request("a");
+        let wrong = Statement::Shares(Shares { id, shares: MINT.shares(HONEST, &request.terms) });
+        let lie = MINT.say_at(LIAR, mark(9, "true").stamped(era), wrong);
+        assert_convicts(Proof::BadShare { lie, summary: request.summary(), output: 0 });
+    }
+}

@@ -1,7 +1,7 @@
 //! Promise 3: one sequence of changes, which agrees with the clients' clocks.
 
 use borsh::BorshSerialize;
-use harbormint_protocol::{Digest, LedgerHead, RequestId, hash};
+use harbormint_protocol::{LedgerHead, RequestId, hash};
 use rayon::prelude::*;
 
 use super::{Facts, Fate, Moment, Promise, Run, accepted};
@@ -117,14 +117,12 @@ impl<'a> Order<'a> {
         let settled = self.gaps_up_to(run, start) as usize;
         let mut unpaid = self.redemptions.iter().skip(settled);
         let mut known = known.iter().peekable();
-        let head = (start + 1..=end).try_fold(from.head, |head, position| {
-            let change = match known.next_if(|(at, _)| *at == position) {
-                Some((_, fate)) => Change::Accepted(fate.sent.id),
-                None => Change::Paid(unpaid.next().filter(|(at, _)| *at < position)?.1),
-            };
-            Some(extend(head, change))
-        });
-        if head == Some(to.head) {
+        let change = |position| match known.next_if(|(at, _)| *at == position) {
+            Some((_, fate)) => Some(Change::Accepted(fate.sent.id)),
+            None => Some(Change::Paid(unpaid.next().filter(|(at, _)| *at < position)?.1)),
+        };
+        let changes: Option<Vec<_>> = (start + 1..=end).map(change).collect();
+        if changes.is_some_and(|changes| leads(from, &changes, to)) {
             return end - start;
         }
         run.broken(Promise::OneOrder, format!("the head at {end} does not follow from {start}"));
@@ -146,6 +144,16 @@ impl Timeline {
     }
 }
 
-fn extend(head: Digest, change: Change) -> Digest {
-    hash("harbormint/1/head", &(head, change))
+/// Whether `changes` lead from one head to the other. The record does not say where an era began.
+fn leads(from: LedgerHead, changes: &[Change], to: LedgerHead) -> bool {
+    let mut marks = vec![from];
+    for change in changes {
+        let next = |mark: LedgerHead| {
+            let head = hash("harbormint/1/head", &(mark.head, change));
+            let eras = mark.era_number()..=to.era_number();
+            eras.map(move |era| LedgerHead { head, ..to }.stamped(era))
+        };
+        marks = marks.into_iter().flat_map(next).collect();
+    }
+    marks.contains(&to)
 }
