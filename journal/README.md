@@ -204,3 +204,4 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [118](bug-118-lucky-seeds.md): tests that passed by the luck of their seed.
 - [120](bug-120-full-disks.md): one unit filled every disk.
 - [122](bug-122-failed-unlink.md): a failed unlink counted as done.
+- [Every log damaged](bug-every-log-damaged.md): one flipped bit in each ordering log closed the mint for good.

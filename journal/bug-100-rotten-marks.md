@@ -61,7 +61,6 @@ or all of a section of votes. In ordering, `rot_in_any_open_vote…` expects a r
 
 ## What is left
 
-A guardian moves its whole log aside for one bad frame. If that happens at all of them at once, the blocks since the last checkpoint are only in the quarantines, and no program puts them together,
-even if each log is damaged in another place. Segments are put together, chunk by chunk.
+A flip in every guardian's log still closed the mint. That has [its own entry](bug-every-log-damaged.md).
 
 A folder of `977a911` whose only mark has rotted before the upgrade is still taken for lost.

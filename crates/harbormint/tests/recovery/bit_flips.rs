@@ -5,10 +5,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use harbormint_protocol::EpochRules;
+
 use crate::{
     folder::{self, HEADER_BYTES},
     stage::{SHORT_EPOCHS, Stage, play},
 };
+
+const LOG: &str = "ordering-log";
+const SECTOR_BYTES: u64 = 4096;
 
 /// Which byte is hit in a file of this length.
 type Region = fn(u64) -> u64;
@@ -74,16 +79,63 @@ fn the_mint_serves_after_a_flip_in_the_newest_checkpoint_or_in_a_segments_chunk_
 }
 
 #[test]
+fn the_mint_serves_after_a_flip_in_every_log_or_a_lost_sector_in_another_place_of_each() {
+    play(7, EpochRules::default(), |stage| {
+        for region in CONTENTS {
+            // Only the log has this.
+            stage.members.spend();
+            let everyone = stop_all(stage);
+            everyone.iter().for_each(|it| flip(&largest(&stage.data(*it), LOG), region));
+            assert_serves(stage, &everyone);
+        }
+        while len(&largest(&stage.data(0), LOG)) < 32 * SECTOR_BYTES {
+            stage.members.spend();
+        }
+        let everyone = stop_all(stage);
+        for &guardian in &everyone {
+            let file = largest(&stage.data(guardian), LOG);
+            let sector = len(&file) / SECTOR_BYTES * u64::from(guardian) / 7;
+            folder::rot(&file, sector * SECTOR_BYTES, SECTOR_BYTES as usize);
+        }
+        assert_serves(stage, &everyone);
+    });
+}
+
+#[test]
+fn a_block_that_every_log_has_lost_is_named_and_one_backup_reopens_the_mint() {
+    play(4, EpochRules::default(), |stage| {
+        stage.members.spend();
+        let everyone = stop_all(stage);
+        let section = |data: PathBuf| largest(&data, LOG);
+        let backup = fs::read(section(stage.data(2))).unwrap();
+        let name = section(stage.data(2)).file_name().unwrap().display().to_string();
+        for &guardian in &everyone {
+            folder::rot(&section(stage.data(guardian)), HEADER_BYTES, SECTOR_BYTES as usize);
+            stage.launch(guardian);
+        }
+        let tells = |line: &str| line.contains(&format!("{LOG}/{name}")) && line.contains("backup");
+        stage.wait_for("the file and the way out to be named", |stage| {
+            everyone.iter().any(|it| stage.log(*it).lines().any(tells)).then_some(())
+        });
+        assert!(everyone.iter().all(|it| stage.ready(*it).is_none_or(|(code, _)| code == 503)));
+
+        stage.kill(&everyone);
+        let copy = format!("damaged-{LOG}/{name}{}", "0".repeat(32));
+        fs::write(stage.data(0).join(copy), backup).unwrap();
+        assert_serves(stage, &everyone);
+    });
+}
+
+#[test]
 fn a_flip_in_every_copy_of_the_ledger_is_named_and_the_files_are_kept() {
     play(7, SHORT_EPOCHS, |stage| {
         stage.pass_epochs(0, 2);
-        // Only the log has this.
         stage.members.spend();
         let everyone = stop_all(stage);
         let folders = Vec::from_iter(everyone.iter().map(|guardian| stage.data(*guardian)));
         folders.iter().for_each(|data| folder::copy(data, &data.with_extension("sound")));
-        let segments = CONTENTS[..2].iter().map(|region| (*region, "segments"));
-        for (region, kind) in segments.chain(CONTENTS.map(|region| (region, "ordering-log"))) {
+        let kind = "segments";
+        for &region in &CONTENTS[..2] {
             let mut expected = Vec::new();
             for (&guardian, data) in everyone.iter().zip(&folders) {
                 let file = largest(data, kind);
@@ -118,8 +170,12 @@ fn a_flip_in_every_copy_of_the_ledger_is_named_and_the_files_are_kept() {
 fn assert_serves_after(stage: &mut Stage, harm: impl Fn(&Path)) {
     let everyone = stop_all(stage);
     everyone.iter().for_each(|guardian| harm(&stage.data(*guardian)));
-    stage.start(&everyone);
+    assert_serves(stage, &everyone);
     assert!(everyone.iter().all(|guardian| !stage.status(*guardian).unwrap().lost_disk));
+}
+
+fn assert_serves(stage: &mut Stage, everyone: &[u8]) {
+    stage.start(everyone);
     stage.members.spend();
     stage.members.check_all();
 }

@@ -153,7 +153,14 @@ fn assert_moved_aside(stage: &mut Stage, kind: &str, offset: u64) {
 fn holds_a_sent_vote(data: &Path, section: &Path) -> bool {
     let view = u64::from_str_radix(section.file_name().unwrap().to_str().unwrap(), 16).unwrap();
     let watermark = fs::read(data.join("ordering-synced").join(hex::encode("votes"))).unwrap();
-    watermark.windows(16).any(|entry| entry[..8] == view.to_le_bytes() && entry[8..] != [0; 8])
+    // After its digest come a count and as many pairs of a view and a length, and then stale bytes.
+    let Some((count, pairs)) =
+        watermark.get(HEADER_BYTES as usize + 32..).and_then(<[u8]>::split_first_chunk)
+    else {
+        return false;
+    };
+    let mut pairs = pairs.chunks_exact(16).take(u32::from_le_bytes(*count) as usize);
+    pairs.any(|pair| pair[..8] == view.to_le_bytes() && pair[8..] != [0; 8])
 }
 
 fn holds(data: &Path, kind: &str, bytes: &[u8]) -> bool {

@@ -3,7 +3,9 @@
 //! The log is cut into *sections*, each a file named by its first offset. A section is fsynced
 //! before the next begins, so only the last can be torn, and what survives a crash is a prefix.
 
+mod flipped_bit;
 mod record;
+mod salvage;
 mod sections;
 mod watermark;
 
@@ -15,6 +17,7 @@ use tokio::sync::{mpsc, watch};
 use crate::{Error, limits::UNSYNCED_BYTES_MAX};
 use record::Frame;
 pub(crate) use record::{Commit, Location, Ordered, Record};
+pub(crate) use salvage::{Salvage, sections_set_aside};
 pub(crate) use sections::Reader;
 use sections::{Write, Writer};
 

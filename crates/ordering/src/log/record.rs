@@ -6,12 +6,17 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Cut, FinalBlock, SignedBatch, SignedHeader, anchor::Place, wire::encode};
+use super::flipped_bit;
+use crate::{
+    Cut, FinalBlock, PAYLOAD_BYTES_MAX, SignedBatch, SignedHeader, anchor::Place, wire::encode,
+};
 
 const CHECKSUM_BYTES: usize = 16;
 const PREFIX_BYTES: usize = CHECKSUM_BYTES + 8;
 /// All of a batch's frame but the payload.
 const BATCH_HEAD_BYTES: u32 = 178;
+/// A full batch is the longest.
+const FRAME_BYTES_MAX: usize = BATCH_HEAD_BYTES as usize + PAYLOAD_BYTES_MAX;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
@@ -82,18 +87,27 @@ impl Frame {
 
     /// The frame at the start of `bytes`, which lie at `offset` in the log.
     pub fn parse(offset: u64, bytes: &Bytes) -> Option<Self> {
-        let (expected, record_bytes, payload_bytes): ([u8; CHECKSUM_BYTES], u32, u32) =
-            borsh::from_slice(bytes.get(..PREFIX_BYTES)?).ok()?;
-        let record_end = PREFIX_BYTES.checked_add(record_bytes as usize)?;
-        let end = record_end.checked_add(payload_bytes as usize)?;
-        if end > bytes.len() || checksum(offset, &bytes[CHECKSUM_BYTES..record_end]) != expected {
-            return None;
-        }
+        let (record_end, end) = checked_ends(offset, bytes)?;
         Some(Self {
             record: borsh::from_slice(&bytes[PREFIX_BYTES..record_end]).ok()?,
             payload: bytes.slice(record_end..end),
             location: Location { offset, length: u32::try_from(end).ok()? },
         })
+    }
+
+    /// The same for a frame that has one flipped bit before its payload.
+    pub fn mend(offset: u64, bytes: &[u8]) -> Option<Self> {
+        let mut bytes = bytes[..bytes.len().min(FRAME_BYTES_MAX)].to_vec();
+        let is_sound = |bytes: &[u8]| checked_ends(offset, bytes).is_some();
+        bytes.get(..PREFIX_BYTES)?;
+        if !flipped_bit::try_each(&mut bytes, PREFIX_BYTES, is_sound) {
+            let (record_end, _) = ends(&bytes)?;
+            let (expected, covered) = bytes[..record_end].split_at_mut(CHECKSUM_BYTES);
+            let mut hashed = [&offset.to_le_bytes()[..], covered].concat();
+            flipped_bit::undo(&mut hashed, |hash| hash.as_bytes().starts_with(expected));
+            covered.copy_from_slice(&hashed[size_of_val(&offset)..]);
+        }
+        Self::parse(offset, &bytes.into())
     }
 
     pub fn payload_is_intact(&self) -> bool {
@@ -115,6 +129,22 @@ impl Frame {
             _ => None,
         }
     }
+}
+
+/// Where the record and the frame end that `bytes` begin with, by its lengths. No record is empty.
+fn ends(bytes: &[u8]) -> Option<(usize, usize)> {
+    let (record_bytes, payload_bytes): (u32, u32) =
+        borsh::from_slice(bytes.get(CHECKSUM_BYTES..PREFIX_BYTES)?).ok()?;
+    let record_end = PREFIX_BYTES.checked_add(record_bytes as usize)?;
+    let end = record_end.checked_add(payload_bytes as usize)?;
+    (record_bytes > 0 && end <= bytes.len()).then_some((record_end, end))
+}
+
+/// The same, if its checksum holds.
+fn checked_ends(offset: u64, bytes: &[u8]) -> Option<(usize, usize)> {
+    ends(bytes).filter(|(record_end, _)| {
+        bytes.starts_with(&checksum(offset, &bytes[CHECKSUM_BYTES..*record_end]))
+    })
 }
 
 fn checksum(offset: u64, covered: &[u8]) -> [u8; CHECKSUM_BYTES] {

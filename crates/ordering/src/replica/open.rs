@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 
 use super::{
     Origin, Replica, archive::Archive, chain::Chain, deliver::Delivery, fetch::Fetcher, lane::Lane,
-    lane::Logged, own_lane::OwnLane, peers::Peers, serve,
+    lane::Logged, own_lane::OwnLane, peers::Peers, salvager, serve,
 };
 use crate::{
     Anchor, Config, Cut, Error, Event, FinalBlock, Runtime, Tip, Validator,
@@ -98,6 +98,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             servers.push(server);
         }
 
+        let salvager = salvager::start(&*context, &config.quarantine, servers.clone()).await?;
+
         let nonces = ChaCha20Rng::from_rng(context);
         let ordered = &head.tips[usize::from(roster.me)];
         let mut replica = Self {
@@ -126,6 +128,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             log,
             delivery,
             servers,
+            salvager,
             outbox,
             metrics,
         };

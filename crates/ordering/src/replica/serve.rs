@@ -8,12 +8,12 @@ use commonware_runtime::{Blob, Clock};
 use futures::future::try_join_all;
 use tokio::sync::mpsc;
 
-use super::Replica;
+use super::{Replica, fetch::Item, salvager::Request};
 use crate::{
     Cut, Digest, Error, SignedBatch, Tip, Validator,
     limits::{
         ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, BATCH_WEIGHT_BYTES_MIN, PAYLOAD_BYTES_MAX,
-        SERVE_BYTES_PER_S, STRETCH_ANSWERS_MAX,
+        SERVE_BYTES_PER_S,
     },
     log::{Location, Reader},
     metrics::Metrics,
@@ -31,39 +31,38 @@ pub(super) enum Answer {
 }
 
 impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
-    /// Returns whether there was an answer, and room for it.
-    pub(super) fn serve(&self, peer: u8, answer: impl FnOnce() -> Option<Answer>) -> bool {
-        let Ok(slot) = self.servers[usize::from(peer)].try_reserve() else {
-            self.metrics.peers[usize::from(peer)].dropped.inc();
-            return false;
-        };
-        answer().map(|answer| slot.send(answer)).is_some()
-    }
-
-    pub(super) fn serve_stretch(&self, peer: u8, author: u8, mut tip: Tip, above: u64) {
-        for _ in 0..STRETCH_ANSWERS_MAX {
-            if !self.serve(peer, || self.find_batches(author, &mut tip, above)) {
+    /// Answers a request for an item, and for its ancestors above a height or sequence number.
+    /// A lane's batches come in up to `answers` answers.
+    pub(super) fn serve(&self, peer: u8, mut item: Item, above: u64, answers: usize) {
+        for _ in 0..answers {
+            let Ok(slot) = self.servers[usize::from(peer)].try_reserve() else {
+                self.metrics.peers[usize::from(peer)].dropped.inc();
                 return;
-            }
+            };
+            let answer = match &mut item {
+                Item::Block(digest) => self.find_blocks(digest, above),
+                Item::Batch(_, tip) if tip.sequence <= above => return,
+                Item::Batch(author, tip) => self.find_batches(*author, tip, above),
+            };
+            let Some(answer) = answer else {
+                if let Some(salvager) = &self.salvager {
+                    let _ = salvager.try_send(Request { peer, item, above });
+                }
+                return;
+            };
+            slot.send(answer);
         }
     }
 
-    pub(super) fn find_blocks(&self, digest: &Digest, above: u64) -> Option<Answer> {
-        let find = |digest: &Digest| {
+    fn find_blocks(&self, digest: &Digest, above: u64) -> Option<Answer> {
+        ancestors(digest, above, |digest| {
             self.chain.get(digest).map(|block| &block.cut).or_else(|| self.archive.cut(digest))
-        };
-        let parent = |child: &&Cut| find(&child.parent).filter(|parent| parent.height > above);
-        let cuts = std::iter::successors(Some(find(digest)?), parent);
-        Some(Answer::Blocks(cuts.take(ANSWER_BLOCKS_MAX).cloned().collect()))
+        })
     }
 
     /// Leaves `tip` where the next answer would begin.
-    pub(super) fn find_batches(&self, author: u8, tip: &mut Tip, above: u64) -> Option<Answer> {
-        let (mut held, mut logged, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let mut fits = |count: usize, size: usize| {
-            bytes += size;
-            count == 0 || (count < ANSWER_BATCHES_MAX && bytes <= PAYLOAD_BYTES_MAX)
-        };
+    fn find_batches(&self, author: u8, tip: &mut Tip, above: u64) -> Option<Answer> {
+        let (mut held, mut logged, mut fits) = (Vec::new(), Vec::new(), room_for_batches());
         while tip.sequence > above {
             let count = held.len() + logged.len();
             if let Some(found) = self.lanes[usize::from(author)].get(tip) {
@@ -83,6 +82,26 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             tip.sequence -= 1;
         }
         (held.len() + logged.len() > 0).then_some(Answer::Batches(held, logged))
+    }
+}
+
+/// A block and its ancestors above a height, as far as `find` has them.
+pub(super) fn ancestors<'a>(
+    digest: &Digest,
+    above: u64,
+    find: impl Fn(&Digest) -> Option<&'a Cut>,
+) -> Option<Answer> {
+    let parent = |child: &&Cut| find(&child.parent).filter(|parent| parent.height > above);
+    let cuts = std::iter::successors(Some(find(digest)?), parent);
+    Some(Answer::Blocks(cuts.take(ANSWER_BLOCKS_MAX).cloned().collect()))
+}
+
+/// Says of each batch in turn, by how many came before it and by its size, whether it fits in one answer.
+pub(super) fn room_for_batches() -> impl FnMut(usize, usize) -> bool {
+    let mut bytes = 0;
+    move |count, size| {
+        bytes += size;
+        count == 0 || (count < ANSWER_BATCHES_MAX && bytes <= PAYLOAD_BYTES_MAX)
     }
 }
 

@@ -17,6 +17,7 @@ mod network;
 mod repairs;
 mod rollbacks;
 mod rot;
+mod salvage;
 mod steady;
 mod storms;
 mod stragglers;

@@ -95,24 +95,6 @@ fn put_back_with_a_rotten_log(was_replaced: bool) -> Role {
 }
 
 #[test]
-fn with_every_log_rotten_nobody_comes_to_a_fresh_block() {
-    simulate(0, 4, async |world| {
-        world.warm_up().await;
-        for node in 0..4 {
-            kill(world, node);
-            let disk = &world.nodes[node].disk;
-            disk.flip(LOG, &disk.files(LOG)[0].0, 30);
-            world.nodes[node].memory.lock().seen_height = 0;
-        }
-        world.start_all();
-        world.wait(20_000).await;
-        for memory in (0..4).map(|node| world.memory(node)) {
-            assert_eq!((memory.height, memory.status.unwrap().fresh_height), (0, None));
-        }
-    });
-}
-
-#[test]
 fn rot_in_the_last_write_of_the_log_is_noticed() {
     simulate(0, 4, async |world| {
         world.warm_up().await;
