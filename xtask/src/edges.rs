@@ -8,12 +8,13 @@ use crate::{Outcome, cargo, root};
 const CLIENTS: [&str; 2] = ["crates/audit", "crates/wallet"];
 
 /// The servers, and the parts that only a guardian needs.
-const SERVERS: [&str; 5] = [
+const SERVERS: [&str; 6] = [
     "crates/gateway",
     "crates/guardian",
     "crates/ordering",
     "crates/reserve-server",
     "crates/store",
+    "crates/worker",
 ];
 
 pub fn check() -> Outcome {

@@ -13,7 +13,7 @@ use crate::{
     guardian::Guardian,
     limits::{APPLY_ENTRIES_TARGET, FOLLOW_INTERVAL},
     metrics::Stage,
-    serve::sign::{self, Awaited, Drafts},
+    serve::sign::{Awaited, Drafts},
 };
 
 /// Batches that are applied at one go.
@@ -54,7 +54,7 @@ pub(crate) async fn block<E: Runtime>(
         awaited.extend(announce(guardian, decisions, &stretch.drafts));
     }
     guardian.metrics.observe(Stage::Apply, since, guardian.context.current());
-    sign::release(guardian, block.anchor.height(), awaited).await;
+    guardian.signer.release(block.anchor.height(), awaited).await;
     Ok(())
 }
 

@@ -11,9 +11,7 @@ use std::{
 use harbormint_protocol::VerifiedEntry;
 
 use crate::{
-    Runtime,
-    guardian::Guardian,
-    metrics::{Queued, Stage},
+    metrics::{Metrics, Queued, Stage},
     serve::sign::Drafts,
 };
 
@@ -31,16 +29,16 @@ pub(crate) struct Checked {
 pub(crate) struct Waiting(Arc<AtomicUsize>, usize);
 
 impl Checked {
-    pub fn new<E: Runtime>(
-        guardian: &Arc<Guardian<E>>,
-        author: u8,
-        entries: Vec<VerifiedEntry>,
+    pub fn new(
+        (entries, drafts): (Vec<VerifiedEntry>, Drafts),
+        since: SystemTime,
+        metrics: &Metrics,
     ) -> Self {
         Self {
-            drafts: Arc::new(Drafts::start(guardian, author, &entries)),
             entries: entries.into(),
-            since: guardian.context.current(),
-            _queued: Arc::new(guardian.metrics.enqueue(Stage::Order)),
+            drafts: Arc::new(drafts),
+            since,
+            _queued: Arc::new(metrics.enqueue(Stage::Order)),
             unapplied: Arc::new([]),
         }
     }

@@ -10,6 +10,7 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::Error as ReserveError;
 use harbormint_transport::fair::Rewarded;
+use harbormint_worker::Pool;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::{
@@ -22,7 +23,7 @@ use crate::{
     metrics::Metrics,
     payouts::PayoutRoom,
     pin::{self, claims::Claim},
-    serve::{admit::Staked, reply::Outbox, sign::DraftBudget, watches::Watches},
+    serve::{admit::Staked, reply::Outbox, sign::Signer, watches::Watches},
     spread::Admitted,
     state::State,
 };
@@ -35,17 +36,17 @@ pub(crate) struct Guardian<E: Runtime> {
     pub eras: Eras,
     /// Only the task in `follow.rs` writes to it.
     pub state: WriterFirst<State<E>>,
-    pub watches: Mutex<Watches>,
+    pub watches: Arc<Mutex<Watches>>,
     /// The positions of the accepted requests whose merit a session has had.
     pub rewarded: Rewarded,
     pub lag: Lag,
     pub lost_history: LostHistory,
-    pub pool: CpuPool<E>,
+    pub pool: Arc<CpuPool<E>>,
+    pub workers: Pool,
+    pub signer: Arc<Signer<E>>,
     /// Calls to the reserve on behalf of clients, each of which takes a connection.
     pub reserve_calls: Semaphore,
     pub shared_batches: mpsc::Sender<Staked>,
-    pub draft_budget: DraftBudget,
-    pub sign_jobs: Arc<Semaphore>,
     pub lane: mpsc::Sender<Admitted>,
     pub unapplied_bytes: Arc<AtomicUsize>,
     pub payout_room: PayoutRoom,

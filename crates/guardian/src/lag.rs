@@ -26,6 +26,17 @@ impl Lag {
         self.holds(|status| status.finalized_height > height + STALE_BLOCKS)
     }
 
+    /// Waits until it is.
+    pub async fn until_stale(&self, height: u64) {
+        let is_stale = |status: &Status| status.finalized_height > height + STALE_BLOCKS;
+        if let Some(mut ordering) = self.0.get().cloned()
+            && ordering.wait_for(is_stale).await.is_ok()
+        {
+            return;
+        }
+        std::future::pending().await
+    }
+
     /// Whether the blocks that come to be applied now are stale.
     pub fn is_behind(&self) -> bool {
         self.holds(|status| status.finalized_height > status.delivered_height + STALE_BLOCKS)

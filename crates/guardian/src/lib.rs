@@ -10,7 +10,7 @@
 //! | `spread.rs` | They go into this guardian's lane. |
 //! | `validate.rs` | Other guardians verify them, and nobody votes for them before that. |
 //! | `apply.rs` | Finalized blocks go through the ledger. |
-//! | `serve/sign.rs` | Accepted requests get their shares. |
+//! | `serve/sign.rs` | Accepted requests get their shares, which [workers](harbormint_worker) make. |
 //! | `serve/reply.rs` | Statements go out, many under one signature. |
 //!
 //! A session pays for each of the first three steps, as `serve/resources.rs` says.

@@ -150,12 +150,6 @@ pub const SHARED_QUEUE_REQUESTS_MAX: usize = 2048;
 pub const VERIFY_GAP: Duration = Duration::from_millis(10);
 /// Shared batches are twice as far apart as the last one took, up to this.
 pub const SHARED_GAP_MAX: Duration = Duration::from_millis(40);
-/// A verification batch starts at once when it has this many notes, in and out.
-pub const VERIFY_NOTES_TARGET: usize = 1024;
-/// Batches from peers that wait to be verified. Ordering has a tighter bound of its own.
-pub const VALIDATE_QUEUE_BATCHES_MAX: usize = 1024;
-/// Verification batches that are under way for each core.
-pub const VALIDATE_BATCHES_PER_CORE: usize = 2;
 /// Between two waves: enough for a peer to verify a batch and for its report to arrive.
 pub const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
 /// While any work waits longer than this for a core, a stand-in is twice as patient.
@@ -170,16 +164,12 @@ pub const LANE_GAP: Duration = Duration::from_millis(5);
 pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
 /// Batches are applied together until they have this many entries. Reads wait meanwhile.
 pub const APPLY_ENTRIES_TARGET: usize = 1024;
-/// A signing job has up to twice this many outputs, and fewer only if there are no more.
-pub const SIGN_OUTPUTS_TARGET: usize = 192;
 /// Outputs that may wait to be signed ahead of the decision, for each core. The lanes share them equally.
 pub const DRAFT_OUTPUTS_PER_CORE: usize = 4096;
 /// A job counts as at least this many, for what it costs besides.
 pub const DRAFT_JOB_OUTPUTS_MIN: usize = 48;
-/// Other jobs that may go ahead of a signing job which is first in its line.
-pub const SIGNING_OVERTAKEN_MAX: usize = 2;
-/// Signing jobs that may wait or run before the next block has to wait.
-pub const SIGN_JOBS_MAX: usize = 1536;
+/// Outputs of accepted requests that may wait to be signed before the next block has to wait.
+pub const UNSIGNED_OUTPUTS_MAX: usize = 300_000;
 
 // Payouts.
 

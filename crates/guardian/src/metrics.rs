@@ -5,12 +5,13 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use commonware_runtime::Clock;
 use commonware_runtime::telemetry::metrics::{Counter, Gauge, GaugeExt};
 use commonware_runtime::telemetry::metrics::{
     CounterFamily, GaugeFamily, MetricsExt, Registered, raw,
 };
 use commonware_utils::sync::Mutex;
-use rustix::time::{ClockId, clock_gettime};
+use harbormint_worker::{Class, Cost, thread_time};
 
 /// A step on a request's way, or a kind of work beside it.
 #[derive(Clone, Copy, Debug)]
@@ -106,11 +107,27 @@ impl Metrics {
 
     /// Runs `work`, and charges this thread's processor time to `stage`.
     pub fn charge<T>(&self, stage: Stage, work: impl FnOnce() -> T) -> T {
-        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let before = used();
+        let before = thread_time();
         let result = work();
-        let seconds = used().saturating_sub(before).as_secs_f64();
-        self.cpu_seconds.get_or_create(&stage.label()).inc_by(seconds);
+        self.spend(stage, thread_time().saturating_sub(before));
+        result
+    }
+
+    /// Charges what a worker has spent on an order.
+    pub fn charge_worker(&self, class: Class, cost: Cost) {
+        self.spend(if class == Class::Sign { Stage::Validate } else { class.into() }, cost.verify);
+        self.spend(Stage::Sign, cost.sign);
+    }
+
+    fn spend(&self, stage: Stage, time: Duration) {
+        self.cpu_seconds.get_or_create(&stage.label()).inc_by(time.as_secs_f64());
+    }
+
+    /// Counts `work` towards the stage's depth while it lasts, and observes how long it took.
+    pub async fn time<F: Future>(&self, stage: Stage, clock: &impl Clock, work: F) -> F::Output {
+        let (since, _queued) = (clock.current(), self.enqueue(stage));
+        let result = work.await;
+        self.observe(stage, since, clock.current());
         result
     }
 
@@ -153,6 +170,16 @@ pub(crate) fn show(gauge: &Gauge, value: impl TryInto<i64>) {
 impl Drop for Queued {
     fn drop(&mut self) {
         self.0.dec();
+    }
+}
+
+impl From<Class> for Stage {
+    fn from(class: Class) -> Self {
+        match class {
+            Class::Admit | Class::Stranger => Self::Admit,
+            Class::Lane => Self::Validate,
+            Class::Sign => Self::Sign,
+        }
     }
 }
 

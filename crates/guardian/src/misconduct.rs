@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_ordering::{Evidence, Verdict, roster};
-use harbormint_protocol::{Federation, GuardianId, Proof, decode};
+use harbormint_protocol::{Federation, GuardianId, Proof};
 use rand_core::CryptoRng;
 
-use crate::{checkpoint::FalseCheckpoint, entries::verify_batches};
+use crate::{checkpoint::FalseCheckpoint, entries::is_valid};
 
 /// Signed bytes that no honest guardian would have signed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,8 +29,7 @@ impl Misconduct {
         match evidence.verify(&federation.id().0, &roster(federation).ok()?)? {
             Verdict::Guilty(guardian) => Some(GuardianId(guardian)),
             Verdict::GuiltyIfInvalid { author, payload } => {
-                let mut valid = |entries| verify_batches(federation, &[entries], rng)[0].is_some();
-                (!decode(&payload).is_ok_and(&mut valid)).then_some(GuardianId(author))
+                (!is_valid(federation, &payload, rng)).then_some(GuardianId(author))
             }
         }
     }

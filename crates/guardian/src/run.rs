@@ -22,6 +22,7 @@ use harbormint_transport::{
     fair::Rewarded,
     keys::{self, PeerKey},
 };
+use harbormint_worker::{Keys, Pool};
 use rand_core::CryptoRng;
 use tokio::sync::{Mutex as AsyncMutex, Semaphore, mpsc, watch};
 
@@ -45,18 +46,18 @@ use crate::{
     lifecycle::{lineage::Lineage, rows},
     limits::{
         CLAIMS_QUEUED_MAX, LANE_QUEUE_ENTRIES_MAX, RESERVE_CALLS_MAX, SCRUB_BYTES_PER_S,
-        SHARED_QUEUE_REQUESTS_MAX, SIGN_JOBS_MAX,
+        SHARED_QUEUE_REQUESTS_MAX,
     },
     lock::WriterFirst,
     lost_history::{self, LostHistory},
     metrics::Metrics,
     payouts::{self, PayoutRoom},
     pin, quarantine, readiness,
-    serve::{admit, resources::Commons, session, sign::DraftBudget, watches::Watches},
+    serve::{admit, resources::Commons, session, sign::Signer, watches::Watches},
     spread,
     state::State,
     status::Instruments,
-    validate::{self, Validator},
+    validate::{LaneQuota, Validation, Validator},
 };
 
 /// What a guardian needs from a commonware runtime.
@@ -148,6 +149,19 @@ pub async fn run_on<E: Runtime>(
     let (lane, admitted) = mpsc::channel(LANE_QUEUE_ENTRIES_MAX);
     let (claims, claimed) = mpsc::channel(CLAIMS_QUEUED_MAX);
     let (docket, convictions) = mpsc::unbounded_channel();
+    let (watches, lag) = (Arc::new(Mutex::new(Watches::new(context.current()))), Lag::default());
+    let shares = Keys { federation: federation.clone(), shares: keys.shares.clone() };
+    let meter = metrics.clone();
+    let charge = move |class, cost| meter.charge_worker(class, cost);
+    let workers = Pool::start(context.child("workers"), shares, setup.cores, charge);
+    let signer = Signer::new(
+        context.child("signer"),
+        federation.clone(),
+        workers.clone(),
+        watches.clone(),
+        lag.clone(),
+        metrics.clone(),
+    );
     let guardian = Arc::new(Guardian {
         context: context.child("pipeline"),
         federation: federation.clone(),
@@ -155,15 +169,15 @@ pub async fn run_on<E: Runtime>(
         me,
         eras: era_file.eras.clone(),
         state: WriterFirst::new(State { books: Books::new(federation.id()), store }),
-        watches: Mutex::new(Watches::new(context.current())),
+        watches,
         rewarded: Rewarded::default(),
-        lag: Lag::default(),
+        lag,
         lost_history: LostHistory::default(),
-        pool: CpuPool::new(context.child("pool"), metrics.clone(), setup.cores),
+        pool: Arc::new(CpuPool::new(context.child("pool"), metrics.clone(), setup.cores)),
+        workers,
+        signer: Arc::new(signer),
         reserve_calls: Semaphore::new(RESERVE_CALLS_MAX),
         shared_batches,
-        draft_budget: DraftBudget::new(federation.n(), setup.cores.get()),
-        sign_jobs: Arc::new(Semaphore::new(SIGN_JOBS_MAX)),
         lane,
         unapplied_bytes: Arc::default(),
         payout_room: PayoutRoom::new(federation.unpaid_per_lane_max()),
@@ -188,8 +202,16 @@ pub async fn run_on<E: Runtime>(
         window: checkpoint::window(federation.charter().epochs),
         quarantine: quarantine.clone(),
     };
-    let (queue, unvalidated) = validate::Queue::new(federation.n(), setup.cores.get());
-    let validator = Validator { guardian: guardian.clone(), queue: Arc::new(queue) };
+    let validator = Validator(Arc::new(Validation {
+        context: context.child("validate"),
+        federation: federation.clone(),
+        workers: guardian.workers.clone(),
+        signer: guardian.signer.clone(),
+        pool: guardian.pool.clone(),
+        lag: guardian.lag.clone(),
+        metrics: guardian.metrics.clone(),
+        lanes: (0..federation.n()).map(|_| LaneQuota::new()).collect(),
+    }));
     let (ordering, events) =
         ordering::start(context.child("ordering"), config, validator, channels.ordering).await?;
     guardian.lag.attach(ordering.status());
@@ -267,7 +289,6 @@ pub async fn run_on<E: Runtime>(
         spawn(&context, "repay", pin::repay::run(guardian.clone(), reserve.clone())),
         spawn(&context, "admit", admit::run_shared(guardian.clone(), staked)),
         spawn(&context, "spread", spread::run(guardian.clone(), admitted, ordering)),
-        spawn(&context, "validate", validate::run(guardian.clone(), unvalidated)),
         spawn(&context, "inquiries", inquiries),
         spawn(&context, "compare", lost_history::reserve::run(guardian.clone(), reserve.clone())),
         spawn(&context, "payouts", payouts::run(guardian.clone(), reserve)),

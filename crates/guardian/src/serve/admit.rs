@@ -12,21 +12,19 @@ use std::{
 
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
-use harbormint_protocol::{Inputs, Notice, Request, RequestId, Topic, price, verify_all};
+use harbormint_protocol::{Entry, Inputs, Notice, Request, RequestId, Topic, price};
 use harbormint_transport::{Place, batches::batches, fair::Stake};
+use harbormint_worker::{Class, JOB_NOTES_TARGET, weigh};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::reply::Outbox;
 use crate::{
     Error, Runtime,
-    entries::notes_in_and_out,
     guardian::Guardian,
     limits::{
         ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX, ESTABLISHED_BALANCE_MIN,
-        OWN_BATCH_STAKE_TARGET, SHARED_GAP_MAX, UNAPPLIED_BYTES_MAX, VERIFY_GAP,
-        VERIFY_NOTES_TARGET,
+        OWN_BATCH_STAKE_TARGET, POOL_WAIT_MAX, SHARED_GAP_MAX, UNAPPLIED_BYTES_MAX, VERIFY_GAP,
     },
-    metrics::Stage,
     pin::claims::Claim,
     spread::Admitted,
 };
@@ -126,7 +124,7 @@ pub(crate) async fn run<E: Runtime>(
             let stake = payment.split_off(candidate.stake());
             Staked(candidate, stake)
         };
-        verify(guardian, batch.into_iter().map(stake).collect()).await;
+        verify(guardian, Class::Stranger, batch.into_iter().map(stake).collect()).await;
     };
     batches(&guardian.context, candidates, || VERIFY_GAP, target, weigh).for_each(each).await;
 }
@@ -139,10 +137,10 @@ pub(crate) async fn run_shared<E: Runtime>(
     guardian: Arc<Guardian<E>>,
     staked: mpsc::Receiver<Staked>,
 ) -> Result<Infallible, Error> {
-    let weigh = |Staked(candidate, _): &Staked| notes_in_and_out(&candidate.request);
+    let weigh = |Staked(candidate, _): &Staked| weigh(&Entry::Request(candidate.request.clone()));
     let (clock, last_took) = (&guardian.context, Mutex::new(Duration::ZERO));
     let gap = || (*last_took.lock() * 2).clamp(VERIFY_GAP, SHARED_GAP_MAX);
-    let batches = batches(clock, staked, gap, || VERIFY_NOTES_TARGET, weigh);
+    let batches = batches(clock, staked, gap, || JOB_NOTES_TARGET, weigh);
     let each = |mut batch: Vec<Staked>| async {
         let since = clock.current();
         for Staked(late, stake) in batch.extract_if(.., |it| it.0.is_late(since)) {
@@ -150,19 +148,18 @@ pub(crate) async fn run_shared<E: Runtime>(
             turn_away(&guardian, &late.outbox, late.id);
         }
         guardian.metrics.count("shared", batch.len());
-        verify(&guardian, batch).await;
+        verify(&guardian, Class::Admit, batch).await;
         *last_took.lock() = clock.current().duration_since(since).unwrap_or_default();
     };
-    batches.for_each_concurrent(guardian.pool.size().div_ceil(2), each).await;
+    batches.for_each_concurrent(guardian.workers.cores().div_ceil(2), each).await;
     Err(Error::Stopped)
 }
 
 /// Puts the sound requests in our lane. A forgery forfeits its stake.
-async fn verify<E: Runtime>(guardian: &Guardian<E>, batch: Vec<Staked>) {
-    let (federation, now) = (guardian.federation.clone(), guardian.context.current());
-    let requests: Vec<_> = batch.iter().map(|staked| staked.0.request.clone()).collect();
-    let verify = move |rng: &mut _| verify_all(&federation, requests, rng);
-    let verdicts = guardian.pool.run(Stage::Admit, verify).await;
+async fn verify<E: Runtime>(guardian: &Guardian<E>, class: Class, batch: Vec<Staked>) {
+    let now = guardian.context.current();
+    let requests = batch.iter().map(|staked| Entry::Request(staked.0.request.clone())).collect();
+    let verdicts = guardian.signer.verify(class, requests).await;
 
     guardian.metrics.count("rejected", verdicts.iter().filter(|verdict| verdict.is_err()).count());
     for (Staked(candidate, mut paid), verdict) in batch.into_iter().zip(verdicts) {
@@ -197,7 +194,7 @@ async fn verify<E: Runtime>(guardian: &Guardian<E>, batch: Vec<Staked>) {
 }
 
 fn has_room<E: Runtime>(guardian: &Guardian<E>) -> bool {
-    !guardian.pool.is_overloaded()
+    guardian.workers.longest_wait(guardian.context.current()) <= POOL_WAIT_MAX
         && guardian.unapplied_bytes.load(Relaxed) < UNAPPLIED_BYTES_MAX
         && guardian.lane.capacity() > 0
         && !guardian.lag.is_window_full()

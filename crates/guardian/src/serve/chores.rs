@@ -17,13 +17,11 @@ use super::{
     reply::Outbox,
     resources::Resources,
     session::Session,
-    sign,
 };
 use crate::{
     Runtime,
     guardian::Guardian,
     limits::{CHORES_QUEUED_MAX, CHORES_RUNNING_MAX},
-    metrics::Stage,
 };
 
 pub(crate) enum Chore {
@@ -118,14 +116,8 @@ pub(crate) async fn run<E: Runtime>(
         let _payment = outbox.resources().answers.pay(chore.price()).await;
         match chore {
             Chore::Shares(accepted) => {
-                let keys = guardian.keys.clone();
-                let sign = move |rng: &mut _| sign::sign(&keys, accepted.iter(), rng);
-                guardian
-                    .pool
-                    .run(Stage::Chore, sign)
-                    .await
-                    .into_iter()
-                    .for_each(|it| outbox.state(it));
+                let answers = guardian.signer.sign_again(&accepted).await;
+                answers.into_iter().for_each(|it| outbox.state(it));
             }
             Chore::Question(keyed, _) => intake::answer_from_disk(guardian, session, keyed).await,
             Chore::Read(read, _) => read::answer_from_disk(guardian, outbox, read).await,

@@ -7,8 +7,9 @@ use harbormint_protocol::{
     Federation, FederationId, LedgerKey, Notice, Refusal, Request, RequestId, Statement, Summary,
     Tag,
 };
+use harbormint_worker::pieces;
 
-use super::{chores::Chore, session::Session, sign};
+use super::{chores::Chore, session::Session};
 use crate::{Runtime, guardian::Guardian, metrics::Stage};
 
 /// The queries that are about one request. See [`Query`](harbormint_protocol::Query).
@@ -98,7 +99,7 @@ fn respond_to_all<E: Runtime>(
     questions: Vec<Keyed>,
 ) {
     let accepted = questions.into_iter().filter_map(|q| respond(guardian, session, ledger, q));
-    for job in sign::jobs(accepted.collect(), Accepted::terms) {
+    for (job, _) in pieces(accepted.collect(), |it: &Accepted| it.terms().outputs.len().max(1)) {
         let ids: Vec<_> = job.iter().map(|accepted| accepted.acceptance().id).collect();
         put_off(session, Chore::Shares(job), ids);
     }

@@ -1,0 +1,126 @@
+//! What a worker is asked, and what it answers.
+
+use std::{sync::Arc, time::Duration};
+
+use harbormint_protocol::{Entry, Rejection, Terms, VerifiedEntry, limits::GUARDIANS_MAX};
+use rand_core::CryptoRng;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::{
+    Keys,
+    limits::{JOB_NOTES_TARGET, NOTE_BYTES},
+    sign::{self, Signed},
+    verify_entries,
+};
+
+/// Tasks that one core does together, so that they share its fixed costs.
+#[derive(Clone)]
+pub(crate) struct Job {
+    pub number: u64,
+    pub keys: Arc<Keys>,
+    pub tasks: Vec<Task>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Task {
+    /// Verify the entry. With `sign`, also sign it if it is a sound request.
+    Verify { entry: Entry, sign: bool },
+    /// Check and sign the outputs of a request that is known to be sound.
+    Sign(Arc<Terms>),
+}
+
+/// A worker's answer to a job.
+pub(crate) struct Report {
+    pub number: u64,
+    /// One for each task.
+    pub outcomes: Vec<Outcome>,
+    pub cost: Cost,
+}
+
+pub(crate) struct Outcome {
+    /// `None` for [`Task::Sign`].
+    pub verdict: Option<Result<VerifiedEntry, Rejection>>,
+    pub shares: Signed,
+}
+
+/// Processor time that a worker has used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    /// On verifying.
+    pub verify: Duration,
+    /// On signing.
+    pub sign: Duration,
+}
+
+impl Job {
+    pub fn run(&self, rng: &mut impl CryptoRng) -> Report {
+        let start = thread_time();
+        let entries = self.tasks.iter().filter_map(Task::entry);
+        let mut verdicts = verify_entries(&self.keys.federation, entries, rng).into_iter();
+        let verdicts: Vec<_> =
+            self.tasks.iter().map(|task| task.entry().and_then(|_| verdicts.next())).collect();
+        let verified = thread_time();
+
+        let outputs = self.tasks.iter().zip(&verdicts).map(|pair| match pair {
+            (Task::Sign(terms), _) => Some((&**terms, None)),
+            (Task::Verify { sign: true, .. }, Some(Ok(VerifiedEntry::Request(it)))) => {
+                Some((&it.request().terms, it.blinded()))
+            }
+            _ => None,
+        });
+        let mut signed = sign::shares(&self.keys, outputs.clone().flatten(), rng).into_iter();
+        let shares: Vec<_> = outputs.map(|it| it.and_then(|_| signed.next()?)).collect();
+
+        let outcome = |(verdict, shares)| Outcome { verdict, shares };
+        let outcomes = verdicts.into_iter().zip(shares).map(outcome).collect();
+        let cost = Cost { verify: verified - start, sign: thread_time() - verified };
+        Report { number: self.number, outcomes, cost }
+    }
+}
+
+impl Task {
+    pub fn entry(&self) -> Option<&Entry> {
+        match self {
+            Self::Verify { entry, .. } => Some(entry),
+            Self::Sign(_) => None,
+        }
+    }
+
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Verify { entry, .. } => weigh(entry),
+            Self::Sign(terms) => terms.outputs.len().max(1),
+        }
+    }
+}
+
+/// A rough measure of the work on an entry, in notes.
+pub fn weigh(entry: &Entry) -> usize {
+    let notes = match entry {
+        Entry::Request(request) => request.witnesses.len() + request.terms.outputs.len(),
+        Entry::Adoption(_) => GUARDIANS_MAX,
+        _ => 0,
+    };
+    notes.max(borsh::object_length(entry).expect("it encodes").div_ceil(NOTE_BYTES))
+}
+
+/// Cuts `items` into pieces of at most about one job, and gives each one's weight.
+pub fn pieces<T>(items: Vec<T>, weigh: impl Fn(&T) -> usize) -> Vec<(Vec<T>, usize)> {
+    let mut pieces = Vec::<(Vec<T>, usize)>::new();
+    for item in items {
+        let weight = weigh(&item);
+        match pieces.last_mut() {
+            Some((piece, total)) if *total < JOB_NOTES_TARGET => {
+                piece.push(item);
+                *total += weight;
+            }
+            _ => pieces.push((vec![item], weight)),
+        }
+    }
+    pieces
+}
+
+/// The processor time that this thread has used.
+pub fn thread_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}

@@ -1,0 +1,33 @@
+//! A guardian's curve work, and the only code that uses a key share.
+//!
+//! A *worker* computes two pure functions: it verifies entries, and it checks and signs outputs. It
+//! knows nothing of the ledger's state, of ordering or of clients. The guardian's own threads are one.
+//!
+//! | file | job |
+//! |---|---|
+//! | `pool.rs` | The guardian hands in *orders*, through [`Pool`]. |
+//! | `queue.rs` | They wait, and are packed into *jobs*. |
+//! | `dispatch.rs` | A job goes to a worker that has room. |
+//! | `threads.rs`, `job.rs` | The worker runs it, with `verify.rs` and `sign.rs`. |
+//! | `sealed.rs` | Shares come back [`Sealed`], and open only for an accepted request. |
+
+mod dispatch;
+#[cfg(test)]
+mod fixtures;
+mod job;
+mod keys;
+mod limits;
+mod pool;
+mod queue;
+mod sealed;
+mod sign;
+mod threads;
+mod verify;
+
+pub use job::{Cost, pieces, thread_time, weigh};
+pub use keys::Keys;
+pub use limits::JOB_NOTES_TARGET;
+pub use pool::{Pool, Sound};
+pub use queue::Class;
+pub use sealed::Sealed;
+pub use verify::{verify_entries, vouched};

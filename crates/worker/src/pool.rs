@@ -1,0 +1,145 @@
+//! The guardian's handle on all its workers.
+
+use std::{
+    future::pending,
+    num::NonZeroUsize,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use commonware_runtime::{Clock, Spawner};
+use futures::FutureExt;
+use harbormint_ledger::Accepted;
+use harbormint_protocol::{Entry, Rejection, RequestId, Terms, Verified, VerifiedEntry};
+use rand_core::CryptoRng;
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
+
+use crate::{
+    Class, Cost, Keys, Sealed,
+    dispatch::{self, Event, Load},
+    job::{Outcome, Task, pieces},
+    queue::Order,
+    sealed::Content,
+};
+
+/// Takes work at once, and never refuses it: each caller bounds how much it has waiting.
+///
+/// Dropping what a call returns cancels its work. While the guardian stops, no answer comes.
+#[derive(Clone)]
+pub struct Pool {
+    events: mpsc::UnboundedSender<Event>,
+    load: watch::Receiver<Load>,
+}
+
+/// An entry that a worker has verified.
+pub struct Sound {
+    /// The entry.
+    pub entry: VerifiedEntry,
+    /// Its shares, if they were asked for.
+    pub shares: Option<Sealed>,
+}
+
+impl Pool {
+    /// Starts with one worker: `cores` threads of this process. `charge` hears what each order cost.
+    pub fn start(
+        context: impl Spawner + Clock + CryptoRng,
+        keys: Keys,
+        cores: NonZeroUsize,
+        charge: impl Fn(Class, Cost) + Send + 'static,
+    ) -> Self {
+        let (events, load) = dispatch::start(context, keys, cores, charge);
+        Self { events, load }
+    }
+
+    /// Gives each entry the verdict that it would get alone. The same job signs those marked `true`.
+    pub fn verify(
+        &self,
+        class: Class,
+        entries: Vec<(Entry, bool)>,
+    ) -> impl Future<Output = Vec<Result<Sound, Rejection>>> + Send + use<> {
+        let tasks = entries.into_iter().map(|(entry, sign)| Task::Verify { entry, sign });
+        let order = |(tasks, weight)| self.order(class, tasks, weight, None);
+        let orders: Vec<_> = pieces(tasks.collect(), Task::weight).into_iter().map(order).collect();
+        let sound = |Outcome { verdict, shares }| {
+            let entry = verdict.expect("it was to be verified")?;
+            let seal = |(verified, shares): (&Arc<Verified>, _)| Sealed {
+                id: verified.id(),
+                content: Content::Made(shares),
+            };
+            Ok(Sound { shares: entry.request().zip(shares).map(seal), entry })
+        };
+        async move {
+            let mut verdicts = Vec::new();
+            for order in orders {
+                verdicts.extend(order.await.into_iter().map(sound));
+            }
+            verdicts
+        }
+    }
+
+    /// Signs requests that may yet be refused. `turn` is given back when the work is done.
+    pub fn draft(&self, requests: &[Arc<Verified>], turn: OwnedSemaphorePermit) -> Vec<Sealed> {
+        self.seal(requests.iter().map(|it| (it.id(), &it.request().terms)), Some(Arc::new(turn)))
+    }
+
+    /// Signs requests that the ledger has accepted.
+    pub fn sign<'a>(&self, requests: impl Iterator<Item = &'a Accepted>) -> Vec<Sealed> {
+        self.seal(requests.map(|it| (it.acceptance().id, it.terms())), None)
+    }
+
+    /// Has all later jobs use `keys`. Call it before any work that needs a new keyset is ordered.
+    pub fn set_keys(&self, keys: Keys) {
+        let _ = self.events.send(Event::Keys(keys));
+    }
+
+    /// How long the oldest order has waited for a core.
+    pub fn longest_wait(&self, now: SystemTime) -> Duration {
+        self.load.borrow().oldest.and_then(|it| now.duration_since(it).ok()).unwrap_or_default()
+    }
+
+    /// How long the oldest order that only signs has.
+    pub fn signing_wait(&self, now: SystemTime) -> Duration {
+        let oldest = self.load.borrow().oldest_signing;
+        oldest.and_then(|it| now.duration_since(it).ok()).unwrap_or_default()
+    }
+
+    /// The cores of all workers together.
+    pub fn cores(&self) -> usize {
+        self.load.borrow().cores
+    }
+
+    fn seal<'a>(
+        &self,
+        requests: impl Iterator<Item = (RequestId, &'a Terms)>,
+        turn: Option<Arc<OwnedSemaphorePermit>>,
+    ) -> Vec<Sealed> {
+        let tasks = requests.map(|(id, terms)| (id, Task::Sign(Arc::new(terms.clone())))).collect();
+        let mut sealed = Vec::new();
+        for (piece, weight) in pieces(tasks, |(_, task)| task.weight()) {
+            let (ids, tasks): (Vec<_>, _) = piece.into_iter().unzip();
+            let outcomes = self.order(Class::Sign, tasks, weight, turn.clone());
+            let outcomes = outcomes.map(Arc::from).boxed().shared();
+            let seal = |(at, id)| Sealed { id, content: Content::Ordered(outcomes.clone(), at) };
+            sealed.extend(ids.into_iter().enumerate().map(seal));
+        }
+        sealed
+    }
+
+    fn order(
+        &self,
+        class: Class,
+        tasks: Vec<Task>,
+        weight: usize,
+        _turn: Option<Arc<OwnedSemaphorePermit>>,
+    ) -> impl Future<Output = Vec<Outcome>> + Send + use<> {
+        let (answer, outcomes) = oneshot::channel();
+        let _ = self.events.send(Event::Order(Order { class, tasks, weight, answer, _turn }));
+        async move {
+            match outcomes.await {
+                Ok(outcomes) => outcomes,
+                // The guardian is stopping. To make up a verdict would be an accusation.
+                Err(_) => pending().await,
+            }
+        }
+    }
+}
