@@ -31,6 +31,8 @@ Not tried: lying gateways, SOCKS, power cuts, and screens beyond their own tests
 
 ## What remains
 
+The first two were [mended later](put-back-data.md), as far as they can be.
+
 - **A browser's data that is put back is always an exact copy.** Online it showed 4,834 where nothing was left, and `send` made a spent token.
   `977a911` refused there, since its sentinel was spent, but made the same bad token if the original had paid only 100.
   Any question that would tell, about a note or the next tag, lets a gateway know the wallet again. That is the price of the notices.

@@ -62,6 +62,8 @@ const TITLES: Record<Operation["kind"], string> = {
 };
 
 const KEEPS_TRYING = "The wallet keeps trying, so do not do it again.";
+const UNCHECKED =
+  "The mint has not confirmed this money. If your 12 words or a copy of this wallet were used elsewhere, it may be spent already. The payee's wallet will tell once it is online.";
 const STILL_PAYS = "Whoever has the token can still spend it.";
 
 function storyOf(operation: Operation): Story {
@@ -115,7 +117,10 @@ function sendStory(operation: OperationOf<"send">): Story {
   }
   switch (status) {
     case "unclaimed":
-      return uncollected("Let the payee scan this. Whoever reads it first can take the money.");
+      return {
+        ...uncollected("Let the payee scan this. Whoever reads it first can take the money."),
+        warning: operation.isUnchecked ? UNCHECKED : undefined,
+      };
     case "pending":
       return { ...usual(operation, ""), badge: "Taking back" };
     case "done": {

@@ -162,7 +162,9 @@ test("a slow network does not hide from a payer that its token is worthless", as
     new Promise((resolve) => setTimeout(resolve, NOTICES_WAIT_MS)).then(() =>
       without(/^second/)(call),
     );
-  const { number } = await world.run(phone.wallet.send(16n));
+  const payment = await world.run(phone.wallet.send(16n));
+  const { number } = payment;
+  assert.match(wordingOf(payment).warning!, /has not confirmed/);
   await world.pass(4 * NOTICES_WAIT_MS);
   assert.equal(wordingOf((await phone.purse()).operations[number]!).badge, "May not be paid");
   assert.equal(await phone.spendable(), 0n);

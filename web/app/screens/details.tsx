@@ -65,10 +65,11 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
         {status === "pending" && change > 0n && wallet.mint.noteFee > 0n && (
           <small>The mint's fee is still to be taken from this.</small>
         )}
+        {token && warning && <p class="notice wait">{warning}</p>}
         {token && <Qr text={token} />}
         <p>{explanation}</p>
       </section>
-      {warning && <p class="notice wait">{warning}</p>}
+      {!token && warning && <p class="notice wait">{warning}</p>}
       {hasAskedBack && status === "done" && (
         <p class="notice bad">It was too late to take it back. You got nothing back.</p>
       )}

@@ -28,7 +28,7 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
             <Icon name="menu" />
           </a>
         </header>
-        <small>You can spend</small>
+        <small>Balance, as this device knows it</small>
         <output aria-label="Balance">
           {isRestoring && balance.spendable === 0n ? "…" : figure(balance.spendable)}
         </output>

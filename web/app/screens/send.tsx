@@ -47,7 +47,7 @@ export function Send({ wallet, balance, operations, offlineReach }: Props) {
         <AmountField
           value={typed}
           onChange={setTyped}
-          hint={`You can spend ${figure(balance.spendable)}`}
+          hint={`Your balance is ${figure(balance.spendable)}`}
         />
         {!isOnline && offlineReach < balance.spendable && (
           <p class="notice wait">

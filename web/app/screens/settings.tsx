@@ -38,9 +38,10 @@ export function Settings({ wallet, balance, join, isBackedUp, mayBeDeleted }: Pr
         <summary>Restore this wallet</summary>
         <ReviewedForm review={restoring} action="Restore" isMinor propose={restore}>
           <small>
-            Do this only if your money is on a device that you have lost, or will no longer use. It
-            moves all of it here, cancels payments that nobody has collected unless they are locked,
-            and changes your address. The mint will see that your past payments were one person's.
+            Do this only if your money is on a device that you have lost, or will no longer use, or
+            if you have put back a backup of this browser. It moves all of it here, cancels payments
+            that nobody has collected unless they are locked, and changes your address. The mint
+            will see that your past payments were one person's.
           </small>
           <CodeField
             label="Payees' addresses, if a restore asked for them"

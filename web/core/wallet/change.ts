@@ -3,7 +3,7 @@
 import { DENOMINATIONS } from "../limits.ts";
 import { worth } from "../protocol/notes.ts";
 
-export type Coin = { denomination: number };
+export type Coin = { denomination: number; issuedTo?: number };
 
 /** The fewest denominations that `budget` buys at `fee` a note. At most `fee` is left over. */
 export function fewest(budget: bigint, fee = 0n): number[] {

@@ -16,6 +16,7 @@ import type { Store } from "./store.ts";
 /** The store, showing its purse in today's form. The next write stores that. */
 export function migrating(store: Store): Store {
   return {
+    isNeverCopied: store.isNeverCopied,
     read: async () => migrate(await store.read()),
     write: (change) => store.write((purse) => change(migrate(purse))),
   };

@@ -9,8 +9,9 @@ import {
 } from "../limits.ts";
 import { worth } from "../protocol/notes.ts";
 import { atLeast, fewest, price, upTo, type Coin } from "./change.ts";
+import type { Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
-import { coins, split, without, type Plan } from "./plan.ts";
+import { split, without, type Plan } from "./plan.ts";
 import { at, balanceOf, begin, withdraw, type Held, type Purse } from "./purse.ts";
 
 export interface Need {
@@ -20,6 +21,8 @@ export interface Need {
   isDiscreet?: boolean;
   /** They are for a token, which must be short enough to paste or scan. */
   isShort?: boolean;
+  /** They must be issued to this operation or a later one, so that no copy of the purse can have spent them. */
+  freshFrom?: number;
   countMax: number;
 }
 
@@ -29,14 +32,17 @@ export type PaymentKind = "send" | "lock" | "redeem";
 export function needsOf(
   kind: PaymentKind,
   amount: bigint,
-  { isKeysetClosed }: Purse,
-  fee: bigint,
+  { isKeysetClosed, operations }: Purse,
+  { mint, store }: Pick<Context, "mint" | "store">,
 ): { best: Need; least: Need } {
+  const fee = mint.noteFee;
   const exact = { amount, isExact: true };
   switch (kind) {
     case "send": {
       const least = { ...exact, countMax: TOKEN_NOTES_MAX };
-      return { best: { ...least, isShort: !isKeysetClosed }, least };
+      if (isKeysetClosed) return { best: least, least };
+      const freshFrom = store.isNeverCopied ? undefined : operations.length;
+      return { best: { ...least, isShort: true, freshFrom }, least };
     }
     case "lock": {
       const best = { ...exact, amount: price(amount, fee), countMax: INPUT_NOTES_MAX };
@@ -68,15 +74,22 @@ export function mayBring(purse: Purse, { amount }: Need): (operation: Operation)
 
 export function choose<T extends Coin>(
   held: T[],
-  { amount, isExact, isDiscreet, isShort, countMax }: Need,
+  { amount, isExact, isDiscreet, isShort, freshFrom, countMax }: Need,
 ): T[] | undefined {
-  const below = upTo(held, amount);
+  const below = upTo(
+    held.filter((note) => isFresh(note, freshFrom)),
+    amount,
+  );
   if (isShort && isLong(below, amount)) return undefined;
   const choices = [
     worth(below) === amount && !isDiscreet ? below : undefined,
     isExact ? undefined : atLeast(held, amount),
   ];
   return choices.find((notes) => notes && notes.length <= countMax);
+}
+
+export function isFresh({ issuedTo = -1 }: Coin, from = -1): boolean {
+  return issuedTo >= from;
 }
 
 /**
@@ -94,7 +107,8 @@ export function afterChange(held: Coin[], need: Need, fee: bigint): Coin[] | und
   for (let round = 1; !choose(held, need); round++) {
     const plan = nextPlan(held, need, fee);
     if (!plan || (fee > 0n && round >= CHANGE_ROUNDS_MAX - 1)) return undefined;
-    held = [...without(held, plan.inputs), ...coins(plan.outputs)];
+    const made = plan.outputs.map((denomination) => ({ denomination, issuedTo: Infinity }));
+    held = [...without(held, plan.inputs), ...made];
   }
   return held;
 }
@@ -145,7 +159,9 @@ function nextPlan<T extends Coin>(held: T[], need: Need, fee: bigint): Plan<T> |
   if (worth(held) < amount) return undefined;
   const below = upTo(held, amount);
   if (below.length >= countMax) return merge(below);
-  if (need.isShort && isLong(below, amount)) {
+  const isForFresh = need.freshFrom !== undefined;
+  // A stock hides the amount, but where notes cost a fee it is too dear to buy for every token.
+  if ((need.isShort && isLong(below, amount)) || (isForFresh && fee > 0n)) {
     const cost = price(amount, fee);
     const more = atLeast(without(held, below), cost - worth(below));
     if (!more) return undefined;
@@ -156,7 +172,7 @@ function nextPlan<T extends Coin>(held: T[], need: Need, fee: bigint): Plan<T> |
 
   // It is cheapest to buy only what is missing. But the other notes may not cover its fees.
   for (const [missing, from] of [
-    [amount - worth(below), without(held, below)],
+    [isForFresh ? 0n : amount - worth(below), without(held, below)],
     [amount, held],
   ] as const) {
     const plan = missing > 0n ? split(from, missing, amount, fee) : undefined;

@@ -131,6 +131,8 @@ export interface Unclaimed {
   serials: Hex[];
   /** The worth of those of its notes that have been seen spent. */
   seenSpent?: bigint;
+  /** It was made without the mint's word, so another device or a copy may have spent its notes before. */
+  isUnchecked?: boolean;
 }
 
 type Ended<Status> = { status: Status };
@@ -161,6 +163,7 @@ const STATE_FIELDS: Record<KeysOf<State<Kind>>, true> = {
   token: true,
   serials: true,
   seenSpent: true,
+  isUnchecked: true,
   problem: true,
 };
 

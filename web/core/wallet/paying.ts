@@ -26,7 +26,7 @@ export interface Payment {
 /** Begins the payment, after making change or merging notes if it must. If it throws, it has not begun. */
 export async function pay(context: Context, runner: Runner, payment: Payment): Promise<Operation> {
   const { kind, amount, isOnline } = payment;
-  const { best, least } = needsOf(kind, amount, await runner.read(), context.mint.noteFee);
+  const { best, least } = needsOf(kind, amount, await runner.read(), context);
   const need = isOnline ? best : least;
   return withNotes(context, runner, payment, need).catch((error: unknown) => {
     if (need === least || !(error instanceof Problem && NO_CHANGE.includes(error.code)))
@@ -71,11 +71,13 @@ async function withNotes(
     });
     if (operation) return operation;
 
-    await context.gateways.ping().catch(async () => {
-      const purse = await runner.read();
-      if (mayBeSpent(purse)) throw new Problem(Code.noAnswer, MUST_CHECK);
-      throw noExactNotes(purse, need.amount);
-    });
+    // Fresh notes are wanted only when the mint has just answered.
+    if (round > 0 || need.freshFrom === undefined)
+      await context.gateways.ping().catch(async () => {
+        const purse = await runner.read();
+        if (mayBeSpent(purse)) throw new Problem(Code.noAnswer, MUST_CHECK);
+        throw noExactNotes(purse, need.amount);
+      });
     await settleDoubt(context);
     const isAwaited = mayBring(await runner.read(), need);
     const change = await runner.update((purse) => {
@@ -90,6 +92,8 @@ async function withNotes(
       continue;
     }
     const { status, problem } = await runner.finish(change).catch(() => change);
+    // The next round drops what another device has spent, and pays a token from the rest.
+    if (problem?.code === Code.spent && need.freshFrom !== undefined) continue;
     if (problem) throw new Problem(problem.code, problem.message);
     if (status === "pending") break;
   }

@@ -62,6 +62,8 @@ export type Doubt = { id: Hex } & (
 export interface Held extends Note {
   secret: Hex;
   tweak?: Hex;
+  /** The number of the operation whose request made it. */
+  issuedTo?: number;
   /** It has joined the balance from a token without being reissued, so others can still spend it. */
   isExposed?: boolean;
   /** It has joined the balance from a restore without being reissued, so another device may hold it. */

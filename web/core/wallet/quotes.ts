@@ -4,6 +4,7 @@ import { Code, Problem } from "../errors.ts";
 import { AMOUNT_MAX, INPUT_NOTES_MAX } from "../limits.ts";
 import { worth } from "../protocol/notes.ts";
 import { fewest, type Coin } from "./change.ts";
+import type { Context } from "./context.ts";
 import { afterChange, choose, needsOf, noExactNotes, noneLeftForFee, notEnough } from "./needs.ts";
 import type { PaymentKind } from "./needs.ts";
 import { coins, outputsFor, paddingFor, without } from "./plan.ts";
@@ -41,14 +42,15 @@ export function quotePayment(
   kind: PaymentKind,
   amount: bigint,
   purse: Purse,
-  noteFee: bigint,
+  context: Pick<Context, "mint" | "store">,
   isOffline: boolean,
 ): Quote {
+  const { noteFee } = context.mint;
   // A payment waits for change that is under way.
   const coming = purse.operations.flatMap((it) => (it.status === "pending" && it.wanted) || []);
   const notes = [...purse.notes, ...coins(coming)];
   if (worth(notes) < amount) throw notEnough(purse);
-  const { best, least } = needsOf(kind, amount, purse, noteFee);
+  const { best, least } = needsOf(kind, amount, purse, context);
   const makesNoChange = isOffline && kind === "send";
   if (makesNoChange && !choose(purse.notes, least)) throw noExactNotes(purse, amount);
   for (const need of makesNoChange ? [least] : [best, least]) {

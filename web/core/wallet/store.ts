@@ -4,6 +4,9 @@ import { Code, Problem } from "../errors.ts";
 import type { Purse } from "./purse.ts";
 
 export interface Store {
+  /** No backup or copy of it can exist, so an online `send` need not first reissue its notes. */
+  readonly isNeverCopied?: boolean;
+
   read(): Promise<Purse | undefined>;
 
   /**
@@ -49,6 +52,7 @@ export function onlyFor({ id }: Purse, store: Store): Store {
     return purse;
   };
   return {
+    isNeverCopied: store.isNeverCopied,
     read: async () => own(await store.read()),
     write: (change) => store.write((purse) => change(own(purse))),
   };
@@ -56,6 +60,7 @@ export function onlyFor({ id }: Purse, store: Store): Store {
 
 /** It forgets everything when the program ends, so it is for tests. */
 export class MemoryStore implements Store {
+  readonly isNeverCopied = true;
   #purse: Purse | undefined;
 
   async read() {

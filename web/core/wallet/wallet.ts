@@ -13,7 +13,7 @@ import { contextOf, type Context, type Options } from "./context.ts";
 import { beginPayment } from "./drafts.ts";
 import { isEmpty, join, type JoinOptions } from "./joining.ts";
 import { migrating } from "./migration.ts";
-import { noneLeftForFee, type PaymentKind } from "./needs.ts";
+import { isFresh, noneLeftForFee, type PaymentKind } from "./needs.ts";
 import { started, type Operation, type Started } from "./operation.ts";
 import { catchUp, catchUpBriefly } from "./overtaken.ts";
 import { pay, tidy, type Payment } from "./paying.ts";
@@ -145,7 +145,7 @@ export class Wallet {
     checkAmount(kind, amount, noteFee);
     const purse = await this.#read();
     const isOffline = this.#context.gateways.connection.isOffline();
-    if (kind !== "deposit") return quotePayment(kind, amount, purse, noteFee, isOffline);
+    if (kind !== "deposit") return quotePayment(kind, amount, purse, this.#context, isOffline);
     const funding = await fundingFor(this.#context, purse, amount);
     if (!funding) throw tooLittleAtReserve();
     return { ...quoteDeposit(amount, purse, noteFee), reserveFee: funding.fees };
@@ -184,13 +184,21 @@ export class Wallet {
     return this.#run(await prepareDeposit(this.#context, amount, signal), signal);
   }
 
-  /** Makes a token that anyone can claim. It needs a network only if it must make change. */
+  /**
+   * Makes a token that anyone can claim. Online it first reissues the notes, since the store may be a copy
+   * whose original has spent them. Offline it needs the exact notes, and the token `isUnchecked`.
+   */
   async send(amount: bigint, signal?: AbortSignal): Promise<Started> {
     checkAmount("send", amount, this.mint.noteFee);
     const isOnline = await catchUpBriefly(this.#context);
     const kind = "send";
-    const write: Payment["begin"] = (purse, notes) =>
-      begin(purse, { kind, amount, notes, ...handOver(this.mint, notes) });
+    const first = (await this.#read()).operations.length;
+    const write: Payment["begin"] = (purse, notes) => {
+      const isUnchecked =
+        !(isOnline && this.#context.store.isNeverCopied) &&
+        !notes.every((it) => isFresh(it, first));
+      return begin(purse, { kind, amount, notes, ...handOver(this.mint, notes), isUnchecked });
+    };
     return started(await this.#pay({ kind, amount, isOnline, signal, begin: write }));
   }
 
