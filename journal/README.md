@@ -23,6 +23,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [the-gate](the-gate.md): why a start waits for a witness from outside its data folder.
 - [signed-restart](signed-restart.md): how t operators reopen a mint that stays closed.
 - [eras-in-statements](eras-in-statements.md): why a restart that loses blocks convicts nobody.
+- [adoption-shortfall](adoption-shortfall.md): telling the payouts of a lost history from the ledger's own.
 - [short-absences](short-absences.md): why a guardian that was away for five seconds stayed useless for five more.
 - [peer-network](peer-network.md): connections among guardians that heal by themselves, whatever strangers do.
 - [clocks](clocks.md): timers that no setting of the clock can stop.

@@ -54,12 +54,10 @@ Neither ledger entry 7 nor section 2 of the trailer was needed. Replacing a guar
 - A seal empties the run file, which may be the only witness of a loss. The guardian saves that height first, and `recover` asks for `--accept-loss` if the ledger is short of it.
 - The command first signed as soon as t guardians had sealed. A survivor that was just starting again could then be passed over unasked. Now the operator must name each guardian that does not answer.
 - In a first sweep of 120 seeds, all 178 restarts ended well. But 19 seeds made none, since a harmed disk came first. Disks are now harmed only after the first restart.
-- A separate review accepted a loss, and then adopted the lost history's reserve. Its payout of 500 passed for 400 that had to be paid again, so `recover adopt` asked for 400 too little. It now disowns payouts at skipped positions.
-  Our first fix failed its test: the reserve that came back had forgotten the restart. So t guardians must confirm the era first.
+- A separate review accepted a loss, and then adopted the lost history's reserve. Its payout of 500 passed for 400 that had to be paid again, so `recover adopt` asked for 400 too little. [The audit now asks about each payout](adoption-shortfall.md).
 
 ## What is left
 
-- A lost payout at a position that the ledger used again still passes for one of the ledger's. To tell them apart, guardians would have to answer for single redemptions.
 - If no ledger reaches the rows, the mint stays closed. With six disks lost under load, the survivor may be a block short.
 - A separate review flipped one bit in the log of all seven, each at another place. All moved their whole logs aside, and `recover` refused. The cure would be to serve the sound records of quarantined logs.
 - A guardian that was catching up may hold blocks that it cannot prove, since its certificate is for a later one. Operators then need `--without`, and lose those blocks, which lie beyond the rows.

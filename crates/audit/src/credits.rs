@@ -2,19 +2,10 @@
 //!
 //! Totals cannot: any deposit that is not claimed yet would stand in for a lost one.
 
-use std::{ops::Range, pin::pin};
-
-use futures::StreamExt;
 use harbormint_checkpoint::PAGE_CREDITS_MAX;
 use harbormint_ledger::Credit;
-use tokio::time::sleep;
 
-use crate::{
-    Error, Sources,
-    guardians::Answer,
-    journal::Journal,
-    limits::{ROUND_INTERVAL, ROUNDS_MAX},
-};
+use crate::{Error, Sources, guardians::Answer, journal::Journal, pages};
 
 /// The ledger's list of credited deposits, as far as it has been held against the journal.
 #[derive(Default)]
@@ -37,12 +28,11 @@ impl Credits {
         f: usize,
         journal: &Journal,
     ) -> Result<(), Error> {
-        let mut counts: Vec<_> = answers.iter().map(|answer| answer.totals.credits).collect();
-        counts.sort_unstable();
-        let count = counts[counts.len() - 1 - f];
+        let count = pages::reached(answers, f, |totals| totals.credits);
         while self.count < count {
             let end = count.min(self.count + PAGE_CREDITS_MAX);
-            let page = agreed(sources, self.count..end, f).await?;
+            let ask = async || pages::agreed(sources.credits(self.count..end), f).await;
+            let page = pages::retry(ask).await.ok_or(Error::CreditsUnknown(end))?;
             self.found.extend(page.iter().filter_map(|it| locate(journal, it)));
             self.missing.extend(page.into_iter().filter(|it| journal.lacks(it) > 0));
             self.count = end;
@@ -68,23 +58,4 @@ impl Credits {
 
 fn locate(journal: &Journal, (transfer, amount): &Credit) -> Option<(u64, u128)> {
     Some((*journal.numbers.get(transfer)?, amount.0.into()))
-}
-
-/// The first page that more than f guardians have signed, so that no liar can alter or delay it.
-async fn agreed(
-    sources: &mut impl Sources,
-    range: Range<u64>,
-    f: usize,
-) -> Result<Vec<Credit>, Error> {
-    for _ in 0..ROUNDS_MAX {
-        let (mut pages, mut heard) = (pin!(sources.credits(range.clone())), Vec::new());
-        while let Some(page) = pages.next().await {
-            if heard.iter().filter(|it| **it == page).count() == f {
-                return Ok(page);
-            }
-            heard.push(page);
-        }
-        sleep(ROUND_INTERVAL).await;
-    }
-    Err(Error::CreditsUnknown(range.end))
 }

@@ -26,7 +26,9 @@ pub enum Objection {
     NotNeeded,
     #[error("the mint's account at the reserve lacks {0}")]
     Shortfall(u128),
-    #[error("the guardians do not agree yet on the deposits that they have credited: try again")]
+    #[error(
+        "the guardians do not agree yet on the deposits and payouts in their ledger: try again"
+    )]
     Unsettled,
 }
 
@@ -69,7 +71,7 @@ impl Findings {
     pub fn adoption(&self, proposed: &[Adoption]) -> Result<Adoption, Objection> {
         let Divergence { adoption, chain, backing } =
             self.divergence.as_ref().ok_or(Objection::NotNeeded)?;
-        let own = adoption.ok_or(Objection::Unsettled)?;
+        let own = adoption.filter(|_| !self.is_lower_bound).ok_or(Objection::Unsettled)?;
         if self.shortfall() > 0 {
             return Err(Objection::Shortfall(self.shortfall()));
         }

@@ -4,18 +4,22 @@ use std::{ops::Range, time::Duration};
 
 use borsh::BorshDeserialize;
 use futures::{Stream, StreamExt, future::join_all, stream::FuturesUnordered};
-use harbormint_checkpoint::{Certified, Credits, Inventory, Report, SignedInventory, Totals};
+use harbormint_checkpoint::{
+    Certified, Credits, Inventory, Redemptions, RedemptionsQuery, Report, SignedInventory, Totals,
+};
 use harbormint_ledger::Credit;
-use harbormint_protocol::{Federation, GuardianId, Nonce, Pin, PinReport, decode};
+use harbormint_protocol::{
+    Federation, GuardianId, Nonce, Pin, PinReport, Position, RequestId, decode, encode,
+};
 use harbormint_transport::{read_body, tls};
-use reqwest::Client;
+use reqwest::{Client, RequestBuilder};
 use tokio::time::sleep;
 
 use crate::{
     Error,
     limits::{
-        CHECKPOINT_BYTES_MAX, CREDITS_BYTES_MAX, INVENTORY_BYTES_MAX, REPORT_BYTES_MAX,
-        STRAGGLERS_TIMEOUT,
+        CHECKPOINT_BYTES_MAX, CREDITS_BYTES_MAX, INVENTORY_BYTES_MAX, REDEMPTIONS_BYTES_MAX,
+        REPORT_BYTES_MAX, STRAGGLERS_TIMEOUT,
     },
 };
 
@@ -75,6 +79,23 @@ pub fn credits(
     calls.collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
 }
 
+/// Each guardian's fresh word on where its ledger has these redemptions, up to `end`.
+pub fn redemptions(
+    http: &Client,
+    federation: &Federation,
+    end: Position,
+    ids: &[RequestId],
+) -> impl Stream<Item = Vec<Option<Position>>> {
+    let call = move |(guardian, url)| async move {
+        let query = RedemptionsQuery { nonce: Nonce(rand::random()), end, ids: ids.to_vec() };
+        let request = http.post(format!("{url}/redemptions")).body(encode(&query));
+        let page: Redemptions = send(request, REDEMPTIONS_BYTES_MAX).await.ok()?;
+        page.verify(federation, guardian, &query).then_some(page.positions)
+    };
+    let calls = federation.guardian_ids().zip(urls(federation)).map(call);
+    calls.collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
+}
+
 /// Each guardian's fresh word on what it holds, or why there is none, in roster order.
 pub async fn inventories(
     federation: &Federation,
@@ -128,7 +149,14 @@ async fn get<T: BorshDeserialize>(
     url: String,
     bytes_max: usize,
 ) -> Result<T, Failure> {
-    let mut response = http.get(url).send().await?;
+    send(http.get(url), bytes_max).await
+}
+
+async fn send<T: BorshDeserialize>(
+    request: RequestBuilder,
+    bytes_max: usize,
+) -> Result<T, Failure> {
+    let mut response = request.send().await?;
     if !response.status().is_success() {
         return Err(format!("HTTP status {}", response.status()).into());
     }

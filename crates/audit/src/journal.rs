@@ -1,6 +1,6 @@
 //! The mint's account, replayed from the reserve's journal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harbormint_ledger::{Credit, Settled};
 use harbormint_protocol::{
@@ -34,6 +34,8 @@ pub struct Journal {
     /// Each of the strays, after its number.
     pub top_ups: Vec<(u64, u128)>,
     pub(crate) chain: Chain,
+    /// The payouts that the guardians have been asked about.
+    pub(crate) traced: BTreeSet<RequestId>,
 }
 
 impl Journal {
@@ -54,13 +56,27 @@ impl Journal {
 
     /// Counts as unordered what has been paid for positions that the ledger has not reached.
     pub fn disown_payouts_after(&mut self, ledger_end: Position) {
-        self.disown_payouts(|position| position > ledger_end);
+        self.disown_payouts(|position, _| position > ledger_end);
     }
 
-    /// Counts as unordered what has been paid for positions that the ledger `lacks`.
-    pub fn disown_payouts(&mut self, lacks: impl Fn(Position) -> bool) {
-        let unknown = self.payouts.extract_if(.., |(position, _), _| lacks(*position));
-        self.unordered += unknown.map(|(_, payout)| u128::from(payout.amount.0)).sum::<u128>();
+    /// The payouts up to `end` that have yet to be [placed](Self::place).
+    pub fn untraced_to(&self, end: Position) -> Vec<RequestId> {
+        self.payouts_to(end).map(|it| it.id).filter(|id| !self.traced.contains(id)).collect()
+    }
+
+    /// Puts each payout where the ledger has its redemption, and counts the others as unordered.
+    ///
+    /// A ledger that has lost a redemption may accept it again elsewhere, and it is not paid twice.
+    pub fn place(&mut self, found: &[(RequestId, Option<Position>)]) {
+        let ids: BTreeSet<_> = found.iter().map(|(id, _)| *id).collect();
+        self.disown_payouts(|_, id| ids.contains(&id));
+        self.traced.extend(ids);
+        for &(id, position) in found {
+            if let Some(position) = position {
+                self.unordered -= u128::from(self.paid[&id].amount.0);
+                self.payouts.insert((position, id), self.paid[&id]);
+            }
+        }
     }
 
     /// The furthest position that has been paid for.
@@ -93,6 +109,11 @@ impl Journal {
     pub fn balance(&self) -> u128 {
         let paid = self.sum_to(self.paid_to());
         (self.deposits + self.strays).saturating_sub(paid + self.unordered + self.vanished)
+    }
+
+    fn disown_payouts(&mut self, is_foreign: impl Fn(Position, RequestId) -> bool) {
+        let foreign = self.payouts.extract_if(.., |&(position, id), _| is_foreign(position, id));
+        self.unordered += foreign.map(|(_, payout)| u128::from(payout.amount.0)).sum::<u128>();
     }
 
     fn payouts_to(&self, end: Position) -> impl Iterator<Item = Acceptance> {

@@ -10,6 +10,8 @@ mod journal;
 mod limits;
 #[cfg(test)]
 mod model;
+mod pages;
+mod payouts;
 mod reckoning;
 
 use std::{ops::Range, time::Duration};
@@ -17,7 +19,7 @@ use std::{ops::Range, time::Duration};
 use futures::Stream;
 use harbormint_checkpoint::Totals;
 use harbormint_ledger::Credit;
-use harbormint_protocol::{Eras, Federation, GuardianId, Position};
+use harbormint_protocol::{Federation, GuardianId, Position, RequestId};
 use harbormint_reserve::HttpReserve;
 use reqwest::Client;
 use tokio::time::{Instant, sleep};
@@ -55,6 +57,9 @@ pub struct Findings {
     pub is_unmatched: bool,
     /// Set if the reserve has gone back behind the ledger's pin. Deposits and redemptions then wait.
     pub divergence: Option<Divergence>,
+    /// Whether too few guardians agreed on single deposits or payouts, so that sums had to do. The
+    /// shortfall may then be greater than it shows.
+    pub is_lower_bound: bool,
     /// How many of the reserve's movements were read.
     pub movements: u64,
 }
@@ -97,19 +102,8 @@ pub async fn audit(
     reserve: &HttpReserve,
     timeout: Duration,
 ) -> Result<Findings, Error> {
-    audit_in(&Eras::default(), federation, reserve, timeout).await
-}
-
-/// [`audit`], for a caller that has verified the mint's `eras`. A payout that a restart has written
-/// off then cannot pass for one that the reserve has lost, and must make again.
-pub async fn audit_in(
-    eras: &Eras,
-    federation: &Federation,
-    reserve: &HttpReserve,
-    timeout: Duration,
-) -> Result<Findings, Error> {
     let http = guardians::client(federation, timeout)?;
-    decide(&mut Network { eras, federation, reserve, http }, federation, timeout).await
+    decide(&mut Network { federation, reserve, http }, federation, timeout).await
 }
 
 /// Those whom an audit hears. Each answer is verified, and no older than the call.
@@ -119,10 +113,15 @@ trait Sources {
     async fn ask(&mut self) -> Result<Vec<Answer>, Error>;
     /// At most one page from each guardian, of just that length. It may be old.
     fn credits(&mut self, range: Range<u64>) -> impl Stream<Item = Vec<Credit>>;
+    /// At most one page from each guardian: where its ledger has each of `ids`, up to `end`.
+    fn redemptions(
+        &mut self,
+        end: Position,
+        ids: &[RequestId],
+    ) -> impl Stream<Item = Vec<Option<Position>>>;
 }
 
 struct Network<'a> {
-    eras: &'a Eras,
     federation: &'a Federation,
     reserve: &'a HttpReserve,
     http: Client,
@@ -130,9 +129,7 @@ struct Network<'a> {
 
 impl Sources for Network<'_> {
     async fn read_on(&mut self, journal: &mut Journal) -> Result<(), Error> {
-        journal.read_on(self.federation, self.reserve).await?;
-        journal.disown_payouts(|position| self.eras.skips(position));
-        Ok(())
+        journal.read_on(self.federation, self.reserve).await
     }
 
     async fn ask(&mut self) -> Result<Vec<Answer>, Error> {
@@ -141,6 +138,14 @@ impl Sources for Network<'_> {
 
     fn credits(&mut self, range: Range<u64>) -> impl Stream<Item = Vec<Credit>> {
         guardians::credits(&self.http, self.federation, range)
+    }
+
+    fn redemptions(
+        &mut self,
+        end: Position,
+        ids: &[RequestId],
+    ) -> impl Stream<Item = Vec<Option<Position>>> {
+        guardians::redemptions(&self.http, self.federation, end, ids)
     }
 }
 
@@ -162,7 +167,16 @@ async fn decide(
     loop {
         sources.read_on(&mut journal).await?;
         let listed = credits.read_on(sources, &answers, federation.f(), &journal).await;
-        let findings = Findings::new(federation, &answers, &journal, &credits);
+        let mut findings = Findings::new(federation, &answers, &journal, &credits);
+        // Among the payouts that wait, one that the ledger lacks shows as no mismatch.
+        let may_hide_more =
+            findings.shortfall() > 0 && answers.iter().any(|it| it.totals.unpaid > 0);
+        if findings.is_unmatched || findings.divergence.is_some() || may_hide_more {
+            let traced = payouts::trace(sources, &answers, federation.f(), &mut journal).await;
+            findings = Findings::new(federation, &answers, &journal, &credits);
+            findings.is_lower_bound = traced.is_none();
+        }
+        findings.is_lower_bound |= listed.is_err();
         let settled = answers.iter().filter(|answer| answer.totals.settled_to() >= paid_to);
         // A mismatch alone waits too, since the size of a theft shows only in settled books.
         let is_grave = findings.shortfall() > 0
@@ -170,10 +184,8 @@ async fn decide(
             || findings.is_halted
             || findings.divergence.is_some();
         if is_grave || settled.count() >= federation.t() {
-            // Only clearing the mint, or sizing what a reserve has lost, takes the whole list.
-            let needs_list =
-                findings.is_backed() || findings.divergence.is_some() && findings.shortfall() == 0;
-            return if needs_list { listed.map(|()| findings) } else { Ok(findings) };
+            // Only clearing the mint takes the whole list.
+            return if findings.is_backed() { listed.map(|()| findings) } else { Ok(findings) };
         }
         if Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + timeout) {
             return findings.is_unmatched.then_some(findings).ok_or(Error::PayoutsWait);
@@ -215,6 +227,7 @@ impl Findings {
             is_halted: answers.iter().filter(|answer| answer.is_halted).count() > federation.f(),
             is_unmatched,
             divergence: Divergence::find(answers, federation.f(), journal, credits),
+            is_lower_bound: false,
             movements: journal.length,
         }
     }

@@ -11,11 +11,14 @@ pub const REPORT_BYTES_MAX: usize = 1 << 10;
 /// A page of credited deposits. It has at most 41,028 bytes.
 pub const CREDITS_BYTES_MAX: usize = 64 << 10;
 
+/// An answer about redemptions. It has at most 2,372 bytes.
+pub const REDEMPTIONS_BYTES_MAX: usize = 4 << 10;
+
 /// A certified checkpoint. It is large only while payouts wait: this holds half a million.
 pub const CHECKPOINT_BYTES_MAX: usize = 64 << 20;
 
 /// How often the guardians are asked while too few have reached the reserve's last payout, or agree
-/// on a page of credited deposits.
+/// on a page of the ledger.
 pub const ROUNDS_MAX: usize = 10;
 /// The pause between those rounds.
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,6 +1,6 @@
 //! The audit's decision in a made-up world, in which anything may happen between any two answers.
 //!
-//! The reserve is honest, but may have lost a deposit. Guardians lag, and the first f lie or are silent.
+//! The reserve is honest, but may have lost a deposit, or be of a history that the ledger has lost. Guardians lag, and the first f lie or are silent.
 //! Thieves make any receipt.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -55,6 +55,22 @@ async fn a_lost_deposit_is_found_to_the_unit_whatever_deposits_are_on_their_way(
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_reserve_of_a_lost_history_is_sized_to_the_unit() {
+    for federation in [4, 7].map(federation) {
+        let mut short = 0;
+        for seed in 0..SEEDS {
+            let mut world = World::new(&federation, seed, Trouble::LostHistory);
+            let loss = world.loss();
+            let findings = decide(&mut world, &federation, Duration::from_secs(30)).await.unwrap();
+            assert!(!findings.is_lower_bound && findings.shortfall() == loss, "seed {seed}");
+            assert!(loss == 0 || !findings.is_backed(), "seed {seed}");
+            short += u64::from(loss > 0);
+        }
+        assert!(short > SEEDS / 2, "{short}");
+    }
+}
+
 fn federation(n: usize) -> Federation {
     Dealt::new(n, &mut StdRng::seed_from_u64(0), |_| ()).unwrap().federation
 }
@@ -65,6 +81,8 @@ enum Trouble {
     Thieves,
     /// Of 2.
     LostDeposit,
+    /// The reserve lacks some of the ledger's payouts, and has some with other positions or ids.
+    LostHistory,
 }
 
 enum Movement {
@@ -79,6 +97,7 @@ struct World {
     /// The books at each position.
     history: Vec<Totals>,
     queue: VecDeque<Acceptance>,
+    redemptions: BTreeMap<RequestId, Position>,
     credits: Vec<Credit>,
     unclaimed: Vec<Credit>,
     /// How far each guardian has come.
@@ -98,6 +117,7 @@ impl World {
             trouble,
             history: vec![Totals::from(&harbormint_ledger::Books::new(federation.id()))],
             queue: VecDeque::new(),
+            redemptions: BTreeMap::new(),
             credits: Vec::new(),
             unclaimed: Vec::new(),
             reached: vec![0; federation.n()],
@@ -111,6 +131,9 @@ impl World {
         world.go_on(30);
         if world.trouble == Trouble::LostDeposit {
             world.lose_deposit(2);
+        }
+        if world.trouble == Trouble::LostHistory {
+            world.swap_reserve();
         }
         world
     }
@@ -174,6 +197,30 @@ impl World {
         self.sign(self.books().position);
     }
 
+    fn swap_reserve(&mut self) {
+        let end = self.books().position;
+        self.sign(end);
+        let is_payout = |it: &mut Movement| matches!(it, Movement::Payout(_));
+        for movement in self.movements.extract_if(.., is_payout).collect::<Vec<_>>() {
+            let Movement::Payout(mut fact) = movement else { continue };
+            self.made.remove(&fact.id);
+            self.balance += amount(&fact);
+            self.due += amount(&fact);
+            if self.rng.random() {
+                fact.position = Position(self.rng.random_range(1..=end.0));
+                self.due -= amount(&fact);
+                self.balance -= amount(&fact);
+                self.made.insert(fact.id, fact.payout.unwrap());
+                self.movements.push(Movement::Payout(fact));
+            }
+        }
+        for _ in 0..self.rng.random_range(0..4) {
+            let position = Position(self.rng.random_range(1..=end.0));
+            let (id, payout) = (RequestId(self.rng.random()), self.any_payout());
+            self.pay(Acceptance { id, position, payout });
+        }
+    }
+
     /// The liars are among the signers of a receipt, and the last f are not.
     fn sign(&mut self, position: Position) {
         for reached in self.reached.iter_mut().rev().skip(self.f) {
@@ -184,7 +231,7 @@ impl World {
     /// Amounts are few, so that sums often agree by chance.
     fn any_payout(&mut self) -> Option<Payout> {
         // A payout to the mint itself would make the loss good.
-        let first = u8::from(self.trouble == Trouble::LostDeposit);
+        let first = u8::from(matches!(self.trouble, Trouble::LostDeposit | Trouble::LostHistory));
         let account = Account([self.rng.random_range(first..4); 32]);
         Some(Payout { account, amount: Amount(self.rng.random_range(1..=2)) })
     }
@@ -202,6 +249,7 @@ impl World {
             books.redeemed += amount(&it);
             self.due += amount(&it);
             self.queue.push_back(it);
+            self.redemptions.insert(it.id, position);
             self.advance(books);
         }
     }
@@ -326,6 +374,25 @@ impl Sources for World {
             }
             let known = &self.credits[..self.history[*reached].credits as usize];
             pages.extend(known.get(start..end).map(<[_]>::to_vec));
+        }
+        self.go_on(5);
+        futures::stream::iter(pages)
+    }
+
+    /// The liars own every payout, or none.
+    fn redemptions(
+        &mut self,
+        end: Position,
+        ids: &[RequestId],
+    ) -> impl Stream<Item = Vec<Option<Position>>> {
+        let lie = self.rng.random::<bool>().then_some(end);
+        let mut pages = vec![vec![lie; ids.len()]; self.f];
+        let find = |id| self.redemptions.get(id).copied().filter(|it| *it <= end);
+        for reached in &mut self.reached[self.f..] {
+            if self.rng.random_ratio(4, 5) {
+                *reached = self.history.len() - 1;
+            }
+            pages.extend((*reached as u64 >= end.0).then(|| ids.iter().map(find).collect()));
         }
         self.go_on(5);
         futures::stream::iter(pages)

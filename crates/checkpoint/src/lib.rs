@@ -3,8 +3,10 @@
 
 mod checkpoint;
 mod inventory;
+mod redemptions;
 mod report;
 
 pub use checkpoint::{Certified, Checkpoint, Endorsement, Heading, digest};
 pub use inventory::{Inventory, SignedInventory};
+pub use redemptions::{PAGE_REDEMPTIONS_MAX, Redemptions, RedemptionsQuery};
 pub use report::{Credits, PAGE_CREDITS_MAX, Report, Totals};

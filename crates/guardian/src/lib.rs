@@ -62,7 +62,7 @@ pub use checkpoint::{Certified, Checkpoint};
 pub use docket::Conviction;
 pub use error::Error;
 pub use folder::initialize_folder;
-pub use harbormint_checkpoint::{Credits, Report, Totals};
+pub use harbormint_checkpoint::{Credits, Redemptions, RedemptionsQuery, Report, Totals};
 pub use harbormint_disk::Folder;
 pub use lifecycle::{
     gate::{Wait, Witness},

@@ -216,9 +216,9 @@ pub async fn run_on<E: Runtime>(
         ordering::start(context.child("ordering"), config, validator, channels.ordering).await?;
     guardian.lag.attach(ordering.status());
     let metrics = Arc::downgrade(&guardian.metrics);
-    let credits = Arc::<Guardian<E>>::downgrade(&guardian);
+    let ledger = Arc::<Guardian<E>>::downgrade(&guardian);
     let muted_until = channels.checkpoints.1.muter().policer().muted_until();
-    guardian.monitor.attach(Instruments { metrics, credits, heard: ordering.heard(), muted_until });
+    guardian.monitor.attach(Instruments { metrics, ledger, heard: ordering.heard(), muted_until });
 
     let peers = roster.iter().filter(|peer| **peer != roster[me.index()]).cloned().collect();
     let config = transfer::Config { peers, donate_bytes_per_s: setup.donate_bytes_per_s };

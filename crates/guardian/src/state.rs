@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use futures::future::BoxFuture;
 use harbormint_ledger::{Books, Credit, Credited, ReadSet};
-use harbormint_protocol::{LedgerKey, Position};
+use harbormint_protocol::{LedgerKey, Position, RequestId};
 use harbormint_store::{Error, Store};
 
 use crate::{Runtime, guardian::Guardian, metrics::show};
@@ -86,19 +86,39 @@ impl<E: Runtime> Guardian<E> {
     }
 }
 
-/// The list of credited deposits, for those who do not know the guardian's runtime.
-pub(crate) trait CreditList: Send + Sync {
+/// The deposits and redemptions in the ledger, for those who do not know the guardian's runtime.
+pub(crate) trait Auditable: Send + Sync {
     /// `None` if it is not yet so long, or a segment is damaged.
-    fn read(&self, range: Range<u64>) -> BoxFuture<'_, Option<Vec<Credit>>>;
+    fn credits(&self, range: Range<u64>) -> BoxFuture<'_, Option<Vec<Credit>>>;
+
+    /// Where each of `ids` was accepted, up to `end`. `None` if the ledger is shorter, or damaged.
+    fn redemptions<'a>(
+        &'a self,
+        end: Position,
+        ids: &'a [RequestId],
+    ) -> BoxFuture<'a, Option<Vec<Option<Position>>>>;
 }
 
-impl<E: Runtime> CreditList for Guardian<E> {
-    fn read(&self, range: Range<u64>) -> BoxFuture<'_, Option<Vec<Credit>>> {
+impl<E: Runtime> Auditable for Guardian<E> {
+    fn credits(&self, range: Range<u64>) -> BoxFuture<'_, Option<Vec<Credit>>> {
         Box::pin(async move {
             let keys = Credited::keys(range.clone());
             let (read_set, list) =
                 self.read_set_with(keys, |books| books.credited().clone()).await.ok()?;
             list.read(&read_set, range)
+        })
+    }
+
+    fn redemptions<'a>(
+        &'a self,
+        end: Position,
+        ids: &'a [RequestId],
+    ) -> BoxFuture<'a, Option<Vec<Option<Position>>>> {
+        Box::pin(async move {
+            let keys = ids.iter().map(RequestId::redemption_key).collect();
+            let (read_set, position) = self.read_set(keys).await.ok()?;
+            let find = |id: &RequestId| read_set.redemption(*id).filter(|it| *it <= end);
+            (position >= end).then(|| ids.iter().map(find).collect())
         })
     }
 }

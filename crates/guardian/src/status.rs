@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use crate::{
     Conviction, Pause, Readiness, Totals, Wait, era::Inventory, lifecycle::Lifecycle,
     lost_history::roll_call::RollCall, metrics::Metrics, readiness::watchdog::Pulse,
-    state::CreditList,
+    state::Auditable,
 };
 
 /// A window on a running guardian.
@@ -46,7 +46,7 @@ pub struct Monitor {
 #[derive(Clone)]
 pub(crate) struct Instruments {
     pub metrics: Weak<Metrics>,
-    pub credits: Weak<dyn CreditList>,
+    pub ledger: Weak<dyn Auditable>,
     pub heard: watch::Receiver<Vec<Option<Heard>>>,
     pub muted_until: watch::Receiver<Vec<SystemTime>>,
 }

@@ -88,6 +88,9 @@ fn describe(federation: &Federation, findings: &Findings) {
             "The reserve has gone back behind the ledger's pin. Deposits and redemptions wait."
         );
     }
+    if findings.is_lower_bound {
+        println!("Too few guardians agree on single deposits or payouts, so more may be missing.");
+    }
     match findings.shortfall() {
         0 if findings.is_halted => println!("The mint is NOT backed: its books are not whole."),
         0 if findings.is_overdrawn => {

@@ -127,6 +127,12 @@ impl ReadSet {
         })
     }
 
+    /// Where the redemption `id` was accepted, if it was. It needs that id's `redemption_key`.
+    pub fn redemption(&self, id: RequestId) -> Option<Position> {
+        let (filed, position) = decode::<(RequestId, _)>(self.get(&id.redemption_key())?).ok()?;
+        (filed == id).then_some(position)
+    }
+
     pub(crate) fn spend(&mut self, key: LedgerKey) -> (LedgerKey, Bytes) {
         self.insert(key, Bytes::new())
     }

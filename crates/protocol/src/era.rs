@@ -136,14 +136,6 @@ impl Eras {
         last.map_or(Position(0), |restart| self.start_at(restart.height.saturating_add(1)))
     }
 
-    /// Whether a restart has leapt over `position`, so that any receipt for it is a lost one.
-    pub fn skips(&self, position: Position) -> bool {
-        self.restarts().filter(|restart| restart.writes_off).any(|restart| {
-            restart.ledger.position < position
-                && position <= self.start_at(restart.height.saturating_add(1))
-        })
-    }
-
     /// Whether `motion` can be the next step. No restart goes back behind an earlier one.
     pub fn allows(&self, motion: &Motion) -> bool {
         match motion {

@@ -2,10 +2,18 @@
 
 use std::net::SocketAddr;
 
-use axum::{Extension, Router, extract::Path, http::StatusCode, routing::get};
-use harbormint_checkpoint::PAGE_CREDITS_MAX;
+use axum::{
+    Extension, Router,
+    extract::{DefaultBodyLimit, Path},
+    http::StatusCode,
+    routing::{get, post},
+};
+use bytes::Bytes;
+use harbormint_checkpoint::{
+    PAGE_CREDITS_MAX, PAGE_REDEMPTIONS_MAX, Redemptions, RedemptionsQuery,
+};
 use harbormint_ledger::{Credited, Settled};
-use harbormint_protocol::{Nonce, PinReport, encode, price};
+use harbormint_protocol::{Nonce, PinReport, RequestId, decode, encode, price};
 use harbormint_transport::fair::Allowance;
 
 use crate::{Credits, Report, Setup, Status, Totals, era::SignedInventory};
@@ -40,6 +48,7 @@ pub(super) fn pages<R>(setup: &Setup<R>) -> Router {
         .route("/report/{nonce}", get(report))
         .route("/checkpoint", get(checkpoint))
         .merge(credits(setup))
+        .merge(redemptions(setup))
 }
 
 fn credits<R>(setup: &Setup<R>) -> Router {
@@ -53,12 +62,31 @@ fn credits<R>(setup: &Setup<R>) -> Router {
             }
             let _payment =
                 allowance.pay(price::PAGE * Credited::keys(start..end).len() as u32).await;
-            let list = monitor.instruments().and_then(|it| it.credits.upgrade());
-            let credits = list.ok_or(StatusCode::SERVICE_UNAVAILABLE)?.read(start..end).await;
+            let list = monitor.instruments().and_then(|it| it.ledger.upgrade());
+            let credits = list.ok_or(StatusCode::SERVICE_UNAVAILABLE)?.credits(start..end).await;
             let credits = credits.ok_or(StatusCode::NOT_FOUND)?;
             Ok(encode(&Credits::sign(&keys.identity, &federation, start, credits)))
         };
     Router::new().route("/credits/{start}/{end}", get(page))
+}
+
+fn redemptions<R>(setup: &Setup<R>) -> Router {
+    let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
+    let monitor = setup.monitor.clone();
+    let page = async move |Extension((_, allowance)): Extension<(SocketAddr, Allowance)>,
+                           body: Bytes| {
+        let query: RedemptionsQuery = decode(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
+        let _payment = allowance.pay(price::PAGE * query.ids.len() as u32).await;
+        // One that waits at its gate may hold a history that the mint has given up.
+        let ledger = monitor.instruments().filter(|_| monitor.lifecycle().may_testify());
+        let ledger = ledger.and_then(|it| it.ledger.upgrade());
+        let ledger = ledger.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+        let positions = ledger.redemptions(query.end, &query.ids).await;
+        let sign = |it| encode(&Redemptions::sign(&keys.identity, &federation, &query, it));
+        positions.map(sign).ok_or(StatusCode::NOT_FOUND)
+    };
+    let bytes_max = size_of::<(Nonce, u64, u32)>() + PAGE_REDEMPTIONS_MAX * size_of::<RequestId>();
+    Router::new().route("/redemptions", post(page).layer(DefaultBodyLimit::max(bytes_max)))
 }
 
 impl From<&Status> for Totals {

@@ -2,10 +2,9 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use anyhow::{Result, bail, ensure};
-use harbormint_audit::{Objection, audit_in, inventories};
+use anyhow::{Result, bail};
+use harbormint_audit::{Objection, audit};
 use harbormint_protocol::{Address, Motion};
-use harbormint_reserve::Minutes;
 
 use super::operator::{Operator, say};
 
@@ -15,11 +14,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 pub async fn adopt(operator: &Operator) -> Result<()> {
     let Operator { federation, reserve, .. } = operator;
     // The board comes first, so that the audit reads as far as each proposal on it.
-    let Minutes { eras, approvals } = operator.minutes().await?;
-    // A reserve that has gone back may have forgotten a restart, until a guardian reminds it.
-    let inventories = inventories(federation, TIMEOUT).await?;
-    let agreeing = inventories.iter().flatten().filter(|it| it.era == eras.current()).count();
-    ensure!(agreeing >= federation.t(), "too few guardians answer in the reserve's era: try again");
+    let approvals = operator.minutes().await?.approvals;
     let motions = || approvals.iter().filter_map(|approval| approval.motion.as_ref());
     let mut proposed: Vec<_> = motions()
         .filter_map(|it| if let Motion::Adopt(adoption) = it { Some(*adoption) } else { None })
@@ -28,7 +23,7 @@ pub async fn adopt(operator: &Operator) -> Result<()> {
         Reverse(motions().filter(|motion| **motion == Motion::Adopt(*it)).count())
     });
 
-    let adoption = match audit_in(&eras, federation, reserve, TIMEOUT).await?.adoption(&proposed) {
+    let adoption = match audit(federation, reserve, TIMEOUT).await?.adoption(&proposed) {
         Ok(adoption) => adoption,
         Err(Objection::NotNeeded) => {
             return say(

@@ -22,6 +22,7 @@ use harbormint_testkit::local::{Local, Node};
 use tokio::{task::JoinHandle, time::sleep};
 
 use crate::{
+    audit::{audit, invite},
     backups::{GATEWAY, change_reserve, copy, empty, log, lose_gateway},
     gate::{assert_closed, load, reboot, save, secure, start, stop, wait_at_gate},
     harness::{
@@ -337,13 +338,6 @@ fn run_files_of_a_later_era_hold_back_backups_though_the_reserve_went_back_too()
 fn a_payout_that_was_written_off_hides_no_shortfall_from_an_adoption() {
     with_federation(4, async |local, member| {
         let notes = member.deposit(&[3, 4]).await;
-        let reserve = local.layout().data(Node::Reserve);
-        let swap_reserve = |local: &mut Local, away: &str, back: &str| {
-            local.kill(Node::Reserve).unwrap();
-            std::fs::rename(&reserve, reserve.with_extension(away)).unwrap();
-            copy(reserve.with_extension(back), reserve.clone());
-            local.start_all().unwrap();
-        };
         stop(local, 0..4);
         save(local, 0..4, "old");
         swap_reserve(local, "old", "old");
@@ -420,6 +414,45 @@ fn what_honest_guardians_said_before_and_after_a_loss_is_no_proof_against_them()
             }
         });
     }
+}
+
+/// The ledger has given the position of the lost payout to a payout of its own, before the restart.
+#[test]
+fn a_lost_payout_at_a_position_that_was_used_again_hides_no_shortfall_from_an_adoption() {
+    with_federation(4, async |local, member| {
+        let notes = member.deposit(&[3, 4]).await;
+        stop(local, 0..4);
+        save(local, 0..4, "old");
+        swap_reserve(local, "old", "old");
+        let request = member.draft(&[]).paying(payout(16)).spend(&notes[1..]);
+        let lost = member.accepted(&request).await.receipt.fact;
+        local.settled_status().unwrap();
+
+        lose_gateway(local);
+        stop(local, 0..4);
+        load(local, 0..4, "old");
+        reboot(local, 0..4);
+        swap_reserve(local, "true", "old");
+        let request = member.draft(&[]).paying(payout(8)).spend(&notes[..1]);
+        assert_eq!(member.accepted(&request).await.receipt.fact.position, lost.position);
+        local.settled_status().unwrap();
+        restart(local, 0, 0..3, "--accept-loss");
+
+        // It holds 8, and must cover a note of 16 and pay the 8 again.
+        swap_reserve(local, "new", "true");
+        let said = insist(local, 0, "adopt", "at the reserve lacks").unwrap_err();
+        assert!(said.contains("lacks 16,"), "{said}");
+        audit(&invite(local), 1, "shortfall of 16.").await;
+    });
+}
+
+/// Keeps the reserve's folder under the name `away`, and starts everything with the one named `back`.
+fn swap_reserve(local: &mut Local, away: &str, back: &str) {
+    let reserve = local.layout().data(Node::Reserve);
+    local.kill(Node::Reserve).unwrap();
+    std::fs::rename(&reserve, reserve.with_extension(away)).unwrap();
+    copy(reserve.with_extension(back), reserve);
+    local.start_all().unwrap();
 }
 
 /// These operators take the guide's steps. Returns once every running guardian is in the new era,

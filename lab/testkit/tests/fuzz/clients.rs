@@ -8,7 +8,7 @@ use harbormint_client::{
 };
 use harbormint_fuzz::Target;
 use harbormint_gateway::GuardianAddress;
-use harbormint_guardian::{Credits, Report, Totals};
+use harbormint_guardian::{Credits, Redemptions, RedemptionsQuery, Report, Totals};
 use harbormint_protocol::*;
 
 use crate::samples::*;
@@ -142,6 +142,19 @@ fn published_proofs() {
     let decode = |bytes: &[u8]| serde_json::from_slice::<Vec<PublishedProof>>(bytes).ok();
     let target = Target::new("published proofs", [serde_json::to_vec(&[seed]).unwrap()]);
     target.text().run(decode, |all| all.iter().for_each(|it| drop(it.decode())));
+}
+
+#[test]
+fn audit_redemptions() {
+    let ids = vec![RequestId([1; 32]), RequestId([2; 32])];
+    let query = RedemptionsQuery { nonce: Nonce([3; _]), end: Position(9), ids };
+    let (identity, positions) = (&DEALT.guardians[0].identity, vec![None, Some(Position(4))]);
+    let page = Redemptions::sign(identity, federation(), &query, positions);
+    let seed = (query, page);
+    let check = |it: (RedemptionsQuery, Redemptions)| {
+        assert_eq!(it.1.verify(federation(), GuardianId(0), &it.0), it == seed);
+    };
+    target("audit redemptions", [seed.clone()]).check_every(50).run(canonical, check);
 }
 
 #[test]

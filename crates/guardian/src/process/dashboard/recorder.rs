@@ -249,7 +249,7 @@ impl Recorder {
     }
 
     async fn read_credits(&self, range: Range<u64>) -> Option<Vec<Credit>> {
-        self.monitor.instruments()?.credits.upgrade()?.read(range).await
+        self.monitor.instruments()?.ledger.upgrade()?.credits(range).await
     }
 
     /// Ends it if these books hold every request that had a receipt when it began, and says whether.
