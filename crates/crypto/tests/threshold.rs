@@ -1,6 +1,8 @@
 //! Any t guardians make the one right signature, and fewer cannot.
 
-use harbormint_crypto::bls::{self, Blinding, Combiner, EncodedPoint, Parity, SecretKey, Share};
+use harbormint_crypto::bls::{
+    self, Blinding, Combiner, Divisor, EncodedPoint, Outcome, Parity, SecretKey, Share,
+};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 
@@ -49,6 +51,42 @@ fn every_size_of_federation_combines_any_signers_in_any_order() {
             assert_eq!(issue(&keys, signers), Some(whole.sign_message(&MESSAGE)), "{signers:?}");
         }
     }
+}
+
+#[test]
+fn divided_shares_combine_to_the_same_bytes_and_verify_only_as_divided() {
+    let mut rng = ChaCha20Rng::seed_from_u64(7);
+    let blinded = Blinding::from_seed(&[9; 64]).blind(&MESSAGE);
+    for n in [4, 7, 13, 14, 31] {
+        let (t, divisor) = (n - (n - 1) / 3, Divisor::new(n));
+        let (whole, keys) = bls::deal(n, t, &mut rng);
+        let sign = |key: &SecretKey| bls::sign_all(&[(key, &blinded)])[0];
+        let shares: Vec<_> = keys.iter().map(|key| sign(&key.divided(divisor))).collect();
+        let key = keys[0].public();
+        assert!(key.verify_divided(divisor, &blinded, &shares[0]));
+        assert!(!key.verify_divided(divisor, &blinded, &shares[1]));
+        assert_eq!(key.verify_blind(&blinded, &shares[0]), n > 13);
+        for _ in 0..30 {
+            let mut signers: Vec<u8> = (0..n as u8).collect();
+            signers.sort_by_cached_key(|_| rng.next_u32());
+            let chosen: Vec<_> = signers[..t].iter().map(|&s| shares[usize::from(s)]).collect();
+            let combiner = Combiner::for_divided(&signers[..t], n, divisor).unwrap();
+            assert_eq!(combiner.combine_all(&[&chosen]), [Some(sign(&whole))], "{signers:?}");
+        }
+    }
+}
+
+#[test]
+fn a_bad_output_keeps_no_other_from_being_signed() {
+    let key = bls::deal(1, 1, &mut ChaCha20Rng::seed_from_u64(8)).0;
+    let blinded = Blinding::from_seed(&[9; 64]).blind(&MESSAGE);
+    let (good, bad) = (blinded.encode(), EncodedPoint([1; 96]));
+    let items = [(Some(&key), &bad), (None, &good), (None, &bad), (Some(&key), &good)];
+    let signed = Outcome::Signed(bls::sign_plainly(&key, &blinded));
+    assert_eq!(
+        bls::check_and_sign(&items),
+        [Outcome::Invalid, Outcome::Valid, Outcome::Invalid, signed]
+    );
 }
 
 #[test]

@@ -92,6 +92,32 @@ impl fmt::Debug for Blinding {
     }
 }
 
+/// What [`check_and_sign`] has made of one point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// [`BlindedMessage::decode`] refuses it. No key has touched it.
+    Invalid,
+    /// It is valid, and had no key beside it.
+    Valid,
+    /// It is valid, and this is the signature on it.
+    Signed(EncodedPoint),
+}
+
+/// Checks points that came from outside, and signs each valid one that has a key beside it, in time
+/// that does not depend on the keys. Both together cost much less than one after the other.
+pub fn check_and_sign(items: &[(Option<&SecretKey>, &EncodedPoint)]) -> Vec<Outcome> {
+    let checked = BlindedMessage::decode_all(&items.iter().map(|item| *item.1).collect::<Vec<_>>());
+    let both = || items.iter().map(|item| item.0).zip(&checked);
+    let work: Vec<_> = both().filter_map(|(key, message)| key.zip(message.as_ref())).collect();
+    let mut signatures = sign_all(&work).into_iter();
+    let outcome = |(key, message): (Option<_>, &Option<_>)| match (key, message) {
+        (_, None) => Outcome::Invalid,
+        (None, _) => Outcome::Valid,
+        _ => Outcome::Signed(signatures.next().expect("each has been signed")),
+    };
+    both().map(outcome).collect()
+}
+
 /// Signs each message with the key beside it, in time that does not depend on the keys.
 pub fn sign_all(items: &[(&SecretKey, &BlindedMessage)]) -> Vec<EncodedPoint> {
     let items: Vec<_> = items.iter().map(|(key, message)| (&key.0, &message.0)).collect();

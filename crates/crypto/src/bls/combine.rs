@@ -5,9 +5,9 @@
 //! coefficients are small integers over one denominator, and combining takes a few additions and
 //! at most one full multiplication, instead of t.
 
-use super::EncodedPoint;
 use super::backend::{Backend, Multiplier};
 use super::curve::{CurvePoint, G1, Scalar};
+use super::{Divisor, EncodedPoint};
 
 /// Combines the shares of one set of guardians.
 #[derive(Clone)]
@@ -42,11 +42,19 @@ impl Combiner {
     /// Refuses an empty list, a repeated signer, one outside `0..n`, and any `n` above 31.
     /// Fewer than t signers are not refused, but what they combine to does not verify.
     pub fn new(signers: &[u8], n: usize) -> Option<Self> {
+        Self::for_divided(signers, n, Divisor::ONE)
+    }
+
+    /// The same for shares that were made with keys over `divisor`. They combine to the same bytes.
+    pub fn for_divided(signers: &[u8], n: usize, divisor: Divisor) -> Option<Self> {
         let (numerators, denominator) = lagrange(signers, n)?;
         let common = numerators.iter().fold(denominator, |common, n| gcd(common, n.abs()));
-        let denominator = denominator / common;
+        let (divisor, denominator) = (i128::from(divisor.0), denominator / common);
+        let shared = gcd(divisor, denominator);
+        let (factor, denominator) = (divisor / shared, denominator / shared);
+        let scaled = |numerator: &i128| (numerator / common).checked_mul(factor);
         Some(Self {
-            numerators: numerators.iter().map(|numerator| numerator / common).collect(),
+            numerators: numerators.iter().map(scaled).collect::<Option<_>>()?,
             inverse_denominator: (denominator != 1)
                 .then(|| Scalar::reduce_nonzero(&denominator.to_be_bytes()).invert().into()),
         })

@@ -60,6 +60,10 @@ impl Scalar {
         Self::reduce_nonzero(&*bytes)
     }
 
+    pub fn mul(&self, factor: &Self) -> Self {
+        self.mul_add(factor, &Self(blst_fr::default()))
+    }
+
     /// `self · factor + term`.
     pub fn mul_add(&self, factor: &Self, term: &Self) -> Self {
         let mut result = Self(blst_fr::default());

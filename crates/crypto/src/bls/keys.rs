@@ -5,7 +5,7 @@ use std::fmt;
 use super::backend::{Backend, Multiplier};
 use super::curve::{CurvePoint, G1, G2, Scalar};
 use super::defect::{Defect, Prepared};
-use super::{BlindedMessage, EncodedKey, EncodedPoint};
+use super::{BlindedMessage, Divisor, EncodedKey, EncodedPoint};
 
 /// The public side of a mint key or of a key share. It is in G2 and is not infinity.
 #[derive(Clone)]
@@ -38,6 +38,17 @@ impl PublicKey {
     /// Whether `signature`, a share or a combination of shares, is this key's on `message`.
     pub fn verify_blind(&self, message: &BlindedMessage, signature: &EncodedPoint) -> bool {
         G1::decode(signature).is_some_and(|signature| self.signs(&message.0.point, &signature))
+    }
+
+    /// Whether `share` is on `message`, by this key over `divisor`.
+    pub fn verify_divided(
+        &self,
+        divisor: Divisor,
+        message: &BlindedMessage,
+        share: &EncodedPoint,
+    ) -> bool {
+        G1::decode(share)
+            .is_some_and(|share| self.signs(&message.0.point, &share.mul(&divisor.scalar())))
     }
 
     fn signs(&self, message: &G1, signature: &G1) -> bool {
@@ -79,6 +90,11 @@ impl SecretKey {
     pub fn public(&self) -> PublicKey {
         let point = G2::mul_generator(&self.0.scalar);
         PublicKey { prepared: point.into(), encoded: point.encode() }
+    }
+
+    /// This key over `divisor`. Making it costs as much as a few signatures, so keep it.
+    pub fn divided(&self, divisor: Divisor) -> Self {
+        Self(self.0.scalar.mul(&divisor.scalar().invert()).into())
     }
 
     /// Signs in the open, to prepare notes for tests and benchmarks. Guardians only sign blind.

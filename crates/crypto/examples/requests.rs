@@ -1,0 +1,113 @@
+//! Prints the curve work for one retail request, in jobs of several sizes, on one core:
+//! `cargo run --release -p harbormint-crypto --example requests`
+//!
+//! A request has 5 notes, 6 witnesses and 8 outputs, over 20 denominations of which the small ones
+//! are the most used. `HARBORMINT_CURVE` picks the back end.
+
+use std::{hint::black_box, time::Instant};
+
+use harbormint_crypto::{
+    bls::{
+        self, Blinding, Combiner, Divisor, EncodedPoint, PublicKey, SecretKey, Share,
+        VouchedMessage,
+    },
+    ed25519::{self, Signed, SigningKey},
+};
+use rand_chacha::ChaCha20Rng;
+use rand_core::{Rng, SeedableRng};
+
+const NOTES: usize = 5;
+const OUTPUTS: usize = 8;
+const DENOMINATIONS: usize = 20;
+const JOB_SIZES: [usize; 6] = [1, 4, 10, 20, 100, 300];
+const REQUESTS: usize = 300;
+const SIGNERS: [u8; 5] = [2, 3, 4, 5, 6];
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+struct Denomination {
+    whole: SecretKey,
+    public: PublicKey,
+    shares: Vec<SecretKey>,
+}
+
+fn main() {
+    let mut rng = ChaCha20Rng::seed_from_u64(0);
+    let deal = |_| {
+        let (whole, shares) = bls::deal(7, 5, &mut rng);
+        Denomination { public: whole.public(), whole, shares }
+    };
+    let keys: Vec<_> = (0..DENOMINATIONS).map(deal).collect();
+    let draw = |_| {
+        let uniform = f64::from(rng.next_u32()) / 2f64.powi(32);
+        let key = &keys[(uniform.powi(2) * DENOMINATIONS as f64) as usize];
+        (key, std::array::from_fn(|_| rng.next_u32() as u8))
+    };
+    let drawn: Vec<_> = (0..OUTPUTS * REQUESTS).map(draw).collect();
+
+    println!("µs a request on {}: the best of many runs", bls::backend_name());
+    println!("{:<28}{}", "requests in a job", JOB_SIZES.map(|size| format!("{size:>8}")).concat());
+    verifying(&drawn, &mut rng);
+    issuing(&drawn, &mut rng);
+}
+
+fn verifying(drawn: &[(&Denomination, [u8; 32])], rng: &mut ChaCha20Rng) {
+    let signatures: Vec<_> =
+        drawn.iter().map(|(key, serial)| key.whole.sign_message(serial)).collect();
+    let notes: Vec<_> = drawn
+        .iter()
+        .zip(&signatures)
+        .map(|((key, serial), it)| (&key.public, serial, it))
+        .collect();
+    time("notes", |size| assert!(bls::all_valid(&notes[..NOTES * size], rng)));
+
+    let witness = |(_, message): &(_, [u8; 32])| {
+        let key = SigningKey::from_seed(*message);
+        Signed { key: key.public(), message: *message, signature: key.sign(message) }
+    };
+    let witnesses: Vec<_> = drawn.iter().map(witness).collect();
+    time("witnesses", |size| assert!(ed25519::all_valid(&witnesses[..(NOTES + 1) * size], rng)));
+}
+
+fn issuing(drawn: &[(&Denomination, [u8; 32])], rng: &mut ChaCha20Rng) {
+    let blinding = Blinding::from_seed(&[1; 64]);
+    let blinded: Vec<_> = drawn.iter().map(|(_, serial)| blinding.blind(serial)).collect();
+    let points: Vec<_> = blinded.iter().map(|it| it.encode()).collect();
+    let work: Vec<_> =
+        drawn.iter().zip(&points).map(|((key, _), point)| (Some(&key.shares[0]), point)).collect();
+    time("check and sign", |size| drop(black_box(bls::check_and_sign(&work[..OUTPUTS * size]))));
+
+    for (name, divisor) in [("plain", Divisor::ONE), ("divided", Divisor::new(7))] {
+        let sign = |((key, _), message): (&(&Denomination, _), _)| {
+            let keys = SIGNERS.map(|signer| key.shares[usize::from(signer)].divided(divisor));
+            bls::sign_all(&keys.each_ref().map(|key| (key, message)))
+        };
+        let shares: Vec<EncodedPoint> = drawn.iter().zip(&blinded).flat_map(sign).collect();
+        let combiner = Combiner::for_divided(&SIGNERS, 7, divisor).expect("five of seven");
+        time(&format!("gateway, {name} shares"), |size| {
+            let shares = Share::decode_all(&shares[..SIGNERS.len() * OUTPUTS * size]);
+            let shares: Vec<_> = shares.into_iter().flatten().collect();
+            let combined = combiner.combine_decoded(&Vec::from_iter(shares.chunks(SIGNERS.len())));
+            let messages = points[..combined.len()].iter().filter_map(VouchedMessage::decode);
+            let messages: Vec<_> = messages.collect();
+            let items = drawn.iter().zip(&messages).zip(combined.iter().flatten());
+            let items: Vec<_> = items.map(|(((key, _), a), b)| (&key.public, a, b)).collect();
+            assert!(items.len() == OUTPUTS * size && bls::all_valid_combined(&items, rng));
+            black_box(items.iter().map(|item| item.2.encode()).collect::<Vec<_>>());
+        });
+    }
+}
+
+fn time(name: &str, mut job: impl FnMut(usize)) {
+    let cell = |size: usize| {
+        let run = |_| {
+            let start = Instant::now();
+            job(size);
+            start.elapsed()
+        };
+        let best = (0..(REQUESTS / size).clamp(4, 60)).map(run).min().expect("it has run");
+        format!("{:>8.1}", best.as_secs_f64() * 1e6 / size as f64)
+    };
+    println!("{name:<28}{}", JOB_SIZES.map(cell).concat());
+}
