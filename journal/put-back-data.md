@@ -42,4 +42,4 @@ If the original paid offline, the only trace is that some of the notes are spent
 So the **balance** of such a copy stays too high until its first request, which now any online payment is. The screen says "Balance, as this device knows it", and no longer "You can spend".
 
 A **token** is still made of old notes if the mint does not answer in 5 s, if its keyset is closed, or if the fee leaves too little to reissue them. Slow cannot be told from offline,
-and paying offline is a promise. Such a token `isUnchecked`, and its screen says so above the QR code.
+and paying offline is a promise. Such a token `isUnchecked`, and its screen says so under the QR code.

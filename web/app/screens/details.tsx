@@ -65,8 +65,8 @@ export function Details({ wallet, operation }: Props & { operation: Operation })
         {status === "pending" && change > 0n && wallet.mint.noteFee > 0n && (
           <small>The mint's fee is still to be taken from this.</small>
         )}
-        {token && warning && <p class="notice wait">{warning}</p>}
         {token && <Qr text={token} />}
+        {token && warning && <p class="notice wait">{warning}</p>}
         <p>{explanation}</p>
       </section>
       {!token && warning && <p class="notice wait">{warning}</p>}
