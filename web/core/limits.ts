@@ -7,6 +7,13 @@ export const READ_ITEMS_MAX = 256;
 export const TOKEN_NOTES_MAX = 4096;
 export const PAGE_NOTICES = 256;
 export const PATH_DIGESTS_MAX = 12;
+export const ID_BYTES_MAX = 64;
+export const MEMO_BYTES_MAX = 256;
+export const URL_BYTES_MAX = 256;
+/** The last second of the year 9999. */
+export const TIME_S_MAX = 253_402_300_799n;
+export const DELIVERED_NOTES_MAX = 128;
+export const DECIMALS_MAX = 9;
 
 // Shared by all wallets, so that any of them can restore what another wrote.
 export const AMOUNT_MAX = 2n ** 45n;

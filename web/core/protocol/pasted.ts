@@ -9,6 +9,8 @@ export const CODE_NAMES = {
   hmpayee: "a payee's address",
   hmtoken: "a token",
   hmlocked: "a locked token",
+  hmrequest: "a payment request",
+  hmproof: "a proof of payment",
 };
 export type Prefix = keyof typeof CODE_NAMES;
 

@@ -27,17 +27,12 @@ export const TokenText = textForm(
     ),
   }),
 );
-export const LockedTokenText = textForm(
-  "hmlocked",
-  struct({
-    payee: Payee,
-    notes: notes(
-      struct({ keyset: KeysetId, denomination: Denomination, nonce: bytes32, signature: ShortG1 }),
-    ),
-  }),
+export const LockedNotes = notes(
+  struct({ keyset: KeysetId, denomination: Denomination, nonce: bytes32, signature: ShortG1 }),
 );
+export const LockedTokenText = textForm("hmlocked", struct({ payee: Payee, notes: LockedNotes }));
 
-function textForm<T>(prefix: Prefix, codec: Codec<T>) {
+export function textForm<T>(prefix: Prefix, codec: Codec<T>) {
   const name = CODE_NAMES[prefix];
   return {
     /** Whether the text starts as this form does. */

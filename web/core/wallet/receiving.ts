@@ -3,10 +3,11 @@
 import { Code, Problem } from "../errors.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
+import { tokenId } from "../protocol/payments.ts";
 import { closePayment } from "./checks.ts";
 import { moveTo, type Operation } from "./operation.ts";
 import { admit, at, begin, type Held, type Purse } from "./purse.ts";
-import { refuseRepeat, tokenId } from "./repeats.ts";
+import { refuseRepeat } from "./repeats.ts";
 
 /** A locked token has the salt of the address that it is for. */
 export function beginReceiving(

@@ -1,8 +1,7 @@
 // A token that is shown a second time. A payer may do that on purpose, so it is never a success.
 
 import { Code, Problem } from "../errors.ts";
-import { bytes32, type Hex } from "../protocol/borsh.ts";
-import { hash } from "../protocol/signing.ts";
+import { tokenId } from "../protocol/payments.ts";
 import { mayBeDoneElsewhere, type Operation } from "./operation.ts";
 import type { Held, Purse } from "./purse.ts";
 
@@ -14,12 +13,6 @@ export class Repeated extends Problem {
       `This wallet has had this token before, and ${outcomeOf(first)}. It is no new payment.`,
     );
   }
-}
-
-/** Names a token by its serials, whatever their order and the form of their signatures. */
-export function tokenId(notes: Held[]): Hex {
-  const serials = notes.map(({ serial }) => serial).sort();
-  return hash("wallet/token", ...serials.map((serial) => bytes32.write(serial)));
 }
 
 export function refuseRepeat({ operations }: Purse, notes: Held[]): void {

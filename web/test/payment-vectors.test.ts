@@ -1,0 +1,77 @@
+// The vectors and the rules of `docs/payments.md`.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { bech32m } from "@scure/base";
+import { string, u64 } from "../core/protocol/borsh.ts";
+import { Payee } from "../core/protocol/locks.ts";
+import { acknowledgement, digestOf, ProofText, RequestText } from "../core/protocol/payments.ts";
+import { signRequest, tokenId, type Terms } from "../core/protocol/payments.ts";
+import { hash, sign } from "../core/protocol/signing.ts";
+import { Secrets } from "../core/wallet/secrets.ts";
+import { repeated } from "./example.ts";
+
+const secrets = new Secrets(`${"abandon ".repeat(11)}about`, repeated("01"));
+const [payee, secret] = [secrets.address("04".repeat(16)), secrets.payee("04".repeat(16))];
+const short: Terms = { payee, amount: 1250n, id: "", memo: "", expiresS: null, deliverTo: null };
+const long: Terms = {
+  ...short,
+  id: "A-1042",
+  memo: "2 × café <b>",
+  expiresS: 1_800_000_000n,
+  deliverTo: "https://shop.example/pay",
+};
+
+test("requests, an answer and a proof are those of the document", () => {
+  const [request, id] = [signRequest(long, secret), tokenId(["07", "06"].map(serial))];
+  const value = { tokenId: id, signature: sign(secret, acknowledgement(long, id)) };
+  const vectors = {
+    "short digest": digestOf(short),
+    "short request": RequestText.format(signRequest(short, secret)),
+    "long digest": digestOf(long),
+    "long request": RequestText.format(request),
+    "token id": id,
+    "paid signature": value.signature,
+    proof: ProofText.format({ request, evidence: { kind: "acknowledged", value } }),
+  };
+  const lines = Object.entries(vectors).map(([name, vector]) => `${name.padEnd(16)}${vector}\n`);
+  assert.equal(readFileSync("../docs/payments.md", "utf8").split("```\n").at(-2), lines.join(""));
+  const link = `https://mint.example/#${vectors["long request"].toUpperCase()}`;
+  assert.deepEqual(RequestText.parse(link), request);
+});
+
+test("a request is refused if it breaks a rule, or was changed after it was signed", () => {
+  assert.equal(RequestText.parse(written({})).terms.memo, "tea");
+  for (const flaw of [
+    { amount: 0n },
+    { amount: 2n ** 45n + 1n },
+    { memo: "é".repeat(129) },
+    { memo: "two\nlines" },
+    { memo: "\u202e05.21" },
+    { url: "javascript:alert(1)" },
+    { url: "https://shop.example@thief.example/" },
+    { url: "https://shop.example/#pay" },
+    { signer: repeated("09") },
+  ])
+    assert.throws(() => RequestText.parse(written(flaw)), { code: 154 });
+});
+
+function serial(byte: string): { serial: string } {
+  return { serial: repeated(byte) };
+}
+
+/** As a payee would write it who keeps no rule. */
+function written({
+  amount = 5n,
+  memo = "tea",
+  url = "https://a.example",
+  signer = secret,
+}): string {
+  const texts = [string.write(""), string.write(memo), Uint8Array.of(0, 1), string.write(url)];
+  const terms = concatBytes(Payee.write(payee), u64.write(amount), ...texts);
+  const signature = hexToBytes(sign(signer, hash("payment-request", terms)));
+  const data = concatBytes(Uint8Array.of(1), terms, signature);
+  return bech32m.encode("hmrequest", bech32m.toWords(data), false);
+}
