@@ -12,6 +12,7 @@ import { Settings } from "./screens/settings.tsx";
 import { Unsaved } from "./screens/unsaved.tsx";
 import { Welcome } from "./screens/welcome.tsx";
 import type { WatchedStore } from "./watched-store.ts";
+import { countIn } from "./wording.ts";
 
 /** What every screen of an open wallet is given. */
 export interface Props extends Overview {
@@ -65,6 +66,7 @@ function Screens(given: {
   reopen(): void;
 }) {
   const { store, wallet, route, join, hasJustJoined, reopen } = given;
+  countIn(wallet.mint.unit);
   const mayBeDeleted = !usePersistence();
   const [overview, setOverview] = useState<Overview>();
   const [unsaved, setUnsaved] = useState<Error | null>(null);

@@ -1,9 +1,15 @@
 // How amounts are put to a member, and read from one.
 
-import { Code, Problem, type Quote } from "../core/index.ts";
+import { formatAmount, parseAmount, type Quote, type Unit } from "../core/index.ts";
 import type { Question } from "./parts/review.tsx";
 
-export const figure = (amount: bigint) => amount.toLocaleString("en");
+/** A page has one mint. */
+let unit: Unit | undefined;
+export const countIn = (mintsUnit: Unit | undefined) => void (unit = mintsUnit);
+
+export const figure = (amount: bigint) => formatAmount(amount, unit);
+export const amountOf = (typed: string) => parseAmount(typed, unit);
+export const hasDecimals = () => !!unit?.decimals;
 export const signed = (amount: bigint) =>
   amount < 0n ? `−${figure(-amount)}` : `+${figure(amount)}`;
 
@@ -14,14 +20,6 @@ export function when(timeMs: number): string {
     hour: "numeric",
     minute: "2-digit",
   });
-}
-
-export function parseAmount(typed: string): bigint {
-  // To many a comma or a space comes before the cents, so each passes only between groups of three.
-  const text = typed.replace(/\p{Cf}/gu, "").trim();
-  if (!/^(\d+|[1-9]\d{0,2}((,\d{3})+|(\s\d{3})+))$/.test(text))
-    throw new Problem(Code.badAmount, "Type a whole number.");
-  return BigInt(text.replace(/\D/g, ""));
 }
 
 /** What a payment costs, and what it leaves. */

@@ -13,6 +13,7 @@ export { Joiner, split } from "./protocol/parts.ts";
 export { findAll } from "./protocol/pasted.ts";
 export { Receipt } from "./protocol/statements.ts";
 export { AccountText, InviteText, PayeeText } from "./protocol/text.ts";
+export { formatAmount, parseAmount, type Unit } from "./protocol/unit.ts";
 export type { Backup } from "./wallet/backup.ts";
 export { BrowserStore } from "./wallet/browser-store.ts";
 export type { Options } from "./wallet/context.ts";

@@ -1,4 +1,5 @@
 import { useId, useState } from "preact/hooks";
+import { figure, hasDecimals } from "../wording.ts";
 import { Icon } from "./layout.tsx";
 import { Scanner } from "./scanner.tsx";
 
@@ -12,9 +13,9 @@ export function AmountField({ value, onChange, hint }: Field & { hint: string })
     <div class="field amount">
       <input
         aria-label="Amount"
-        inputMode="numeric"
+        inputMode={hasDecimals() ? "decimal" : "numeric"}
         autoComplete="off"
-        placeholder="0"
+        placeholder={figure(0n)}
         value={value}
         onInput={(event) => onChange(event.currentTarget.value)}
       />

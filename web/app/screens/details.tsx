@@ -128,7 +128,7 @@ function ReceiptCard({ mint, receipt }: { mint: Federation; receipt: Receipt }) 
             .join(", ")}
         </dd>
         <dt>Position in the ledger</dt>
-        <dd>{figure(fact.position)}</dd>
+        <dd>{fact.position.toLocaleString()}</dd>
         <dt>Request</dt>
         <dd class="code">{fact.id}</dd>
         {fact.payout && <dt>To the account</dt>}

@@ -9,7 +9,7 @@ import { wordingOf } from "../outcomes.ts";
 import { AmountField, CodeField } from "../parts/fields.tsx";
 import { Copy, Form, Screen } from "../parts/layout.tsx";
 import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
-import { costs, figure, gains, parseAmount } from "../wording.ts";
+import { costs, figure, gains, amountOf } from "../wording.ts";
 
 const PLAY_MONEY = 10_000n;
 const RESERVE_PAUSE_MS = 2000;
@@ -18,7 +18,7 @@ export function Deposit({ wallet, operations }: Props) {
   const [typed, setTyped] = useState("");
   const review = useReview();
   const deposit = async (): Promise<Proposal> => {
-    const amount = parseAmount(typed);
+    const amount = amountOf(typed);
     const quote = await wallet.quote("deposit", amount);
     const question = {
       title: `Deposit ${figure(amount)}?`,
@@ -53,7 +53,7 @@ export function Redeem({ wallet, balance }: Props) {
   const [account, setAccount] = useState("");
   const review = useReview();
   const redeem = async (): Promise<Proposal> => {
-    const amount = parseAmount(typed);
+    const amount = amountOf(typed);
     const to = isForOther ? AccountText.format(AccountText.parse(account)) : undefined;
     const isOwn = !to || to === wallet.account;
     const payee = { name: "To", value: isOwn ? "Your account at the reserve" : to, isCode: !isOwn };

@@ -5,7 +5,7 @@ import { useIsOnline } from "../hooks.ts";
 import { AmountField, CodeField } from "../parts/fields.tsx";
 import { Screen } from "../parts/layout.tsx";
 import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
-import { costs, figure, parseAmount } from "../wording.ts";
+import { costs, figure, amountOf } from "../wording.ts";
 import { News } from "./home.tsx";
 
 export function Send({ wallet, balance, operations, offlineReach }: Props) {
@@ -15,7 +15,7 @@ export function Send({ wallet, balance, operations, offlineReach }: Props) {
   const [review, isOnline] = [useReview(), useIsOnline()];
   const show = ({ number }: { number: number }) => review.task.go(`history/${number}`, "replace");
   const send = async (): Promise<Proposal> => {
-    const amount = parseAmount(typed);
+    const amount = amountOf(typed);
     const quote = await wallet.quote("send", amount);
     const question = { title: `Send ${figure(amount)}?`, facts: costs(quote), yes: "Send it" };
     return {
@@ -24,7 +24,7 @@ export function Send({ wallet, balance, operations, offlineReach }: Props) {
     };
   };
   const lock = async (): Promise<Proposal> => {
-    const [amount, payee] = [parseAmount(typed), PayeeText.format(PayeeText.parse(address))];
+    const [amount, payee] = [amountOf(typed), PayeeText.format(PayeeText.parse(address))];
     const quote = await wallet.quote("lock", amount);
     return {
       question: {

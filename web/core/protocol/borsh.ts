@@ -102,6 +102,15 @@ export function option<T>(item: Codec<T>): Codec<T | null> {
   };
 }
 
+/** A last field that JSON may leave out, and that then has no bytes. So bytes cannot show that it is there. */
+export function omittable<T>(item: Codec<T>): Codec<T | undefined> {
+  return {
+    write: (value) => (value === undefined ? new Uint8Array() : item.write(value)),
+    read: () => undefined,
+    fromJson: (json) => (json === undefined ? undefined : item.fromJson(json)),
+  };
+}
+
 /** Fields follow each other in the order of their declaration. */
 export function struct<Fields extends Codecs>(fields: Fields): Codec<Values<Fields>> {
   const entries = Object.entries(fields);

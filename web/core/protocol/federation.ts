@@ -16,6 +16,7 @@ import {
   isObject,
   list,
   named,
+  omittable,
   string,
   struct,
   u32,
@@ -24,6 +25,7 @@ import {
 } from "./borsh.ts";
 import type { Codec, Hex, Value } from "./borsh.ts";
 import { hash } from "./signing.ts";
+import { Unit } from "./unit.ts";
 
 export const SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 export const KeysetId = bytes(8);
@@ -47,6 +49,7 @@ export const Charter = struct({
   reserve: struct({ identity: bytes32, url: string }),
   epochs: Epochs,
   note_fee: u64,
+  unit: omittable(Unit),
 });
 export const FederationFile = where(
   struct({
@@ -126,6 +129,7 @@ export class Federation {
       Epochs.write(charter.epochs),
       u64.write(charter.note_fee),
       list(Keyset).write(keysets.slice(0, 1)),
+      omittable(Unit).write(charter.unit),
     );
     this.#keysets = new Map(
       keysets.map((it) => [hash("keyset", Keyset.write(it)).slice(0, 16), it]),
@@ -144,6 +148,11 @@ export class Federation {
   /** What each new note costs. */
   get noteFee(): bigint {
     return this.charter.note_fee;
+  }
+
+  /** A mint with none counts in plain whole numbers. */
+  get unit(): Unit | undefined {
+    return this.charter.unit;
   }
 
   /** Whether the other file is this one, addresses aside. */

@@ -38,7 +38,12 @@ export function meetClosedKeyset(context: Context, draft: Draft, code: number): 
       code === Code.keysetClosed
         ? "The mint has stopped making change."
         : "The mint has less money left than this.";
-    fail(operation, code, `${why} ${operation.notes.length > 0 ? LOCKED_IS_STUCK : WHAT_IS_LEFT}`);
+    fail(
+      purse,
+      operation,
+      code,
+      `${why} ${operation.notes.length > 0 ? LOCKED_IS_STUCK : WHAT_IS_LEFT}`,
+    );
   };
 }
 

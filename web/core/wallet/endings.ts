@@ -2,10 +2,10 @@
 
 import { Code } from "../errors.ts";
 import { mayBeDoneElsewhere, moveTo, paidOut, type Operation } from "./operation.ts";
-import { at } from "./purse.ts";
+import { at, figure, type Purse } from "./purse.ts";
 
 /** Moves an operation on if it has nothing left to hand in. */
-export function conclude(operation: Operation): void {
+export function conclude(purse: Purse, operation: Operation): void {
   if (operation.notes.length > 0) return;
   const gotAny = operation.receipts.length > 0;
   if (operation.kind === "send") moveTo(operation, { status: gotAny ? "takenBack" : "done" });
@@ -13,12 +13,15 @@ export function conclude(operation: Operation): void {
   else if (gotAny) moveTo(operation, { status: "done" });
   else if (mayBeDoneElsewhere(operation))
     moveTo(operation, { status: "unknown", problem: { code: Code.spent, message: NOT_KNOWN } });
-  else fail(operation, Code.spent, "This money was already spent, so you got nothing.");
+  else fail(purse, operation, Code.spent, "This money was already spent, so you got nothing.");
 }
 
-export function fail(operation: Operation, code: number, message: string): void {
+export function fail(purse: Purse, operation: Operation, code: number, message: string): void {
   const paid = paidOut(operation);
-  const partly = { code: Code.partlyPaid, message: `Only ${paid} of it is paid. ${message}` };
+  const partly = {
+    code: Code.partlyPaid,
+    message: `Only ${figure(purse, paid)} of it is paid. ${message}`,
+  };
   moveTo(operation, { status: "failed", problem: paid > 0n ? partly : { code, message } });
 }
 

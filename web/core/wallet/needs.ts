@@ -12,7 +12,7 @@ import { atLeast, fewest, price, upTo, type Coin } from "./change.ts";
 import type { Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
 import { split, without, type Plan } from "./plan.ts";
-import { at, balanceOf, begin, withdraw, type Held, type Purse } from "./purse.ts";
+import { at, balanceOf, begin, figure, withdraw, type Held, type Purse } from "./purse.ts";
 
 export interface Need {
   amount: bigint;
@@ -126,7 +126,7 @@ export function beginChange(purse: Purse, { inputs, outputs }: Plan<Held>): Oper
 export function notEnough(purse: Purse): Problem {
   return new Problem(
     Code.notEnough,
-    `That is more than the ${worth(purse.notes)} that you can spend.`,
+    `That is more than the ${figure(purse, worth(purse.notes))} that you can spend.`,
   );
 }
 
@@ -142,7 +142,7 @@ export function noExactNotes(purse: Purse, amount: bigint): Problem {
   const nearest = [below, all - worth(upTo(notes, all - amount))].filter((it) => it > 0n);
   return new Problem(
     Code.noExactNotes,
-    `The wallet has no exact change for that, and cannot reach the mint to get some. Nothing was paid. You can pay ${nearest.join(" or ")} now.`,
+    `The wallet has no exact change for that, and cannot reach the mint to get some. Nothing was paid. You can pay ${nearest.map((it) => figure(purse, it)).join(" or ")} now.`,
   );
 }
 

@@ -4,6 +4,7 @@ import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { random32, type Hex } from "../protocol/borsh.ts";
 import type { FederationFile } from "../protocol/federation.ts";
 import { worth, type Note } from "../protocol/notes.ts";
+import { formatAmount } from "../protocol/unit.ts";
 import { startOf, type Counters } from "./counters.ts";
 import { paidOut } from "./operation.ts";
 import type { Kind, Line, Operation, State, Subject } from "./operation.ts";
@@ -78,6 +79,11 @@ export interface Balance {
   locked: bigint;
   /** Received but not reissued: whoever else knows these notes can still spend them. */
   unconfirmed: bigint;
+}
+
+/** For a message, which a member may read. */
+export function figure({ file }: Pick<Purse, "file">, amount: bigint): string {
+  return formatAmount(amount, file.charter.unit);
 }
 
 export const newSalt = (): Hex => bytesToHex(randomBytes(16));

@@ -2,13 +2,14 @@
 
 import { Code, Problem } from "../errors.ts";
 import { AMOUNT_MAX, INPUT_NOTES_MAX } from "../limits.ts";
+import type { Federation } from "../protocol/federation.ts";
 import { worth } from "../protocol/notes.ts";
 import { fewest, type Coin } from "./change.ts";
 import type { Context } from "./context.ts";
 import { afterChange, choose, needsOf, noExactNotes, noneLeftForFee, notEnough } from "./needs.ts";
 import type { PaymentKind } from "./needs.ts";
 import { coins, outputsFor, paddingFor, without } from "./plan.ts";
-import type { Purse } from "./purse.ts";
+import { figure, type Purse } from "./purse.ts";
 
 /** What an operation would do if it began now, and nothing else did. */
 export interface Quote {
@@ -25,13 +26,15 @@ export interface Quote {
 export function checkAmount(
   kind: PaymentKind | "deposit" | "faucet",
   amount: bigint,
-  fee: bigint,
+  mint: Federation,
 ): void {
+  const fee = mint.noteFee;
   if (typeof amount !== "bigint") throw notBigint();
   const least = { faucet: 0n, redeem: 0n, send: fee, lock: fee, deposit: 2n * fee }[kind] + 1n;
-  if (amount < least) throw new Problem(Code.badAmount, `The amount must be at least ${least}.`);
+  if (amount < least)
+    throw new Problem(Code.badAmount, `The amount must be at least ${figure(mint, least)}.`);
   if (amount > AMOUNT_MAX)
-    throw new Problem(Code.badAmount, `The amount must be at most ${AMOUNT_MAX}.`);
+    throw new Problem(Code.badAmount, `The amount must be at most ${figure(mint, AMOUNT_MAX)}.`);
 }
 
 export function checkFeeMax(feeMax: bigint | undefined): void {

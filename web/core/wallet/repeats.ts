@@ -3,28 +3,32 @@
 import { Code, Problem } from "../errors.ts";
 import { tokenId } from "../protocol/payments.ts";
 import { mayBeDoneElsewhere, type Operation } from "./operation.ts";
-import type { Held, Purse } from "./purse.ts";
+import { figure, type Held, type Purse } from "./purse.ts";
 
 /** Error 715 for a whole token that the wallet has taken before, with the operation that took it. */
 export class Repeated extends Problem {
-  constructor(readonly first: Operation) {
+  constructor(
+    readonly first: Operation,
+    purse: Purse,
+  ) {
     super(
       Code.seenBefore,
-      `This wallet has had this token before, and ${outcomeOf(first)}. It is no new payment.`,
+      `This wallet has had this token before, and ${outcomeOf(first, purse)}. It is no new payment.`,
     );
   }
 }
 
-export function refuseRepeat({ operations }: Purse, notes: Held[]): void {
+export function refuseRepeat(purse: Purse, notes: Held[]): void {
   const id = tokenId(notes);
-  const first = operations.find((operation) => operation.tokenId === id);
-  if (first) throw new Repeated(first);
+  const first = purse.operations.find((operation) => operation.tokenId === id);
+  if (first) throw new Repeated(first, purse);
 }
 
-function outcomeOf(first: Operation): string {
+function outcomeOf(first: Operation, purse: Purse): string {
   const { status, amount, lost } = first;
   if (mayBeDoneElsewhere(first)) return "found it spent, perhaps by a copy of this wallet";
   if (status === "failed") return "got nothing for it";
-  if (lost > 0n) return `found ${lost} of its ${amount} already spent`;
+  if (lost > 0n)
+    return `found ${figure(purse, lost)} of its ${figure(purse, amount)} already spent`;
   return status === "pending" ? "that payment is not final yet" : "received the money then";
 }

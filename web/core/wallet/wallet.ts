@@ -142,7 +142,7 @@ export class Wallet {
   /** What that call would cost now, or what it would throw. Only a deposit's needs a network. */
   async quote(kind: PaymentKind | "deposit", amount: bigint): Promise<Quote> {
     const { noteFee } = this.mint;
-    checkAmount(kind, amount, noteFee);
+    checkAmount(kind, amount, this.mint);
     const purse = await this.#read();
     const isOffline = this.#context.gateways.connection.isOffline();
     if (kind !== "deposit") return quotePayment(kind, amount, purse, this.#context, isOffline);
@@ -167,7 +167,7 @@ export class Wallet {
 
   /** Fills the account with play money, if the reserve has any. */
   async faucet(amount: bigint): Promise<Started> {
-    checkAmount("faucet", amount, 0n);
+    checkAmount("faucet", amount, this.mint);
     await this.#read();
     await this.reserveTerms();
     const to = AccountText.parse(this.account);
@@ -179,7 +179,7 @@ export class Wallet {
 
   /** Turns money at the reserve into notes. */
   async deposit(amount: bigint, signal?: AbortSignal): Promise<Started> {
-    checkAmount("deposit", amount, this.mint.noteFee);
+    checkAmount("deposit", amount, this.mint);
     await this.#catchUp();
     return this.#run(await prepareDeposit(this.#context, amount, signal), signal);
   }
@@ -189,7 +189,7 @@ export class Wallet {
    * whose original has spent them. Offline it needs the exact notes, and the token `isUnchecked`.
    */
   async send(amount: bigint, signal?: AbortSignal): Promise<Started> {
-    checkAmount("send", amount, this.mint.noteFee);
+    checkAmount("send", amount, this.mint);
     const isOnline = await catchUpBriefly(this.#context);
     const kind = "send";
     const first = (await this.#read()).operations.length;
@@ -204,7 +204,7 @@ export class Wallet {
 
   /** Makes a token that only the payee can claim, and that cannot be taken back. */
   async lock(amount: bigint, address: string, signal?: AbortSignal): Promise<Started> {
-    checkAmount("lock", amount, this.mint.noteFee);
+    checkAmount("lock", amount, this.mint);
     const [kind, payee] = ["lock", parsePayee(this.mint, address)] as const;
     await this.#catchUp();
     const { spendable } = balanceOf(await this.#read());
@@ -220,7 +220,7 @@ export class Wallet {
    * out in parts, and another device could spend some in between (723).
    */
   async redeem(amount: bigint, to?: string, signal?: AbortSignal): Promise<Started> {
-    checkAmount("redeem", amount, this.mint.noteFee);
+    checkAmount("redeem", amount, this.mint);
     const kind = "redeem";
     const payout = { account: to === undefined ? null : AccountText.parse(to), amount };
     if (payout.account === this.mint.id)
