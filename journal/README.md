@@ -22,6 +22,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [lost-history](lost-history.md): an overdrawn keyset, and guardians that have all forgotten the same thing.
 - [the-gate](the-gate.md): why a start waits for a witness from outside its data folder.
 - [signed-restart](signed-restart.md): how t operators reopen a mint that stays closed.
+- [amendments](amendments.md): how t operators change a running mint, and how everybody follows.
 - [eras-in-statements](eras-in-statements.md): why a restart that loses blocks convicts nobody.
 - [adoption-shortfall](adoption-shortfall.md): telling the payouts of a lost history from the ledger's own.
 - [short-absences](short-absences.md): why a guardian that was away for five seconds stayed useless for five more.

@@ -37,15 +37,15 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// Calls guardians, each for at most `timeout`.
 pub fn client(federation: &Federation, timeout: Duration) -> Result<Client, Error> {
-    let http = tls::client_for(urls(federation));
+    let http = tls::client_for(Vec::from_iter(urls(federation)).iter().map(String::as_str));
     Ok(http.timeout(timeout).build()?)
 }
 
 /// At least t answers. Whoever carries them can withhold one, but cannot alter or replay it.
 pub async fn ask(http: &Client, federation: &Federation) -> Result<Vec<Answer>, Error> {
     let (urls, nonce) = (urls(federation), Nonce(rand::random()));
-    let call = |(guardian, url)| async move {
-        let answer = ask_one(http, federation, guardian, url, nonce).await;
+    let call = |(guardian, url): (_, String)| async move {
+        let answer = ask_one(http, federation, guardian, &url, nonce).await;
         answer.map_err(|failure| format!("guardian {guardian}: {}", root_cause(&*failure)))
     };
     let mut calls: FuturesUnordered<_> = federation.guardian_ids().zip(urls).map(call).collect();
@@ -110,8 +110,8 @@ pub async fn inventories(
     Ok(join_all(federation.guardian_ids().zip(urls(federation)).map(call)).await)
 }
 
-fn urls(federation: &Federation) -> impl Iterator<Item = &str> + Clone {
-    federation.charter().guardians.iter().map(|guardian| guardian.url.trim_end_matches('/'))
+fn urls(federation: &Federation) -> impl Iterator<Item = String> + Clone {
+    federation.roster().into_iter().map(|guardian| guardian.url.trim_end_matches('/').into())
 }
 
 async fn ask_one(

@@ -11,6 +11,7 @@
 //!
 //! This crate holds no member's secrets and knows nothing of the ledger or of how it is ordered.
 
+pub mod amendments;
 mod answer;
 mod backlog;
 mod caller;

@@ -30,7 +30,8 @@ use crate::{
 pub struct Link {
     pub federation: Arc<Federation>,
     pub guardian: GuardianId,
-    pub address: String,
+    /// It overrides the guardian's own.
+    pub address: Option<String>,
     pub queries_max: usize,
     pub tap: Option<Tap>,
     pub events: mpsc::UnboundedSender<Event>,
@@ -92,7 +93,10 @@ impl Link {
         let mut is_version_reported = false;
         loop {
             let (dialer, bytes_max) = (context.child("dial"), FRAME_BYTES_MAX as u32);
-            match session::dial(dialer, &namespace, &self.address, identity, bytes_max).await {
+            let listed =
+                || self.federation.roster().swap_remove(self.guardian.index()).client_address;
+            let address = self.address.clone().unwrap_or_else(listed);
+            match session::dial(dialer, &namespace, &address, identity, bytes_max).await {
                 Ok((sender, receiver)) => {
                     is_version_reported = false;
                     let steady_at = context.current() + REDIAL_DELAY_MAX;

@@ -88,11 +88,11 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
             tap,
             shown,
         } = config;
-        for (guardian, public) in federation.guardian_ids().zip(&federation.charter().guardians) {
+        for guardian in federation.guardian_ids() {
             let link = Link {
                 federation: federation.clone(),
                 guardian,
-                address: addresses.get(&guardian).unwrap_or(&public.client_address).clone(),
+                address: addresses.get(&guardian).cloned(),
                 // A new session must take a question about every call, and every proof.
                 queries_max: 2 * calls_max + WRITE_QUERIES_MAX,
                 tap: tap.clone(),

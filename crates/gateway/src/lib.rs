@@ -5,6 +5,7 @@
 //! the curve arithmetic, and every answer that it passes on carries its own evidence. It holds no
 //! secret and knows nothing of the ledger. `docs/protocol.md` describes the API.
 
+mod amendments;
 mod backlog;
 mod config;
 mod limits;

@@ -86,3 +86,6 @@ pub const RECEIPT_READ_WAIT_MAX: Duration = Duration::from_secs(10);
 pub const RECEIPT_SAVE_GAP: Duration = Duration::from_millis(100);
 /// and after a failure this much later.
 pub const RECEIPT_RETRY_GAP: Duration = Duration::from_secs(10);
+
+/// How often a guardian is asked for new amendments.
+pub const AMENDMENTS_INTERVAL: Duration = Duration::from_secs(2);

@@ -119,7 +119,7 @@ fn try_place(file: &Path) -> io::Result<()> {
 }
 
 /// A power cut leaves the old contents or the new.
-fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
+pub fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
     let file = std::path::absolute(file)?;
     let (draft, mut written) = create_draft(&file)?;
     let saved = written.write_all(bytes).and_then(|()| written.sync_all());

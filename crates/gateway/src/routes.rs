@@ -9,7 +9,7 @@ use std::{
 use axum::{
     Extension, Json, Router,
     body::Body,
-    extract::{Request, State},
+    extract::{Path, Request, State},
     http::{
         HeaderMap, StatusCode,
         header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONTENT_TYPE, RETRY_AFTER},
@@ -101,6 +101,7 @@ pub fn site(
     };
     let mut router = Router::new()
         .route("/federation", get(async || ([(CONTENT_TYPE, "application/json")], federation)))
+        .route("/amendments/{number}", get(amendment))
         .route("/metrics", get(metrics))
         .route("/proofs", get(proofs))
         .route("/ready", get(ready));
@@ -123,6 +124,11 @@ fn turned_out(effect: CallProgress) -> Response {
         CallProgress::Unknown => Error::Unknown("the gateway is full, and gave up the call".into()),
     };
     ([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")], problem(&error)).into_response()
+}
+
+async fn amendment(State(desk): State<Arc<Desk>>, Path(number): Path<u64>) -> Response {
+    let link = desk.quorum.federation().amendments().link(number).map(encode);
+    link.ok_or(StatusCode::NOT_FOUND).into_response()
 }
 
 async fn proofs(State(desk): State<Arc<Desk>>) -> Json<Vec<PublishedProof>> {

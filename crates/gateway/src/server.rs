@@ -12,7 +12,7 @@ use harbormint_transport::{
 };
 
 use crate::{
-    Config, RateLimit,
+    Config, RateLimit, amendments,
     limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, HOLD, SPARE_DESCRIPTORS},
     payer::Budgets,
     rate::Limiter,
@@ -77,6 +77,7 @@ async fn run(
             }
         }
     }
+    tokio::spawn(amendments::keep_up(client.federation.clone(), receipt_file.clone()));
     client.hold = HOLD;
     client.asks_ready = true;
     let (address, tls) = (entrance.listener.local_addr()?, entrance.tls.is_some());

@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use commonware_macros::select;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::Clock;
+use harbormint_crypto::ed25519::PublicKey;
 use harbormint_ordering::{self as ordering, Timing, wire::Control};
 use harbormint_protocol::encode;
+use harbormint_protocol::{Federation, Guardian};
 use harbormint_store::transfer;
 use harbormint_transport::{
     keys::{self, PeerKey},
@@ -39,20 +41,47 @@ pub struct Channels<S, R> {
     pub receipts: (S, R),
 }
 
+/// Each guardian's key, and where to dial it.
+fn addresses(federation: &Federation, overrides: Option<&[String]>) -> Vec<(PublicKey, String)> {
+    let roster = federation.roster().into_iter().enumerate();
+    let address = |(number, it): (usize, Guardian)| {
+        (it.identity, overrides.map_or(it.peer_address, |all| all[number].clone()))
+    };
+    roster.map(address).collect()
+}
+
+/// Dials each guardian that an amendment moves at its new address.
+fn follow_moves<E: Runtime, R>(context: &E, setup: &Setup<R>, mut oracle: peers::Oracle) {
+    let (federation, overrides) = (setup.federation.clone(), setup.peers.clone());
+    let mut ledger = setup.monitor.ballots.ledger.subscribe();
+    context.child("moves").spawn(|_| async move {
+        let mut known = addresses(&federation, overrides.as_deref());
+        while ledger.changed().await.is_ok() {
+            federation.follow(&ledger.borrow_and_update().chain.0);
+            let before = std::mem::replace(&mut known, addresses(&federation, overrides.as_deref()));
+            for (identity, address) in known.iter().filter(|it| !before.contains(it)) {
+                if let Err(error) = peers::readdress(&mut oracle, identity, address) {
+                    tracing::warn!(%error, "a guardian has moved to an address that cannot be dialled");
+                }
+            }
+        }
+    });
+}
+
 /// Starts the network among the guardians.
 pub fn connect<E: Runtime, R>(
     context: &E,
     setup: &Setup<R>,
 ) -> Result<Channels<Outbox<peers::Sender<E>>, peers::Receiver>, Error> {
-    let identities = setup.federation.charter().guardians.iter().map(|guardian| guardian.identity);
     let config = peers::Config {
         namespace: setup.federation.id().0.to_vec(),
         identity: setup.keys.identity.clone(),
         listen: setup.listen_peers,
-        roster: identities.zip(setup.peers.iter().cloned()).collect(),
+        roster: addresses(&setup.federation, setup.peers.as_deref()),
         message_bytes_max: (ordering::MESSAGE_BYTES_MAX as u32).max(transfer::MESSAGE_BYTES_MAX),
     };
-    let (mut network, _) = peers::network(context.child("peers"), config)?;
+    let (mut network, oracle) = peers::network(context.child("peers"), config)?;
+    follow_moves(context, setup, oracle);
     let me = keys::to_peer(&setup.keys.identity.public())?;
     let others: Vec<_> = harbormint_ordering::roster(&setup.federation)?
         .into_iter()

@@ -24,6 +24,7 @@
 //! runtime, so the simulator runs the same code. Nothing here knows how to cheat, or what a
 //! gateway or a wallet does.
 
+mod amend;
 mod apply;
 mod channels;
 mod checked;

@@ -193,7 +193,9 @@ pub const PIN_MOVE_GAP: Duration = Duration::from_millis(50);
 pub const CLAIMS_QUEUED_MAX: usize = 1024;
 /// Redemptions that one call asks about, in the search for payouts that an adopted reserve lacks.
 pub const REPAY_INQUIRY_PAYOUTS: usize = 1024;
-/// How long the reserve's word may take to be ordered before it is fetched and sent again.
+/// How often the reserve is shown the newest amendment, in case it has gone back to a backup.
+pub const RESERVE_REMINDER_INTERVAL: Duration = Duration::from_secs(60);
+/// How long an entry other than a request may take to be ordered before it is sent again.
 pub const ENTRY_ORDERING_PATIENCE: Duration = Duration::from_secs(5);
 
 // Checkpoints and catching up.

@@ -27,7 +27,7 @@ use rand_core::CryptoRng;
 use tokio::sync::{Mutex as AsyncMutex, Semaphore, mpsc, watch};
 
 use crate::{
-    Channels, Checkpoint, Error, Monitor, RunFile,
+    Channels, Checkpoint, Error, Monitor, RunFile, amend,
     checkpoint::{
         self,
         catch_up::{self, CatchUp},
@@ -88,8 +88,8 @@ pub struct Setup<R> {
     pub listen_peers: SocketAddr,
     /// Where to listen for gateways and wallets.
     pub listen_clients: SocketAddr,
-    /// Where to dial each guardian, in roster order.
-    pub peers: Vec<String>,
+    /// Where to dial each guardian, in roster order, if not at the address that it has now.
+    pub peers: Option<Vec<String>>,
     /// How many cores may do curve arithmetic at once.
     pub cores: NonZeroUsize,
     /// How many clients may be connected at once.
@@ -285,6 +285,8 @@ pub async fn run_on<E: Runtime>(
             ),
         ),
         spawn(&context, "pin", pin::run(guardian.clone(), reserve.clone())),
+        spawn(&context, "amend", amend::run(guardian.clone())),
+        spawn(&context, "remind", amend::remind_reserve(guardian.clone(), reserve.clone())),
         spawn(&context, "claims", pin::claims::run(guardian.clone(), reserve.clone(), claimed)),
         spawn(&context, "repay", pin::repay::run(guardian.clone(), reserve.clone())),
         spawn(&context, "admit", admit::run_shared(guardian.clone(), staked)),

@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{
-    Conviction, Pause, Readiness, Totals, Wait, era::Inventory, lifecycle::Lifecycle,
-    lost_history::roll_call::RollCall, metrics::Metrics, readiness::watchdog::Pulse,
-    state::Auditable,
+    Conviction, Pause, Readiness, Totals, Wait, amend::Ballots, era::Inventory,
+    lifecycle::Lifecycle, lost_history::roll_call::RollCall, metrics::Metrics,
+    readiness::watchdog::Pulse, state::Auditable,
 };
 
 /// A window on a running guardian.
@@ -39,6 +39,7 @@ pub struct Monitor {
     pub(crate) pulse: Arc<Pulse>,
     /// While this is set, new requests are turned away.
     pub(crate) is_short_of_disk: Arc<AtomicBool>,
+    pub(crate) ballots: Ballots,
     instruments: Arc<Mutex<Option<Instruments>>>,
 }
 
@@ -190,6 +191,7 @@ impl Monitor {
             roll_call: Arc::default(),
             pulse: Arc::default(),
             is_short_of_disk: Arc::default(),
+            ballots: Ballots::default(),
             instruments: Arc::default(),
         }
     }
@@ -245,6 +247,7 @@ impl Monitor {
     }
 
     pub(crate) fn show_books(&self, books: &Books) {
+        self.ballots.show(books.amendments());
         self.update(|status| {
             status.mark = books.mark();
             status.deposited = books.deposited();

@@ -5,6 +5,7 @@ use std::{process::ExitCode, time::Duration};
 use anyhow::Result;
 use clap::Args;
 use harbormint_audit::{Findings, Reckoning, audit};
+use harbormint_client::amendments::follow_guardians;
 use harbormint_protocol::{Federation, Invite};
 use harbormint_reserve::HttpReserve;
 use harbormint_transport::proxy::Proxy;
@@ -49,6 +50,7 @@ impl Command {
         let timeout = Duration::from_secs(self.timeout.into());
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let federation = fetch_federation(&invite, &Proxy::default(), timeout).await?;
+            follow_guardians(&federation, &Proxy::default(), timeout).await;
             let findings =
                 audit(&federation, &HttpReserve::new(&federation, None), timeout).await?;
             Ok((federation, findings))

@@ -1,10 +1,12 @@
 //! The command line, and nothing else: each subcommand reads its options and calls a library.
 
+mod amend;
 mod audit;
 mod demo;
 mod dev;
 mod files;
 mod guardian;
+mod operator;
 mod pages;
 mod proof;
 mod recover;
@@ -52,6 +54,7 @@ enum Command {
     Setup(setup::Command),
     Guardian(guardian::Command),
     Status(status::Command),
+    Amend(amend::Command),
     Recover(recover::Command),
     Gateway(harbormint_gateway::Config),
     Reserve(reserve::Command),
@@ -79,6 +82,7 @@ fn run() -> Result<ExitCode> {
         Command::Setup(command) => command.run()?,
         Command::Guardian(command) => command.run()?,
         Command::Status(command) => return command.run(),
+        Command::Amend(command) => command.run()?,
         Command::Recover(command) => command.run()?,
         Command::Gateway(config) => harbormint_gateway::serve(config)?,
         Command::Reserve(command) => command.run()?,

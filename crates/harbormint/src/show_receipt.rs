@@ -46,7 +46,7 @@ pub fn run(hex: &[u8], federation: Federation) -> Result<()> {
     })?;
 
     let mut past = 0;
-    for (id, guardian) in federation.guardian_ids().zip(&federation.charter().guardians) {
+    for (id, guardian) in federation.guardian_ids().zip(federation.roster()) {
         let state = match pages::get::<Status>(&guardian.url, "/status", None) {
             Ok(Status { phase, mark, .. }) => {
                 past += usize::from(phase == Phase::Live && mark.position >= fact.position);

@@ -48,7 +48,7 @@ pub fn keys(entries: &[Ordered]) -> Vec<LedgerKey> {
             VerifiedEntry::Adoption(step) => {
                 keys.extend(step.adoption().map(|(_, pin)| pin.ledger_key()))
             }
-            VerifiedEntry::Paid(_) => {}
+            VerifiedEntry::Paid(_) | VerifiedEntry::Amendment(_) => {}
             VerifiedEntry::Request(verified) => {
                 keys.push(verified.request().terms.tag.ledger_key());
                 keys.extend(verified.input_keys());
@@ -90,6 +90,7 @@ impl Books {
                 // Logs from before the pin hold these. Now a cheat could settle an unpinned payout by one.
                 VerifiedEntry::Paid(_) if pin != Pin::default() => {}
                 VerifiedEntry::Paid(ids) => ids.iter().for_each(|id| self.settle(*id, era)),
+                VerifiedEntry::Amendment(step) => self.amend(federation, step, era),
                 VerifiedEntry::Excerpt(excerpt) => {
                     let paid = self.pinned.heed(*lane, excerpt, &read_set);
                     paid.iter().for_each(|id| self.settle(*id, era));

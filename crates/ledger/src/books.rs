@@ -1,15 +1,15 @@
 //! The small part of the state: totals, unpaid payouts and the head of the history.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use harbormint_protocol::{
-    Acceptance, Amount, FederationId, GuardianId, Inputs, KeysetId, LedgerHead, LedgerKey,
-    Position, Request, RequestId, hash,
+    Acceptance, AmendmentStep, Amount, Digest, Federation, FederationId, GuardianId, Inputs,
+    KeysetId, LedgerHead, LedgerKey, Position, Request, RequestId, hash,
 };
 
-use crate::{Credited, Pinned, RestoreNotices, Section, Supply, Trailer, Unpaid};
+use crate::{Amendments, Credited, Pinned, RestoreNotices, Section, Supply, Trailer, Unpaid};
 
 /// What the mint owes, and how it came to. A checkpoint holds a copy.
 ///
@@ -28,6 +28,8 @@ pub struct Books {
     restore_notices: RestoreNotices,
     #[borsh(skip)]
     pub(crate) pinned: Pinned,
+    #[borsh(skip)]
+    amendments: Arc<Amendments>,
 }
 
 /// Promise 4 is broken. No entry can do that, only a bug, and the guardian must stop.
@@ -41,6 +43,7 @@ enum Change {
     Accepted(RequestId),
     Paid(RequestId),
     Closed(KeysetId),
+    Amended(Digest),
 }
 
 impl Books {
@@ -57,6 +60,7 @@ impl Books {
             credited: Credited::default(),
             restore_notices: RestoreNotices::default(),
             pinned: Pinned::default(),
+            amendments: Arc::default(),
         }
     }
 
@@ -80,12 +84,14 @@ impl Books {
     pub fn write_trailer(&self, trailer: &mut Trailer) {
         trailer.put(Section::RestoreNotices, &self.restore_notices);
         trailer.put(Section::Pin, &self.pinned);
+        trailer.put(Section::Amendments, &self.amendments);
     }
 
     /// Completes books that have just been decoded.
     pub fn read_trailer(&mut self, trailer: &mut Trailer) -> io::Result<()> {
         self.restore_notices = trailer.take(Section::RestoreNotices)?;
         self.pinned = trailer.take(Section::Pin)?;
+        self.amendments = trailer.take(Section::Amendments)?;
         Ok(())
     }
 
@@ -102,6 +108,11 @@ impl Books {
     /// Which deposits those are.
     pub fn credited(&self) -> &Credited {
         &self.credited
+    }
+
+    /// It is another `Arc` after each change.
+    pub fn amendments(&self) -> &Arc<Amendments> {
+        &self.amendments
     }
 
     /// The notices that accepted requests have filed.
@@ -170,6 +181,12 @@ impl Books {
     pub(crate) fn settle(&mut self, id: RequestId, era: u32) {
         if self.unpaid.pop(id) {
             self.advance(Change::Paid(id), era);
+        }
+    }
+
+    pub(crate) fn amend(&mut self, federation: &Federation, step: &AmendmentStep, era: u32) {
+        if let Some(carried) = Amendments::apply(&mut self.amendments, federation, step) {
+            self.advance(Change::Amended(carried), era);
         }
     }
 

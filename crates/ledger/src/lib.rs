@@ -8,6 +8,7 @@
 //! The double-spend check is [`ReadSet::judge`], and the rule against overdrafts [`Supply::judge`].
 
 mod accepted;
+mod amendments;
 mod apply;
 mod books;
 mod list;
@@ -18,6 +19,7 @@ mod trailer;
 mod unpaid;
 
 pub use accepted::Accepted;
+pub use amendments::Amendments;
 pub use apply::{Applied, Decision, Ordered, keys};
 pub use books::{Books, Imbalance};
 pub use list::{Credit, Credited, Item, List, RestoreNotices};

@@ -20,6 +20,8 @@ pub enum Section {
     RestoreNotices = 0,
     /// The pin on the reserve's journal.
     Pin = 1,
+    /// The amendments, and the operators' ballots.
+    Amendments = 3,
 }
 
 const VERSION: u8 = 1;

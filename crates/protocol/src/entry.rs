@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AdoptionStep, Excerpt, Paid, Request, RequestId, Verified};
+use crate::{AdoptionStep, AmendmentStep, Excerpt, Paid, Request, RequestId, Verified};
 
 /// One thing to be applied to the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +15,8 @@ pub enum Entry {
     Request(Arc<Request>) = 0,
     /// The reserve's word that payouts are made. It counts only in a ledger that has no pin yet.
     Paid(Paid) = 1,
+    /// A step of an amendment.
+    Amendment(Arc<AmendmentStep>) = 4,
     /// The reserve's word that moves the pin, or that says what the pin covers.
     Excerpt(Arc<Excerpt>) = 5,
     /// A step in going on with a reserve that has gone back.
@@ -28,6 +30,8 @@ pub enum VerifiedEntry {
     Request(Arc<Verified>),
     /// The payouts of these requests have been made.
     Paid(Arc<[RequestId]>),
+    /// See [`Entry::Amendment`].
+    Amendment(Arc<AmendmentStep>),
     /// See [`Entry::Excerpt`].
     Excerpt(Arc<Excerpt>),
     /// See [`Entry::Adoption`].

@@ -1,13 +1,17 @@
 //! The federation file: who the guardians are and which keys they hold. A wallet trusts nothing else.
 
-use std::{collections::BTreeSet, fmt, mem};
+use std::{
+    collections::BTreeSet,
+    fmt, mem,
+    sync::{Arc, PoisonError, RwLock},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_crypto::{Committee, byte_array, ed25519};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Digest, Keyset, KeysetId, KeysetSpec, NoteFee, Unit, hash,
+    Account, Chain, Digest, Keyset, KeysetId, KeysetSpec, Link, NoteFee, Unit, hash,
     limits::{
         EPOCH_BATCH_BYTES_MAX, GUARDIANS_MAX, GUARDIANS_MIN, MOVES_MAX, NOTE_FEE_MAX,
         SEGMENT_ENTRIES_MAX,
@@ -15,13 +19,17 @@ use crate::{
     unit::{self, CODE_LEN_MAX, DECIMALS_MAX},
 };
 
-/// A federation file that has been checked. Its serde form is the file.
-#[derive(Clone, Serialize, Deserialize)]
+/// A federation file that has been checked, and the amendments that this program has learnt of since.
+///
+/// Its serde form is the file alone. All who share one see each amendment that it [follows](Self::follow).
+/// A clone goes its own way.
+#[derive(Serialize, Deserialize)]
 #[serde(try_from = "File", into = "File")]
 pub struct Federation {
     id: FederationId,
     file: File,
     keysets: Vec<Keyset>,
+    amendments: RwLock<Arc<Chain>>,
 }
 
 /// A federation file from a stranger, of which only the form has been read.
@@ -186,7 +194,42 @@ impl Federation {
         self.file.fingerprint()
     }
 
-    /// Everything but the keysets.
+    /// The amendments that it has followed.
+    pub fn amendments(&self) -> Arc<Chain> {
+        self.amendments.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Takes each of `links` that comes next and is valid. Nothing ever takes one back.
+    pub fn follow(&self, links: &[Link]) {
+        let mut chain = self.amendments.write().unwrap_or_else(PoisonError::into_inner);
+        let mut head = chain.head(self.id);
+        for link in links {
+            if link.amendment.previous == head && link.verify(self) {
+                head = link.amendment.id();
+                Arc::make_mut(&mut chain).0.push(link.clone());
+            }
+        }
+    }
+
+    /// The guardians, at the addresses that they have now.
+    pub fn roster(&self) -> Vec<Guardian> {
+        let (chain, mut roster) = (self.amendments(), self.charter().guardians.clone());
+        for (id, guardian) in self.guardian_ids().zip(&mut roster) {
+            if let Some(site) = chain.site(id) {
+                guardian.peer_address = site.peer_address.to_string();
+                guardian.client_address = site.client_address.to_string();
+                guardian.url = site.url.to_string();
+            }
+        }
+        roster
+    }
+
+    /// Where the reserve is now.
+    pub fn reserve_url(&self) -> String {
+        self.amendments().reserve_url().unwrap_or(&self.charter().reserve.url).into()
+    }
+
+    /// Everything in the file but the keysets. Its addresses may have been amended.
     pub fn charter(&self) -> &Charter {
         &self.file.charter
     }
@@ -363,7 +406,14 @@ impl TryFrom<File> for Federation {
             None => hash("harbormint/1/federation", &constitution),
             Some(unit) => hash("harbormint/1/federation", &(constitution, unit)),
         };
-        Ok(Self { id: FederationId(id.0), file, keysets })
+        Ok(Self { id: FederationId(id.0), file, keysets, amendments: RwLock::default() })
+    }
+}
+
+impl Clone for Federation {
+    fn clone(&self) -> Self {
+        let (file, keysets) = (self.file.clone(), self.keysets.clone());
+        Self { id: self.id, file, keysets, amendments: RwLock::new(self.amendments()) }
     }
 }
 

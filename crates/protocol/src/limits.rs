@@ -8,6 +8,15 @@ pub const DENOMINATIONS: usize = 40;
 /// Changes of address that a federation file remembers.
 pub const MOVES_MAX: usize = 64;
 
+/// Changes in one amendment.
+pub const AMENDMENT_CHANGES_MAX: usize = 16;
+
+/// One text in an amendment, such as a URL or an invite code.
+pub const LINE_BYTES_MAX: usize = 4096;
+
+/// An encoded ballot or link.
+pub const AMENDMENT_BYTES_MAX: usize = 256 << 10;
+
 /// Notes that one request may spend.
 pub const INPUTS_MAX: usize = 256;
 

@@ -52,6 +52,7 @@ impl Book {
         let mints = mints.into_iter().map(|mint| (mint.account(), Mint::new(mint))).collect();
         let mut book = Self { identity, tables, terms, mints };
         book.tables.replay(|it| count(&mut book.mints, &it)).map_err(io::Error::other)?;
+        book.load_amendments().map_err(io::Error::other)?;
         Ok(book)
     }
 
@@ -82,6 +83,11 @@ impl Book {
 
     pub fn is_mint(&self, account: Account) -> bool {
         self.mints.contains_key(&account)
+    }
+
+    pub fn is_winding_down(&self, account: Account) -> bool {
+        let mint = self.mints.get(&account);
+        mint.is_some_and(|mint| mint.federation.amendments().wind_down().is_some())
     }
 
     pub fn deposit(&self, mint: FederationId, id: TransferId) -> Result<Option<Deposit>> {

@@ -93,6 +93,8 @@ impl Book {
             Some(Refusal::MintAccount)
         } else if self.is_mint(to) && claim.is_none() {
             Some(Refusal::NoClaimKey)
+        } else if self.is_winding_down(to) {
+            Some(Refusal::WindingDown)
         } else if let Some(expiry) = transfer.expiry()
             && expiry <= self.tables.length()?
         {

@@ -1,6 +1,9 @@
 //! The reserve, reached over a network that is trusted with nothing.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex, PoisonError},
+    time::Duration,
+};
 
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
 use harbormint_protocol::{
@@ -8,7 +11,7 @@ use harbormint_protocol::{
     RequestId, TransferId,
 };
 use harbormint_transport::{proxy::Proxy, read_body, tls};
-use reqwest::{Client, RequestBuilder};
+use reqwest::{Client, Method, RequestBuilder};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -27,8 +30,11 @@ use crate::{
 #[derive(Clone)]
 pub struct HttpReserve {
     pub(crate) federation: Arc<Federation>,
-    url: Arc<str>,
-    http: Client,
+    /// It overrides the federation's.
+    url: Option<Arc<str>>,
+    proxy: Proxy,
+    /// The URL that was last called, and a client that suits it.
+    last: Arc<Mutex<Option<(String, Client)>>>,
     pass: Option<Arc<str>>,
 }
 
@@ -40,13 +46,13 @@ impl HttpReserve {
 
     /// [`Self::new`], through a member's proxy.
     pub fn via(federation: &Federation, url: Option<&str>, proxy: &Proxy) -> Self {
-        let url: Arc<str> =
-            url.unwrap_or(&federation.charter().reserve.url).trim_end_matches('/').into();
-        // On a system that knows no authorities, each call fails and says so.
-        let client = || proxy.client_for(&url);
-        let http = client().build().or_else(|_| client().tls_certs_only([]).build());
-        let http = http.expect("plain HTTP needs no set-up");
-        Self { federation: Arc::new(federation.clone()), url, http, pass: None }
+        let (federation, url) = (Arc::new(federation.clone()), url.map(Arc::from));
+        Self { federation, url, proxy: proxy.clone(), last: Arc::default(), pass: None }
+    }
+
+    /// Calls the reserve wherever the amendments that `federation` follows move it to.
+    pub fn following(self, federation: &Arc<Federation>) -> Self {
+        Self { federation: federation.clone(), ..self }
     }
 
     /// Has each call show that it is this guardian's, so that it is not lost in a crowd.
@@ -88,7 +94,7 @@ impl HttpReserve {
     }
 
     pub(crate) async fn get<T: DeserializeOwned>(&self, path: String) -> Result<T, Error> {
-        send(self.with_pass(self.http.get(format!("{}{path}", self.url)))).await
+        send(self.call(Method::GET, &path)).await
     }
 
     pub(crate) async fn post<T: DeserializeOwned>(
@@ -96,10 +102,20 @@ impl HttpReserve {
         path: &str,
         body: &(impl Serialize + ?Sized),
     ) -> Result<T, Error> {
-        send(self.with_pass(self.http.post(format!("{}{path}", self.url)).json(body))).await
+        send(self.call(Method::POST, path).json(body)).await
     }
 
-    fn with_pass(&self, call: RequestBuilder) -> RequestBuilder {
+    fn call(&self, method: Method, path: &str) -> RequestBuilder {
+        let url = self.url.as_deref().map_or_else(|| self.federation.reserve_url(), String::from);
+        let mut last = self.last.lock().unwrap_or_else(PoisonError::into_inner);
+        last.take_if(|(called, _)| *called != url);
+        let (url, http) = last.get_or_insert_with(|| {
+            // On a system that knows no authorities, each call fails and says so.
+            let client = || self.proxy.client_for(&url);
+            let http = client().build().or_else(|_| client().tls_certs_only([]).build());
+            (url.clone(), http.expect("plain HTTP needs no set-up"))
+        });
+        let call = http.request(method, format!("{}{path}", url.trim_end_matches('/')));
         match &self.pass {
             Some(pass) => call.header(PASS_HEADER, &**pass),
             None => call,

@@ -47,6 +47,8 @@ pub enum Refusal {
     Expired,
     #[error("the reserve cannot hold that much")]
     SupplyLimit,
+    #[error("the mint is winding down, and takes no more deposits")]
+    WindingDown,
 }
 
 /// Why a call was not taken up. It changes nothing and is not recorded.

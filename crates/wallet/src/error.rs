@@ -58,6 +58,8 @@ pub enum Error {
          must reach the mint once before it can pay"
     )]
     StaleCopy,
+    #[error("{}", harbormint_reserve::Refusal::WindingDown)]
+    WindingDown,
     #[error(
         "these files are a copy of the wallet in {}. Use that one, or `restore` this one, which \
          moves the money here and takes back the unclaimed tokens that were made there since",
@@ -135,6 +137,9 @@ impl Error {
             Self::PayoutsBacklogged => harbormint_client::Error::PAYOUTS_BACKLOGGED,
             Self::Paused => harbormint_client::Error::PAUSED,
             Self::ChangeUnfinished { .. } => 724,
+            Self::WindingDown => {
+                harbormint_reserve::Error::Refused(harbormint_reserve::Refusal::WindingDown).code()
+            }
             Self::Stopped => 725,
             Self::StaleCopy | Self::CopyOf(_) => 727,
             Self::Gateway(_) | Self::Proxy(_) | Self::NoRoute(_) => 728,

@@ -9,6 +9,7 @@
 //! `finish.rs` has the steps, and `docs/wallet.md` describes how secrets are derived.
 
 mod accounts;
+mod amendments;
 mod change;
 mod check;
 mod closed;

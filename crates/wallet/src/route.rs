@@ -8,7 +8,9 @@ use std::{
 };
 
 use harbormint_client::{
-    Answer, Attempt, Config, Error, Issued, Mint, Quorum, Readings, gateway::Gateway,
+    Answer, Attempt, Config, Error, Issued, Mint, Quorum, Readings,
+    amendments::{follow, follow_guardians},
+    gateway::Gateway,
 };
 use harbormint_protocol::{
     Certificate, Deposit, Federation, Nonce, NoticePage, Proof, Request, Serial, Summary, Tag,
@@ -17,7 +19,7 @@ use harbormint_protocol::{
 use harbormint_reserve::HttpReserve;
 use harbormint_runtime as runtime;
 use harbormint_transport::{address::check_gateway_via, proxy::Proxy};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
     Network,
@@ -40,7 +42,8 @@ impl Network<Route, HttpReserve> {
     ) -> Self {
         let gateway = |url: &String| {
             check_gateway_via(url, proxy).map_err(|bad| bad.to_string())?;
-            Gateway::via(url, proxy).map(Way::Gateway).map_err(|error| error.to_string())
+            let gateway = Gateway::via(url, proxy).map_err(|error| error.to_string())?;
+            Ok(Way::Gateway(gateway, url.clone(), proxy.clone().into()))
         };
         let mut ways: Vec<_> = gateways
             .iter()
@@ -48,14 +51,14 @@ impl Network<Route, HttpReserve> {
             .map(|url| gateway(url).unwrap_or_else(Way::Barred))
             .collect();
         let question_routes = ways.len().max(1);
-        let mut guardians = federation.charter().guardians.iter();
+        let mut guardians = federation.roster().into_iter();
         if !guardians.any(|it| proxy.covers(&format!("http://{}", it.client_address))) {
             ways.push(Way::Direct(Config::new(federation.clone()), OnceLock::new()));
         } else if ways.is_empty() {
             let why = "the guardians cannot be reached through a proxy: name a gateway";
             ways.push(Way::Barred(why.into()));
         }
-        let reserve = HttpReserve::via(federation, None, proxy);
+        let reserve = HttpReserve::via(federation, None, proxy).following(federation);
         Self::new(federation.clone(), ways.into_iter().map(Route).collect(), reserve, timeout)
             .with_fallbacks_after(question_routes)
     }
@@ -71,6 +74,25 @@ impl Network<Route, HttpReserve> {
             .map_or(Ok(()), |all| Err(crate::Error::NoRoute(all.join("; "))))
     }
 
+    /// Asks for the mint's new amendments, for at most `patience`. [`Wallet::keep_amendments`](crate::Wallet::keep_amendments) saves them.
+    ///
+    /// It asks the first gateway that answers. It asks the guardians only if there is no gateway, or
+    /// they have seen the member's address already. Without an answer the wallet goes on as it was.
+    pub async fn follow_amendments(&self, patience: Duration) {
+        let (federation, routes) = (self.federation(), self.routes());
+        if self.went_direct() || matches!(routes, [Route(Way::Direct(..))]) {
+            return follow_guardians(federation, &Proxy::default(), patience).await;
+        }
+        for Route(way) in routes {
+            let each = patience / routes.len().saturating_sub(1).max(1) as u32;
+            if let Way::Gateway(_, url, proxy) = way
+                && let Ok(Ok(())) = timeout(each, follow(federation, url, proxy)).await
+            {
+                return;
+            }
+        }
+    }
+
     /// Whether it has gone past its gateways, so that the guardians have seen the member's address.
     pub fn went_direct(&self) -> bool {
         matches!(self.routes(), [_, .., Route(Way::Direct(_, sessions))] if sessions.get().is_some())
@@ -84,14 +106,14 @@ impl Network<Route, HttpReserve> {
             {
                 let farewell = Duration::from_millis(FAREWELL_MS);
                 // The member's money does not depend on how this ends.
-                let _ = tokio::time::timeout(farewell, sessions.quorum.finish()).await;
+                let _ = timeout(farewell, sessions.quorum.finish()).await;
             }
         }
     }
 }
 
 enum Way {
-    Gateway(Gateway),
+    Gateway(Gateway, String, Box<Proxy>),
     /// Dialled when first used, so that guardians do not see members whom a gateway serves.
     Direct(Config, OnceLock<io::Result<Sessions>>),
     /// It would expose the member, so every call fails with this.
@@ -138,7 +160,7 @@ impl Drop for Sessions {
 macro_rules! by_way {
     ($route:expr, $($call:tt)*) => {
         match &$route.0 {
-            Way::Gateway(gateway) => gateway.$($call)*.await,
+            Way::Gateway(gateway, ..) => gateway.$($call)*.await,
             Way::Barred(why) => Err(Error::Unknown(why.clone())),
             Way::Direct(config, cell) => match cell.get_or_init(|| Sessions::start(config.clone())) {
                 Ok(sessions) => sessions.quorum.$($call)*.await,

@@ -26,7 +26,7 @@ pub struct Wallet {
     pub(crate) federation: Arc<Federation>,
     pub(crate) keys: Keys,
     seed: Seed,
-    gateways: Vec<String>,
+    pub(crate) invite_gateways: Vec<String>,
 }
 
 /// What a wallet holds. No money is counted twice.
@@ -105,11 +105,6 @@ impl Wallet {
     /// What each new note costs at its mint.
     pub fn fee(&self) -> NoteFee {
         self.federation.charter().note_fee
-    }
-
-    /// The URLs of the gateways that its invite named.
-    pub fn gateways(&self) -> &[String] {
-        &self.gateways
     }
 
     /// Whoever has this has the money.
@@ -314,7 +309,8 @@ impl Wallet {
         let Membership { seed, federation, gateways } =
             store.membership()?.ok_or_else(|| Error::NoWallet(folder.into()))?;
         let keys = seed.keys(federation.id());
-        Ok(Self { store, federation: Arc::new(federation), keys, seed, gateways })
+        federation.follow(&store.amendments()?.0);
+        Ok(Self { store, federation: Arc::new(federation), keys, seed, invite_gateways: gateways })
     }
 }
 

@@ -23,6 +23,7 @@ pub fn verify_entries<'a>(
                 return Ok(VerifiedEntry::Request(Arc::new(verified)));
             }
             Entry::Paid(paid) => paid.verify(federation),
+            Entry::Amendment(step) => step.verify(federation),
             Entry::Excerpt(excerpt) => excerpt.verify(federation),
             Entry::Adoption(step) => step.verify(federation),
         };
@@ -38,6 +39,7 @@ pub fn vouched(federation: &Federation, entry: Entry) -> Result<VerifiedEntry, R
             VerifiedEntry::Request(Arc::new(Verified::by_vouchers(federation, request)?))
         }
         Entry::Paid(paid) => VerifiedEntry::Paid(paid.requests.into()),
+        Entry::Amendment(step) => VerifiedEntry::Amendment(step),
         Entry::Excerpt(excerpt) => VerifiedEntry::Excerpt(excerpt),
         Entry::Adoption(step) => VerifiedEntry::Adoption(step),
     })
@@ -62,6 +64,7 @@ mod tests {
     fn verify(entries: &[Entry]) -> Vec<Option<Entry>> {
         let entry = |verified| match verified {
             VerifiedEntry::Request(verified) => Entry::Request(verified.request().clone()),
+            VerifiedEntry::Amendment(step) => Entry::Amendment(step),
             VerifiedEntry::Excerpt(excerpt) => Entry::Excerpt(excerpt),
             VerifiedEntry::Adoption(step) => Entry::Adoption(step),
             VerifiedEntry::Paid(requests) => {

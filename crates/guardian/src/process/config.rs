@@ -103,13 +103,12 @@ impl Config {
             Some(path) => read_federation(path, founded.id())?,
             None => founded,
         };
+        let federation = Arc::new(federation);
         let me = keys.owner(&federation).ok_or(Error::ForeignKeys)?;
         let guardians = &federation.charter().guardians;
         let public = &guardians[me.index()];
 
-        let listed = || guardians.iter().map(|guardian| guardian.peer_address.clone()).collect();
-        let peers = self.peers.clone().unwrap_or_else(listed);
-        if peers.len() != guardians.len() {
+        if self.peers.as_ref().is_some_and(|peers| peers.len() != guardians.len()) {
             return Err(Error::Config(format!("`peers` must have {} addresses", guardians.len())));
         }
         let all_cores = || thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
@@ -119,10 +118,11 @@ impl Config {
         let setup = Setup {
             listen_peers: listen(self.listen_peers, &public.peer_address, "listen-peers")?,
             listen_clients: listen(self.listen_clients, &public.client_address, "listen-clients")?,
-            peers,
+            peers: self.peers.clone(),
             folder: Folder::at(&self.data),
             run_file: self.run_file((federation.id(), me))?,
             reserve: HttpReserve::new(&federation, self.reserve_url.as_deref())
+                .following(&federation)
                 .of_guardian(me, &keys.identity),
             cores,
             free_time_per_second: FREE_TIME_PER_CORE * cores.get() as u32,
@@ -133,7 +133,7 @@ impl Config {
             donate_bytes_per_s: self.donate_bytes_per_s.unwrap_or(DONATE_BYTES_PER_S),
             monitor: Monitor::new(&federation),
             keys: Arc::new(keys),
-            federation: Arc::new(federation),
+            federation: federation.clone(),
         };
         Ok((setup, listen_http))
     }

@@ -1,5 +1,6 @@
 //! A guardian as a process: files, real sockets, threads and the status pages.
 
+mod amendments;
 mod auditors;
 mod config;
 pub mod dashboard;
@@ -106,7 +107,7 @@ impl Config {
                 listen_http,
                 setup.federation.clone(),
                 setup.monitor.clone(),
-                dashboard.merge(auditors::pages(&setup)),
+                dashboard.merge(auditors::pages(&setup)).merge(amendments::pages(setup.federation.clone(), &setup.monitor)),
             );
             let monitor = setup.monitor.clone();
             front.child("watchdog").spawn(|clock| watchdog::run(clock, monitor));

@@ -6,13 +6,14 @@ use anyhow::{Result, bail};
 use harbormint_audit::{Objection, audit};
 use harbormint_protocol::{Address, Motion};
 
-use super::operator::{Operator, say};
+use super::board::Signatory;
+use crate::operator::say;
 
 /// How long a guardian may take to answer.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-pub async fn adopt(operator: &Operator) -> Result<()> {
-    let Operator { federation, reserve, .. } = operator;
+pub async fn adopt(operator: &Signatory) -> Result<()> {
+    let Signatory { federation, reserve, .. } = operator;
     // The board comes first, so that the audit reads as far as each proposal on it.
     let approvals = operator.minutes().await?.approvals;
     let motions = || approvals.iter().filter_map(|approval| approval.motion.as_ref());

@@ -1,7 +1,7 @@
 //! `harbormint recover`: what t operators do together when the mint stays closed.
 
 mod adopt;
-mod operator;
+mod board;
 mod restart;
 
 use anyhow::Result;
@@ -9,7 +9,8 @@ use clap::{Args, Subcommand};
 use harbormint_guardian::era::Choices;
 use harbormint_protocol::GuardianId;
 
-use operator::{Files, Operator};
+use crate::operator::{Files, Operator};
+use board::Signatory;
 
 /// Show what each guardian holds, and reopen a closed mint with the other operators.
 ///
@@ -21,6 +22,10 @@ pub struct Command {
 
     #[command(flatten)]
     files: Files,
+
+    /// The reserve's API [default: as in the federation file, or as amended].
+    #[arg(long, global = true, env = "HARBORMINT_RESERVE_URL", value_name = "URL")]
+    reserve_url: Option<String>,
 }
 
 #[derive(Subcommand)]
@@ -50,7 +55,8 @@ enum Step {
 impl Command {
     pub fn run(self) -> Result<()> {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let operator = Operator::new(&self.files)?;
+            let operator =
+                Signatory::of(Operator::new(&self.files).await?, self.reserve_url.as_deref());
             match self.step {
                 None => restart::show(&operator).await,
                 Some(Step::Seal { era }) => restart::seal(&operator, era).await,

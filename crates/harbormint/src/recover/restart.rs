@@ -7,13 +7,14 @@ use harbormint_guardian::era::{Choices, Inventory, Survey};
 use harbormint_protocol::{Eras, Motion, Restart};
 use harbormint_reserve::{Minutes, RowKeeper};
 
-use super::operator::{NO_RESERVE, Operator, say};
+use super::board::{NO_RESERVE, Signatory};
+use crate::operator::say;
 
 /// How long a guardian may take to answer.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Fails if the next step would be refused.
-pub async fn show(operator: &Operator) -> Result<()> {
+pub async fn show(operator: &Signatory) -> Result<()> {
     let minutes = operator.minutes().await?;
     let (survey, era) = (survey(operator, &minutes).await?, number(&minutes.eras));
     if minutes.eras.is_sealed() {
@@ -26,7 +27,7 @@ pub async fn show(operator: &Operator) -> Result<()> {
     }
 }
 
-pub async fn seal(operator: &Operator, era: usize) -> Result<()> {
+pub async fn seal(operator: &Signatory, era: usize) -> Result<()> {
     let is_done = |eras: &Eras| number(eras) > era || eras.is_sealed();
     let mut minutes = minutes_since(operator, era).await?;
     if !is_done(&minutes.eras) {
@@ -36,7 +37,7 @@ pub async fn seal(operator: &Operator, era: usize) -> Result<()> {
     if is_done(&minutes.eras) { say(&format!("Era {era} is sealed.")) } else { Ok(()) }
 }
 
-pub async fn restart(operator: &Operator, era: usize, choices: &Choices) -> Result<()> {
+pub async fn restart(operator: &Signatory, era: usize, choices: &Choices) -> Result<()> {
     for guardian in &choices.without {
         ensure!(
             operator.federation.guardian(*guardian).is_some(),
@@ -54,14 +55,14 @@ pub async fn restart(operator: &Operator, era: usize, choices: &Choices) -> Resu
 }
 
 /// A step names its era, so that an operator who is late does not take it in the next one.
-async fn minutes_since(operator: &Operator, era: usize) -> Result<Minutes> {
+async fn minutes_since(operator: &Signatory, era: usize) -> Result<Minutes> {
     let minutes = operator.minutes().await?;
     ensure!(era <= number(&minutes.eras), "the mint is in era {}", number(&minutes.eras));
     Ok(minutes)
 }
 
 /// Asks the reserve and the guardians, and prints what they say.
-async fn survey(operator: &Operator, minutes: &Minutes) -> Result<Survey> {
+async fn survey(operator: &Signatory, minutes: &Minutes) -> Result<Survey> {
     let (federation, eras) = (&operator.federation, &minutes.eras);
     let rows = operator.reserve.rows().await.context(NO_RESERVE)?;
     let answers = harbormint_audit::inventories(federation, TIMEOUT).await?;

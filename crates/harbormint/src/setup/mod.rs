@@ -1,7 +1,7 @@
 //! `harbormint setup`: founding a federation, and keeping its file up to date.
 
 mod founder;
-mod roster;
+pub mod roster;
 
 use std::path::PathBuf;
 

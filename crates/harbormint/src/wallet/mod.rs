@@ -90,7 +90,8 @@ impl Command {
             }
             None => self.in_turn(|| Wallet::open(&folder)).await?,
         };
-        let gateways = self.gateways(wallet.gateways());
+        let usual = wallet.gateways();
+        let gateways = self.gateways(&usual);
         news.has_gateways = !gateways.is_empty();
         let network = Network::over(wallet.federation(), gateways, &proxy, self.timeout());
         // A token can be made with no network.

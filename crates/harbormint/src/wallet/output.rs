@@ -5,7 +5,7 @@ use std::{
     process::ExitCode,
 };
 
-use harbormint_protocol::NoteFee;
+use harbormint_protocol::{NoteFee, WindDown};
 use harbormint_wallet::{Error, Operation};
 
 use super::{
@@ -27,6 +27,7 @@ pub struct News {
     pub went_direct: bool,
     pub was_copy: bool,
     pub needs_backup: bool,
+    pub wind_down: Option<WindDown>,
 }
 
 /// Prints a command's outcome, with its `news`.
@@ -64,6 +65,16 @@ pub fn print(outcome: Result<Report, Error>, news: &News, as_json: bool) -> Exit
             report.json[key] = true.into();
             report = report.adding(words);
         }
+    }
+    if let Some(WindDown { notice, successor }) = &news.wind_down {
+        let (notice, successor) = (&**notice, successor.as_deref());
+        report.json["winding_down"] =
+            serde_json::json!({ "notice": notice, "successor": successor });
+        let next = successor.map(|invite| format!(" They recommend the mint {invite}"));
+        report = report.adding(&format!(
+            "This mint is winding down, so redeem your money. Its operators say: \"{notice}\"{}",
+            next.unwrap_or_default()
+        ));
     }
     let Report { text, aside, mut json, ending, deed, .. } = report;
     let tell_news = || {

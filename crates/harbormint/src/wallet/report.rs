@@ -162,7 +162,7 @@ pub fn backed_up() -> Report {
 
 pub fn backup(wallet: &Wallet) -> Result<Report, Error> {
     let words = wallet.seed().words().to_string();
-    let invite = Invite::new(wallet.federation(), wallet.gateways().into()).to_string();
+    let invite = Invite::new(wallet.federation(), wallet.gateways()).to_string();
     let paid: BTreeSet<_> = wallet.open_payees()?.iter().map(Payee::to_string).collect();
     let balance = wallet.balance()?;
     let not_covered = balance.locked.try_add(balance.unconfirmed)?;

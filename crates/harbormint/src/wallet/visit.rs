@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use harbormint_protocol::{Address, Amount};
 use harbormint_reserve::HttpReserve;
 use harbormint_wallet::{
@@ -44,6 +45,12 @@ impl Visit<'_> {
         let _ = self.add_news(before, &was_pending);
         self.news.note_fee = self.wallet.fee();
         self.news.went_direct = self.network.went_direct();
+        if self.news.went_direct {
+            self.network.follow_amendments(self.network.timeout.min(RESUME_TIMEOUT)).await;
+        }
+        // The next command finds them again.
+        let _ = self.wallet.keep_amendments();
+        self.news.wind_down = self.wallet.wind_down();
         self.news.needs_backup =
             action.asks_for_backup() && matches!(self.wallet.is_backed_up(), Ok(false));
         self.network.close().await;
@@ -58,16 +65,20 @@ impl Visit<'_> {
     ) -> Result<Report, Error> {
         let timeout = self.network.timeout;
         let is_check = matches!(action, Action::Check { payment: None, .. });
-        self.network.timeout = if is_check { timeout } else { timeout.min(RESUME_TIMEOUT) };
+        let patience = timeout.min(RESUME_TIMEOUT);
+        self.network.timeout = if is_check { timeout } else { patience };
         if action.resumes_first() {
             self.news.finished.extend(self.wallet.resume(&self.network).await?);
         }
+        let (network, wallet) = (&self.network, &mut self.wallet);
+        let amendments = action.is_online().then(|| network.follow_amendments(patience));
+        let notices = action.reads_notices().then(|| wallet.read_notices(network));
+        let (_, notices) =
+            tokio::join!(OptionFuture::from(amendments), OptionFuture::from(notices));
         let mut silence = None;
-        if action.reads_notices() {
-            match self.wallet.read_notices(&self.network).await {
-                Err(error @ Error::NoAnswer { .. }) => silence = Some(error),
-                changed => self.news.finished.extend(changed?),
-            }
+        match notices.transpose() {
+            Err(error @ Error::NoAnswer { .. }) => silence = Some(error),
+            changed => self.news.finished.extend(changed?.into_iter().flatten()),
         }
         self.network.timeout = timeout;
         if silence.is_none() && action.uses_balance() && self.wallet.is_copy()? {

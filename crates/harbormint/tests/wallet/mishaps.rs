@@ -115,13 +115,13 @@ fn a_member_who_gives_up_waiting_hears_whether_the_payment_will_be_made() {
         let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", gateway.local_addr().unwrap());
         let command = alice.start(&format!("{arguments} --gateway {url} --timeout 600"));
-        // It first asks for the restore notices.
+        // It first asks for the restore notices and the amendments.
         let mut held = Vec::new();
         for mut call in gateway.incoming().map(Result::unwrap) {
             let mut start = [0; 13];
             call.read_exact(&mut start).unwrap();
             held.push(call);
-            if &start != b"POST /notices" {
+            if ![b"POST /notices", b"GET /amendmen"].contains(&&start) {
                 break;
             }
         }

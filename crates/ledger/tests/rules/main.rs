@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod amendments;
 mod pin;
 
 use std::{

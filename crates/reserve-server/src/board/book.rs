@@ -1,6 +1,8 @@
 //! The rules of the board, and its tables.
 
-use harbormint_protocol::{Approval, Eras, Federation, FederationId, Motion, decode, encode};
+use harbormint_protocol::{
+    Approval, Chain, Eras, Federation, FederationId, Link, Motion, decode, encode,
+};
 use harbormint_reserve::{Minutes, Rejection};
 use rusqlite::{Connection, Result};
 
@@ -17,6 +19,7 @@ pub(crate) const SCHEMA: &str = "
         PRIMARY KEY (mint, guardian)
     ) STRICT;
     CREATE TABLE IF NOT EXISTS eras (mint BLOB PRIMARY KEY, eras BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS amendments (mint BLOB PRIMARY KEY, chain BLOB NOT NULL) STRICT;
 ";
 
 /// Whether any mint's eras are not the ones that were signed. To forget them would reopen an old one.
@@ -79,6 +82,33 @@ impl Book {
         let known = self.eras(mint)?;
         let federation = self.signer_of(mint, |it| eras.extends(&known, it));
         federation.map_or(Ok(()), |_| self.set_eras(mint, eras))
+    }
+
+    /// Follows `link` if it is the mint's next. Returns how many links the reserve has then.
+    pub(super) fn amend(&self, mint: FederationId, link: Link) -> Answer<u64> {
+        let Some(federation) = self.signer_of(mint, |_| true) else {
+            return Ok(Err(Rejection::UnknownMint));
+        };
+        let known = federation.amendments().0.len();
+        federation.follow(&[link]);
+        let chain = federation.amendments();
+        if chain.0.len() > known {
+            let insert = "INSERT OR REPLACE INTO amendments VALUES (?, ?)";
+            self.tables.write(insert, (mint.0, encode(&*chain)))?;
+        }
+        Ok(Ok(chain.0.len() as u64))
+    }
+
+    /// Follows the links on disk. Guardians bring again any that have rotted.
+    pub fn load_amendments(&self) -> Result<()> {
+        for federation in self.federations() {
+            let query = "SELECT chain FROM amendments WHERE mint = ?";
+            let bytes: Option<Vec<u8>> =
+                self.tables.read(query, [federation.id().0], |row| row.get(0))?;
+            let chain = bytes.and_then(|bytes| decode::<Chain>(&bytes).ok());
+            federation.follow(&chain.unwrap_or_default().0);
+        }
+        Ok(())
     }
 
     fn signer_of(

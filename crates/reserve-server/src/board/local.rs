@@ -1,6 +1,6 @@
 //! The board, in the caller's process.
 
-use harbormint_protocol::{Approval, Eras};
+use harbormint_protocol::{Approval, Eras, Link};
 use harbormint_reserve::{Board, Error, Minutes};
 
 use crate::LocalReserve;
@@ -13,6 +13,10 @@ impl Board for LocalReserve {
     async fn remind(&self, eras: Eras) -> Result<(), Error> {
         self.call(|book| book.remind(self.mint.id(), &eras));
         Ok(())
+    }
+
+    async fn amend(&self, link: Link) -> Result<u64, Error> {
+        Ok(self.call(|book| book.amend(self.mint.id(), link))?)
     }
 
     async fn minutes(&self) -> Result<Minutes, Error> {

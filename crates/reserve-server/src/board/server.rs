@@ -10,7 +10,7 @@ use axum::{
     },
     routing::{get, post},
 };
-use harbormint_protocol::{Approval, Eras, FederationId};
+use harbormint_protocol::{Approval, Eras, FederationId, Link};
 use harbormint_reserve::{
     FreshMinutes,
     wire::{Challenge, Hex, Signed},
@@ -24,6 +24,7 @@ use crate::{
 pub(crate) fn routes() -> Router<Arc<Desk>> {
     Router::new()
         .route("/mints/{mint}/approvals", post(approve))
+        .route("/mints/{mint}/amendments", post(amend))
         .route("/mints/{mint}/eras", post(remind))
         .route("/mints/{mint}/minutes", get(minutes))
 }
@@ -49,6 +50,17 @@ async fn remind(
     // The check ends at the first false step, and true ones are few.
     let payment = caller.book.pay(price::receipt(usize::MAX)).await;
     Ok(Json(desk.call(payment, move |book| book.remind(mint, &eras)).await?))
+}
+
+async fn amend(
+    State(desk): State<Arc<Desk>>,
+    Extension(caller): Extension<Caller>,
+    path: Result<Path<FederationId>, PathRejection>,
+    body: Result<Json<Hex<Link>>, JsonRejection>,
+) -> Reply<u64> {
+    let (Path(mint), Json(Hex(link))) = (path.map_err(malformed)?, body.map_err(malformed)?);
+    let payment = caller.book.pay(price::receipt(link.endorsements.len())).await;
+    Ok(Json(desk.call(payment, move |book| book.amend(mint, link)).await??))
 }
 
 async fn minutes(

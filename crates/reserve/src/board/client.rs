@@ -1,6 +1,6 @@
 //! The board as operators and guardians reach it over HTTP.
 
-use harbormint_protocol::{Approval, Eras, Nonce};
+use harbormint_protocol::{Approval, Eras, Link, Nonce};
 
 use super::{Board, FreshMinutes, Minutes};
 use crate::{Error, HttpReserve, wire::Hex};
@@ -12,6 +12,10 @@ impl Board for HttpReserve {
 
     async fn remind(&self, eras: Eras) -> Result<(), Error> {
         self.post(&format!("/mints/{}/eras", self.federation.id()), &Hex(eras)).await
+    }
+
+    async fn amend(&self, link: Link) -> Result<u64, Error> {
+        self.post(&format!("/mints/{}/amendments", self.federation.id()), &Hex(link)).await
     }
 
     async fn minutes(&self) -> Result<Minutes, Error> {

@@ -7,7 +7,8 @@ mod client;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
-    Approval, Carried, Eras, Federation, FederationId, GuardianId, GuardianKeys, Motion, Nonce,
+    Approval, Carried, Eras, Federation, FederationId, GuardianId, GuardianKeys, Link, Motion,
+    Nonce,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,9 @@ pub trait Board: Clone + Send + Sync + 'static {
 
     /// Gives a reserve that has gone back to a backup the eras that it has forgotten.
     fn remind(&self, eras: Eras) -> impl Future<Output = Result<(), Error>> + Send;
+
+    /// Shows the reserve an amendment. Returns how many it has then, which is not signed.
+    fn amend(&self, link: Link) -> impl Future<Output = Result<u64, Error>> + Send;
 
     /// The reserve's own word on the board, which is no older than this call.
     fn minutes(&self) -> impl Future<Output = Result<Minutes, Error>> + Send;

@@ -111,6 +111,18 @@ where
     Ok((network, oracle))
 }
 
+/// From now on the guardian with this key is dialled at `address`. Its connection is closed.
+pub fn readdress(oracle: &mut Oracle, key: &PublicKey, address: &str) -> Result<(), Error> {
+    oracle.overwrite(Map::from_iter_dedup([(keys::to_peer(key)?, dialled_at(address)?)]));
+    Ok(())
+}
+
+fn dialled_at(address: &str) -> Result<Address, Error> {
+    // The egress address is only for the IP check, which is off.
+    let egress = (Ipv4Addr::UNSPECIFIED, 0).into();
+    Ok(Address::Asymmetric { ingress: address::parse(address)?, egress })
+}
+
 /// Of each pair, only the guardian with the lower key dials.
 ///
 /// commonware refuses a peer's call while it is calling that peer. If both dialled, and dialled
@@ -126,11 +138,8 @@ fn tracked_peers(config: &Config) -> Result<AddressableTrackedPeers<PeerKey>, Er
 
     let (mut dialled, mut awaited) = (Vec::new(), Vec::new());
     for (key, address) in roster {
-        // The egress address is only for the IP check, which is off.
-        let egress = (Ipv4Addr::UNSPECIFIED, 0).into();
-        let address = Address::Asymmetric { ingress: address::parse(address)?, egress };
         let side = if *key < me { &mut awaited } else { &mut dialled };
-        side.push((keys::to_peer(key)?, address));
+        side.push((keys::to_peer(key)?, dialled_at(address)?));
     }
     Ok(AddressableTrackedPeers::new(Map::from_iter_dedup(dialled), Map::from_iter_dedup(awaited)))
 }

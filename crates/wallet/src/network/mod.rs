@@ -84,6 +84,10 @@ impl<M: Mint, R: Accounts + Reserve> Network<M, R> {
         self.reserve.ask(self.timeout, |at| async move { Ok(at.balance(account).await?) }).await
     }
 
+    pub(crate) fn federation(&self) -> &Federation {
+        &self.federation
+    }
+
     pub(crate) fn routes(&self) -> &[M] {
         self.mint.all()
     }

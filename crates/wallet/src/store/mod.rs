@@ -16,7 +16,7 @@ use std::{
 use anchor::Anchor;
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
-    Amount, Digest, Federation, LockedToken, NoticeId, Payee, Salt, Serial, decode, encode,
+    Amount, Chain, Digest, Federation, LockedToken, NoticeId, Payee, Salt, Serial, decode, encode,
 };
 pub(crate) use notes::{Exposure, State};
 use rusqlite::{
@@ -228,6 +228,14 @@ impl Store {
         if let Ok(Some(anchor)) = self.anchor() {
             let _ = anchor.remove_others(&self.folder);
         }
+    }
+
+    pub fn amendments(&self) -> Result<Chain> {
+        self.connection.query_row("SELECT amendments FROM wallet", (), |row| decoded(row, 0))
+    }
+
+    pub fn set_amendments(&self, chain: &Chain) -> Result<()> {
+        self.write("UPDATE wallet SET amendments = ?", [encode(chain)])
     }
 
     pub fn set_mint(&self, federation: &Federation, gateways: &[String]) -> Result<()> {

@@ -4,6 +4,7 @@ CREATE TABLE wallet (
     words TEXT NOT NULL,
     federation TEXT NOT NULL,
     gateways BLOB NOT NULL,
+    amendments BLOB NOT NULL DEFAULT x'00000000',
     -- Of this device's address for locked notes.
     salt BLOB NOT NULL,
     next_counter INTEGER NOT NULL DEFAULT 0,

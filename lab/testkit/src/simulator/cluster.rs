@@ -122,7 +122,7 @@ impl Cluster {
             reserve: reserve.clone(),
             listen_peers: me.peer_address.parse().expect("it is numeric"),
             listen_clients: me.client_address.parse().expect("it is numeric"),
-            peers: roster.iter().map(|peer| peer.peer_address.clone()).collect(),
+            peers: None,
             cores: NonZeroUsize::new(2).expect("it is not zero"),
             timing: scenario.timing,
             sessions_max: 1024,

@@ -10,7 +10,7 @@ use std::{
 
 use commonware_runtime::{Clock, deterministic};
 use harbormint_protocol::{
-    Approval, Bulletin, Deposit, Eras, Excerpt, Paid, Pin, Receipt, TransferId,
+    Approval, Bulletin, Deposit, Eras, Excerpt, Link, Paid, Pin, Receipt, TransferId,
 };
 use harbormint_reserve::{Board, Error, Minutes, Reserve, Row, RowKeeper, Rows, Subject};
 use harbormint_reserve_server::LocalReserve;
@@ -86,6 +86,10 @@ impl Board for RemoteReserve {
 
     async fn remind(&self, eras: Eras) -> Result<(), Error> {
         self.call(self.local.remind(eras)).await
+    }
+
+    async fn amend(&self, link: Link) -> Result<u64, Error> {
+        self.call(self.local.amend(link)).await
     }
 
     async fn minutes(&self) -> Result<Minutes, Error> {

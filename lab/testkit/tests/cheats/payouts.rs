@@ -18,9 +18,9 @@ use harbormint_guardian::Phase;
 use harbormint_ordering::{Header, LaneName, SignedBatch, wire::Bulk};
 use harbormint_protocol::{
     Acceptance, Account, Amount, Approval, Bulletin, Denomination, Deposit, Digest, Entry, Eras,
-    Excerpt, Fact, GuardianId, LedgerHead, Nonce, Note, OpenBulletin, OutputSecret, OwnedNote,
-    Paid, Payout, Pin, Position, Receipt, Request, RequestId, Serial, Tag, Terms, TransferId,
-    encode,
+    Excerpt, Fact, GuardianId, LedgerHead, Link, Nonce, Note, OpenBulletin, OutputSecret,
+    OwnedNote, Paid, Payout, Pin, Position, Receipt, Request, RequestId, Serial, Tag, Terms,
+    TransferId, encode,
 };
 use harbormint_reserve::{
     Accounts, Board, Error, Minutes, Reserve, Row, RowKeeper, Rows, Subject, Transfer,
@@ -331,6 +331,10 @@ impl Board for SwitchedReserve {
 
     async fn remind(&self, eras: Eras) -> Result<(), Error> {
         self.reach()?.remind(eras).await
+    }
+
+    async fn amend(&self, link: Link) -> Result<u64, Error> {
+        self.reach()?.amend(link).await
     }
 
     async fn minutes(&self) -> Result<Minutes, Error> {

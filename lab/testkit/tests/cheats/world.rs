@@ -448,7 +448,7 @@ impl World {
             reserve: switched.clone(),
             listen_peers: me.peer_address.parse().unwrap(),
             listen_clients: me.client_address.parse().unwrap(),
-            peers: roster.iter().map(|peer| peer.peer_address.clone()).collect(),
+            peers: None,
             cores: NonZeroUsize::new(2).unwrap(),
             timing: Timing::default(),
             sessions_max: 1024,

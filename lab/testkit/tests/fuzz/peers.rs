@@ -55,6 +55,7 @@ fn batch_entries() {
         Entry::Request(request) => _ = request.check_shape(federation()),
         Entry::Paid(paid) => _ = paid.verify(federation()),
         Entry::Excerpt(excerpt) => _ = excerpt.verify(federation()),
+        Entry::Amendment(step) => _ = step.verify(federation()),
         Entry::Adoption(step) => _ = step.verify(federation()),
     };
     let target = target("batch entries", seeds).check_every(20);

@@ -1,0 +1,59 @@
+//! An operator's key, and its mint as amended.
+
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use harbormint_client::amendments::follow_guardians;
+use harbormint_guardian::secrets::{self, Passphrase};
+use harbormint_protocol::{Federation, GuardianId, GuardianKeys};
+use harbormint_transport::proxy::Proxy;
+
+use crate::files;
+
+/// How long a guardian may take to answer.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+
+/// The same options as the guardian has.
+#[derive(Args)]
+pub struct Files {
+    /// Your guardian's key file. It is required.
+    #[arg(long, global = true, env = "HARBORMINT_KEYS", value_name = "FILE")]
+    keys: Option<PathBuf>,
+
+    /// A file with the key file's passphrase, if it has one. `/dev/stdin` will do.
+    #[arg(long, global = true, env = "HARBORMINT_PASSPHRASE_FILE", value_name = "FILE")]
+    passphrase_file: Option<PathBuf>,
+
+    /// The federation file [default: the one from the ceremony, which the key file holds].
+    #[arg(long, global = true, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
+    federation: Option<PathBuf>,
+}
+
+pub struct Operator {
+    pub federation: Federation,
+    pub guardian: GuardianId,
+    pub keys: GuardianKeys,
+}
+
+impl Operator {
+    pub async fn new(files: &Files) -> Result<Self> {
+        let path = files.keys.as_deref().context("name your guardian's key file with --keys")?;
+        let passphrase = files.passphrase_file.as_deref().map(Passphrase::read).transpose()?;
+        let (founded, keys) = secrets::read_keys(path, passphrase.as_ref())?;
+        let id = founded.id();
+        let federation = files.federation.as_deref().map_or(Ok(founded), files::read_json)?;
+        let guardian = keys.owner(&federation).filter(|_| federation.id() == id);
+        let guardian = guardian.context("the key file belongs to another federation")?;
+        follow_guardians(&federation, &Proxy::default(), PATIENCE).await;
+        Ok(Self { federation, guardian, keys })
+    }
+}
+
+pub fn say(line: &str) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{}", crate::status::harmless(line))?)
+}

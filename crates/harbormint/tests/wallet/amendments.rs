@@ -1,0 +1,130 @@
+//! Operators amend a running mint, and everybody follows from the invite of its first day.
+
+use harbormint_protocol::GuardianId;
+
+use super::*;
+
+/// What `harbormint amend` says to the operator of guardian `number`.
+fn amend(local: &Local, number: u8, arguments: &[&str]) -> String {
+    let keys = local.layout().keys(Node::Guardian(GuardianId(number)));
+    let output =
+        Command::new(PROGRAM).arg("amend").args(arguments).arg("--keys").arg(keys).output();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Operators 0 to 2 carry a proposal.
+fn carry(local: &Local, options: &[&str]) {
+    let said = amend(local, 0, &[&["propose"], options].concat());
+    assert!(said.contains("1 of the 3 approvals"), "{said}");
+    let id = said.split_whitespace().last().unwrap();
+    assert!(amend(local, 1, &["approve", id]).contains("2 of the 3 approvals"));
+    let said = amend(local, 2, &["approve", id]);
+    assert!(said.contains("is now in force"), "{said}");
+}
+
+/// Waits until the server at `url` shows the amendment with this number.
+fn wait_for_link(url: &str, number: u64) {
+    let is_shown = || {
+        let call =
+            ureq::get(format!("{url}/amendments/{number}")).config().proxy(None).build().call();
+        call.is_ok() || {
+            thread::sleep(Duration::from_millis(100));
+            false
+        }
+    };
+    assert!((0..3000).any(|_| is_shown()), "{url} does not follow");
+}
+
+fn restart_with(local: &mut Local, node: Node, options: &[(&str, String)]) {
+    local.kill(node).unwrap();
+    let line = local.command_line(node);
+    for (option, value) in options {
+        match line.iter().position(|it| it == option) {
+            Some(at) => line[at + 1] = value.into(),
+            None => line.extend([option.into(), value.into()]),
+        }
+    }
+    local.start(node).unwrap();
+}
+
+#[test]
+fn a_guardian_the_reserve_and_the_gateway_move_and_an_old_backup_restores() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let alice = Member::funded(&local, folder.path());
+    let old_invite = Invite::new(local.federation(), vec![local.url(Node::Gateway(0))]);
+    let (site, reserve) = (local.ports().guardian(GuardianId(5)), local.ports().gateway(5));
+    let (mover, gateway) = (Node::Guardian(GuardianId(3)), local.url(Node::Gateway(1)));
+
+    let name = local.federation().charter().guardians[3].name.clone();
+    carry(&local, &["--move-guardian", &name, "--address", &site[0].to_string()]);
+    let listen = ["--listen-peers", "--listen-clients", "--listen-http"].into_iter();
+    restart_with(&mut local, mover, &Vec::from_iter(listen.zip(site.map(|it| it.to_string()))));
+    // From here on nothing is ordered or answered without the guardian that has moved.
+    wait_for_link(&format!("http://{}", site[2]), 1);
+    local.kill(Node::Guardian(GuardianId(0))).unwrap();
+
+    let (url, old_gateway) = (format!("http://{reserve}"), local.url(Node::Gateway(0)));
+    carry(
+        &local,
+        &["--reserve-url", &url, "--add-gateway", &gateway, "--remove-gateway", &old_gateway],
+    );
+    restart_with(&mut local, Node::Reserve, &[("--listen", reserve.to_string())]);
+    local.start(Node::Gateway(1)).unwrap();
+    [&old_gateway, &gateway].into_iter().for_each(|url| wait_for_link(url, 2));
+
+    alice.succeeds("redeem 100");
+    assert_eq!(alice.succeeds("account")["amount"], 100);
+    let audit = Command::new(PROGRAM).args(["audit", &old_invite.to_string()]).output().unwrap();
+    assert!(audit.status.success(), "{audit:?}");
+    let (found, balance) = alice.restore(&local, "--direct");
+    assert_eq!(balance["spendable"], 900);
+
+    local.kill(Node::Gateway(0)).unwrap();
+    let deposit = found.succeeds("deposit 100");
+    assert!(
+        deposit["balance"]["spendable"] == 1000 && deposit["went_direct"].is_null(),
+        "{deposit}"
+    );
+    let list = amend(&local, 3, &[]);
+    assert!(list.contains("Amendment 2 is in force") && list.contains(&url), "{list}");
+}
+
+#[test]
+fn a_mint_that_winds_down_says_so_takes_no_deposit_and_redeems() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut local = federation(folder.path());
+    let alice = Member::funded(&local, folder.path());
+    alice.succeeds("faucet 1000");
+    // This gateway never hears of it, and so neither does a wallet that asks only there.
+    let mut file = serde_json::to_value(local.federation()).unwrap();
+    let guardians = file["charter"]["guardians"].as_array_mut().unwrap().iter_mut();
+    guardians.for_each(|it| it["url"] = local.url(Node::Gateway(9)).into());
+    let path = folder.path().join("deaf.json");
+    fs::write(&path, file.to_string()).unwrap();
+    restart_with(&mut local, Node::Gateway(0), &[("--federation", path.display().to_string())]);
+
+    assert!(amend(&local, 3, &["propose", "--wind-down", "Oops"]).contains("Oops"));
+    amend(&local, 3, &["withdraw"]);
+    assert_eq!(amend(&local, 0, &[]), "No amendment waits for approval.\n");
+    carry(&local, &["--wind-down", "We close on 30 June.\r\nThank you!"]);
+
+    // The reserve hears of it a moment later. What it has taken until then is credited.
+    let deposit = |_| {
+        let output = alice.start("deposit 1 --timeout 600").wait_with_output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    };
+    let credited = (0..1000).map(deposit).take_while(|it| it["error"].is_null()).count();
+    local.restart(Node::Reserve).unwrap();
+    let refused = deposit(0);
+    assert!(refused["error"]["code"] == 608 && refused["winding_down"].is_null(), "{refused}");
+
+    let told = alice.succeeds("balance --direct");
+    assert_eq!(told["winding_down"]["notice"], "We close on 30 June. Thank you!");
+    assert_eq!(told["balance"]["spendable"], 1000 + credited);
+    assert!(alice.says("balance --offline").contains("Thank you!"));
+    alice.succeeds(&format!("redeem {}", 1000 + credited));
+    assert_eq!(alice.succeeds("account")["amount"], 2000);
+}

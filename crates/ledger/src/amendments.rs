@@ -1,0 +1,81 @@
+//! How the ledger carries amendments: one at a time, and each with one successor.
+//!
+//! | entry | counts if | and then |
+//! |---|---|---|
+//! | a ballot | its number is above that operator's last | it replaces that. t for one amendment that extends the chain carry it |
+//! | an endorsement | it is of the carried amendment | t of them make it the next link |
+//!
+//! Carrying takes a position, so the gate's witnesses keep it from being lost and carried anew.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_protocol::{
+    Amendment, AmendmentStep, Ballot, Chain, Digest, Federation, GuardianId, Link,
+};
+
+/// The amendments in force, and those on their way.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Amendments {
+    /// Those in force.
+    pub chain: Chain,
+    /// The next one, with too few endorsements so far. Nothing can stop it.
+    pub carried: Option<Link>,
+    /// Each operator's newest.
+    pub ballots: BTreeMap<GuardianId, Ballot>,
+}
+
+impl Amendments {
+    /// Whether `ballot` would replace its operator's last.
+    pub fn is_news(&self, ballot: &Ballot) -> bool {
+        self.ballots.get(&ballot.guardian).is_none_or(|last| last.number < ballot.number)
+    }
+
+    /// The amendments that could come next, each with the operators who are in favour.
+    pub fn pending(&self, federation: &Federation) -> Vec<(&Amendment, Vec<GuardianId>)> {
+        let head = self.chain.head(federation.id());
+        let mut pending = BTreeMap::new();
+        for (guardian, ballot) in &self.ballots {
+            if let Some(amendment) = ballot.amendment.as_ref().filter(|it| it.previous == head) {
+                pending.entry(amendment.id()).or_insert((amendment, Vec::new())).1.push(*guardian);
+            }
+        }
+        pending.into_values().collect()
+    }
+
+    /// Returns the id of the amendment that `step` has carried, if any.
+    pub(crate) fn apply(
+        this: &mut Arc<Self>,
+        federation: &Federation,
+        step: &AmendmentStep,
+    ) -> Option<Digest> {
+        // A step that changes nothing costs no copy.
+        match step {
+            AmendmentStep::Ballot(ballot) => {
+                this.is_news(ballot).then_some(())?;
+                Arc::make_mut(this).ballots.insert(ballot.guardian, ballot.clone());
+            }
+            AmendmentStep::Endorsement(id, endorsement) => {
+                let carried = this.carried.as_ref().filter(|it| it.amendment.id() == *id)?;
+                let all = &carried.endorsements;
+                let place =
+                    all.binary_search_by_key(&endorsement.guardian, |it| it.guardian).err()?;
+                let Self { chain, carried, .. } = Arc::make_mut(this);
+                chain.0.extend(carried.take_if(|link| {
+                    link.endorsements.insert(place, *endorsement);
+                    link.endorsements.len() >= federation.t()
+                }));
+            }
+        }
+        Arc::make_mut(this).carry(federation)
+    }
+
+    fn carry(&mut self, federation: &Federation) -> Option<Digest> {
+        self.carried.is_none().then_some(())?;
+        let mut pending = self.pending(federation).into_iter();
+        let amendment = pending.find(|(_, in_favour)| in_favour.len() >= federation.t())?.0.clone();
+        let id = amendment.id();
+        self.carried = Some(Link { amendment, endorsements: Vec::new() });
+        Some(id)
+    }
+}

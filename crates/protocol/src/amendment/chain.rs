@@ -1,0 +1,86 @@
+//! The amendments that are in force, and what they come to.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Amendment, Change, Endorsement, Site, WindDown};
+use crate::{Digest, Federation, FederationId, GuardianId};
+
+/// An amendment with the endorsements of t guardians: its receipt.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Link {
+    /// What the ledger has carried.
+    pub amendment: Amendment,
+    /// In ascending order of the guardians.
+    pub endorsements: Vec<Endorsement>,
+}
+
+/// Links, each of which names the one before. [`Federation::follow`] checks them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Chain(pub Vec<Link>);
+
+impl Link {
+    /// Whether t guardians have endorsed it, and every endorsement is good.
+    pub fn verify(&self, federation: &Federation) -> bool {
+        let (id, all) = (self.amendment.id(), &self.endorsements);
+        self.amendment.is_well_formed(federation.n())
+            && all.len() >= federation.t()
+            && all.is_sorted_by(|a, b| a.guardian < b.guardian)
+            && all.iter().all(|endorsement| endorsement.verify(federation, id))
+    }
+}
+
+impl Chain {
+    /// What the next amendment of this mint must name.
+    pub fn head(&self, mint: FederationId) -> Digest {
+        self.0.last().map_or(Digest(mint.0), |link| link.amendment.id())
+    }
+
+    /// The amendment with this number. The first has number 1.
+    pub fn link(&self, number: u64) -> Option<&Link> {
+        self.0.get(usize::try_from(number.checked_sub(1)?).ok()?)
+    }
+
+    /// Where `guardian` has last moved to.
+    pub fn site(&self, guardian: GuardianId) -> Option<&Site> {
+        self.changes().rev().find_map(|change| match change {
+            Change::MoveGuardian(moved, site) if *moved == guardian => Some(site),
+            _ => None,
+        })
+    }
+
+    /// Where the reserve has last moved to.
+    pub fn reserve_url(&self) -> Option<&str> {
+        self.changes().rev().find_map(|change| match change {
+            Change::MoveReserve(url) => Some(&**url),
+            _ => None,
+        })
+    }
+
+    /// The gateways of a wallet whose invite named `first`.
+    pub fn gateways(&self, first: &[String]) -> Vec<String> {
+        let is_same = |a: &str, b: &str| a.trim_end_matches('/') == b.trim_end_matches('/');
+        let mut gateways = first.to_vec();
+        for change in self.changes() {
+            match change {
+                Change::AddGateway(url) if !gateways.iter().any(|it| is_same(it, url)) => {
+                    gateways.push(url.to_string());
+                }
+                Change::RemoveGateway(url) => gateways.retain(|it| !is_same(it, url)),
+                _ => {}
+            }
+        }
+        gateways
+    }
+
+    /// The newest notice, if the mint is winding down.
+    pub fn wind_down(&self) -> Option<&WindDown> {
+        self.changes().rev().find_map(|change| match change {
+            Change::WindDown(wind_down) => Some(wind_down),
+            _ => None,
+        })
+    }
+
+    fn changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
+        self.0.iter().flat_map(|link| &link.amendment.changes)
+    }
+}

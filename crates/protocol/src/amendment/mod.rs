@@ -1,0 +1,78 @@
+//! Amendments: what t operators change after the founding.
+//!
+//! The federation's id, its file and its invites never change. Operators cast [`Ballot`]s, which the
+//! ledger orders. Once t agree, every guardian endorses that amendment, and t endorsements make it a
+//! [`Link`] of the [`Chain`] that all programs follow.
+//!
+//! Ballots alone would not do. Operators may change their minds, so two rivals can each have t
+//! ballots. An honest guardian endorses only the one that the ledger has carried.
+
+mod chain;
+mod line;
+mod step;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use chain::{Chain, Link};
+pub use line::Line;
+pub use step::{AmendmentStep, Ballot, Endorsement};
+
+use crate::{Digest, GuardianId, hash, limits::AMENDMENT_CHANGES_MAX};
+
+/// Changes that take effect together.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Amendment {
+    /// The id of the amendment before it. For the first, the federation's id.
+    pub previous: Digest,
+    /// A later one overrides an earlier one.
+    pub changes: Vec<Change>,
+}
+
+/// One thing that an amendment changes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    /// A guardian has new addresses.
+    MoveGuardian(GuardianId, Site),
+    /// The reserve has a new URL. Its key stays.
+    MoveReserve(Line),
+    /// Wallets are to use the gateway at this URL too.
+    AddGateway(Line),
+    /// Wallets are to stop using the gateway at this URL, even if their invite names it.
+    RemoveGateway(Line),
+    /// The mint takes no more deposits, for good. A later one only replaces the notice.
+    WindDown(WindDown),
+}
+
+/// Where a guardian is reached. See [`Guardian`](crate::Guardian).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "they are a guardian's")]
+pub struct Site {
+    pub peer_address: Line,
+    pub client_address: Line,
+    pub url: Line,
+}
+
+/// What members are told when a mint winds down.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WindDown {
+    /// The operators' own words.
+    pub notice: Line,
+    /// The invite code of a mint that they recommend.
+    pub successor: Option<Line>,
+}
+
+impl Amendment {
+    /// What operators approve, and what the next amendment names.
+    pub fn id(&self) -> Digest {
+        hash("harbormint/1/amendment", self)
+    }
+
+    /// Whether it keeps to the limits, and names no guardian beyond the first `n`.
+    pub fn is_well_formed(&self, n: usize) -> bool {
+        let is_listed = |change: &Change| match change {
+            Change::MoveGuardian(guardian, _) => guardian.index() < n,
+            _ => true,
+        };
+        (1..=AMENDMENT_CHANGES_MAX).contains(&self.changes.len())
+            && self.changes.iter().all(is_listed)
+    }
+}

@@ -1,0 +1,102 @@
+//! The entries that make an amendment: the operators' ballots, and then the guardians' endorsements.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::ed25519::{Signature, SigningKey};
+
+use super::Amendment;
+use crate::{Digest, Federation, FederationId, GuardianId, hash};
+
+/// One step towards the next link.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the types say it")]
+pub enum AmendmentStep {
+    Ballot(Ballot),
+    Endorsement(Digest, Endorsement),
+}
+
+/// The one amendment that an operator is in favour of. No running guardian signs one by itself.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ballot {
+    /// Whose operator says so.
+    pub guardian: GuardianId,
+    /// A ballot replaces those with lower numbers, so that nobody can cast a withdrawn one again.
+    pub number: u64,
+    /// `None` only withdraws the earlier ballot.
+    pub amendment: Option<Amendment>,
+    /// By the guardian's identity key.
+    pub signature: Signature,
+}
+
+/// A guardian's word that its ledger has carried an amendment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Endorsement {
+    /// Who says so.
+    pub guardian: GuardianId,
+    /// By its identity key.
+    pub signature: Signature,
+}
+
+impl AmendmentStep {
+    /// Whether it is well formed, and signed by the guardian that it names.
+    pub fn verify(&self, federation: &Federation) -> bool {
+        match self {
+            Self::Ballot(ballot) => ballot.verify(federation),
+            Self::Endorsement(amendment, endorsement) => endorsement.verify(federation, *amendment),
+        }
+    }
+}
+
+impl Ballot {
+    /// Votes as the operator of `guardian`, whose key is `identity`.
+    pub fn sign(
+        identity: &SigningKey,
+        mint: FederationId,
+        guardian: GuardianId,
+        number: u64,
+        amendment: Option<Amendment>,
+    ) -> Self {
+        let signature = identity.sign(&Self::message(mint, number, amendment.as_ref()));
+        Self { guardian, number, amendment, signature }
+    }
+
+    /// Whether it is well formed, and signed by its guardian's key.
+    pub fn verify(&self, federation: &Federation) -> bool {
+        let message = Self::message(federation.id(), self.number, self.amendment.as_ref());
+        self.amendment.as_ref().is_none_or(|it| it.is_well_formed(federation.n()))
+            && is_signed(federation, self.guardian, &message, &self.signature)
+    }
+
+    fn message(mint: FederationId, number: u64, amendment: Option<&Amendment>) -> [u8; 32] {
+        hash("harbormint/1/ballot", &(mint, number, amendment.map(Amendment::id))).0
+    }
+}
+
+impl Endorsement {
+    /// Endorses the amendment with this id as `guardian`, whose key is `identity`.
+    pub fn sign(
+        identity: &SigningKey,
+        mint: FederationId,
+        guardian: GuardianId,
+        amendment: Digest,
+    ) -> Self {
+        Self { guardian, signature: identity.sign(&Self::message(mint, amendment)) }
+    }
+
+    pub(super) fn verify(&self, federation: &Federation, amendment: Digest) -> bool {
+        let message = Self::message(federation.id(), amendment);
+        is_signed(federation, self.guardian, &message, &self.signature)
+    }
+
+    fn message(mint: FederationId, amendment: Digest) -> [u8; 32] {
+        hash("harbormint/1/endorsement", &(mint, amendment)).0
+    }
+}
+
+fn is_signed(
+    federation: &Federation,
+    guardian: GuardianId,
+    message: &[u8; 32],
+    signature: &Signature,
+) -> bool {
+    federation.guardian(guardian).is_some_and(|it| it.identity.verify(message, signature))
+}

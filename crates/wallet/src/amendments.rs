@@ -1,0 +1,28 @@
+//! Following the mint's amendments, and keeping them.
+
+use harbormint_protocol::WindDown;
+
+use crate::{Error, Wallet};
+
+impl Wallet {
+    /// Keeps the amendments that [`Network::follow_amendments`](crate::Network::follow_amendments) has found.
+    ///
+    /// A network that is made afterwards from [`Self::gateways`] has the new ones.
+    pub fn keep_amendments(&self) -> Result<(), Error> {
+        let chain = self.federation.amendments();
+        if chain.0.len() > self.store.amendments()?.0.len() {
+            self.store.set_amendments(&chain)?;
+        }
+        Ok(())
+    }
+
+    /// The URLs of the gateways that its invite named, as amended since.
+    pub fn gateways(&self) -> Vec<String> {
+        self.federation.amendments().gateways(&self.invite_gateways)
+    }
+
+    /// The operators' notice, if the mint is winding down.
+    pub fn wind_down(&self) -> Option<WindDown> {
+        self.federation.amendments().wind_down().cloned()
+    }
+}
