@@ -165,7 +165,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [75](bug-75-late-request-in-a-restore.md): a restore succeeds without the notes of a request that is ordered meanwhile.
 - [76](bug-76-hidden-payout.md): the web wallet's history hides a payout to the member's account.
 - [77](bug-77-small-queries.md): queries of one byte take a guardian to 4 GB.
-- [78](bug-78-new-gateway.md): in a flood from hundreds of addresses, a new gateway at a busy mint is slow. **Open.**
+- [78](bug-78-new-gateway.md): in a flood from hundreds of addresses, a new gateway at a busy mint was slow.
 - [79](bug-79-hashes-in-the-quarantine.md): a power cut during a joint repair leaves the chunk hashes where nobody looks.
 - [80](bug-80-quitter-and-lost-packet.md): while a cheat voted to quit, each lost packet cost a term.
 - [81](bug-81-backed-while-busy.md): the dashboard called a robbed mint "fully backed" for as long as it was busy.
@@ -200,7 +200,7 @@ One file for each bug that was found in commit `4fccf01` or in its mends. All ar
 - [110](bug-110-rotten-receipt.md): one flipped bit at the reserve made the audit report a shortfall that did not exist.
 - [111](bug-111-copies-after-a-thaw.md): guardians that thaw on slow links drown in copies, and the mint stays closed. **Open.**
 - [112](bug-112-sentinel-paid-first.md): the web wallet paid first with the note that it had asked about.
-- [113](bug-113-stakes-from-free-time.md): requests at a guardian with little free time wait up to a third longer. **Open.**
+- [113](bug-113-stakes-from-free-time.md): requests at a guardian with little free time waited up to a third longer.
 - [114](bug-114-rotten-list-of-transfers.md): after one flipped bit at the reserve, a restore missed a deposit.
 - [115](bug-115-draft-without-a-salt.md): after an upgrade, the web wallet never finished a pending request.
 - [116](bug-116-old-reserve.md): a reserve that went back to a backup let money be deposited twice.

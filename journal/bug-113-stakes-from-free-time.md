@@ -1,6 +1,6 @@
 # Bug 113: requests at a guardian with little free time wait up to a third longer
 
-**Open.** It costs time alone.
+**Mended.** It cost time alone.
 
 **Who found it.** We did, when the last fix for [bug 99](bug-99-old-folder-with-a-rotten-log.md) shifted the schedule of a seeded test, and that failed.
 
@@ -14,8 +14,11 @@ It fails on 3 of 12 other seeds, and on 4 of 12 without that fix. So it had pass
 | it returns after 2 s | 400 ms | 300 ms |
 | it is live before the load begins | 387 ms | 294 ms |
 
-**The test.** cheats: `a_guardian_with_little_free_time_slows_no_request_later_on_either` is the same, 5 s longer, and is expected to fail.
+**The test.** cheats: `a_guardian_with_little_free_time_slows_no_request_later_on_either` is the same, 5 s longer, and was expected to fail.
 
-**What is left.** Larger rewards, or a larger burst of free time, should cure it. Both also give floods more, and we have tried neither. Whether it shows at peak, where that guardian's part of the load is about half as much for its free time, has not been measured.
+**What we expected.** Larger rewards, or a larger burst of free time, should cure it. Both also give floods more, and we have tried neither. Whether it shows at peak, where that guardian's part of the load is about half as much for its free time, has not been measured.
 
 **Later.** Both tests were changed to hold on other seeds: see [bug 118](bug-118-lucky-seeds.md).
+
+**The fix.** Our reading was wrong. A session joined the shared batches only while 100 ms of earnings were left over. Below that it paid 1.1 ms for each batch of its own, which never came back,
+and at 75 requests a second that was more than it earned. Now it shares whenever its earnings cover the request and the search for a forgery. The test passes on all its six seeds.

@@ -1,6 +1,6 @@
 # Bug 78: in a flood from hundreds of addresses, a new gateway at a busy mint is slow
 
-**Open.** So is a new proxy at a gateway. Their members get far under a quarter of their rate. No answer is wrong.
+**Mended** for a gateway that is listed, and for any other from its first accepted request: see [the end](#the-fix). Their members got far under a quarter of their rate. No answer was wrong.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ Its earnings do not help while its batches are small, since a batch costs more t
 
 ## The test
 
-transport: `a_new_gateway_at_a_busy_mint_keeps_a_quarter_of_its_rate_in_a_crowd` is expected to fail. It is served 25 times, and 500 without the crowd.
+transport: `a_new_gateway_at_a_busy_mint_keeps_a_quarter_of_its_rate_in_a_crowd` was expected to fail. It was served 25 times, and 500 without the crowd.
 
 ## What was tried
 
@@ -39,10 +39,22 @@ so each outweighs all that wait, and counts as half of the crowd. `sources_with_
 
 A second queue for the merit's half, with a virtual time of its own, would keep the rule. It was not built. It would do little for the second and third rows, and nothing for the proxy that has had no request accepted.
 
-## Why it is open
+## Why it stayed open
 
 Sessions are anonymous, so until its first request is accepted nothing tells the gateway from one of the flood, and no rule can give it more than each of them.
 After that it could be given more, but so would each of the flood's addresses that brought one reissue, at the cost of the gateways that carry the mint.
 A real fix needs a pass for gateways, such as guardians [show at the reserve](bug-64-dense-reads.md).
 
 Gateways that were there before keep their merit, also over their own restart, and a wallet asks the next gateway after 2 s.
+
+## The fix
+
+**The second queue.** Half of the free time now goes to the sources with weight that wait, by a virtual time of its own. The test passes unchanged.
+Our first version failed the test that guards the other half: the eleven were served in both queues, and left the rest 2,825 ms of 6,100. Now whoever is served by weight
+goes behind the next source in the other queue. To charge it in full there would build up a debt, and a gateway that later lost its weight would have neither half.
+That left them 2,990 ms, as the eleven still had their turns by address. So the second queue gets nine parts for the first one's ten.
+
+**A list.** A gateway may prove a key in its handshake, and a guardian that lists the key gives it earnings from the start. They belong to the key, so dialling again brings no more.
+In the simulator, at guardians with little free time, a listed gateway served all 300 requests of its first second within 600 ms, and one that was not listed under half.
+
+The second and third rows of the table, and a new proxy that has had no request accepted, are as they were for a client that is not listed.

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
 
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Federation, GuardianId, ShownReceipt};
 
 /// The settings of a client that talks to the guardians itself.
@@ -11,6 +12,8 @@ pub struct Config {
     pub federation: Arc<Federation>,
     /// `host:port` of guardians that are not where the federation file says.
     pub addresses: BTreeMap<GuardianId, String>,
+    /// The key by which guardians know a gateway that they have listed. Without it, each session has a new one.
+    pub identity: Option<Arc<SigningKey>>,
     /// How many batches of shares may be worked on at once, each on a thread of its own.
     pub workers: NonZeroUsize,
     /// Calls that may wait at once. One more is told to try later.
@@ -51,6 +54,7 @@ impl Config {
         Self {
             federation,
             addresses: BTreeMap::new(),
+            identity: None,
             workers: NonZeroUsize::MIN,
             calls_max: 16_384,
             // Long enough for a handshake and an ordering in which every message takes 5 s.

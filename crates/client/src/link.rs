@@ -4,6 +4,7 @@ use std::{convert::Infallible, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use commonware_macros::select;
 use commonware_runtime::{Sink, Stream};
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
     Attested, Federation, GuardianId, Nonce, Notice, Query, Reply, decode, encode,
     limits::FRAME_BYTES_MAX,
@@ -32,6 +33,7 @@ pub struct Link {
     pub guardian: GuardianId,
     /// It overrides the guardian's own.
     pub address: Option<String>,
+    pub identity: Option<Arc<SigningKey>>,
     pub queries_max: usize,
     pub tap: Option<Tap>,
     pub events: mpsc::UnboundedSender<Event>,
@@ -92,11 +94,13 @@ impl Link {
         let mut delay = REDIAL_DELAY_MIN;
         let mut is_version_reported = false;
         loop {
-            let (dialer, bytes_max) = (context.child("dial"), FRAME_BYTES_MAX as u32);
+            let (mut dialer, bytes_max) = (context.child("dial"), FRAME_BYTES_MAX as u32);
             let listed =
                 || self.federation.roster().swap_remove(self.guardian.index()).client_address;
             let address = self.address.clone().unwrap_or_else(listed);
-            match session::dial(dialer, &namespace, &address, identity, bytes_max).await {
+            let me =
+                self.identity.clone().unwrap_or_else(|| SigningKey::random(&mut dialer).into());
+            match session::dial_as(dialer, &namespace, &me, &address, identity, bytes_max).await {
                 Ok((sender, receiver)) => {
                     is_version_reported = false;
                     let steady_at = context.current() + REDIAL_DELAY_MAX;

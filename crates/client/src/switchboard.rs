@@ -80,6 +80,7 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
         let Config {
             federation,
             addresses,
+            identity,
             workers,
             calls_max,
             timeout,
@@ -93,6 +94,7 @@ pub fn start(context: impl Runtime, config: Config) -> Started {
                 federation: federation.clone(),
                 guardian,
                 address: addresses.get(&guardian).cloned(),
+                identity: identity.clone(),
                 // A new session must take a question about every call, and every proof.
                 queries_max: 2 * calls_max + WRITE_QUERIES_MAX,
                 tap: tap.clone(),

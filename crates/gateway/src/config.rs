@@ -40,6 +40,12 @@ pub struct Config {
     #[serde(default)]
     pub receipt_file: Option<PathBuf>,
 
+    /// Prove the key in this file to the guardians, so that their operators can list this gateway.
+    /// The file is made if it is missing, and the log shows the public key. The default is no key.
+    #[arg(long, env = "HARBORMINT_GATEWAY_KEY_FILE", value_name = "FILE")]
+    #[serde(default)]
+    pub key_file: Option<PathBuf>,
+
     /// Threads for combining shares. The default is one for each core.
     #[arg(long, env = "HARBORMINT_GATEWAY_THREADS")]
     #[serde(default)]

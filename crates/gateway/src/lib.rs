@@ -8,6 +8,7 @@
 mod amendments;
 mod backlog;
 mod config;
+mod key_file;
 mod limits;
 mod payer;
 mod rate;

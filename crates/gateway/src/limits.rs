@@ -75,7 +75,7 @@ pub const RATE_BURST_CALLS: NonZeroU32 = NonZeroU32::new(2_400).expect("it is no
 pub const RATE_CALL_BYTES: usize = 4 << 10;
 
 /// An IPv6 /48 may ask as much as this many addresses.
-pub const RATE_SITE_SHARES: u64 = 16;
+pub const RATE_SITE_SHARES: u32 = 16;
 
 /// Allowances that are kept, of 8 bytes each.
 pub const RATE_SLOTS: usize = 1 << 20;

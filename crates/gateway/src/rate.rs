@@ -1,7 +1,6 @@
 //! How much one client may ask of the gateway.
 //!
-//! Each network has an allowance that refills at a steady rate. It is kept as one number: the time
-//! at which it will be full again. The numbers stand in a table of fixed size, placed by a keyed
+//! Each network has a token bucket. The buckets stand in a table of fixed size, placed by a keyed
 //! hash. So a crowd of addresses takes no memory, and cannot make the table forget anyone. Two
 //! networks may share a slot, but nobody can choose with whom.
 
@@ -9,9 +8,11 @@ use std::{
     hash::{BuildHasher, RandomState},
     net::IpAddr,
     num::NonZeroU32,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
+
+use commonware_utils::sync::Mutex;
+use harbormint_transport::{TokenBucket, fair::Size};
 
 use crate::limits::{RATE_CALL_BYTES, RATE_SITE_SHARES, RATE_SLOTS};
 
@@ -25,56 +26,51 @@ pub struct RateLimit {
 }
 
 pub struct Limiter {
-    call_ns: u64,
-    burst_ns: u64,
+    /// What one call takes of a bucket that gives a second each second.
+    call: Duration,
+    size: Size,
     started: Instant,
     hasher: RandomState,
-    full_at_ns: Box<[AtomicU64]>,
+    buckets: Mutex<Box<[TokenBucket]>>,
 }
 
 impl Limiter {
     pub fn new(RateLimit { calls_per_s, burst_calls }: RateLimit) -> Self {
-        let call_ns = 1_000_000_000u64.div_ceil(calls_per_s.get().into());
+        let call = Duration::from_nanos(1_000_000_000u64.div_ceil(calls_per_s.get().into()));
         Self {
-            call_ns,
-            burst_ns: call_ns * u64::from(burst_calls.get()),
+            call,
+            size: Size { per_second: Duration::from_secs(1), burst: call * burst_calls.get() },
             started: Instant::now(),
             hasher: RandomState::new(),
-            full_at_ns: (0..RATE_SLOTS).map(|_| AtomicU64::new(0)).collect(),
+            buckets: Mutex::new(vec![TokenBucket::default(); RATE_SLOTS].into()),
         }
     }
 
     /// Charges `address` for a call with a body of `bytes`, or says how long it has to wait.
     pub fn charge(&self, address: IpAddr, bytes: usize, now: Instant) -> Result<(), Duration> {
-        let now_ns = now.saturating_duration_since(self.started).as_nanos() as u64;
-        let calls = bytes.div_ceil(RATE_CALL_BYTES).max(1) as u64;
+        let now = now.saturating_duration_since(self.started);
         // Even the largest call must be possible.
-        let cost_ns = (calls * self.call_ns).min(self.burst_ns);
-        match address.to_canonical() {
-            IpAddr::V4(address) => self.take((32, address.to_bits().into()), cost_ns, now_ns),
-            // Whoever has one address has its /64, and may well have its /48. The narrower comes
-            // first, so that one host that is over its limit does not use up its neighbours'.
-            IpAddr::V6(address) => {
-                let (host, site) = ((64, address.to_bits() >> 64), (48, address.to_bits() >> 80));
-                self.take(host, cost_ns, now_ns)?;
-                // Or one site could empty 65,536 slots, which others share, with refused calls.
-                let refund = |_: &Duration| _ = self.slot(host).fetch_sub(cost_ns, Relaxed);
-                self.take(site, cost_ns / RATE_SITE_SHARES, now_ns).inspect_err(refund)
-            }
+        let cost = (self.call * bytes.div_ceil(RATE_CALL_BYTES).max(1) as u32).min(self.size.burst);
+        let charges: &[_] = match address.to_canonical() {
+            IpAddr::V4(address) => &[(self.slot(32, address.to_bits().into()), cost)],
+            // Whoever has one address has its /64, and may well have its /48.
+            IpAddr::V6(address) => &[
+                (self.slot(64, address.to_bits() >> 64), cost),
+                (self.slot(48, address.to_bits() >> 80), cost / RATE_SITE_SHARES),
+            ],
+        };
+        // A call that is refused takes from neither, or one site could empty the slots of strangers.
+        let mut buckets = self.buckets.lock();
+        let waits = charges.iter().map(|&(slot, cost)| buckets[slot].wait(self.size, cost, now));
+        if let Some(wait) = waits.max().filter(|wait| !wait.is_zero()) {
+            return Err(wait);
         }
+        charges.iter().for_each(|&(slot, cost)| buckets[slot].take(self.size, cost, now));
+        Ok(())
     }
 
-    fn take(&self, network: (u8, u128), cost_ns: u64, now_ns: u64) -> Result<(), Duration> {
-        let slot = self.slot(network);
-        let after = |full_at_ns: u64| full_at_ns.max(now_ns) + cost_ns;
-        let latest_ns = now_ns + self.burst_ns;
-        let taken =
-            slot.try_update(Relaxed, Relaxed, |at| Some(after(at)).filter(|at| *at <= latest_ns));
-        taken.map(drop).map_err(|at| Duration::from_nanos(after(at) - latest_ns))
-    }
-
-    fn slot(&self, network: (u8, u128)) -> &AtomicU64 {
-        &self.full_at_ns[self.hasher.hash_one(network) as usize % RATE_SLOTS]
+    fn slot(&self, prefix_bits: u8, prefix: u128) -> usize {
+        self.hasher.hash_one((prefix_bits, prefix)) as usize % RATE_SLOTS
     }
 }
 
@@ -126,7 +122,7 @@ mod tests {
         let hosts = (0..=u16::MAX).map(|subnet| Ipv6Addr::new(1, 2, 3, subnet, 0, 0, 0, 1));
         let passed =
             hosts.filter(|host| limiter.charge((*host).into(), 0, limiter.started).is_ok());
-        assert!((25 * RATE_SITE_SHARES..=50 * RATE_SITE_SHARES).contains(&(passed.count() as u64)));
+        assert!((25 * RATE_SITE_SHARES..=50 * RATE_SITE_SHARES).contains(&(passed.count() as u32)));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use harbormint_transport::{
 };
 
 use crate::{
-    Config, RateLimit, amendments,
+    Config, RateLimit, amendments, key_file,
     limits::{CONNECTIONS_MAX, HELD_BYTES_MAX, HOLD, SPARE_DESCRIPTORS},
     payer::Budgets,
     rate::Limiter,
@@ -31,6 +31,11 @@ pub fn serve_with_tap(config: Config, tap: Option<Tap>) -> io::Result<()> {
     let (tls, rate, receipt_file) = (read_tls(&config)?, config.rate(), config.receipt_file());
     let mut client = harbormint_client::Config::new(federation.clone());
     client.tap = tap;
+    if let Some(file) = &config.key_file {
+        let key = key_file::read_or_make(file)?;
+        tracing::info!(key = %key.public(), "operators can list this gateway with --gateway-keys");
+        client.identity = Some(key.into());
+    }
     client.workers = config.threads.map_or_else(thread::available_parallelism, Ok)?;
     for known in config.guardians {
         if federation.guardian(known.guardian).is_none() {

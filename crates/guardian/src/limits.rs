@@ -29,6 +29,9 @@ pub const RESERVE_TIME_PER_SECOND: Duration = Duration::from_millis(320);
 pub const ESTABLISHED_BALANCE_MIN: Duration = Duration::from_millis(100);
 /// It goes back among the strangers' threads only when they have fallen to this.
 pub const LAPSED_BALANCE_MAX: Duration = Duration::from_millis(10);
+/// The earnings that a listed gateway has without working for them, for each kind of work. They cover
+/// the reservations on 2,000 requests under way, and once spent come back at 0.8 s a second at most.
+pub const LISTED_CREDIT: Duration = Duration::from_secs(4);
 /// Frames, queued work and unread replies, of all established sessions, and again of all others.
 pub const SESSION_BYTES_MAX: usize = 512 << 20;
 /// A frame that is arriving, and then its queries, are counted as this many times its length.

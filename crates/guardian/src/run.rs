@@ -12,6 +12,7 @@ use commonware_p2p::{Receiver, Sender};
 use commonware_runtime::{Clock, Handle, Network, Resolver, Spawner, Storage};
 use commonware_utils::{NZU64, sync::Mutex};
 use futures::future::select_all;
+use harbormint_crypto::ed25519::PublicKey;
 use harbormint_disk::Folder;
 use harbormint_ledger::Books;
 use harbormint_ordering::{self as ordering, Timing, roster};
@@ -96,6 +97,8 @@ pub struct Setup<R> {
     pub sessions_max: usize,
     /// The time that they may take each second, beyond what accepted requests have earned them.
     pub free_time_per_second: Duration,
+    /// The gateways that need not earn their time first.
+    pub gateways: Vec<PublicKey>,
     /// Ordering's timeouts.
     pub timing: Timing,
     /// The most that it sends to guardians that are catching up.
@@ -245,7 +248,8 @@ pub async fn run_on<E: Runtime>(
     let (desk, notary) =
         notary::open(guardian.clone(), roster, shelf.clone(), channels.checkpoints).await;
     let catch_up = CatchUp { guardian: guardian.clone(), desk, shelf, fetcher: fetcher.clone() };
-    let commons = Commons::start(front.child("commons"), setup.free_time_per_second);
+    let commons =
+        Commons::start(front.child("commons"), setup.free_time_per_second, &setup.gateways);
     let (go_live, live) = watch::channel(false);
     let (hear_rows, rows) = watch::channel(None);
     let witnesses = Witnesses { run_file: setup.run_file.clone(), answered_height, rows };

@@ -22,6 +22,11 @@ pub fn to_peer(key: &PublicKey) -> Result<PeerKey, Error> {
     PeerKey::decode(Copying(key.0.as_slice())).map_err(|_| Error::Key(*key))
 }
 
+/// The same public key, in our type.
+pub(crate) fn from_peer(key: &PeerKey) -> PublicKey {
+    PublicKey(key.as_ref().try_into().expect("both are 32 bytes"))
+}
+
 #[cfg(test)]
 mod tests {
     use commonware_cryptography::Signer;

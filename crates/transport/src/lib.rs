@@ -24,6 +24,7 @@ pub mod tls;
 pub mod version;
 
 pub use admission::{
+    bucket::TokenBucket,
     fair, price,
     room::{Guest, Place, Room},
     source::Source,

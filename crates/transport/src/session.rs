@@ -1,7 +1,7 @@
 //! A client's encrypted stream to one guardian.
 //!
-//! The guardian proves its identity key. The client uses a new key for each session, so the
-//! handshake says nothing about who it is.
+//! The guardian proves its identity key. A wallet uses a new key for each session, so the
+//! handshake says nothing about who it is. A gateway may use one that operators have listed.
 //!
 //! A session sends no pings. The tokio runtime closes one that has been silent for its read
 //! timeout, a minute by default.
@@ -28,12 +28,24 @@ pub async fn dial<E: Clock + CryptoRng + Network + Resolver>(
     guardian: PublicKey,
     message_bytes_max: u32,
 ) -> Result<(Sender<SinkOf<E>>, Receiver<StreamOf<E>>), Error> {
+    let anonymous = SigningKey::random(&mut context);
+    dial_as(context, namespace, &anonymous, address, guardian, message_bytes_max).await
+}
+
+/// [`dial`], for a client that wants the guardian to know it by `identity`.
+pub async fn dial_as<E: Clock + CryptoRng + Network + Resolver>(
+    context: E,
+    namespace: &[u8],
+    identity: &SigningKey,
+    address: &str,
+    guardian: PublicKey,
+    message_bytes_max: u32,
+) -> Result<(Sender<SinkOf<E>>, Receiver<StreamOf<E>>), Error> {
     let address = address::parse(address)?;
     let guardian = keys::to_peer(&guardian)?;
-    let anonymous = SigningKey::random(&mut context);
     before(context.sleep(DIAL_TIMEOUT), async {
         let connection = connect(&context, &address).await?;
-        open(context, namespace, &anonymous, guardian, connection, message_bytes_max).await
+        open(context, namespace, identity, guardian, connection, message_bytes_max).await
     })
     .await
 }
@@ -42,17 +54,17 @@ pub async fn dial<E: Clock + CryptoRng + Network + Resolver>(
 pub async fn open<O: Sink, I: Stream>(
     context: impl Clock + CryptoRng,
     namespace: &[u8],
-    anonymous: &SigningKey,
+    identity: &SigningKey,
     guardian: keys::PeerKey,
     (mut sink, stream): (O, I),
     message_bytes_max: u32,
 ) -> Result<(Sender<O>, Receiver<I>), Error> {
     let (stream, verdict) = version::greet(&mut sink, stream, version::VERSION).await;
-    let (sender, receiver) = handshake(anonymous)
-        .dial(context, &scoped(namespace), message_bytes_max, guardian, stream, sink)
+    let (sender, receiver) = handshake(identity)
+        .dial(context, &scoped(namespace), message_bytes_max, guardian.clone(), stream, sink)
         .await
         .map_err(|error| explain(error, &verdict))?;
-    Ok((Sender(sender), Receiver(receiver)))
+    Ok((Sender(sender), Receiver(receiver, keys::from_peer(&guardian))))
 }
 
 /// Answers a client's [`dial`] on a connection that a listener has just accepted.
@@ -103,8 +115,8 @@ impl<O: Sink, I: Stream> Call<O, I> {
             stream,
             sink,
         );
-        let (_, sender, receiver) = before(deadline, answer).await?;
-        Ok((Sender(sender), Receiver(receiver)))
+        let (client, sender, receiver) = before(deadline, answer).await?;
+        Ok((Sender(sender), Receiver(receiver, keys::from_peer(&client))))
     }
 }
 
@@ -127,9 +139,14 @@ impl<O: Sink> Sender<O> {
 }
 
 /// The receiving half. After an error or a cancelled call, drop the session.
-pub struct Receiver<I>(cups::Receiver<Cipher, Greeted<I>>);
+pub struct Receiver<I>(cups::Receiver<Cipher, Greeted<I>>, PublicKey);
 
 impl<I: Stream> Receiver<I> {
+    /// The key that the other side has proved.
+    pub fn peer(&self) -> PublicKey {
+        self.1
+    }
+
     /// The next whole message. One over the limit is refused before any of it is read.
     ///
     /// This must not be raced in a `select!` loop: a cancelled call loses its place in the stream.

@@ -9,7 +9,7 @@ use std::{
     thread,
 };
 
-use harbormint_crypto::bls;
+use harbormint_crypto::{bls, ed25519::PublicKey};
 use harbormint_ordering::Timing;
 use harbormint_protocol::{Federation, FederationId, GuardianId};
 use harbormint_reserve::HttpReserve;
@@ -81,6 +81,11 @@ pub struct Config {
     #[arg(long, env = "HARBORMINT_RESERVE_URL", value_name = "URL")]
     pub reserve_url: Option<String>,
 
+    /// The public keys of gateways that get their full rate at once, also in a flood [default: none].
+    #[arg(long, env = "HARBORMINT_GATEWAY_KEYS", value_name = "KEY,...", value_delimiter = ',')]
+    #[serde(default)]
+    pub gateway_keys: Vec<PublicKey>,
+
     /// How many cores to use [default: all].
     #[arg(long, env = "HARBORMINT_THREADS")]
     pub threads: Option<NonZeroUsize>,
@@ -125,6 +130,7 @@ impl Config {
                 .following(&federation)
                 .of_guardian(me, &keys.identity),
             cores,
+            gateways: self.gateway_keys.clone(),
             free_time_per_second: FREE_TIME_PER_CORE * cores.get() as u32,
             // The rest is for the status pages and the peers' port.
             sessions_max: (descriptors_max().saturating_sub(OWN_DESCRIPTORS) / 4 * 3)

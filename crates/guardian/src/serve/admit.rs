@@ -22,8 +22,8 @@ use crate::{
     Error, Runtime,
     guardian::Guardian,
     limits::{
-        ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX, ESTABLISHED_BALANCE_MIN,
-        OWN_BATCH_STAKE_TARGET, POOL_WAIT_MAX, SHARED_GAP_MAX, UNAPPLIED_BYTES_MAX, VERIFY_GAP,
+        ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX, OWN_BATCH_STAKE_TARGET,
+        POOL_WAIT_MAX, SHARED_GAP_MAX, UNAPPLIED_BYTES_MAX, VERIFY_GAP,
     },
     pin::claims::Claim,
     spread::Admitted,
@@ -77,7 +77,7 @@ impl Queue {
             let candidate =
                 Candidate { outbox, id, request: request.clone(), since, _bytes, _place };
             let shared = candidate.stake() + price::SEARCH;
-            match resources.requests.pay_leaving(shared, ESTABLISHED_BALANCE_MIN) {
+            match resources.requests.pay_leaving(shared, Duration::ZERO) {
                 Some(stake) => {
                     let sent = guardian.shared_batches.try_send(Staked(candidate, stake));
                     sent.map_err(|full| full.into_inner().1.refund()).ok()

@@ -3,8 +3,10 @@
 //! A session pays for all that it asks, by the rules of [`fair`](harbormint_transport::fair) and at
 //! the [prices](harbormint_protocol::price) of the protocol. It earns by requests that are accepted.
 //! So a busy gateway seldom waits for its means, and all floods together get a fixed part of the cores.
+//! A gateway that the operator has listed has earnings before it has brought anything.
 
 use std::{
+    collections::BTreeMap,
     net::IpAddr,
     sync::{
         Arc,
@@ -14,9 +16,10 @@ use std::{
 };
 
 use commonware_runtime::{Error, IoBufs, Stream};
+use harbormint_crypto::ed25519::PublicKey;
 use harbormint_transport::{
     Guest, Place, Room,
-    fair::{Allowance, Budget, Size},
+    fair::{Allowance, Budget, Credit, Size},
     price,
 };
 use tokio::sync::Notify;
@@ -24,7 +27,7 @@ use tokio::sync::Notify;
 use crate::{
     Runtime,
     limits::{
-        ESTABLISHED_BALANCE_MIN, FRAME_HEADER_BYTES_MAX, FRAME_WEIGHT, PLACE_BYTES,
+        ESTABLISHED_BALANCE_MIN, FRAME_HEADER_BYTES_MAX, FRAME_WEIGHT, LISTED_CREDIT, PLACE_BYTES,
         RESERVE_TIME_PER_SECOND, SESSION_BYTES_MAX,
     },
 };
@@ -36,7 +39,11 @@ pub(crate) struct Commons {
     reserve: Budget,
     /// For the sessions that are not established, and for those that are.
     memory: [Room; 2],
+    listed: Arc<Listed>,
 }
+
+/// Each listed gateway's credit, for each of a session's [allowances](Resources::allowances).
+type Listed = BTreeMap<PublicKey, [Credit; 4]>;
 
 /// One session's part. Each kind of work has an allowance of its own, so that a flood of one kind
 /// through a gateway holds up no other.
@@ -51,6 +58,7 @@ pub(crate) struct Resources {
     pub deposits: Allowance,
     pub guest: Guest,
     memory: [Room; 2],
+    listed: Arc<Listed>,
     has_earned: AtomicBool,
     first_earning: Notify,
 }
@@ -63,13 +71,17 @@ pub(crate) struct Metered<I> {
 }
 
 impl Commons {
-    pub fn start(context: impl Runtime, time_per_second: Duration) -> Self {
+    pub fn start(context: impl Runtime, time_per_second: Duration, gateways: &[PublicKey]) -> Self {
         let budget = |name, per_second| {
             Budget::start(context.child(name), Size { per_second, burst: per_second })
         };
+        let (time, reserve) =
+            (budget("time", time_per_second), budget("reserve", RESERVE_TIME_PER_SECOND));
+        let credit = || [&time, &time, &time, &reserve].map(|it| it.credit(LISTED_CREDIT));
         Self {
-            time: budget("time", time_per_second),
-            reserve: budget("reserve", RESERVE_TIME_PER_SECOND),
+            listed: Arc::new(gateways.iter().map(|key| (*key, credit())).collect()),
+            time,
+            reserve,
             memory: [(); 2].map(|()| Room::new(SESSION_BYTES_MAX)),
         }
     }
@@ -84,6 +96,7 @@ impl Commons {
             deposits,
             guest: Guest::new(address),
             memory,
+            listed: self.listed.clone(),
             has_earned: AtomicBool::new(false),
             first_earning: Notify::new(),
         })
@@ -91,11 +104,21 @@ impl Commons {
 }
 
 impl Resources {
+    /// Gives the session its gateway's credit, if `client` is listed.
+    pub fn identify(&self, client: PublicKey) {
+        if let Some(credit) = self.listed.get(&client) {
+            self.allowances().into_iter().zip(credit).for_each(|(it, credit)| it.draw_on(credit));
+            self.earn(Duration::ZERO);
+        }
+    }
+
+    fn allowances(&self) -> [&Allowance; 4] {
+        [&self.frames, &self.requests, &self.answers, &self.deposits]
+    }
+
     /// Rewards the session for a request that has been accepted.
     pub fn earn(&self, reward: Duration) {
-        for allowance in [&self.frames, &self.requests, &self.answers, &self.deposits] {
-            allowance.earn(reward);
-        }
+        self.allowances().into_iter().for_each(|allowance| allowance.earn(reward));
         if !self.has_earned.swap(true, Relaxed) {
             self.first_earning.notify_one();
         }
@@ -154,7 +177,8 @@ impl Resources {
         let size = Size { per_second: Duration::from_secs(1), burst: Duration::from_secs(1) };
         let (budget, memory) = (Budget::new(size, || Duration::ZERO), Room::new(bytes));
         let memory = [memory.clone(), memory];
-        Commons { time: budget.clone(), reserve: budget, memory }.enter([10, 0, 0, 1].into())
+        Commons { time: budget.clone(), reserve: budget, memory, listed: Arc::default() }
+            .enter([10, 0, 0, 1].into())
     }
 }
 

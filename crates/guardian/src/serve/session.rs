@@ -163,6 +163,7 @@ async fn serve<E: Runtime>(
     let Ok((sender, receiver)) = handshake.await else { return };
     // It is kept after the client has hung up, or what that has asked could not be thrown out.
     slot.advance(Stage::Session);
+    resources.identify(receiver.peer());
 
     let (outbox, replies) = Outbox::new(resources.clone());
     let (admit, candidates) = admit::Queue::new(outbox.clone());

@@ -126,6 +126,7 @@ impl Cluster {
             cores: NonZeroUsize::new(2).expect("it is not zero"),
             timing: scenario.timing,
             sessions_max: 1024,
+            gateways: Vec::new(),
             free_time_per_second: Duration::from_millis(250),
             donate_bytes_per_s: NonZeroU64::new(1 << 20).expect("it is not zero"),
             monitor: Monitor::new(&federation),

@@ -5,15 +5,16 @@ use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::{Clock, Supervisor};
 use futures::future::{join, join_all};
-use harbormint_client::{Answer, Mint, Route};
+use harbormint_client::{Answer, Config, Mint, Quorum, Route};
 use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{
-    Amount, Denomination, Nonce, Note, OutputSecret, OwnedNote, Request, Serial, Tag, Terms,
+    Amount, Denomination, GuardianId, Nonce, Note, OutputSecret, OwnedNote, Request, Serial, Tag,
+    Terms,
 };
 use harbormint_reserve::{Accounts, Transfer};
 use rand::RngExt;
 
-use crate::world::{SEED, World, simulate, simulate_one_epoch_on};
+use crate::world::{SEED, World, behind_proxy, simulate, simulate_one_epoch_on};
 
 /// A fiftieth of the peak rate, and of the free time of a guardian with eight cores.
 const RATE: u32 = 300;
@@ -28,19 +29,49 @@ const SECONDS_BEFORE_ITS_PART: usize = 7;
 fn a_guardian_that_goes_live_slows_no_request() {
     let waits = come_back_under_load(SEED, SECONDS);
     assert_no_second_is_slower(&waits[..SECONDS_BEFORE_ITS_PART * RATE as usize], 100, 1.2);
-    // Then a few of its requests wait for its free time, as the next test shows.
     assert_no_second_is_slower(&waits, 90, 1.2);
     assert_no_second_is_slower(&waits, 100, 1.5);
 }
 
-/// Its own requests wait for its free time, as they would if it had never been away.
+/// Its gateway's earnings there are small, and must not go on batches of its own.
 #[test]
 fn a_guardian_with_little_free_time_slows_no_request_later_on_either() {
-    harbormint_known_bug::fails(113, "ms]", || {
-        // Three seeds in four show it.
-        for seed in SEED..SEED + 6 {
-            assert_no_second_is_slower(&come_back_under_load(seed, SECONDS + 5), 100, 1.2);
+    for seed in SEED..SEED + 6 {
+        assert_no_second_is_slower(&come_back_under_load(seed, SECONDS + 5), 100, 1.2);
+    }
+}
+
+#[test]
+fn a_listed_gateway_has_its_full_rate_from_its_first_second() {
+    let [key, other] = [1, 2].map(|byte| Arc::new(SigningKey::from_seed([byte; 32])));
+    simulate(4, async |world| {
+        for number in 0..4 {
+            world.stop(number);
+            let setup = &mut world.setups[usize::from(number)];
+            (setup.free_time_per_second, setup.gateways) =
+                (FREE_TIME_PER_SECOND, vec![key.public()]);
+            world.start(number);
+            world.wait_until_live().await;
         }
+        deposit(world).await;
+        let mut quick = Vec::new();
+        for identity in [key, other] {
+            let mut config =
+                Config { identity: Some(identity), ..Config::new(world.federation.clone()) };
+            config.addresses.extend((0..4).map(|it| (GuardianId(it), behind_proxy(it))));
+            let gateway = Quorum::start(world.stranger().await, config);
+            gateway.wait_connected(4).await.unwrap();
+            let requests: Vec<_> = (0..RATE).map(|_| reissue(world)).collect();
+            let clock = &world.runtime;
+            let is_quick = async |(number, request)| {
+                clock.sleep(Duration::from_secs(1) * number / RATE).await;
+                let due = clock.current() + Duration::from_millis(600);
+                gateway.submit(request).await.is_ok() && clock.current() < due
+            };
+            let all = join_all((0..).zip(requests).map(is_quick)).await;
+            quick.push(all.into_iter().filter(|it| *it).count() as u32);
+        }
+        assert!(quick[0] == RATE && quick[1] < RATE / 2, "{quick:?}");
     });
 }
 

@@ -452,6 +452,7 @@ impl World {
             cores: NonZeroUsize::new(2).unwrap(),
             timing: Timing::default(),
             sessions_max: 1024,
+            gateways: Vec::new(),
             free_time_per_second: FREE_TIME_PER_SECOND,
             donate_bytes_per_s: NonZeroU64::new(1 << 20).unwrap(),
             monitor: Monitor::new(&federation),

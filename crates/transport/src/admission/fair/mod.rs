@@ -7,22 +7,25 @@
 //!   a client can spend only in proportion to what it has lately brought, and cannot save for a flood.
 //! - **From the [`Budget`]** that all share. That refills at a fixed rate, which is all that floods
 //!   can take. Those who wait for it are served fairly: by address, and within one by connection.
-//!   Addresses are cheap, so up to half goes by *merit*: a source's part of the latest useful work.
+//!   Addresses are cheap, so up to half goes by *weight*: how much useful work a source has lately brought.
+//!
+//! A client that the operator has listed has [credit](Budget::credit): earnings that it need not work for.
 //!
 //! Nobody is suspected or refused. This module does not know what is being paid for.
 
-mod merit;
 mod queue;
 mod rewarded;
 #[cfg(test)]
 mod tests;
+mod waiters;
+mod weights;
 
 use std::{
     convert::Infallible,
     net::IpAddr,
     pin::pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -33,28 +36,27 @@ use commonware_runtime::{Clock, Spawner};
 use commonware_utils::sync::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use super::source::Source;
+pub use super::bucket::Size;
+use super::{
+    bucket::{TokenBucket, nanoseconds, scale},
+    source::Source,
+};
 use crate::limits::{EARNINGS_LIFE, RUNNING_PARTS};
-use merit::Merits;
-use queue::{Flow, Queue, Ticket};
 pub use rewarded::Rewarded;
+use waiters::{Flows, Waiters};
+use weights::Weights;
 
 /// The time that a server gives away. Clones share it.
 #[derive(Clone)]
 pub struct Budget(Arc<Shared>);
 
-/// How much a [`Budget`] gives.
-#[derive(Clone, Copy, Debug)]
-pub struct Size {
-    /// In the long run. One second is one core.
-    pub per_second: Duration,
-    /// At once, after a rest.
-    pub burst: Duration,
-}
-
 /// One connection's means of paying. Clones share it.
 #[derive(Clone)]
 pub struct Allowance(Arc<Purse>);
+
+/// Earnings that outlast a connection, and tend to a floor instead of fading away. Clones share them.
+#[derive(Clone)]
+pub struct Credit(Arc<Mutex<Earnings>>);
 
 /// Paid work that is under way.
 ///
@@ -87,23 +89,25 @@ struct Shared {
     now: Box<dyn Fn() -> Duration + Send + Sync>,
     state: Mutex<State>,
     /// Apart from the state, so that useful work does not wait for a lock that floods take.
-    merits: Mutex<Merits>,
+    merits: Mutex<Weights>,
     /// Tells [`Budget::run`] that it may have something to do.
     changed: Notify,
     spent_ns: AtomicU64,
 }
 
+#[derive(Default)]
 struct State {
-    /// When all that has been spent is made up for. The budget is empty while that is far ahead.
-    full_at: Duration,
+    bucket: TokenBucket,
     running: Duration,
-    waiting: Queue<(Allowance, oneshot::Sender<Payment>)>,
+    waiting: Waiters<(Allowance, oneshot::Sender<Payment>)>,
 }
 
 struct Purse {
     budget: Budget,
-    flow: Flow,
+    flows: Flows,
     earnings: Mutex<Earnings>,
+    /// Once set, it takes the place of `earnings`.
+    credit: OnceLock<Credit>,
     earned: Notify,
     /// How many of its payments wait for the budget.
     waiting: AtomicU64,
@@ -115,10 +119,12 @@ struct Earnings {
     /// Stakes from the budget that came back while it waited. They pay, but are no earnings.
     kept: Duration,
     as_of: Duration,
+    /// The balance tends to this, from above or below.
+    floor: Duration,
 }
 
 /// Gives up a place in the queue when dropped.
-struct Waiting<'a>(&'a Purse, Ticket);
+struct Waiting<'a>(&'a Purse, u64);
 
 impl Budget {
     /// A budget whose time is a commonware runtime's, served by a task of its own.
@@ -142,14 +148,12 @@ impl Budget {
         parts: u32,
         now: impl Fn() -> Duration + Send + Sync + 'static,
     ) -> Self {
-        let state =
-            State { full_at: Duration::ZERO, running: Duration::ZERO, waiting: Queue::default() };
-        let (merits, changed, spent_ns) = Default::default();
+        let (state, merits, changed, spent_ns) = Default::default();
         Self(Arc::new(Shared {
             size,
             running_max: size.per_second / parts,
             now: Box::new(now),
-            state: Mutex::new(state),
+            state,
             merits,
             changed,
             spent_ns,
@@ -158,9 +162,27 @@ impl Budget {
 
     /// The allowance of a new connection from `address`. It has earned nothing.
     pub fn allowance(&self, address: IpAddr) -> Allowance {
-        let (flow, (earnings, earned, waiting)) =
-            (Flow::new(Source::from(address)), Default::default());
-        Allowance(Arc::new(Purse { budget: self.clone(), flow, earnings, earned, waiting }))
+        let (flows, (earnings, credit, earned, waiting)) =
+            (Flows::new(Source::from(address)), Default::default());
+        Allowance(Arc::new(Purse {
+            budget: self.clone(),
+            flows,
+            earnings,
+            credit,
+            earned,
+            waiting,
+        }))
+    }
+
+    /// Earnings that stand at `floor` from the start, and come back to it as fast as others fade.
+    pub fn credit(&self, floor: Duration) -> Credit {
+        let as_of = (self.0.now)();
+        Credit(Arc::new(Mutex::new(Earnings {
+            balance: floor,
+            floor,
+            as_of,
+            ..Earnings::default()
+        })))
     }
 
     /// How many payments wait for it.
@@ -206,9 +228,8 @@ impl Shared {
     /// A full budget pays any price. Work must leave as much room as it takes, so that dear work
     /// never shuts out cheaper.
     fn time_until_able(&self, state: &State, price: Duration) -> Option<Duration> {
-        let spare = self.time_to_refill(self.size.burst.saturating_sub(price));
         (state.running + 2 * self.weight(price) <= self.running_max)
-            .then(|| state.full_at.saturating_sub(spare + (self.now)()))
+            .then(|| state.bucket.wait(self.size, price, (self.now)()))
     }
 
     /// What work counts as while it runs.
@@ -224,7 +245,7 @@ impl Shared {
     }
 
     fn spend(&self, state: &mut State, amount: Duration) {
-        state.full_at = state.full_at.max((self.now)()) + self.time_to_refill(amount);
+        state.bucket.take(self.size, amount, (self.now)());
         self.spent_ns.fetch_add(nanoseconds(amount), Relaxed);
     }
 
@@ -234,10 +255,6 @@ impl Shared {
         if state.waiting.len() > 0 {
             self.changed.notify_one();
         }
-    }
-
-    fn time_to_refill(&self, amount: Duration) -> Duration {
-        scale(amount, Duration::from_secs(1), self.size.per_second)
     }
 }
 
@@ -267,9 +284,9 @@ impl Allowance {
                 return shared.grant(state, self.clone(), price);
             }
             self.0.waiting.fetch_add(1, Relaxed);
-            let flow = &self.0.flow;
-            let weight = shared.merits.lock().weight(flow.source, state.waiting.sources());
-            Waiting(&self.0, state.waiting.push(flow, weight, price, (self.clone(), reply)))
+            let flows = &self.0.flows;
+            let weight = shared.merits.lock().of(flows.source());
+            Waiting(&self.0, state.waiting.push(flows, weight, price, (self.clone(), reply)))
         };
         shared.changed.notify_one();
         loop {
@@ -297,7 +314,7 @@ impl Allowance {
             let shared = &*self.0.budget.0;
             let state = &mut *shared.state.lock();
             shared.spend(state, cost);
-            state.waiting.charge(&self.0.flow, cost);
+            state.waiting.charge(&self.0.flows, cost);
         }
     }
 
@@ -307,15 +324,21 @@ impl Allowance {
         self.0.earned.notify_waiters();
     }
 
+    /// From now on it pays from `credit`, and earns into it. That must be of the same budget.
+    pub fn draw_on(&self, credit: &Credit) {
+        self.0.credit.get_or_init(|| credit.clone());
+        self.0.earned.notify_waiters();
+    }
+
     /// Counts one piece of useful work to the merit of the connection's source.
     pub fn add_merit(&self) {
-        self.0.budget.0.merits.lock().add(self.0.flow.source);
+        self.0.budget.0.merits.lock().add(self.0.flows.source());
     }
 
     /// The same for a server that knows who its useful clients are, and counts no work.
     pub fn standing(&self) -> Standing {
         self.add_merit();
-        Standing(self.0.budget.clone(), self.0.flow.source)
+        Standing(self.0.budget.clone(), self.0.flows.source())
     }
 
     /// Returns once its balance is at least `amount`.
@@ -335,11 +358,12 @@ impl Allowance {
     }
 
     fn with_earnings<T>(&self, change: impl FnOnce(&mut Earnings) -> T) -> T {
-        let earnings = &mut *self.0.earnings.lock();
-        let Earnings { balance, kept, as_of } = earnings;
+        let earnings = &mut *self.0.credit.get().map_or(&self.0.earnings, |it| &it.0).lock();
+        let Earnings { balance, kept, as_of, floor } = earnings;
         let now = (self.0.budget.0.now)();
         let passed = now.saturating_sub(std::mem::replace(as_of, now)).min(EARNINGS_LIFE);
         *balance -= scale(*balance, passed, EARNINGS_LIFE);
+        *balance += scale(*floor, passed, EARNINGS_LIFE);
         *kept -= scale(*kept, passed, EARNINGS_LIFE);
         change(earnings)
     }
@@ -391,10 +415,9 @@ impl Stake {
             return purse.earned.notify_waiters();
         }
         let shared = &*purse.budget.0;
-        let time = shared.time_to_refill(free);
         shared.update(|state| {
-            state.full_at = state.full_at.saturating_sub(time);
-            state.waiting.refund(&purse.flow, free);
+            state.bucket.refund(shared.size, free);
+            state.waiting.refund(&purse.flows, free);
         });
     }
 }
@@ -410,12 +433,4 @@ impl Drop for Waiting<'_> {
         self.0.waiting.fetch_sub(1, Relaxed);
         self.0.budget.0.state.lock().waiting.remove(self.1);
     }
-}
-
-fn scale(amount: Duration, times: Duration, over: Duration) -> Duration {
-    Duration::from_nanos_u128(amount.as_nanos() * times.as_nanos() / over.as_nanos())
-}
-
-fn nanoseconds(time: Duration) -> u64 {
-    time.as_nanos().try_into().unwrap_or(u64::MAX)
 }

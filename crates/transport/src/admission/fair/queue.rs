@@ -18,8 +18,7 @@ use std::{
     time::Duration,
 };
 
-use super::nanoseconds;
-use crate::admission::source::Source;
+use crate::admission::{bucket::nanoseconds, source::Source};
 
 /// Items that wait, each with its price.
 pub(super) struct Queue<T> {
@@ -79,7 +78,7 @@ impl<T> Queue<T> {
     }
 
     /// How many sources have items.
-    pub fn sources(&self) -> u64 {
+    fn sources(&self) -> u64 {
         self.due.len() as u64
     }
 
@@ -106,6 +105,13 @@ impl<T> Queue<T> {
                 line.tag += line.weighted(cost);
             });
             self.total += nanoseconds(cost);
+        }
+    }
+
+    /// Puts a source that has been served elsewhere behind whoever is next. That builds up no debt.
+    pub fn skip(&mut self, Ticket(source, _): Ticket) {
+        if let Some(&(next, _)) = self.due.iter().find(|(_, other)| *other != source) {
+            self.change(source, |line| line.tag = line.tag.max(next));
         }
     }
 
@@ -200,7 +206,7 @@ impl<T> Line<T> {
     }
 
     fn weighted(&self, price: Duration) -> u64 {
-        nanoseconds(price) / self.weight
+        nanoseconds(price).div_ceil(self.weight)
     }
 }
 

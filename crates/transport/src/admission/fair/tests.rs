@@ -140,8 +140,23 @@ fn a_new_gateway_at_a_busy_mint_keeps_a_quarter_of_its_rate_in_a_crowd() {
         served.get()
     };
     let (alone, crowded) = (served_beside(0), served_beside(250));
-    harbormint_known_bug::fails(78, "it is starved", || {
-        assert!(4 * crowded >= alone, "it is starved: {crowded} of {alone}");
+    assert!(4 * crowded >= alone, "it is starved: {crowded} of {alone}");
+}
+
+#[test]
+fn credit_pays_at_once_in_a_crowd_and_new_connections_get_no_more_of_it() {
+    with_server(async |server| {
+        (1..=250).for_each(|host| _ = server.flood(&format!("10.0.0.{host}"), 2, 5));
+        server.context.sleep(ms(200)).await;
+        let credit = server.budget.credit(ms(500));
+        let paid_at_once = || {
+            let gateway = server.connect("10.0.1.1");
+            gateway.draw_on(&credit);
+            std::iter::from_fn(|| gateway.pay(ms(1)).now_or_never()).count()
+        };
+        assert_eq!([paid_at_once(), paid_at_once()], [500, 0]);
+        server.context.sleep(ms(1_000)).await;
+        assert_eq!(paid_at_once(), 100);
     });
 }
 

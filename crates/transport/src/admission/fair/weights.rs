@@ -7,12 +7,12 @@ use crate::{admission::source::Source, limits::MERITS_MAX};
 /// Counts deeds by source. The counts age with further deeds and not with time, so a quiet night
 /// costs a gateway nothing.
 #[derive(Default)]
-pub(super) struct Merits {
+pub(super) struct Weights {
     counts: BTreeMap<Source, u64>,
     total: u64,
 }
 
-impl Merits {
+impl Weights {
     pub fn add(&mut self, source: Source) {
         if self.total == MERITS_MAX {
             self.counts.retain(|_, count| {
@@ -33,12 +33,9 @@ impl Merits {
         }
     }
 
-    /// How many sources `source` counts as, in a `crowd` of so many.
-    ///
-    /// Merit adds up to one more crowd, so it takes at most half from those who have none, and
-    /// spreading it over many addresses gains nothing.
-    pub fn weight(&self, source: Source, crowd: u64) -> u64 {
-        1 + self.counts.get(&source).map_or(0, |count| crowd * count / self.total)
+    /// Spreading deeds over many addresses gains nothing, since their weights add up to the same.
+    pub fn of(&self, source: Source) -> u64 {
+        self.counts.get(&source).copied().unwrap_or(0)
     }
 }
 
@@ -53,18 +50,11 @@ mod tests {
     }
 
     #[test]
-    fn weight_goes_by_the_part_of_all_deeds() {
-        let mut merits = Merits::default();
-        [0, 0, 0, 1].into_iter().for_each(|number| merits.add(source(number)));
-        assert_eq!([0, 1, 2].map(|number| merits.weight(source(number), 100)), [76, 26, 1]);
-    }
-
-    #[test]
     fn old_deeds_give_way_to_new_ones_and_take_bounded_memory() {
-        let mut merits = Merits::default();
+        let mut merits = Weights::default();
         (0..MERITS_MAX).for_each(|_| merits.add(source(0)));
         (1..=2 * MERITS_MAX).for_each(|number| merits.add(source(number)));
-        assert!(merits.weight(source(0), 100) < 25);
+        assert!(merits.of(source(0)) < merits.total / 4);
         assert!(merits.counts.len() as u64 <= MERITS_MAX);
     }
 }
