@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use harbormint_protocol::{Entry, Rejection, Terms, VerifiedEntry, limits::GUARDIANS_MAX};
+use harbormint_protocol::{
+    Entry, Rejection, Terms, VerifiedEntry, limits::GUARDIANS_MAX, verify_inputs,
+};
 use rand_core::CryptoRng;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -10,7 +12,7 @@ use crate::{
     Keys,
     limits::{JOB_NOTES_TARGET, NOTE_BYTES},
     sign::{self, Signed},
-    verify_entries,
+    verify,
 };
 
 /// Tasks that one core does together, so that they share its fixed costs.
@@ -46,33 +48,39 @@ pub(crate) struct Outcome {
 /// Processor time that a worker has used.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
-    /// On verifying.
+    /// On verifying inputs.
     pub verify: Duration,
-    /// On signing.
+    /// On checking and signing outputs.
     pub sign: Duration,
 }
 
 impl Job {
     pub fn run(&self, rng: &mut impl CryptoRng) -> Report {
         let start = thread_time();
-        let entries = self.tasks.iter().filter_map(Task::entry);
-        let mut verdicts = verify_entries(&self.keys.federation, entries, rng).into_iter();
-        let verdicts: Vec<_> =
-            self.tasks.iter().map(|task| task.entry().and_then(|_| verdicts.next())).collect();
+        let requests = self.tasks.iter().filter_map(|task| verify::request(task.entry()?));
+        let mut inputs = verify_inputs(&self.keys.federation, requests.cloned(), rng).into_iter();
+        let next = |task: &Task| verify::request(task.entry()?).and_then(|_| inputs.next());
+        let inputs: Vec<_> = self.tasks.iter().map(next).collect();
         let verified = thread_time();
 
-        let outputs = self.tasks.iter().zip(&verdicts).map(|pair| match pair {
-            (Task::Sign(terms), _) => Some((&**terms, None)),
-            (Task::Verify { sign: true, .. }, Some(Ok(VerifiedEntry::Request(it)))) => {
-                Some((&it.request().terms, it.blinded()))
-            }
+        let wanted = self.tasks.iter().zip(&inputs).map(|pair| match pair {
+            (Task::Sign(terms), _) => Some((&**terms, true)),
+            (Task::Verify { sign, .. }, Some(Ok(it))) => Some((it.terms(), *sign)),
             _ => None,
         });
-        let mut signed = sign::shares(&self.keys, outputs.clone().flatten(), rng).into_iter();
-        let shares: Vec<_> = outputs.map(|it| it.and_then(|_| signed.next()?)).collect();
+        let outputs = sign::check_and_sign(&self.keys, &wanted.collect::<Vec<_>>(), rng);
 
-        let outcome = |(verdict, shares)| Outcome { verdict, shares };
-        let outcomes = verdicts.into_iter().zip(shares).map(outcome).collect();
+        let requests = inputs.into_iter().zip(&outputs);
+        let requests = requests
+            .filter_map(|(it, own)| Some(it?.and_then(|it| it.with_outputs(&own.outcomes))));
+        let entries = self.tasks.iter().filter_map(Task::entry);
+        let mut verdicts =
+            verify::with_requests(&self.keys.federation, entries, requests).into_iter();
+        let outcome = |(task, outputs): (&Task, &sign::Outputs)| Outcome {
+            verdict: task.entry().and_then(|_| verdicts.next()),
+            shares: outputs.shares(),
+        };
+        let outcomes = self.tasks.iter().zip(&outputs).map(outcome).collect();
         let cost = Cost { verify: verified - start, sign: thread_time() - verified };
         Report { number: self.number, outcomes, cost }
     }

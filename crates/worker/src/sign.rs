@@ -2,9 +2,7 @@
 //!
 //! Shares are deterministic, so they are made again on request and never stored.
 
-use std::borrow::Cow;
-
-use harbormint_crypto::bls::{self, BlindedMessage, EncodedPoint};
+use harbormint_crypto::bls::{self, BlindedMessage, EncodedPoint, Outcome};
 use harbormint_protocol::Terms;
 use rand_core::Rng;
 
@@ -14,53 +12,48 @@ use crate::Keys;
 /// valid point, for which t guardians must have vouched falsely.
 pub(crate) type Signed = Option<Vec<EncodedPoint>>;
 
-/// Each request comes with its outputs as points, if this process has checked them already.
-pub(crate) fn shares<'a>(
-    keys: &Keys,
-    requests: impl Iterator<Item = (&'a Terms, Option<&'a [BlindedMessage]>)>,
-    rng: &mut impl Rng,
-) -> Vec<Signed> {
-    let requests = check_outputs(requests.collect());
-    let mut pairs = Vec::new();
-    let mut pair = |(terms, blinded): &'_ (&Terms, Points<'_>)| {
-        let shares = terms.outputs.iter().map(|it| keys.share(terms.keyset, it.denomination));
-        pairs.extend(shares.collect::<Option<Vec<_>>>()?.into_iter().zip(blinded.iter().copied()));
-        Some(terms.outputs.len())
-    };
-    let counts: Vec<_> = requests.iter().map(|request| pair(request.as_ref()?)).collect();
-    let pairs: Vec<_> = pairs.iter().map(|(key, message)| (*key, message)).collect();
-    let shares = bls::sign_all(&pairs);
-    // A wrong share would convict us. A fault in the vector code or the processor stops us instead.
-    if let Some(spot) = (rng.next_u32() as usize).checked_rem(pairs.len()) {
-        let (key, message) = pairs[spot];
-        assert!(
-            shares[spot] == bls::sign_plainly(key, message),
-            "this machine computes wrong shares"
-        );
-    }
-    let mut shares = shares.into_iter();
-    counts.into_iter().map(|count| Some(shares.by_ref().take(count?).collect())).collect()
+/// What has come of one task's outputs.
+pub(crate) struct Outputs {
+    pub outcomes: Vec<Outcome>,
+    is_wanted: bool,
 }
 
-type Points<'a> = Cow<'a, [BlindedMessage]>;
+impl Outputs {
+    pub fn shares(&self) -> Signed {
+        let share = |it: &_| if let Outcome::Signed(share) = it { Some(*share) } else { None };
+        self.is_wanted.then(|| self.outcomes.iter().map(share).collect())?
+    }
+}
 
-/// A key share never touches a point that this process has not checked itself.
-fn check_outputs<'a>(
-    requests: Vec<(&'a Terms, Option<&'a [BlindedMessage]>)>,
-) -> Vec<Option<(&'a Terms, Points<'a>)>> {
-    let unchecked = requests.iter().filter(|(_, checked)| checked.is_none());
-    let points: Vec<_> =
-        unchecked.flat_map(|(terms, _)| &terms.outputs).map(|o| o.blinded).collect();
-    let mut decoded = BlindedMessage::decode_all(&points).into_iter();
-    let complete = |(terms, checked): (&'a Terms, Option<_>)| match checked {
-        Some(checked) => Some((terms, Cow::Borrowed(checked))),
-        None => {
-            // All its points are taken, also after a bad one, or the next request would get them.
-            let own: Vec<_> = decoded.by_ref().take(terms.outputs.len()).collect();
-            Some((terms, own.into_iter().collect::<Option<_>>()?))
-        }
+/// Checks the outputs of each task that has terms, and signs those that are marked.
+pub(crate) fn check_and_sign(
+    keys: &Keys,
+    tasks: &[Option<(&Terms, bool)>],
+    rng: &mut impl Rng,
+) -> Vec<Outputs> {
+    let mut items = Vec::new();
+    for &(terms, sign) in tasks.iter().flatten() {
+        let key = |denomination| keys.share(terms.keyset, denomination).filter(|_| sign);
+        items.extend(terms.outputs.iter().map(|it| (key(it.denomination), &it.blinded)));
+    }
+    let outcomes = bls::check_and_sign(&items);
+
+    // A wrong share would convict us. A fault in the vector code or the processor stops us instead.
+    let signed = (0..items.len()).filter(|index| matches!(outcomes[*index], Outcome::Signed(_)));
+    let signed: Vec<_> = signed.collect();
+    if let Some(spot) = (rng.next_u32() as usize).checked_rem(signed.len()) {
+        let (key, point) = items[signed[spot]];
+        let again = key.zip(BlindedMessage::decode(point));
+        let again = again.map(|(key, message)| Outcome::Signed(bls::sign_plainly(key, &message)));
+        assert!(again == Some(outcomes[signed[spot]]), "this machine computes wrong shares");
+    }
+
+    let mut outcomes = outcomes.into_iter();
+    let own = |task: &Option<(&Terms, bool)>| Outputs {
+        outcomes: outcomes.by_ref().take(task.map_or(0, |it| it.0.outputs.len())).collect(),
+        is_wanted: task.is_some_and(|it| it.1),
     };
-    requests.into_iter().map(complete).collect()
+    tasks.iter().map(own).collect()
 }
 
 #[cfg(test)]
@@ -76,7 +69,13 @@ mod tests {
         bad.outputs[0].blinded = EncodedPoint([0; 96]);
         foreign.keyset = KeysetId(Default::default());
 
-        let sign = |all: &[&Terms]| shares(&keys(), all.iter().map(|it| (*it, None)), &mut rng());
+        let sign = |all: &[&Terms]| {
+            let tasks: Vec<_> = all.iter().map(|it| Some((*it, true))).collect();
+            check_and_sign(&keys(), &tasks, &mut rng())
+                .iter()
+                .map(Outputs::shares)
+                .collect::<Vec<_>>()
+        };
         let alone = sign(&[&good]).remove(0);
         assert!(alone.is_some());
         assert_eq!(sign(&[&bad, &foreign, &good]), [None, None, alone]);

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use harbormint_protocol::{Entry, Federation, Rejection, Verified, VerifiedEntry, verify_all};
+use harbormint_protocol::{
+    Entry, Federation, Rejection, Request, Verified, VerifiedEntry, verify_all,
+};
 use rand_core::CryptoRng;
 
 /// Checks `entries` together, and gives each the verdict that it would get alone.
@@ -11,11 +13,20 @@ pub fn verify_entries<'a>(
     entries: impl Iterator<Item = &'a Entry> + Clone,
     rng: &mut impl CryptoRng,
 ) -> Vec<Result<VerifiedEntry, Rejection>> {
-    let requests = entries.clone().filter_map(|entry| match entry {
-        Entry::Request(request) => Some(request.clone()),
-        _ => None,
-    });
-    let mut verdicts = verify_all(federation, requests, rng).into_iter();
+    let verdicts = verify_all(federation, entries.clone().filter_map(request).cloned(), rng);
+    with_requests(federation, entries, verdicts.into_iter())
+}
+
+pub(crate) fn request(entry: &Entry) -> Option<&Arc<Request>> {
+    if let Entry::Request(request) = entry { Some(request) } else { None }
+}
+
+/// Checks the entries that are no requests, given the `verdicts` on those that are.
+pub(crate) fn with_requests<'a>(
+    federation: &Federation,
+    entries: impl Iterator<Item = &'a Entry>,
+    mut verdicts: impl Iterator<Item = Result<Verified, Rejection>>,
+) -> Vec<Result<VerifiedEntry, Rejection>> {
     let verify = |entry: &Entry| {
         let is_signed = match entry {
             Entry::Request(_) => {

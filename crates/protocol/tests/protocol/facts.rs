@@ -18,7 +18,7 @@ fn verify(request: &Request) -> Verified {
 }
 
 #[test]
-fn a_verified_request_names_what_it_spends_and_what_to_sign() {
+fn a_verified_request_names_what_it_spends() {
     let draft = MINT.draft("facts", &[0, 1], &[1, 0]);
     let request = MINT.sign(&draft);
     let spent: Vec<_> = draft.notes.iter().map(|owned| owned.note.serial.ledger_key()).collect();
@@ -29,9 +29,6 @@ fn a_verified_request_names_what_it_spends_and_what_to_sign() {
         assert_eq!(verified.inputs_digest(), request.inputs.digest());
         assert_eq!(verified.input_keys(), spent);
     }
-    let to_sign = checked.blinded().unwrap().iter().map(BlindedMessage::encode);
-    assert!(to_sign.eq(draft.terms.outputs.iter().map(|output| output.blinded)));
-    assert!(vouched.blinded().is_none());
 
     let entry = VerifiedEntry::Request(Arc::new(checked));
     assert_eq!(**entry.request().unwrap().request(), request);

@@ -183,7 +183,10 @@ impl World {
     fn issue(&self, verified: &Verified, record: &Record) -> Answer {
         let keys =
             record.denominations.iter().map(|d| &self.dealt.mint_keys[d.exponent() as usize]);
-        let signatures = bls::sign_all(&keys.zip(verified.blinded().unwrap()).collect::<Vec<_>>());
+        let outputs = verified.request().terms.outputs.iter();
+        let blinded: Vec<_> =
+            outputs.flat_map(|it| bls::BlindedMessage::decode(&it.blinded)).collect();
+        let signatures = bls::sign_all(&keys.zip(&blinded).collect::<Vec<_>>());
         Answer::Issued(Issued { receipt: self.certify(record.acceptance, 3), signatures })
     }
 
