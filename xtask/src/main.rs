@@ -6,6 +6,7 @@
 //! `cargo xtask seeds`: the simulated tests, on other seeds.
 //! `cargo xtask fuzz`: 10 million hostile inputs for each decoder. The tests try 20,000.
 //! `cargo xtask mutants`: plants bugs in the code that decides money. Its tests must notice each.
+//! `cargo xtask arm`: the tests of `crypto`, built for aarch64 and run under an emulator.
 //! `cargo xtask probe` and `storm`: faults on real processes of a release build.
 //!
 //! It has no dependencies, so that it starts at once on a clean clone.
@@ -35,7 +36,7 @@ const CARGO_DENY_VERSION: &str = "0.22.3";
 /// The files and folders of `tests/` that `quick` runs, besides all unit tests.
 const QUICK_SUITES: [&str; 7] =
     ["disk", "history", "protocol", "quorum", "rules", "store", "threshold"];
-const USAGE: &str = "usage: cargo xtask test | quick | lint | setup \
+const USAGE: &str = "usage: cargo xtask test | quick | lint | setup | arm \
                      | simulate [--seeds A..B] [--ordeal NAME] \
                      | bench WORKLOAD [OPTIONS] | fuzz [--inputs N] [--threads N] [--seed N] \
                      | probe [SEED] [NAME...] | storm [FIRST_SEED] [COUNT] \
@@ -51,6 +52,7 @@ fn main() -> ExitCode {
         Some("simulate") => simulate(env::args().skip(2)),
         Some("seeds") => seeds::sweep(env::args().skip(2)),
         Some("fuzz") => fuzz(&env::args().skip(2).collect::<Vec<_>>()),
+        Some("arm") => arm(),
         Some("mutants") => mutants::run(env::args().skip(2)),
         Some("probe") => probe::probe(env::args().skip(2)),
         Some("storm") => probe::storm(env::args().skip(2)),
@@ -159,6 +161,20 @@ fn fuzz(arguments: &[String]) -> Outcome {
         };
     }
     endless_step("fuzzing", &mut tests)
+}
+
+/// An emulator shows wrong answers, and says nothing of speed.
+fn arm() -> Outcome {
+    if !runs(&mut command("qemu-aarch64")) || !runs(&mut command("aarch64-linux-gnu-gcc")) {
+        install("qemu-user gcc-aarch64-linux-gnu libc6-dev-arm64-cross")?;
+    }
+    let triple = "aarch64-unknown-linux-gnu";
+    step("the target", command("rustup").args(["target", "add", triple]))?;
+    let mut tests = cargo("test --locked --package harbormint-crypto --lib --tests --target");
+    let prefix = "CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU";
+    tests.env(format!("{prefix}_LINKER"), "aarch64-linux-gnu-gcc");
+    tests.env(format!("{prefix}_RUNNER"), "qemu-aarch64 -L /usr/aarch64-linux-gnu");
+    endless_step("tests on aarch64", tests.arg(triple))
 }
 
 fn require_component(subcommand: &str, component: &str) -> Outcome {
