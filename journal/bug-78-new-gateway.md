@@ -52,7 +52,8 @@ Gateways that were there before keep their merit, also over their own restart, a
 **The second queue.** Half of the free time now goes to the sources with weight that wait, by a virtual time of its own. The test passes unchanged.
 Our first version failed the test that guards the other half: the eleven were served in both queues, and left the rest 2,825 ms of 6,100. Now whoever is served by weight
 goes behind the next source in the other queue. To charge it in full there would build up a debt, and a gateway that later lost its weight would have neither half.
-That left them 2,990 ms, as the eleven still had their turns by address. So the second queue gets nine parts for the first one's ten.
+That left them 2,990 ms, where the test asks for 3,000. Nine parts for the second queue and ten for the first then gave the only gateway 1,894 ms of 4,000, where another test asks for 1,900.
+The two rules leave little room between them, and it gets 19 parts for 20.
 
 **A list.** A gateway may prove a key in its handshake, and a guardian that lists the key gives it earnings from the start. They belong to the key, so dialling again brings no more.
 In the simulator, at guardians with little free time, a listed gateway served all 300 requests of its first second within 600 ms, and one that was not listed under half.

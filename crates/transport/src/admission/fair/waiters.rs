@@ -72,7 +72,7 @@ impl<T> Waiters<T> {
         }
         self.lead_ns = match half {
             // A little under half, since those with weight also have their turns among all sources.
-            BY_WEIGHT => self.lead_ns + signed(price) * 10 / 9,
+            BY_WEIGHT => self.lead_ns + signed(price) * 20 / 19,
             _ if self.queues[BY_WEIGHT].len() == 0 => (self.lead_ns - signed(price)).max(0),
             _ => self.lead_ns - signed(price),
         };
