@@ -40,7 +40,7 @@ forged notes cost a pairing check for each, where one bad note settles the matte
 
 ## What was chosen
 
-**The oldest makes way** ([`room`](../crates/transport/src/admission/room/mod.rs)). Every bound had been a
+**The oldest makes way** ([`room`](../crates/transport/src/admission/quota/mod.rs)). Every bound had been a
 refusal when full, which gives the server to whoever comes first and stays. Shorter timeouts would
 break the promise to work under a delay of 5 s. A bound for each address would fail behind a proxy.
 Throwing out whoever has held a place longest needs neither: an attacker must now turn over the

@@ -89,7 +89,7 @@ pub const PROBES_MAX: u32 = 20;
 pub const TRIAL_INTERVAL: Duration = ms(2_000);
 
 /// A new session is handed no request for this long, if a quorum has older ones. Its watches
-/// meanwhile earn it the stakes on its part of the requests, which at retail shape takes about 1 s.
+/// meanwhile earn it the reservations on its part of the requests, which at retail shape takes about 1 s.
 pub const WARM_UP: Duration = ms(3_000);
 
 /// A busy guardian's hint is believed up to this.

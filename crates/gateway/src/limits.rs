@@ -19,7 +19,7 @@ pub const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 /// connections' buffers get as much again.
 pub const HELD_BYTES_MAX: usize = 256 << 20;
 
-/// Each guardian's time that members may stake on requests. Accepted ones give theirs back, so
+/// Each guardian's time that members may reserve for requests. Accepted ones give theirs back, so
 /// the burst need cover only the requests that pile up during a leader's death.
 pub const REQUESTS_BUDGET: Size =
     Size { per_second: Duration::from_millis(250), burst: Duration::from_secs(2) };
@@ -53,7 +53,7 @@ pub const BACKLOG_GROWTH_PER_SECOND: f64 = 1.25;
 pub const SCREEN_UP_FOR: Duration = Duration::from_mins(10);
 
 /// What members may lose of each second on the screen's cores. A forgery in a batch can take twice
-/// its stake to find.
+/// its reservation to find.
 pub const SCREEN_TIME_PER_CORE: Duration = Duration::from_millis(500);
 
 /// The screen verifies a batch this often at most, since each needs pairings of its own,

@@ -14,8 +14,8 @@ use std::{
 use harbormint_client::{Answer, Error, Runtime};
 use harbormint_protocol::{Request, price};
 use harbormint_transport::{
-    Guest, Room,
-    fair::{Allowance, Budget, Payment, Rewarded, Size, Stake},
+    Holder, Quota,
+    fair::{Allowance, Budget, Payment, Reservation, Rewarded, Size},
 };
 use tokio::time::timeout;
 
@@ -31,7 +31,7 @@ pub struct Budgets {
     screen: Budget,
     requests: Budget,
     /// For each [`Kind`], with the room for those that stay unanswered.
-    questions: [(Budget, Room); 3],
+    questions: [(Budget, Quota); 3],
 }
 
 /// The kinds of question. They bring nothing new to the ledger, and none holds up another.
@@ -53,7 +53,7 @@ pub struct Payer {
     screen: Allowance,
     /// Apart, so that a flood of one kind holds up no other.
     requests: Allowance,
-    questions: [(Allowance, Room); 3],
+    questions: [(Allowance, Quota); 3],
 }
 
 impl Budgets {
@@ -64,7 +64,7 @@ impl Budgets {
             requests: Budget::start(context.child("requests"), REQUESTS_BUDGET),
             questions: ["collects", "deposits", "questions"].map(|name| {
                 let budget = Budget::start(context.child(name), QUESTIONS_BUDGET);
-                (budget, Room::new(QUESTIONS_WAITING_MAX))
+                (budget, Quota::new(QUESTIONS_WAITING_MAX))
             }),
         }
     }
@@ -94,59 +94,60 @@ impl Payer {
             return answer;
         }
         drop(payment);
-        let guest = Guest::new(self.address);
-        let _place = unanswered.take(&guest, 1);
+        let holder = Holder::new(self.address);
+        let _permit = unanswered.take(&holder, 1);
         tokio::select! {
             answer = question => answer,
-            () = guest.evicted() => Err(BUSY),
+            () = holder.evicted() => Err(BUSY),
         }
     }
 
-    /// Stakes what it takes to find that `request` is forged, and has it verified.
+    /// Reserves what it takes to find that `request` is forged, and has it verified.
     ///
-    /// Returns the part that a sound request takes too, which stays at stake until it is
+    /// Returns the part that a sound request takes too, which stays reserved until it is
     /// [accepted](Self::submit). Otherwise an old one could fill the screen's cores for nothing.
     pub async fn screen(
         &self,
         request: &Request,
         verify: impl Future<Output = Result<(), Error>>,
-    ) -> Result<Stake, Error> {
-        let payment = pay(&self.screen, price::stake(request)).await?;
+    ) -> Result<Reservation, Error> {
+        let payment = pay(&self.screen, price::reservation(request)).await?;
         verify.await?;
-        let mut stake = payment.into_stake();
-        let verifying = stake.split_off(price::reward(request));
-        stake.refund();
+        let mut reservation = payment.into_reservation();
+        let verifying = reservation.split_off(price::reward(request));
+        reservation.refund();
         Ok(verifying)
     }
 
-    /// Stakes what `request` would cost if it came to nothing, and has it submitted.
+    /// Reserves what `request` would cost if it came to nothing, and has it submitted.
     ///
-    /// A member that hangs up forfeits its stake, since a forger would not wait for the verdict.
+    /// A member that hangs up forfeits its reservation, since a forger would not wait for the verdict.
     pub async fn submit(
         &self,
         request: &Request,
         guardians: usize,
         rewarded: &Rewarded,
-        screened: Option<Stake>,
+        screened: Option<Reservation>,
         submit: impl Future<Output = Result<Answer, Error>>,
     ) -> Result<Answer, Error> {
-        let stake = pay(&self.requests, at_worst(request, guardians)).await?.into_stake();
+        let reservation =
+            pay(&self.requests, at_worst(request, guardians)).await?.into_reservation();
         let answer = submit.await;
         match &answer {
             Ok(Answer::Issued(issued)) if rewarded.is_first(issued.receipt.fact.position.0) => {
-                screened.into_iter().chain([stake]).for_each(Stake::refund);
+                screened.into_iter().chain([reservation]).for_each(Reservation::refund);
                 let reward = price::reward(request);
                 [&self.http, &self.screen, &self.requests]
                     .into_iter()
                     .chain(self.questions.iter().map(|(allowance, _)| allowance))
                     .for_each(|it| it.earn(reward));
                 // Earnings are a connection's, and a proxy keeps opening new ones.
-                self.http.add_merit();
+                self.http.add_weight();
             }
             // The member is not to blame for these.
             Err(
                 Error::Busy { .. } | Error::PayoutsBacklogged | Error::Paused | Error::Unknown(_),
-            ) => stake.refund(),
+            ) => reservation.refund(),
             Ok(_) | Err(Error::Rejected(_)) => {}
         }
         answer
@@ -158,7 +159,7 @@ impl Payer {
 /// It is a forgery, which one of them must find in a shared batch. Or it is old, and each reads a
 /// page for every key and may sign it again.
 fn at_worst(request: &Request, guardians: usize) -> Duration {
-    let forged = (price::stake(request) + price::SEARCH) / guardians as u32;
+    let forged = (price::reservation(request) + price::SEARCH) / guardians as u32;
     let pages = price::PAGE * (request.inputs.notes().len() as u32 + 1);
     forged.max(pages + price::shares(&request.terms))
 }

@@ -25,7 +25,7 @@ use crate::limits::{RECEIPT_READ_WAIT_MAX, RECEIPT_RETRY_GAP, RECEIPT_SAVE_GAP};
 pub async fn check(file: &Path) -> io::Result<()> {
     let path = file.to_owned();
     let tried =
-        timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || in_turn(|| try_place(&path)))).await;
+        timeout(RECEIPT_READ_WAIT_MAX, spawn_blocking(move || in_turn(|| try_permit(&path)))).await;
     let Ok(Ok(Err(error))) = tried else { return Ok(()) };
     if !is_lasting(&error) {
         return Ok(());
@@ -104,7 +104,7 @@ fn is_lasting(error: &io::Error) -> bool {
 }
 
 /// Leaves the file's contents as they are. Only replacing it shows that it can be replaced.
-fn try_place(file: &Path) -> io::Result<()> {
+fn try_permit(file: &Path) -> io::Result<()> {
     use ErrorKind::{IsADirectory, NotFound, PermissionDenied};
     let file = &std::path::absolute(file)?;
     create_draft(file)?;
@@ -161,10 +161,10 @@ mod tests {
         let file = folder.path().join("receipt");
         fs::write(&file, "proof").unwrap();
         std::os::unix::fs::symlink(&file, folder.path().join("receipt.new")).unwrap();
-        try_place(&file).unwrap();
+        try_permit(&file).unwrap();
         std::thread::scope(|scope| {
             for _ in 0..4 {
-                scope.spawn(|| (0..20).for_each(|_| try_place(&file).unwrap()));
+                scope.spawn(|| (0..20).for_each(|_| try_permit(&file).unwrap()));
             }
         });
         assert_eq!(fs::read(&file).unwrap(), b"proof");
@@ -177,7 +177,7 @@ mod tests {
         let (draft, _) = create_draft(&file).unwrap();
         let others = folder.path().join("receipt.new-gateway-number-2");
         fs::write(&others, "proof").unwrap();
-        try_place(&file).unwrap();
+        try_permit(&file).unwrap();
         assert!(!draft.exists());
         assert!(others.exists());
     }
@@ -189,7 +189,7 @@ mod tests {
         let file = folder.path().join("receipt");
         assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
         std::thread::scope(|scope| {
-            scope.spawn(|| in_turn(|| try_place(&file)).unwrap());
+            scope.spawn(|| in_turn(|| try_permit(&file)).unwrap());
             let mut pipe = File::options().write(true).open(&file).unwrap();
             scope.spawn(|| in_turn(|| replace(&file, b"new")).unwrap());
             std::thread::sleep(std::time::Duration::from_millis(500));
@@ -199,7 +199,7 @@ mod tests {
     }
 
     #[test]
-    fn no_error_of_a_full_or_failing_disk_is_a_wrong_place() {
+    fn no_error_of_a_full_or_failing_disk_is_a_wrong_permit() {
         // EIO, ENOSPC, EBADMSG, ETIMEDOUT, ESTALE, EUCLEAN and EDQUOT.
         for number in [5, 28, 74, 110, 116, 117, 122] {
             assert!(!is_lasting(&io::Error::from_raw_os_error(number)), "{number}");

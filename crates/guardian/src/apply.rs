@@ -134,7 +134,7 @@ fn announce<E: Runtime>(
                 let reward = accepted.verified().map(|it| price::reward(it.request()));
                 let watchers = watch.accepted(reward.unwrap_or_default());
                 if let Some(first) = watchers.first() {
-                    guardian.give_merit(first, accepted.acceptance());
+                    guardian.give_weight(first, accepted.acceptance());
                     awaited.push(Awaited::new(accepted, watchers, drafts));
                 }
             }

@@ -23,7 +23,7 @@ use crate::{
     metrics::Metrics,
     payouts::PayoutRoom,
     pin::{self, claims::Claim},
-    serve::{admit::Staked, reply::Outbox, sign::Signer, watches::Watches},
+    serve::{admit::Reserved, reply::Outbox, sign::Signer, watches::Watches},
     spread::Admitted,
     state::State,
 };
@@ -37,7 +37,7 @@ pub(crate) struct Guardian<E: Runtime> {
     /// Only the task in `follow.rs` writes to it.
     pub state: WriterFirst<State<E>>,
     pub watches: Arc<Mutex<Watches>>,
-    /// The positions of the accepted requests whose merit a session has had.
+    /// The positions of the accepted requests whose weight a session has had.
     pub rewarded: Rewarded,
     pub lag: Lag,
     pub lost_history: LostHistory,
@@ -46,7 +46,7 @@ pub(crate) struct Guardian<E: Runtime> {
     pub signer: Arc<Signer<E>>,
     /// Calls to the reserve on behalf of clients, each of which takes a connection.
     pub reserve_calls: Semaphore,
-    pub shared_batches: mpsc::Sender<Staked>,
+    pub shared_batches: mpsc::Sender<Reserved>,
     pub lane: mpsc::Sender<Admitted>,
     pub unapplied_bytes: Arc<AtomicUsize>,
     pub payout_room: PayoutRoom,
@@ -59,10 +59,10 @@ pub(crate) struct Guardian<E: Runtime> {
 }
 
 impl<E: Runtime> Guardian<E> {
-    /// Counts an accepted request to the merit of the first session that shows that it knows of it.
-    pub fn give_merit(&self, session: &Outbox, acceptance: Acceptance) {
+    /// Counts an accepted request to the weight of the first session that shows that it knows of it.
+    pub fn give_weight(&self, session: &Outbox, acceptance: Acceptance) {
         if self.rewarded.is_first(acceptance.position.0) {
-            session.resources().add_merit();
+            session.resources().add_weight();
         }
     }
 

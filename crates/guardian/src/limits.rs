@@ -142,8 +142,8 @@ pub const POOL_WAIT_MAX: Duration = Duration::from_millis(200);
 pub const UNAPPLIED_BYTES_MAX: usize = 4 << 20;
 /// What a client is told when it is turned away.
 pub const RETRY_AFTER_MS: u32 = 100;
-/// A session's own batch takes requests until their stakes come to this. All may be forged.
-pub const OWN_BATCH_STAKE_TARGET: Duration = Duration::from_millis(16);
+/// A session's own batch takes requests until their reservations come to this. All may be forged.
+pub const OWN_BATCH_RESERVATION_TARGET: Duration = Duration::from_millis(16);
 /// Requests of all sessions that wait for a shared batch.
 pub const SHARED_QUEUE_REQUESTS_MAX: usize = 2048;
 

@@ -28,11 +28,11 @@ pub const PROOF: Duration = Duration::from_millis(5);
 /// Asking the reserve about a deposit.
 pub const DEPOSIT: Duration = Duration::from_millis(2);
 
-/// What a request costs if it is not accepted in the end, and so what is staked on it.
+/// What a request costs if it is not accepted in the end, and so what is reserved for it.
 ///
 /// A forgery takes pairings of its own. A sound request that loses has been spread, verified and
 /// signed ahead by the other guardians too. The two come to about the same.
-pub fn stake(request: &Request) -> Duration {
+pub fn reservation(request: &Request) -> Duration {
     BATCH + Duration::from_micros(50) * notes(request)
 }
 

@@ -1,7 +1,7 @@
 //! Encrypted, authenticated connections: a client's [`session`] with one guardian, and the network
 //! among the guardians themselves, who are each other's [`peers`].
 //! The [`policer`] bounds what each of those may cost.
-//! The [`http`] server, its [`tls`] and the bounds on what strangers may hold ([`Room`]) and have
+//! The [`http`] server, its [`tls`] and the bounds on what strangers may hold ([`Quota`]) and have
 //! done ([`fair`]) are here too.
 //!
 //! It carries bytes and must not know what they mean. Except for HTTP, clock, randomness and
@@ -26,7 +26,7 @@ pub mod version;
 pub use admission::{
     bucket::TokenBucket,
     fair, price,
-    room::{Guest, Place, Room},
+    quota::{Holder, Permit, Quota},
     source::Source,
 };
 pub use body::read_body;

@@ -76,7 +76,7 @@ pub const EARNINGS_LIFE: Duration = Duration::from_secs(5);
 
 /// A budget halves all sources' counts of useful work when they add up to this. At 15,000 requests a
 /// second that is every 9 s.
-pub const MERITS_MAX: u64 = 1 << 18;
+pub const WEIGHTS_MAX: u64 = 1 << 18;
 
 /// How far out of order useful work may be shown, and still be rewarded.
 pub const REWARDS_REMEMBERED: usize = 1 << 18;
@@ -88,7 +88,7 @@ pub const RUNNING_PARTS: u32 = 10;
 /// behind all of it at each of its dozen steps.
 pub const HTTP_RUNNING_PARTS: u32 = 500;
 
-/// A room is overfull while evicted guests still hold over one part in this many of it.
+/// A quota is overfull while evicted holders still hold over one part in this many of it.
 pub const LEAVING_PARTS: usize = 8;
 
 /// One part in this many of a room may be excused for useful work,

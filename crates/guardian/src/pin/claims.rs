@@ -7,7 +7,7 @@ use std::{convert::Infallible, pin::pin, sync::Arc};
 use futures::{StreamExt, stream};
 use harbormint_protocol::{Finding, RequestId, Topic, TransferId};
 use harbormint_reserve::{Reserve, Subject};
-use harbormint_transport::fair::Stake;
+use harbormint_transport::fair::Reservation;
 use tokio::sync::mpsc;
 
 use crate::{
@@ -21,7 +21,7 @@ pub(crate) struct Claim {
     pub id: RequestId,
     pub entry: Admitted,
     pub outbox: Outbox,
-    pub stake: Stake,
+    pub reservation: Reservation,
 }
 
 pub(crate) async fn run<E: Runtime>(
@@ -38,12 +38,12 @@ pub(crate) async fn run<E: Runtime>(
     };
     let claims = stream::poll_fn(|cx| claims.poll_recv(cx));
     let mut claims = pin!(claims.map(look_up).buffer_unordered(RESERVE_CALLS_MAX));
-    while let Some((excerpt, Claim { id, entry, outbox, stake, .. })) = claims.next().await {
+    while let Some((excerpt, Claim { id, entry, outbox, reservation, .. })) = claims.next().await {
         let Some(excerpt) = excerpt else {
             outbox.put_off(Topic::Request(id), guardian.is_paused());
             continue;
         };
-        guardian.watches.lock().mark_admitted(id, stake, guardian.context.current());
+        guardian.watches.lock().mark_admitted(id, reservation, guardian.context.current());
         // Only this task orders such excerpts, so no other comes between the two.
         for entry in [excerpt, entry] {
             guardian.lane.send(entry).await.map_err(|_| Error::Stopped)?;

@@ -1,7 +1,7 @@
 //! Verifies the requests that clients hand to this guardian. Garbage stops here.
 //!
-//! Each request has a stake on it, which its session gets back if it is accepted. Batches pay for
-//! their pairings, so sessions that have earned enough share theirs, and stake also what a forgery
+//! Each request has a reservation on it, which its session gets back if it is accepted. Batches pay for
+//! their pairings, so sessions that have earned enough share theirs, and reserve also what a forgery
 //! would cost the others. Any other session is verified in small batches of its own.
 
 use std::{
@@ -13,7 +13,7 @@ use std::{
 use commonware_utils::sync::Mutex;
 use futures::StreamExt;
 use harbormint_protocol::{Entry, Inputs, Notice, Request, RequestId, Topic, price};
-use harbormint_transport::{Place, batches::batches, fair::Stake};
+use harbormint_transport::{Permit, batches::batches, fair::Reservation};
 use harbormint_worker::{Class, JOB_NOTES_TARGET, weigh};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -22,8 +22,9 @@ use crate::{
     Error, Runtime,
     guardian::Guardian,
     limits::{
-        ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX, OWN_BATCH_STAKE_TARGET,
-        POOL_WAIT_MAX, SHARED_GAP_MAX, UNAPPLIED_BYTES_MAX, VERIFY_GAP,
+        ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX,
+        OWN_BATCH_RESERVATION_TARGET, POOL_WAIT_MAX, SHARED_GAP_MAX, UNAPPLIED_BYTES_MAX,
+        VERIFY_GAP,
     },
     pin::claims::Claim,
     spread::Admitted,
@@ -42,11 +43,11 @@ pub(crate) struct Candidate {
     request: Arc<Request>,
     since: SystemTime,
     _bytes: OwnedSemaphorePermit,
-    _place: Place,
+    _permit: Permit,
 }
 
-/// A candidate whose stake is paid.
-pub(crate) struct Staked(Candidate, Stake);
+/// A candidate whose reservation is paid.
+pub(crate) struct Reserved(Candidate, Reservation);
 
 impl Queue {
     pub fn new(outbox: Outbox) -> (Self, mpsc::Receiver<Candidate>) {
@@ -66,20 +67,20 @@ impl Queue {
         if needs_reserve && guardian.is_paused() {
             return self.outbox.put_off(Topic::Request(id), true);
         }
-        let source = self.outbox.resources().guest.source();
+        let source = self.outbox.resources().holder.source();
         if request.terms.payout.is_some() && !guardian.payout_room.is_open_to(source) {
             return no_payout_room(guardian, &self.outbox, id);
         }
         let enqueue = || {
             let (len, resources) = (borsh::object_length(&request).ok()?, self.outbox.resources());
             let _bytes = self.bytes.clone().try_acquire_many_owned(len.try_into().ok()?).ok()?;
-            let (outbox, _place) = (self.outbox.clone(), resources.hold(len));
+            let (outbox, _permit) = (self.outbox.clone(), resources.hold(len));
             let candidate =
-                Candidate { outbox, id, request: request.clone(), since, _bytes, _place };
-            let shared = candidate.stake() + price::SEARCH;
+                Candidate { outbox, id, request: request.clone(), since, _bytes, _permit };
+            let shared = candidate.reservation() + price::SEARCH;
             match resources.requests.pay_leaving(shared, Duration::ZERO) {
-                Some(stake) => {
-                    let sent = guardian.shared_batches.try_send(Staked(candidate, stake));
+                Some(reservation) => {
+                    let sent = guardian.shared_batches.try_send(Reserved(candidate, reservation));
                     sent.map_err(|full| full.into_inner().1.refund()).ok()
                 }
                 None => self.candidates.try_send(candidate).ok(),
@@ -92,8 +93,8 @@ impl Queue {
 }
 
 impl Candidate {
-    fn stake(&self) -> Duration {
-        price::stake(&self.request)
+    fn reservation(&self) -> Duration {
+        price::reservation(&self.request)
     }
 
     fn is_late(&self, now: SystemTime) -> bool {
@@ -107,8 +108,8 @@ pub(crate) async fn run<E: Runtime>(
     Queue { outbox, .. }: &Queue,
     candidates: mpsc::Receiver<Candidate>,
 ) {
-    let target = || OWN_BATCH_STAKE_TARGET.as_micros() as usize;
-    let weigh = |candidate: &Candidate| candidate.stake().as_micros() as usize;
+    let target = || OWN_BATCH_RESERVATION_TARGET.as_micros() as usize;
+    let weigh = |candidate: &Candidate| candidate.reservation().as_micros() as usize;
     let each = async |mut batch: Vec<Candidate>| {
         let now = guardian.context.current();
         batch
@@ -118,13 +119,13 @@ pub(crate) async fn run<E: Runtime>(
             return;
         }
         // A batch keeps its turn however late that comes, or a crowd could keep a newcomer out.
-        let price = price::BATCH + batch.iter().map(Candidate::stake).sum::<Duration>();
+        let price = price::BATCH + batch.iter().map(Candidate::reservation).sum::<Duration>();
         let mut payment = outbox.resources().requests.pay(price).await;
-        let stake = |candidate: Candidate| {
-            let stake = payment.split_off(candidate.stake());
-            Staked(candidate, stake)
+        let reservation = |candidate: Candidate| {
+            let reservation = payment.split_off(candidate.reservation());
+            Reserved(candidate, reservation)
         };
-        verify(guardian, Class::Stranger, batch.into_iter().map(stake).collect()).await;
+        verify(guardian, Class::Stranger, batch.into_iter().map(reservation).collect()).await;
     };
     batches(&guardian.context, candidates, || VERIFY_GAP, target, weigh).for_each(each).await;
 }
@@ -135,16 +136,17 @@ pub(crate) async fn run<E: Runtime>(
 /// each of those steps has a fixed cost. So when cores are short, batches come further apart.
 pub(crate) async fn run_shared<E: Runtime>(
     guardian: Arc<Guardian<E>>,
-    staked: mpsc::Receiver<Staked>,
+    reserved: mpsc::Receiver<Reserved>,
 ) -> Result<Infallible, Error> {
-    let weigh = |Staked(candidate, _): &Staked| weigh(&Entry::Request(candidate.request.clone()));
+    let weigh =
+        |Reserved(candidate, _): &Reserved| weigh(&Entry::Request(candidate.request.clone()));
     let (clock, last_took) = (&guardian.context, Mutex::new(Duration::ZERO));
     let gap = || (*last_took.lock() * 2).clamp(VERIFY_GAP, SHARED_GAP_MAX);
-    let batches = batches(clock, staked, gap, || JOB_NOTES_TARGET, weigh);
-    let each = |mut batch: Vec<Staked>| async {
+    let batches = batches(clock, reserved, gap, || JOB_NOTES_TARGET, weigh);
+    let each = |mut batch: Vec<Reserved>| async {
         let since = clock.current();
-        for Staked(late, stake) in batch.extract_if(.., |it| it.0.is_late(since)) {
-            stake.refund();
+        for Reserved(late, reservation) in batch.extract_if(.., |it| it.0.is_late(since)) {
+            reservation.refund();
             turn_away(&guardian, &late.outbox, late.id);
         }
         guardian.metrics.count("shared", batch.len());
@@ -155,14 +157,15 @@ pub(crate) async fn run_shared<E: Runtime>(
     Err(Error::Stopped)
 }
 
-/// Puts the sound requests in our lane. A forgery forfeits its stake.
-async fn verify<E: Runtime>(guardian: &Guardian<E>, class: Class, batch: Vec<Staked>) {
+/// Puts the sound requests in our lane. A forgery forfeits its reservation.
+async fn verify<E: Runtime>(guardian: &Guardian<E>, class: Class, batch: Vec<Reserved>) {
     let now = guardian.context.current();
-    let requests = batch.iter().map(|staked| Entry::Request(staked.0.request.clone())).collect();
+    let requests =
+        batch.iter().map(|reserved| Entry::Request(reserved.0.request.clone())).collect();
     let verdicts = guardian.signer.verify(class, requests).await;
 
     guardian.metrics.count("rejected", verdicts.iter().filter(|verdict| verdict.is_err()).count());
-    for (Staked(candidate, mut paid), verdict) in batch.into_iter().zip(verdicts) {
+    for (Reserved(candidate, mut paid), verdict) in batch.into_iter().zip(verdicts) {
         let Candidate { id, outbox, .. } = &candidate;
         let verified = match verdict {
             Ok(verified) => verified,
@@ -172,9 +175,9 @@ async fn verify<E: Runtime>(guardian: &Guardian<E>, class: Class, batch: Vec<Sta
                 continue;
             }
         };
-        let stake = paid.split_off(candidate.stake());
+        let reservation = paid.split_off(candidate.reservation());
         paid.refund();
-        let source = outbox.resources().guest.source();
+        let source = outbox.resources().holder.source();
         let Some(entry) = Admitted::request(verified, &guardian.payout_room, source) else {
             no_payout_room(guardian, outbox, *id);
             continue;
@@ -183,10 +186,10 @@ async fn verify<E: Runtime>(guardian: &Guardian<E>, class: Class, batch: Vec<Sta
             && guardian.monitor.read(|status| status.pin.generation.is_some())
         {
             let transfer = deposit.fact.transfer;
-            let claim = Claim { transfer, id: *id, entry, outbox: outbox.clone(), stake };
+            let claim = Claim { transfer, id: *id, entry, outbox: outbox.clone(), reservation };
             guardian.claims.try_send(claim).unwrap_or_else(|_| turn_away(guardian, outbox, *id));
         } else if guardian.lane.try_send(entry).is_ok() {
-            guardian.watches.lock().mark_admitted(*id, stake, now);
+            guardian.watches.lock().mark_admitted(*id, reservation, now);
         } else {
             turn_away(guardian, outbox, *id);
         }

@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, stream};
 use harbormint_ledger::Accepted;
 use harbormint_protocol::{Output, TransferId, price};
-use harbormint_transport::Place;
+use harbormint_transport::Permit;
 use tokio::sync::mpsc;
 
 use super::{
@@ -38,12 +38,12 @@ pub(crate) type Asked = (TransferId, SystemTime);
 
 /// One session's work of one kind, waiting to be done.
 pub(crate) struct Queue<T> {
-    items: mpsc::Sender<(T, Place)>,
+    items: mpsc::Sender<(T, Permit)>,
     resources: Arc<Resources>,
 }
 
 /// The other end of a [`Queue`].
-pub(crate) struct Queued<T>(mpsc::Receiver<(T, Place)>);
+pub(crate) struct Queued<T>(mpsc::Receiver<(T, Permit)>);
 
 impl<T> Queue<T> {
     pub fn new(resources: Arc<Resources>) -> (Self, Queued<T>) {
@@ -87,7 +87,7 @@ impl<T> Queued<T> {
         outbox: &Outbox,
         work: impl Fn(T) -> F,
     ) {
-        let each = async |(item, place): (T, Place)| {
+        let each = async |(item, place): (T, Permit)| {
             outbox.resources().grow(&place, size_of::<F>());
             outbox.room().await;
             work(item).await;
@@ -138,10 +138,10 @@ mod tests {
 
     #[test]
     fn small_questions_that_wait_count_for_their_places_too() {
-        let resources = Resources::with_memory(CHORES_QUEUED_MAX * size_of::<(Asked, Place)>());
+        let resources = Resources::with_memory(CHORES_QUEUED_MAX * size_of::<(Asked, Permit)>());
         let (queue, _queued) = Queue::<Asked>::new(resources.clone());
         while queue.offer(ASKED) {}
-        assert!(resources.guest.evicted().now_or_never().is_some());
+        assert!(resources.holder.evicted().now_or_never().is_some());
     }
 
     #[test]
@@ -150,13 +150,13 @@ mod tests {
         let resources = Resources::with_memory(BYTES);
         let (queue, queued) = Queue::<Asked>::new(resources.clone());
         let (outbox, _replies) = Outbox::new(resources.clone());
-        assert!(queue.offer(ASKED) && resources.guest.evicted().now_or_never().is_none());
+        assert!(queue.offer(ASKED) && resources.holder.evicted().now_or_never().is_none());
         let work = async |_| {
             let state = [0_u8; BYTES];
             pending::<()>().await;
             black_box(state);
         };
         queued.for_each(&outbox, work).now_or_never();
-        assert!(resources.guest.evicted().now_or_never().is_some());
+        assert!(resources.holder.evicted().now_or_never().is_some());
     }
 }

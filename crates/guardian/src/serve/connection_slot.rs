@@ -9,15 +9,15 @@
 
 use std::sync::Arc;
 
-use harbormint_transport::{Guest, Place, Room};
+use harbormint_transport::{Holder, Permit, Quota};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::limits::SEATS_KEPT_PARTS;
 
 /// All of a guardian's seats. Clones share them.
 #[derive(Clone)]
-pub(crate) struct Seats {
-    contested: Room,
+pub(crate) struct ConnectionSlots {
+    contested: Quota,
     kept: Arc<Semaphore>,
 }
 
@@ -32,26 +32,26 @@ pub(crate) enum Stage {
 }
 
 pub(crate) struct ConnectionSlot {
-    seats: Seats,
-    guest: Guest,
+    seats: ConnectionSlots,
+    holder: Holder,
     held: Held,
 }
 
 enum Held {
     Nothing,
-    Contested(Stage, Place),
+    Contested(Stage, Permit),
     Kept { _permit: OwnedSemaphorePermit },
 }
 
-impl Seats {
+impl ConnectionSlots {
     pub fn new(count: usize) -> Self {
         let kept = count / SEATS_KEPT_PARTS;
-        Self { contested: Room::new(count - kept), kept: Arc::new(Semaphore::new(kept)) }
+        Self { contested: Quota::new(count - kept), kept: Arc::new(Semaphore::new(kept)) }
     }
 
     /// A slot for a new connection, at the cost of another's if need be.
-    pub fn take(&self, guest: Guest) -> ConnectionSlot {
-        let mut slot = ConnectionSlot { seats: self.clone(), guest, held: Held::Nothing };
+    pub fn take(&self, holder: Holder) -> ConnectionSlot {
+        let mut slot = ConnectionSlot { seats: self.clone(), holder, held: Held::Nothing };
         slot.advance(Stage::Silent);
         slot
     }
@@ -61,7 +61,7 @@ impl ConnectionSlot {
     /// Gives the old place up first, so that nobody has to make way.
     pub fn advance(&mut self, stage: Stage) {
         self.held = Held::Nothing;
-        let place = self.seats.contested.take(&self.guest.of_kind(stage as u8), 1);
+        let place = self.seats.contested.take(&self.holder.of_kind(stage as u8), 1);
         self.held = Held::Contested(stage, place);
     }
 

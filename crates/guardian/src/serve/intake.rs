@@ -131,7 +131,7 @@ fn respond<E: Runtime>(
     let id = keyed.id;
     // A session that lags behind the ledger earns nothing. In a crowd it would never catch up.
     if let Some(acceptance) = ledger.0.acceptance(id, &keyed.tag) {
-        guardian.give_merit(outbox, acceptance);
+        guardian.give_weight(outbox, acceptance);
     }
     let accepted = match decide(guardian.federation.id(), ledger, keyed) {
         Answer::Wait => return None,

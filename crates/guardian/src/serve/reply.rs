@@ -13,7 +13,7 @@ use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
     Notice, Reply, RequestId, Statement, Topic, encode, limits::BULLETIN_STATEMENTS_MAX,
 };
-use harbormint_transport::{Place, price, session::Sender};
+use harbormint_transport::{Permit, price, session::Sender};
 use tokio::sync::Notify;
 
 use super::resources::Resources;
@@ -53,7 +53,7 @@ struct Queue {
     /// What the statements take in memory besides.
     overhead: usize,
     /// Counts both until they are written.
-    place: Option<Place>,
+    place: Option<Permit>,
 }
 
 const NOTICE_BYTES: usize = size_of::<Notice>();
@@ -267,7 +267,7 @@ mod tests {
         let (outbox, _replies) = Outbox::new(resources.clone());
         let reading = Reading { nonce: Nonce([0; 32]), position: Position(0), items };
         outbox.state(vec![Statement::Found(reading)]);
-        assert!(resources.guest.evicted().now_or_never().is_some());
+        assert!(resources.holder.evicted().now_or_never().is_some());
     }
 
     #[test]

@@ -18,7 +18,7 @@ use std::{
 use commonware_runtime::{Error, IoBufs, Stream};
 use harbormint_crypto::ed25519::PublicKey;
 use harbormint_transport::{
-    Guest, Place, Room,
+    Holder, Permit, Quota,
     fair::{Allowance, Budget, Credit, Size},
     price,
 };
@@ -38,7 +38,7 @@ pub(crate) struct Commons {
     /// Apart, because calls to a reserve that is down take long to end.
     reserve: Budget,
     /// For the sessions that are not established, and for those that are.
-    memory: [Room; 2],
+    memory: [Quota; 2],
     listed: Arc<Listed>,
 }
 
@@ -56,8 +56,8 @@ pub(crate) struct Resources {
     pub answers: Allowance,
     /// Asking the reserve.
     pub deposits: Allowance,
-    pub guest: Guest,
-    memory: [Room; 2],
+    pub holder: Holder,
+    memory: [Quota; 2],
     listed: Arc<Listed>,
     has_earned: AtomicBool,
     first_earning: Notify,
@@ -67,7 +67,7 @@ pub(crate) struct Resources {
 pub(crate) struct Metered<I> {
     stream: I,
     resources: Arc<Resources>,
-    frame: Option<Place>,
+    frame: Option<Permit>,
 }
 
 impl Commons {
@@ -82,7 +82,7 @@ impl Commons {
             listed: Arc::new(gateways.iter().map(|key| (*key, credit())).collect()),
             time,
             reserve,
-            memory: [(); 2].map(|()| Room::new(SESSION_BYTES_MAX)),
+            memory: [(); 2].map(|()| Quota::new(SESSION_BYTES_MAX)),
         }
     }
 
@@ -94,7 +94,7 @@ impl Commons {
             requests,
             answers,
             deposits,
-            guest: Guest::new(address),
+            holder: Holder::new(address),
             memory,
             listed: self.listed.clone(),
             has_earned: AtomicBool::new(false),
@@ -134,19 +134,19 @@ impl Resources {
         self.has_earned.load(Relaxed)
     }
 
-    /// Counts an accepted request to the merit of the session's source, in each of the two budgets.
-    pub fn add_merit(&self) {
-        self.frames.add_merit();
-        self.deposits.add_merit();
+    /// Counts an accepted request to the weight of the session's source, in each of the two budgets.
+    pub fn add_weight(&self) {
+        self.frames.add_weight();
+        self.deposits.add_weight();
     }
 
     /// Counts memory. Strangers who fill theirs throw out no session that is established.
-    pub fn hold(&self, bytes: usize) -> Place {
+    pub fn hold(&self, bytes: usize) -> Permit {
         let [others, established] = &self.memory;
         if self.frames.balance() >= ESTABLISHED_BALANCE_MIN {
-            return established.take(&self.guest, PLACE_BYTES + bytes);
+            return established.take(&self.holder, PLACE_BYTES + bytes);
         }
-        let place = others.take(&self.guest, 0);
+        let place = others.take(&self.holder, 0);
         self.grow(&place, PLACE_BYTES + bytes);
         place
     }
@@ -155,7 +155,7 @@ impl Resources {
     ///
     /// A gateway that is not established holds more than each of a crowd's many addresses. So a
     /// session that has ever earned is excused, or it would be the first to make way.
-    pub fn grow(&self, place: &Place, bytes: usize) {
+    pub fn grow(&self, place: &Permit, bytes: usize) {
         if !self.has_earned() || self.frames.balance() >= ESTABLISHED_BALANCE_MIN {
             place.grow(bytes);
         } else {
@@ -175,7 +175,7 @@ impl Resources {
     #[cfg(test)]
     pub fn with_memory(bytes: usize) -> Arc<Self> {
         let size = Size { per_second: Duration::from_secs(1), burst: Duration::from_secs(1) };
-        let (budget, memory) = (Budget::new(size, || Duration::ZERO), Room::new(bytes));
+        let (budget, memory) = (Budget::new(size, || Duration::ZERO), Quota::new(bytes));
         let memory = [memory.clone(), memory];
         Commons { time: budget.clone(), reserve: budget, memory, listed: Arc::default() }
             .enter([10, 0, 0, 1].into())

@@ -16,7 +16,7 @@ use harbormint_protocol::{
 };
 use harbormint_reserve::Reserve;
 use harbormint_transport::{
-    Place, price as wire,
+    Permit, price as wire,
     session::{Call, Receiver},
 };
 use tokio::sync::{mpsc, watch};
@@ -24,7 +24,7 @@ use tokio::sync::{mpsc, watch};
 use super::{
     admit,
     chores::{self, Chore},
-    connection_slot::{ConnectionSlot, Seats, Stage},
+    connection_slot::{ConnectionSlot, ConnectionSlots, Stage},
     deposits,
     intake::{self, Question},
     read::{self, Read},
@@ -50,7 +50,7 @@ pub(crate) struct Session {
 }
 
 /// A query that is paid for, and the memory that is counted for its frame.
-type Received = (Query, Arc<Place>);
+type Received = (Query, Arc<Permit>);
 
 /// A session's task, which can move from one runtime to the other.
 struct Task {
@@ -72,7 +72,7 @@ pub(crate) async fn listen<E: Runtime>(
     sessions_max: usize,
     mut live: watch::Receiver<bool>,
 ) -> Result<Infallible, Error> {
-    let (mut sessions, seats) = (FuturesUnordered::new(), Seats::new(sessions_max));
+    let (mut sessions, seats) = (FuturesUnordered::new(), ConnectionSlots::new(sessions_max));
     let sockets_max = sessions_max + SESSIONS_CLOSING_MAX;
     loop {
         // Callers wait while too many are closing. To hang up would hit whoever came next.
@@ -92,7 +92,7 @@ pub(crate) async fn listen<E: Runtime>(
             accepted = accept => match accepted {
                 Ok((address, sink, stream)) if *live.borrow() => {
                     let resources = commons.enter(address.ip());
-                    let slot = seats.take(resources.guest.clone());
+                    let slot = seats.take(resources.holder.clone());
                     let work = serve(
                         context.child("handshake"),
                         guardian.clone(),
@@ -137,7 +137,7 @@ impl Task {
                 }
             };
             select! {
-                () = self.resources.guest.evicted() => return None,
+                () = self.resources.holder.evicted() => return None,
                 () = &mut self.work => return None,
                 () = standing_changes => {},
             }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use harbormint_protocol::{RequestId, Topic, limits::WATCH_LIFE_MS};
-use harbormint_transport::fair::Stake;
+use harbormint_transport::fair::Reservation;
 
 use super::reply::Outbox;
 use crate::limits::{WATCHERS_MAX, WATCHES_MAX};
@@ -23,8 +23,8 @@ pub(crate) struct Watches {
 pub(crate) struct Watch {
     /// In the order of their coming.
     watchers: Vec<Outbox>,
-    /// When a sound copy last went into this guardian's lane, and what is staked on it.
-    admitted: Option<Box<(SystemTime, Stake)>>,
+    /// When a sound copy last went into this guardian's lane, and what is reserved for it.
+    admitted: Option<Box<(SystemTime, Reservation)>>,
 }
 
 /// A generation that has been forgotten. Dropping it takes long, so keep it until the lock is free.
@@ -88,9 +88,9 @@ impl Watches {
         self.get(id).and_then(|watch| watch.admitted.as_ref()).is_some_and(|it| now < it.0 + LIFE)
     }
 
-    pub fn mark_admitted(&mut self, id: RequestId, stake: Stake, now: SystemTime) {
+    pub fn mark_admitted(&mut self, id: RequestId, reservation: Reservation, now: SystemTime) {
         if let Some(watch) = self.get(id) {
-            watch.admitted = Some(Box::new((now, stake)));
+            watch.admitted = Some(Box::new((now, reservation)));
         }
     }
 
@@ -100,7 +100,7 @@ impl Watches {
 }
 
 impl Watch {
-    /// Whom to tell of an acceptance. The stake goes back, and the first watcher gets `reward`:
+    /// Whom to tell of an acceptance. The reservation goes back, and the first watcher gets `reward`:
     /// whoever brought the request knew its id before anybody else.
     pub fn accepted(self, reward: Duration) -> Vec<Outbox> {
         if let Some(admitted) = self.admitted {
@@ -112,7 +112,7 @@ impl Watch {
         self.watchers
     }
 
-    /// Whom to tell of a refusal. The stake is forfeit.
+    /// Whom to tell of a refusal. The reservation is forfeit.
     pub fn refused(self) -> Vec<Outbox> {
         self.watchers
     }
@@ -183,17 +183,17 @@ mod tests {
 
     #[test]
     fn only_an_acceptance_returns_the_stake_and_only_the_first_watcher_earns() {
-        let (stake, reward) = (Duration::from_millis(7), Duration::from_millis(1));
+        let (reservation, reward) = (Duration::from_millis(7), Duration::from_millis(1));
         let sessions = [(); 2].map(|()| Outbox::new(Resources::plenty()));
         let balances = || sessions.each_ref().map(|(it, _)| it.resources().requests.balance());
         let (mut watches, id) = (Watches::new(START), RequestId([1; 32]));
         let mut watch = || {
             [0, 1, 0].into_iter().for_each(|number| watches.add(id, &sessions[number].0));
             let requests = &sessions[1].0.resources().requests;
-            requests.earn(stake);
+            requests.earn(reservation);
             watches.mark_admitted(
                 id,
-                requests.pay_leaving(stake, Duration::ZERO).expect("earned"),
+                requests.pay_leaving(reservation, Duration::ZERO).expect("earned"),
                 START,
             );
             watches.take(id)
@@ -201,6 +201,6 @@ mod tests {
         watch().refused();
         assert_eq!(balances(), [Duration::ZERO; 2]);
         watch().accepted(reward);
-        assert_eq!(balances(), [reward, stake]);
+        assert_eq!(balances(), [reward, reservation]);
     }
 }

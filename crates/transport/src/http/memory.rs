@@ -10,7 +10,7 @@ use axum::http::request::Parts;
 use commonware_utils::sync::Mutex;
 
 use crate::{
-    Guest, Place, Room,
+    Holder, Permit, Quota,
     limits::{
         CALL_BYTES, HTTP1_BYTES, HTTP2_BYTES, MODEST_BYTES, PIECE_BYTES, WEAR_BYTES_MAX,
         WEAR_BYTES_PER_CALL,
@@ -19,42 +19,42 @@ use crate::{
 
 /// One server's memory. Clones share it.
 #[derive(Clone)]
-pub(crate) struct Rooms {
-    calls: Room,
+pub(crate) struct Quotas {
+    calls: Quota,
     /// Apart, so that a flood of calls does not turn out a connection that has made none yet.
-    buffers: Room,
+    buffers: Quota,
 }
 
 /// One connection's part.
 pub(crate) struct Memory {
-    pub guest: Guest,
-    rooms: Rooms,
+    pub holder: Holder,
+    quotas: Quotas,
     /// Renewed by each call.
-    buffers: Mutex<Option<Place>>,
+    buffers: Mutex<Option<Permit>>,
     /// What they have grown by, likewise. It counts among the calls, where idle connections take
     /// nothing. Otherwise a crowd of those would turn out the busiest.
-    wear: Mutex<Option<Place>>,
+    wear: Mutex<Option<Permit>>,
     /// How much more they can grow.
     wear_left: AtomicUsize,
     is_http1: AtomicBool,
 }
 
-impl Rooms {
+impl Quotas {
     /// So many `bytes` for calls and answers, and as many for the connections' buffers.
     pub fn new(bytes: usize) -> Self {
-        Self { calls: Room::new(bytes), buffers: Room::with_modest(bytes, MODEST_BYTES) }
+        Self { calls: Quota::new(bytes), buffers: Quota::with_modest(bytes, MODEST_BYTES) }
     }
 
-    pub fn enter(&self, guest: Guest) -> Memory {
+    pub fn enter(&self, holder: Holder) -> Memory {
         let (buffers, wear, wear_left, is_http1) = Default::default();
-        Memory { guest, rooms: self.clone(), buffers, wear, wear_left, is_http1 }
+        Memory { holder, quotas: self.clone(), buffers, wear, wear_left, is_http1 }
     }
 }
 
 impl Memory {
-    /// Counts buffers that the connection has for as long as the place is kept.
-    pub fn buffer(&self, bytes: usize) -> Place {
-        self.rooms.buffers.take(&self.guest, bytes)
+    /// Counts buffers that the connection has for as long as the permit is kept.
+    pub fn buffer(&self, bytes: usize) -> Permit {
+        self.quotas.buffers.take(&self.holder, bytes)
     }
 
     /// Counts the buffers of a connection whose first bytes are `opening`, and so much `besides`.
@@ -62,7 +62,7 @@ impl Memory {
         let is_http2 = b"PRI * HTTP/2.0".starts_with(opening);
         let (bytes, wear) = if is_http2 { (HTTP2_BYTES, WEAR_BYTES_MAX) } else { (HTTP1_BYTES, 0) };
         *self.buffers.lock() = Some(self.buffer(bytes + besides));
-        *self.wear.lock() = is_http2.then(|| self.rooms.calls.take(&self.guest, 0));
+        *self.wear.lock() = is_http2.then(|| self.quotas.calls.take(&self.holder, 0));
         self.wear_left.store(wear, Relaxed);
         self.is_http1.store(!is_http2, Relaxed);
     }
@@ -76,34 +76,40 @@ impl Memory {
     pub fn wear(&self, bytes: usize) {
         let left = self.wear_left.update(Relaxed, Relaxed, |left| left.saturating_sub(bytes));
         if left > 0 {
-            self.wear.lock().iter().for_each(|place| place.grow(bytes.min(left)));
+            self.wear.lock().iter().for_each(|permit| permit.grow(bytes.min(left)));
         }
     }
 
-    /// Counts a call that has come with this `head`. It is `guest` that makes way for it.
+    /// Counts a call that has come with this `head`. It is `holder` that makes way for it.
     ///
-    /// The connection's own places become younger than the call's, so they are the last to go. They
+    /// The connection's own permits become younger than the call's, so they are the last to go. They
     /// are also excused as far as they may be, or strangers who each hold less would turn them out.
-    pub fn call(&self, guest: &Guest, head: &Parts, uri_bytes: usize, has_earnings: bool) -> Place {
+    pub fn call(
+        &self,
+        holder: &Holder,
+        head: &Parts,
+        uri_bytes: usize,
+        has_earnings: bool,
+    ) -> Permit {
         let headers = head
             .headers
             .iter()
             .map(|(name, value)| PIECE_BYTES + name.as_str().len() + value.len());
         let bytes = CALL_BYTES + head.method.as_str().len() + uri_bytes + headers.sum::<usize>();
-        let call = self.rooms.calls.take(guest, bytes);
+        let call = self.quotas.calls.take(holder, bytes);
         self.wear(WEAR_BYTES_PER_CALL);
         let (mut buffers, mut wear) = (self.buffers.lock(), self.wear.lock());
-        buffers.iter_mut().chain(&mut *wear).for_each(Place::renew);
-        wear.iter().for_each(Place::excuse_as_wear);
+        buffers.iter_mut().chain(&mut *wear).for_each(Permit::renew);
+        wear.iter().for_each(Permit::excuse_as_wear);
         if has_earnings {
-            buffers.iter().chain(&*wear).chain([&call]).for_each(Place::excuse);
+            buffers.iter().chain(&*wear).chain([&call]).for_each(Permit::excuse);
         }
         call
     }
 
     /// Counts an answer of this length.
-    pub fn hold(&self, bytes: usize, has_earnings: bool) -> Place {
-        let answer = self.rooms.calls.take(&self.guest, CALL_BYTES + bytes);
+    pub fn hold(&self, bytes: usize, has_earnings: bool) -> Permit {
+        let answer = self.quotas.calls.take(&self.holder, CALL_BYTES + bytes);
         if has_earnings {
             answer.excuse();
         }
@@ -111,11 +117,11 @@ impl Memory {
     }
 
     pub fn is_overfull(&self) -> bool {
-        self.rooms.calls.is_overfull() || self.rooms.buffers.is_overfull()
+        self.quotas.calls.is_overfull() || self.quotas.buffers.is_overfull()
     }
 
     pub async fn cleared(&self) {
-        self.rooms.calls.cleared().await;
-        self.rooms.buffers.cleared().await;
+        self.quotas.calls.cleared().await;
+        self.quotas.buffers.cleared().await;
     }
 }

@@ -51,13 +51,13 @@ use tokio::{
 use tracing::{debug, warn};
 
 use crate::{
-    Guest, Place, Room,
+    Holder, Permit, Quota,
     admission::{
         fair::{Allowance, Budget, Size},
         price,
     },
     http::{
-        memory::{Memory, Rooms},
+        memory::{Memory, Quotas},
         metered::Metered,
         pages::Pages,
     },
@@ -71,7 +71,7 @@ use calls::Calls;
 pub use calls::{CallProgress, Site};
 use toll::Toll;
 
-/// What all of a server's clients may hold between them. See [`Room`].
+/// What all of a server's clients may hold between them. See [`Quota`].
 #[derive(Clone, Copy, Debug)]
 pub struct Capacity {
     /// Open connections.
@@ -132,17 +132,18 @@ async fn accept<T: Clone + Send + Sync + 'static>(
     budget: &Budget,
     greet: impl Fn(SocketAddr, &Allowance) -> T,
 ) -> Infallible {
-    let (seats, rooms) = (Room::new(capacity.connections), Rooms::new(capacity.bytes));
+    let (seats, quotas) = (Quota::new(capacity.connections), Quotas::new(capacity.bytes));
     let sockets = Arc::new(Semaphore::new(capacity.connections + CLOSING_MAX));
     let pages = Arc::new(Pages::default());
     loop {
         let socket = sockets.clone().acquire_owned().await.expect("it is never closed");
         match listener.accept().await {
             Ok((stream, address)) => {
-                let (guest, allowance) = (Guest::new(address.ip()), budget.allowance(address.ip()));
+                let (holder, allowance) =
+                    (Holder::new(address.ip()), budget.allowance(address.ip()));
                 let greeting = greet(address, &allowance);
                 let (seat, memory) =
-                    (Mutex::new(seats.take(&guest, 1)), Arc::new(rooms.enter(guest)));
+                    (Mutex::new(seats.take(&holder, 1)), Arc::new(quotas.enter(holder)));
                 let (pages, (calls, is_multiplexed)) = (pages.clone(), Default::default());
                 let connection =
                     Connection { allowance, seat, memory, pages, calls, is_multiplexed };
@@ -163,7 +164,7 @@ async fn accept<T: Clone + Send + Sync + 'static>(
 struct Connection {
     allowance: Allowance,
     /// Renewed by each call.
-    seat: Mutex<Place>,
+    seat: Mutex<Permit>,
     memory: Arc<Memory>,
     pages: Arc<Pages>,
     calls: Arc<Calls>,
@@ -196,7 +197,7 @@ impl Connection {
         });
         tokio::select! {
             biased;
-            () = self.memory.guest.evicted() => {}
+            () = self.memory.holder.evicted() => {}
             served = &mut served => {
                 return served.unwrap_or_else(|error| debug!(%error, "a connection failed"));
             }
@@ -246,10 +247,10 @@ impl Connection {
             (request.version() == Version::HTTP_2, request.method().is_safe());
         self.is_multiplexed.store(is_multiplexed, Relaxed);
         // An HTTP/2 call makes way alone, and its connection goes on.
-        let alone = is_multiplexed.then(|| self.memory.guest.companion());
+        let alone = is_multiplexed.then(|| self.memory.holder.companion());
         let is_whole = Arc::new(AtomicBool::new(false));
         let (request, take_in) =
-            self.arriving(request, alone.as_ref().unwrap_or(&self.memory.guest), is_whole.clone());
+            self.arriving(request, alone.as_ref().unwrap_or(&self.memory.holder), is_whole.clone());
         let page = is_safe.then(|| (self.pages.clone(), request.uri().clone()));
         let (mut under_way, response) = (self.calls.begin(), router.call(request));
         let (memory, allowance) = (self.memory.clone(), self.allowance.clone());
@@ -274,7 +275,7 @@ impl Connection {
             tokio::select! {
                 biased;
                 () = under_way.turned_out() => {}
-                Some(()) = OptionFuture::from(alone.as_ref().map(Guest::evicted)) => {}
+                Some(()) = OptionFuture::from(alone.as_ref().map(Holder::evicted)) => {}
                 never = take_in => match never {},
                 answer = answer => return answer,
             }
@@ -288,21 +289,21 @@ impl Connection {
         }
     }
 
-    /// Counts a call's memory against `guest` as the bytes come, so announcing takes nothing.
+    /// Counts a call's memory against `holder` as the bytes come, so announcing takes nothing.
     ///
     /// The future takes in the body, also while the call waits, since the library would keep it
-    /// uncounted. It is to be polled until the call is answered, and holds the call's place.
+    /// uncounted. It is to be polled until the call is answered, and holds the call's permit.
     fn arriving(
         &self,
         request: Request<Incoming>,
-        guest: &Guest,
+        holder: &Holder,
         is_whole: Arc<AtomicBool>,
     ) -> (Request, impl Future<Output = Infallible> + use<>) {
         // All that is kept is copied: a part of the library's buffer would keep the whole.
         let (mut head, body) = request.into_parts();
         let uri = head.uri.to_string();
         let has_earnings = !self.allowance.balance().is_zero();
-        let place = self.memory.call(guest, &head, uri.len(), has_earnings);
+        let permit = self.memory.call(holder, &head, uri.len(), has_earnings);
         head.uri = uri.parse().unwrap_or_default();
         let mut seat = self.seat.lock();
         seat.renew();
@@ -315,9 +316,9 @@ impl Connection {
             let mut body = Body::new(body).into_data_stream();
             while let Some(piece) = body.next().await {
                 let piece = piece.map(|piece| Bytes::copy_from_slice(&piece));
-                place.grow(PIECE_BYTES + piece.as_ref().map_or(0, Bytes::len));
+                permit.grow(PIECE_BYTES + piece.as_ref().map_or(0, Bytes::len));
                 if has_earnings {
-                    place.excuse();
+                    permit.excuse();
                 }
                 let is_broken = piece.is_err();
                 if pieces.unbounded_send(piece).is_err() || is_broken {
@@ -351,13 +352,13 @@ async fn leaving(
     let bytes = to_bytes(body, usize::MAX).await?;
     let announced = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
     let length = announced.unwrap_or(bytes.len());
-    let _place = memory.hold(bytes.len(), !allowance.balance().is_zero());
-    Ok((Response::from_parts(head, Bytes::from_owner(Unread { bytes, _place }).into()), length))
+    let _permit = memory.hold(bytes.len(), !allowance.balance().is_zero());
+    Ok((Response::from_parts(head, Bytes::from_owner(Unread { bytes, _permit }).into()), length))
 }
 
 struct Unread {
     bytes: Bytes,
-    _place: Place,
+    _permit: Permit,
 }
 
 impl AsRef<[u8]> for Unread {

@@ -2,7 +2,7 @@
 //!
 //! commonware limits handshakes by address and in all, and refuses newcomers when a limit is
 //! reached. Strangers can reach any such limit, also from the address of the peers' own proxy.
-//! So commonware never sees a stranger. Every call is accepted, and waits in a [`Room`] for its
+//! So commonware never sees a stranger. Every call is accepted, and waits in a [`Quota`] for its
 //! knock. A peer's knock comes right behind its call, long before newer calls can push it out.
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -18,7 +18,7 @@ use futures::{FutureExt, StreamExt};
 use super::knock::{KNOCK_BYTES, Knocks};
 use crate::limits::{HANDSHAKE_TIMEOUT, UNKNOWN_CALLERS_MAX};
 use crate::version::{self, Complaints};
-use crate::{Guest, Room, descriptors_max};
+use crate::{Holder, Quota, descriptors_max};
 
 /// The network of `E`, whose listeners yield only connections on which a peer has knocked.
 pub struct Gate<E>(Arc<Shared<E>>);
@@ -33,7 +33,7 @@ struct Shared<E> {
 pub struct GateListener<E: Network> {
     shared: Arc<Shared<E>>,
     listener: E::Listener,
-    room: Room,
+    room: Quota,
     /// Never locked: the mutex only makes it `Sync`.
     waiting: Mutex<FuturesUnordered<BoxFuture<'static, Option<Connection<E>>>>>,
 }
@@ -53,7 +53,7 @@ impl<E: Network + Clock> Network for Gate<E> {
         Ok(GateListener {
             shared: self.0.clone(),
             listener: self.0.context.bind(socket).await?,
-            room: Room::new(UNKNOWN_CALLERS_MAX.min(descriptors_max() / 16)),
+            room: Quota::new(UNKNOWN_CALLERS_MAX.min(descriptors_max() / 16)),
             waiting: Mutex::default(),
         })
     }
@@ -76,8 +76,8 @@ impl<E: Network + Clock> Listener for GateListener<E> {
                 connection = next_knocked(waiting) => return Ok(connection),
                 call = self.listener.accept() => {
                     let (address, sink, stream) = call?;
-                    let guest = Guest::new(address.ip());
-                    let screening = self.shared.clone().screen(self.room.clone(), guest, sink, stream);
+                    let holder = Holder::new(address.ip());
+                    let screening = self.shared.clone().screen(self.room.clone(), holder, sink, stream);
                     waiting.push(screening.boxed());
                 },
             }
@@ -93,15 +93,15 @@ impl<E: Network + Clock> Shared<E> {
     /// Gives the connection back if a peer knocks on it before it is evicted.
     async fn screen(
         self: Arc<Self>,
-        room: Room,
-        guest: Guest,
+        room: Quota,
+        holder: Holder,
         mut sink: SinkOf<E>,
         stream: StreamOf<E>,
     ) -> Option<Connection<E>> {
-        let _place = room.take(&guest, 1);
+        let _permit = room.take(&holder, 1);
         let (peer, stream) = select! {
             knocked = self.read_knock(&mut sink, stream) => knocked?,
-            () = guest.evicted() => return None,
+            () = holder.evicted() => return None,
             () = self.context.sleep(HANDSHAKE_TIMEOUT) => return None,
         };
         Some((alias(peer)?, sink, stream))

@@ -52,7 +52,7 @@ pub struct Budget(Arc<Shared>);
 
 /// One connection's means of paying. Clones share it.
 #[derive(Clone)]
-pub struct Allowance(Arc<Purse>);
+pub struct Allowance(Arc<Account>);
 
 /// Earnings that outlast a connection, and tend to a floor instead of fading away. Clones share them.
 #[derive(Clone)]
@@ -64,20 +64,20 @@ pub struct Credit(Arc<Mutex<Earnings>>);
 /// work. Keep this until the work is done.
 #[must_use]
 pub struct Payment {
-    stake: Stake,
+    reservation: Reservation,
     /// Its part of the budget's running work.
     running: Duration,
 }
 
 /// A price that may yet be given back. Dropping it forfeits it.
-pub struct Stake {
+pub struct Reservation {
     payer: Allowance,
     amount: Duration,
     /// How much of that came from earnings. The rest is the budget's.
     earned: Duration,
 }
 
-/// One piece of a source's merit, which it loses when this is dropped.
+/// One piece of a source's weight, which it loses when this is dropped.
 #[must_use]
 pub struct Standing(Budget, Source);
 
@@ -89,7 +89,7 @@ struct Shared {
     now: Box<dyn Fn() -> Duration + Send + Sync>,
     state: Mutex<State>,
     /// Apart from the state, so that useful work does not wait for a lock that floods take.
-    merits: Mutex<Weights>,
+    weights: Mutex<Weights>,
     /// Tells [`Budget::run`] that it may have something to do.
     changed: Notify,
     spent_ns: AtomicU64,
@@ -102,7 +102,7 @@ struct State {
     waiting: Waiters<(Allowance, oneshot::Sender<Payment>)>,
 }
 
-struct Purse {
+struct Account {
     budget: Budget,
     flows: Flows,
     earnings: Mutex<Earnings>,
@@ -116,7 +116,7 @@ struct Purse {
 #[derive(Default)]
 struct Earnings {
     balance: Duration,
-    /// Stakes from the budget that came back while it waited. They pay, but are no earnings.
+    /// Reservations from the budget that came back while it waited. They pay, but are no earnings.
     kept: Duration,
     as_of: Duration,
     /// The balance tends to this, from above or below.
@@ -124,7 +124,7 @@ struct Earnings {
 }
 
 /// Gives up a place in the queue when dropped.
-struct Waiting<'a>(&'a Purse, u64);
+struct Waiting<'a>(&'a Account, u64);
 
 impl Budget {
     /// A budget whose time is a commonware runtime's, served by a task of its own.
@@ -148,13 +148,13 @@ impl Budget {
         parts: u32,
         now: impl Fn() -> Duration + Send + Sync + 'static,
     ) -> Self {
-        let (state, merits, changed, spent_ns) = Default::default();
+        let (state, weights, changed, spent_ns) = Default::default();
         Self(Arc::new(Shared {
             size,
             running_max: size.per_second / parts,
             now: Box::new(now),
             state,
-            merits,
+            weights,
             changed,
             spent_ns,
         }))
@@ -164,7 +164,7 @@ impl Budget {
     pub fn allowance(&self, address: IpAddr) -> Allowance {
         let (flows, (earnings, credit, earned, waiting)) =
             (Flows::new(Source::from(address)), Default::default());
-        Allowance(Arc::new(Purse {
+        Allowance(Arc::new(Account {
             budget: self.clone(),
             flows,
             earnings,
@@ -241,7 +241,10 @@ impl Shared {
         self.spend(state, price);
         let running = self.weight(price);
         state.running += running;
-        Payment { stake: Stake { payer, amount: price, earned: Duration::ZERO }, running }
+        Payment {
+            reservation: Reservation { payer, amount: price, earned: Duration::ZERO },
+            running,
+        }
     }
 
     fn spend(&self, state: &mut State, amount: Duration) {
@@ -269,8 +272,8 @@ impl Allowance {
                 *kept -= price - earned;
                 Some(earned)
             })?;
-            let stake = Stake { payer: self.clone(), amount: price, earned };
-            Some(Payment { stake, running: Duration::ZERO })
+            let reservation = Reservation { payer: self.clone(), amount: price, earned };
+            Some(Payment { reservation, running: Duration::ZERO })
         };
         if let Some(payment) = from_earnings() {
             return payment;
@@ -285,7 +288,7 @@ impl Allowance {
             }
             self.0.waiting.fetch_add(1, Relaxed);
             let flows = &self.0.flows;
-            let weight = shared.merits.lock().of(flows.source());
+            let weight = shared.weights.lock().of(flows.source());
             Waiting(&self.0, state.waiting.push(flows, weight, price, (self.clone(), reply)))
         };
         shared.changed.notify_one();
@@ -301,10 +304,10 @@ impl Allowance {
     }
 
     /// Pays from earnings alone, if at least `rest` is left of them afterwards.
-    pub fn pay_leaving(&self, price: Duration, rest: Duration) -> Option<Stake> {
+    pub fn pay_leaving(&self, price: Duration, rest: Duration) -> Option<Reservation> {
         self.with_earnings(|Earnings { balance, .. }| {
             *balance = balance.checked_sub(price).filter(|left| *left >= rest)?;
-            Some(Stake { payer: self.clone(), amount: price, earned: price })
+            Some(Reservation { payer: self.clone(), amount: price, earned: price })
         })
     }
 
@@ -330,14 +333,14 @@ impl Allowance {
         self.0.earned.notify_waiters();
     }
 
-    /// Counts one piece of useful work to the merit of the connection's source.
-    pub fn add_merit(&self) {
-        self.0.budget.0.merits.lock().add(self.0.flows.source());
+    /// Counts one piece of useful work to the weight of the connection's source.
+    pub fn add_weight(&self) {
+        self.0.budget.0.weights.lock().add(self.0.flows.source());
     }
 
     /// The same for a server that knows who its useful clients are, and counts no work.
     pub fn standing(&self) -> Standing {
-        self.add_merit();
+        self.add_weight();
         Standing(self.0.budget.clone(), self.0.flows.source())
     }
 
@@ -370,13 +373,13 @@ impl Allowance {
 }
 
 impl Payment {
-    /// Takes up to `amount` of the price as a stake, which may outlast the work.
-    pub fn split_off(&mut self, amount: Duration) -> Stake {
-        self.stake.split_off(amount)
+    /// Takes up to `amount` of the price as a reservation, which may outlast the work.
+    pub fn split_off(&mut self, amount: Duration) -> Reservation {
+        self.reservation.split_off(amount)
     }
 
-    /// Ends the work, and keeps all of the price as a stake.
-    pub fn into_stake(mut self) -> Stake {
+    /// Ends the work, and keeps all of the price as a reservation.
+    pub fn into_reservation(mut self) -> Reservation {
         self.split_off(Duration::MAX)
     }
 }
@@ -384,13 +387,13 @@ impl Payment {
 impl Drop for Payment {
     fn drop(&mut self) {
         if !self.running.is_zero() {
-            self.stake.payer.0.budget.0.update(|state| state.running -= self.running);
+            self.reservation.payer.0.budget.0.update(|state| state.running -= self.running);
         }
     }
 }
 
-impl Stake {
-    /// Takes up to `amount` out of this stake, as one of its own.
+impl Reservation {
+    /// Takes up to `amount` out of this reservation, as one of its own.
     pub fn split_off(&mut self, amount: Duration) -> Self {
         let amount = amount.min(self.amount);
         let earned = amount.min(self.earned);
@@ -401,30 +404,30 @@ impl Stake {
     /// Gives the price back to where it came from, and with it the turn that it took.
     ///
     /// A payer that is waiting to pay again keeps the budget's part for that. In a crowd it would otherwise
-    /// queue anew for each stake, and never get going.
+    /// queue anew for each reservation, and never get going.
     pub fn refund(self) {
-        let (purse, free) = (&*self.payer.0, self.amount - self.earned);
+        let (account, free) = (&*self.payer.0, self.amount - self.earned);
         if !self.earned.is_zero() {
             self.payer.earn(self.earned);
         }
         if free.is_zero() {
             return;
         }
-        if purse.waiting.load(Relaxed) > 0 {
+        if account.waiting.load(Relaxed) > 0 {
             self.payer.with_earnings(|it| it.kept += free);
-            return purse.earned.notify_waiters();
+            return account.earned.notify_waiters();
         }
-        let shared = &*purse.budget.0;
+        let shared = &*account.budget.0;
         shared.update(|state| {
             state.bucket.refund(shared.size, free);
-            state.waiting.refund(&purse.flows, free);
+            state.waiting.refund(&account.flows, free);
         });
     }
 }
 
 impl Drop for Standing {
     fn drop(&mut self) {
-        self.0.0.merits.lock().remove(self.1);
+        self.0.0.weights.lock().remove(self.1);
     }
 }
 

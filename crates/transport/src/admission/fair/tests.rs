@@ -7,7 +7,7 @@ use futures::{FutureExt, future::join};
 use rand_core::Rng;
 
 use super::*;
-use crate::limits::MERITS_MAX;
+use crate::limits::WEIGHTS_MAX;
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -59,11 +59,11 @@ fn stakes_that_come_back_do_not_use_up_their_payers_turn() {
     with_server(async |server| {
         (1..=20).for_each(|host| _ = server.flood(&format!("10.0.0.{host}"), 2, 1));
         server.context.sleep(ms(200)).await;
-        let stakes = futures::future::join_all((0..20).map(|_| async {
-            server.connect("10.0.1.1").pay(ms(10)).await.into_stake().refund();
+        let reservations = futures::future::join_all((0..20).map(|_| async {
+            server.connect("10.0.1.1").pay(ms(10)).await.into_reservation().refund();
         }));
         // The first waits until each flood has had as much, which takes 200 ms.
-        let took = server.time(stakes).await;
+        let took = server.time(reservations).await;
         assert!(took < ms(600), "{took:?}");
     });
 }
@@ -76,11 +76,11 @@ fn a_stake_that_comes_back_pays_for_the_next_one_that_waits() {
         server.flood("10.0.1.1", 2, 1);
         server.context.sleep(ms(200)).await;
         let gateway = server.connect("10.0.1.1");
-        let stakes = futures::future::join_all((0..20).map(|_| async {
-            gateway.pay(ms(10)).await.into_stake().refund();
+        let reservations = futures::future::join_all((0..20).map(|_| async {
+            gateway.pay(ms(10)).await.into_reservation().refund();
         }));
         // The first waits until its neighbours have had as much each, which takes 600 ms.
-        let took = server.time(stakes).await;
+        let took = server.time(reservations).await;
         assert!(took < ms(1_000), "{took:?}");
         assert!(gateway.balance().is_zero(), "it has earned nothing by that");
     });
@@ -90,7 +90,7 @@ fn a_stake_that_comes_back_pays_for_the_next_one_that_waits() {
 fn a_source_that_has_brought_all_useful_work_gets_half_however_large_the_crowd() {
     for crowd in [3, 200] {
         with_server(async |server| {
-            server.connect("10.0.1.1").add_merit();
+            server.connect("10.0.1.1").add_weight();
             (1..=crowd).for_each(|host| _ = server.flood(&format!("10.0.0.{host}"), 2, 5));
             let gateway = server.flood("10.0.1.1", 2, 1);
             server.context.sleep(ms(4_000)).await;
@@ -100,17 +100,17 @@ fn a_source_that_has_brought_all_useful_work_gets_half_however_large_the_crowd()
     }
 }
 
-/// Each of the eleven has more merit than all that come before it, and they come again together.
+/// Each of the eleven has more weight than all that come before it, and they come again together.
 #[test]
 fn sources_with_little_merit_cannot_take_the_half_of_those_who_have_none() {
     with_server(async |server| {
         let gateway = server.connect("10.0.1.1");
-        (0..MERITS_MAX / 2).for_each(|_| gateway.add_merit());
+        (0..WEIGHTS_MAX / 2).for_each(|_| gateway.add_weight());
         let crowd =
             Vec::from_iter((1..=250).map(|host| server.flood(&format!("10.0.0.{host}"), 2, 5)));
         let gang = Vec::from_iter((0..11).map(|host| server.connect(&format!("10.0.2.{host}"))));
         for (host, member) in gang.iter().enumerate() {
-            (0..1 << host).for_each(|_| member.add_merit());
+            (0..1 << host).for_each(|_| member.add_weight());
         }
         let end = server.context.current() + ms(6_000);
         while server.context.current() < end {
@@ -128,12 +128,12 @@ fn a_new_gateway_at_a_busy_mint_keeps_a_quarter_of_its_rate_in_a_crowd() {
         let served = Cell::new(0);
         with_server(async |server| {
             let (old, new) = (server.connect("10.0.1.1"), server.connect("10.0.1.2"));
-            (0..MERITS_MAX / 2).for_each(|_| old.add_merit());
+            (0..WEIGHTS_MAX / 2).for_each(|_| old.add_weight());
             (1..=crowd).for_each(|host| _ = server.flood(&format!("10.0.0.{host}"), 2, 5));
             let end = server.context.current() + ms(5_000);
             while server.context.current() < end {
                 join(new.pay(ms(1)).map(drop), server.context.sleep(ms(10))).await;
-                new.add_merit();
+                new.add_weight();
                 served.set(served.get() + 1);
             }
         });
@@ -233,7 +233,7 @@ fn every_stake_that_is_out_or_lost_was_earned() {
             out.extend((0..below(200)).map_while(|_| client.pay_leaving(price, Duration::ZERO)));
             assert!(price * (lost + out.len()) as u32 <= earned);
 
-            out.drain(..below(out.len() + 1)).for_each(Stake::refund);
+            out.drain(..below(out.len() + 1)).for_each(Reservation::refund);
             lost += out.drain(..below(out.len() + 1)).count();
         }
         assert!(lost > 1_000);
@@ -273,14 +273,14 @@ fn a_refund_goes_back_where_it_came_from_and_a_forfeit_does_not() {
         let member = server.connect("10.0.0.1");
         let honest = async {
             for _ in 0..100 {
-                member.pay(ms(200)).await.into_stake().refund();
+                member.pay(ms(200)).await.into_reservation().refund();
             }
         };
         assert!(server.time(honest).await < ms(1) && member.balance().is_zero());
 
-        let mut stake = member.pay(ms(600)).await.into_stake();
-        stake.split_off(ms(200)).refund();
-        drop(stake);
+        let mut reservation = member.pay(ms(600)).await.into_reservation();
+        reservation.split_off(ms(200)).refund();
+        drop(reservation);
         assert!((ms(300)..ms(302)).contains(&server.time(member.pay(ms(1))).await));
     });
 }

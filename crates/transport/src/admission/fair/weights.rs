@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{admission::source::Source, limits::MERITS_MAX};
+use crate::{admission::source::Source, limits::WEIGHTS_MAX};
 
 /// Counts deeds by source. The counts age with further deeds and not with time, so a quiet night
 /// costs a gateway nothing.
@@ -14,7 +14,7 @@ pub(super) struct Weights {
 
 impl Weights {
     pub fn add(&mut self, source: Source) {
-        if self.total == MERITS_MAX {
+        if self.total == WEIGHTS_MAX {
             self.counts.retain(|_, count| {
                 *count /= 2;
                 *count > 0
@@ -51,10 +51,10 @@ mod tests {
 
     #[test]
     fn old_deeds_give_way_to_new_ones_and_take_bounded_memory() {
-        let mut merits = Weights::default();
-        (0..MERITS_MAX).for_each(|_| merits.add(source(0)));
-        (1..=2 * MERITS_MAX).for_each(|number| merits.add(source(number)));
-        assert!(merits.of(source(0)) < merits.total / 4);
-        assert!(merits.counts.len() as u64 <= MERITS_MAX);
+        let mut weights = Weights::default();
+        (0..WEIGHTS_MAX).for_each(|_| weights.add(source(0)));
+        (1..=2 * WEIGHTS_MAX).for_each(|number| weights.add(source(number)));
+        assert!(weights.of(source(0)) < weights.total / 4);
+        assert!(weights.counts.len() as u64 <= WEIGHTS_MAX);
     }
 }

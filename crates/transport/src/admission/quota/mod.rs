@@ -1,11 +1,11 @@
 //! Something scarce that strangers share, such as connections or memory.
 //!
-//! To refuse newcomers when it is full would hand it to whoever came first and stays. So a place
+//! To refuse newcomers when it is full would hand it to whoever came first and stays. So a permit
 //! is taken from the source that holds the most, and it is the one that has been held the longest.
-//! An honest client's places are short-lived.
+//! An honest client's permits are short-lived.
 //!
-//! A place that is taken away is free only once its holder has noticed. Whoever lets in more should
-//! wait while the room is [overfull](Room::is_overfull), or a burst outruns the evictions.
+//! A permit that is taken away is free only once its holder has noticed. Whoever lets in more should
+//! wait while the quota is [overfull](Quota::is_overfull), or a burst outruns the evictions.
 
 #[cfg(test)]
 mod tests;
@@ -25,21 +25,21 @@ use crate::limits::{EXCUSED_PARTS, EXCUSED_WEAR_PARTS, LEAVING_PARTS};
 
 /// A budget. Clones share it.
 #[derive(Clone)]
-pub struct Room(Arc<Mutex<Places>>);
+pub struct Quota(Arc<Mutex<Permits>>);
 
-/// One connection, which must end when it is [`evicted`](Self::evicted). Clones are the same guest.
+/// One connection, which must end when it is [`evicted`](Self::evicted). Clones are the same holder.
 #[derive(Clone)]
-pub struct Guest(Source, Arc<Notify>);
+pub struct Holder(Source, Arc<Notify>);
 
-/// A part of a [`Room`], given back when dropped.
-pub struct Place {
-    room: Room,
+/// A part of a [`Quota`], given back when dropped.
+pub struct Permit {
+    quota: Quota,
     source: Source,
     number: u64,
 }
 
 #[derive(Default)]
-struct Places {
+struct Permits {
     capacity: usize,
     modest: usize,
     used: usize,
@@ -47,19 +47,19 @@ struct Places {
     excuses: [Excuses; 2],
     next_number: u64,
     holdings: BTreeMap<Source, Holding>,
-    /// The last is the next to lose a place.
+    /// The last is the next to lose a permit.
     ranking: BTreeSet<(Rank, Source)>,
-    /// The sizes of the places that have been taken away and are not yet dropped, and their sum.
+    /// The sizes of the permits that have been taken away and are not yet dropped, and their sum.
     leaving: BTreeMap<u64, usize>,
     leaving_sum: usize,
     cleared: Arc<Notify>,
 }
 
-/// One source's places.
+/// One source's permits.
 #[derive(Default)]
 struct Holding {
     used: usize,
-    /// How much of that it has asked to be [excused](Place::excuse) on each [`Ground`],
+    /// How much of that it has asked to be [excused](Permit::excuse) on each [`Ground`],
     claimed: [usize; 2],
     /// and how much is.
     excused: [usize; 2],
@@ -68,12 +68,12 @@ struct Holding {
 }
 
 struct Taken {
-    guest: Guest,
+    holder: Holder,
     size: usize,
     claimed: [usize; 2],
 }
 
-/// Why a place is not held against its source.
+/// Why a permit is not held against its source.
 #[derive(Clone, Copy)]
 enum Ground {
     UsefulWork,
@@ -88,30 +88,30 @@ struct Excuses {
     ranking: BTreeSet<(usize, Source)>,
 }
 
-/// How much a source holds, and the number of its oldest place.
+/// How much a source holds, and the number of its oldest permit.
 type Rank = (usize, Reverse<u64>);
 
-impl Room {
-    /// An empty room.
+impl Quota {
+    /// An empty quota.
     pub fn new(capacity: usize) -> Self {
         Self::with_modest(capacity, 0)
     }
 
-    /// An empty room in which all sources that hold no more than `modest` rank alike.
+    /// An empty quota in which all sources that hold no more than `modest` rank alike.
     ///
-    /// For a room that honest guests fill and then idle in. A newcomer who needs a little more than
+    /// For a quota that honest holders fill and then idle in. A newcomer who needs a little more than
     /// each of them would otherwise be the one to go.
     pub fn with_modest(capacity: usize, modest: usize) -> Self {
-        Self(Arc::new(Mutex::new(Places { capacity, modest, ..Places::default() })))
+        Self(Arc::new(Mutex::new(Permits { capacity, modest, ..Permits::default() })))
     }
 
-    /// Gives `guest` a place of this size, at the cost of other places if need be.
-    pub fn take(&self, guest: &Guest, size: usize) -> Place {
-        let number = self.0.lock().add(Taken { guest: guest.clone(), size, claimed: [0; 2] });
-        Place { room: self.clone(), source: guest.0, number }
+    /// Gives `holder` a permit of this size, at the cost of other permits if need be.
+    pub fn take(&self, holder: &Holder, size: usize) -> Permit {
+        let number = self.0.lock().add(Taken { holder: holder.clone(), size, claimed: [0; 2] });
+        Permit { quota: self.clone(), source: holder.0, number }
     }
 
-    /// Whether much is still held by guests that have been evicted.
+    /// Whether much is still held by holders that have been evicted.
     pub fn is_overfull(&self) -> bool {
         self.0.lock().is_overfull()
     }
@@ -129,18 +129,18 @@ impl Room {
     }
 }
 
-impl Guest {
+impl Holder {
     /// A connection from `address`.
     pub fn new(address: IpAddr) -> Self {
         Self(address.into(), Arc::default())
     }
 
-    /// Another guest from the same source, which is evicted apart from this one.
+    /// Another holder from the same source, which is evicted apart from this one.
     pub(crate) fn companion(&self) -> Self {
         Self(self.0, Arc::default())
     }
 
-    /// The same guest, counted only with its source's others of this `kind`. So a crowd of one kind
+    /// The same holder, counted only with its source's others of this `kind`. So a crowd of one kind
     /// throws out its own.
     pub fn of_kind(&self, kind: u8) -> Self {
         Self(self.0.apart(kind), self.1.clone())
@@ -151,48 +151,48 @@ impl Guest {
         self.0
     }
 
-    /// Returns once any of this guest's places has been taken from it. Only one task may wait.
+    /// Returns once any of this holder's permits has been taken from it. Only one task may wait.
     pub async fn evicted(&self) {
         self.1.notified().await;
     }
 }
 
-impl Place {
-    /// Makes the place larger, and no younger.
+impl Permit {
+    /// Makes the permit larger, and no younger.
     pub fn grow(&self, more: usize) {
-        let mut places = self.room.0.lock();
-        places.grow(self.source, self.number, more);
-        places.make_room();
+        let mut permits = self.quota.0.lock();
+        permits.grow(self.source, self.number, more);
+        permits.evict();
     }
 
     /// The same, but it is [excused](Self::excuse) before anybody is chosen to make way.
     pub fn grow_excused(&self, more: usize) {
-        let mut places = self.room.0.lock();
-        places.grow(self.source, self.number, more);
-        places.excuse(self.source, self.number, Ground::UsefulWork);
-        places.make_room();
+        let mut permits = self.quota.0.lock();
+        permits.grow(self.source, self.number, more);
+        permits.excuse(self.source, self.number, Ground::UsefulWork);
+        permits.evict();
     }
 
     /// Holds its present size against its source no longer, for the useful work that it does. It
-    /// still takes room.
+    /// still counts against the quota.
     ///
-    /// At most half of the room is excused so, and those who ask for more share that half.
+    /// At most half of the quota is excused so, and those who ask for more share that half.
     pub fn excuse(&self) {
-        self.room.0.lock().excuse(self.source, self.number, Ground::UsefulWork);
+        self.quota.0.lock().excuse(self.source, self.number, Ground::UsefulWork);
     }
 
     /// The same for what a connection has grown by, which it cannot give back. Anybody can claim
-    /// that, so it has a quarter of the room to itself.
+    /// that, so it has a quarter of the quota to itself.
     pub(crate) fn excuse_as_wear(&self) {
-        self.room.0.lock().excuse(self.source, self.number, Ground::Wear);
+        self.quota.0.lock().excuse(self.source, self.number, Ground::Wear);
     }
 
-    /// Makes this the youngest place.
+    /// Makes this the youngest permit.
     pub fn renew(&mut self) {
-        let mut places = self.room.0.lock();
-        places.next_number += 1;
-        let youngest = places.next_number;
-        places.change(self.source, |holding| {
+        let mut permits = self.quota.0.lock();
+        permits.next_number += 1;
+        let youngest = permits.next_number;
+        permits.change(self.source, |holding| {
             if let Some(taken) = holding.taken.remove(&self.number) {
                 holding.taken.insert(youngest, taken);
                 self.number = youngest;
@@ -201,25 +201,25 @@ impl Place {
     }
 }
 
-impl Drop for Place {
+impl Drop for Permit {
     fn drop(&mut self) {
-        let mut places = self.room.0.lock();
-        match places.leaving.remove(&self.number) {
-            Some(size) => places.has_left(size),
-            None => _ = places.remove(self.source, self.number),
+        let mut permits = self.quota.0.lock();
+        match permits.leaving.remove(&self.number) {
+            Some(size) => permits.has_left(size),
+            None => _ = permits.remove(self.source, self.number),
         }
     }
 }
 
-impl Places {
+impl Permits {
     fn add(&mut self, taken: Taken) -> u64 {
         self.next_number += 1;
         let number = self.next_number;
-        self.change(taken.guest.0, |holding| {
+        self.change(taken.holder.0, |holding| {
             holding.used += taken.size;
             holding.taken.insert(number, taken);
         });
-        self.make_room();
+        self.evict();
         number
     }
 
@@ -249,18 +249,18 @@ impl Places {
         })
     }
 
-    fn make_room(&mut self) {
+    fn evict(&mut self) {
         while self.used > self.capacity
             && let Some(&((_, Reverse(oldest)), source)) = self.ranking.last()
-            && let Some(Taken { guest, size, .. }) = self.remove(source, oldest)
+            && let Some(Taken { holder, size, .. }) = self.remove(source, oldest)
         {
             self.leaving.insert(oldest, size);
             self.leaving_sum += size;
-            guest.1.notify_one();
+            holder.1.notify_one();
         }
     }
 
-    /// Excuses a place. If that makes too much, the source that is excused most loses some of it.
+    /// Excuses a permit. If that makes too much, the source that is excused most loses some of it.
     fn excuse(&mut self, source: Source, number: u64, ground: Ground) {
         let parts = match ground {
             Ground::UsefulWork => EXCUSED_PARTS,
