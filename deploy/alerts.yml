@@ -123,6 +123,11 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} turns requests away." }
 
+      - alert: CoresShort
+        expr: avg_over_time(harbormint_health_workers_busy_percent[10m]) > 60
+        labels: { severity: ticket }
+        annotations: { summary: "Verifying and signing take over 60% of the cores of {{ $labels.instance }}." }
+
       - alert: OrderingSlow
         expr: histogram_quantile(0.99, rate(harbormint_stage_seconds_bucket{stage="order"}[5m])) > 1
         for: 10m

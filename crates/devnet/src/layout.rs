@@ -36,9 +36,14 @@ impl Layout {
         self.0.join("federation.json")
     }
 
-    /// A guardian's key file.
+    /// The key file of a guardian or a worker.
     pub fn keys(&self, node: Node) -> PathBuf {
         self.0.join("keys").join(node.to_string())
+    }
+
+    /// The list of a guardian's workers. A worker starts without being on it, and gets no work.
+    pub fn workers(&self, guardian: Node) -> PathBuf {
+        self.keys(guardian).with_added_extension("workers")
     }
 
     /// The data folder of a guardian or the reserve.

@@ -56,6 +56,8 @@ pub enum Node {
     Guardian(GuardianId),
     /// A gateway, numbered from 0 to below [`GATEWAYS_MAX`].
     Gateway(usize),
+    /// One of a guardian's workers, numbered from 0. See [`Layout::workers`].
+    Worker(GuardianId, u8),
 }
 
 /// How long anything is waited for. It is there to end a hang, not to judge speed.
@@ -233,11 +235,11 @@ impl Local {
         Ok(all.swap_remove(0))
     }
 
-    /// Where `node` serves HTTP, with no slash at the end.
+    /// Where `node` serves HTTP, with no slash at the end. A worker's guardian speaks for it.
     pub fn url(&self, node: Node) -> String {
         let address = match node {
             Node::Reserve => self.ports.reserve(),
-            Node::Guardian(id) => self.ports.guardian(id)[2],
+            Node::Guardian(id) | Node::Worker(id, _) => self.ports.guardian(id)[2],
             Node::Gateway(number) => self.ports.gateway(number),
         };
         format!("http://{address}")
@@ -296,6 +298,12 @@ impl Local {
                 }
                 line
             }
+            Node::Worker(id, _) => arguments! {
+                "worker",
+                "--federation" = layout.federation(),
+                "--guardian" = id.to_string(),
+                "--key" = layout.keys(node),
+            },
             Node::Gateway(number) => arguments! {
                 "gateway",
                 "--federation" = layout.federation(),
@@ -313,6 +321,7 @@ impl fmt::Display for Node {
             Self::Reserve => f.write_str("reserve"),
             Self::Guardian(id) => write!(f, "guardian-{id}"),
             Self::Gateway(number) => write!(f, "gateway-{number}"),
+            Self::Worker(id, number) => write!(f, "worker-{id}-{number}"),
         }
     }
 }

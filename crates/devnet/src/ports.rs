@@ -63,6 +63,11 @@ impl Ports {
         Ok(Self { interface: Ipv4Addr::UNSPECIFIED, first, _lock: None })
     }
 
+    /// The block after this one, like [`Self::public`].
+    pub fn next_public(&self) -> Result<Self> {
+        Self::public(self.first + BLOCK_PORTS)
+    }
+
     /// The port that serves as the lock.
     pub fn first(&self) -> u16 {
         self.first

@@ -23,7 +23,7 @@ use crate::{
     metrics::Metrics,
     payouts::PayoutRoom,
     pin::{self, claims::Claim},
-    serve::{admit::Reserved, reply::Outbox, sign::Signer, watches::Watches},
+    serve::{admit::Reserved, reply::Outbox, sign::Signer, watches::Watches, workers::WorkerDoor},
     spread::Admitted,
     state::State,
 };
@@ -43,6 +43,7 @@ pub(crate) struct Guardian<E: Runtime> {
     pub lost_history: LostHistory,
     pub pool: Arc<CpuPool<E>>,
     pub workers: Pool,
+    pub worker_door: WorkerDoor<E>,
     pub signer: Arc<Signer<E>>,
     /// Calls to the reserve on behalf of clients, each of which takes a connection.
     pub reserve_calls: Semaphore,

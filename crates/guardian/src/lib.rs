@@ -74,4 +74,5 @@ pub use pin::Pause;
 pub use process::{Config, dashboard, initialize, initialize_from, secrets, serve};
 pub use readiness::{Census, Obstacle, Outage, Readiness};
 pub use run::{Runtime, Setup, run, run_on};
+pub use serve::workers::WorkerList;
 pub use status::{Monitor, Phase, Status};

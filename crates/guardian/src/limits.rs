@@ -174,6 +174,15 @@ pub const DRAFT_JOB_OUTPUTS_MIN: usize = 48;
 /// Outputs of accepted requests that may wait to be signed before the next block has to wait.
 pub const UNSIGNED_OUTPUTS_MAX: usize = 300_000;
 
+// Workers.
+
+/// A longer name in the list of workers is cut.
+pub const WORKER_NAME_CHARS_MAX: usize = 64;
+/// The dashboard shows how busy they have been over this many samples,
+pub const WORKERS_BUSY_SAMPLES: usize = 10;
+/// and above this it says to add one. With f guardians down, each of the rest has two fifths more to do.
+pub const WORKERS_BUSY_PERCENT_MAX: u64 = 60;
+
 // Payouts.
 
 /// How often unpaid payouts are delivered.

@@ -28,7 +28,7 @@ use rand_core::CryptoRng;
 use tokio::sync::{Mutex as AsyncMutex, Semaphore, mpsc, watch};
 
 use crate::{
-    Channels, Checkpoint, Error, Monitor, RunFile, amend,
+    Channels, Checkpoint, Error, Monitor, RunFile, WorkerList, amend,
     checkpoint::{
         self,
         catch_up::{self, CatchUp},
@@ -54,7 +54,9 @@ use crate::{
     metrics::Metrics,
     payouts::{self, PayoutRoom},
     pin, quarantine, readiness,
-    serve::{admit, resources::Commons, session, sign::Signer, watches::Watches},
+    serve::{
+        admit, resources::Commons, session, sign::Signer, watches::Watches, workers::WorkerDoor,
+    },
     spread,
     state::State,
     status::Instruments,
@@ -93,6 +95,8 @@ pub struct Setup<R> {
     pub peers: Option<Vec<String>>,
     /// How many cores may do curve arithmetic at once.
     pub cores: NonZeroUsize,
+    /// The machines that may do it too.
+    pub workers: watch::Receiver<WorkerList>,
     /// How many clients may be connected at once.
     pub sessions_max: usize,
     /// The time that they may take each second, beyond what accepted requests have earned them.
@@ -177,6 +181,11 @@ pub async fn run_on<E: Runtime>(
         lag,
         lost_history: LostHistory::default(),
         pool: Arc::new(CpuPool::new(context.child("pool"), metrics.clone(), setup.cores)),
+        worker_door: WorkerDoor {
+            context: context.child("door"),
+            list: setup.workers,
+            workers: workers.clone(),
+        },
         workers,
         signer: Arc::new(signer),
         reserve_calls: Semaphore::new(RESERVE_CALLS_MAX),
@@ -221,7 +230,13 @@ pub async fn run_on<E: Runtime>(
     let metrics = Arc::downgrade(&guardian.metrics);
     let ledger = Arc::<Guardian<E>>::downgrade(&guardian);
     let muted_until = channels.checkpoints.1.muter().policer().muted_until();
-    guardian.monitor.attach(Instruments { metrics, ledger, heard: ordering.heard(), muted_until });
+    guardian.monitor.attach(Instruments {
+        metrics,
+        ledger,
+        workers: guardian.workers.clone(),
+        heard: ordering.heard(),
+        muted_until,
+    });
 
     let peers = roster.iter().filter(|peer| **peer != roster[me.index()]).cloned().collect();
     let config = transfer::Config { peers, donate_bytes_per_s: setup.donate_bytes_per_s };

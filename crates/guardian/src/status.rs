@@ -48,6 +48,7 @@ pub struct Monitor {
 pub(crate) struct Instruments {
     pub metrics: Weak<Metrics>,
     pub ledger: Weak<dyn Auditable>,
+    pub workers: harbormint_worker::Pool,
     pub heard: watch::Receiver<Vec<Option<Heard>>>,
     pub muted_until: watch::Receiver<Vec<SystemTime>>,
 }

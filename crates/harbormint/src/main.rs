@@ -17,6 +17,7 @@ mod status;
 mod unit;
 mod wallet;
 mod web_wallet;
+mod worker;
 
 use std::process::ExitCode;
 
@@ -53,6 +54,7 @@ enum Command {
     #[command(subcommand)]
     Setup(setup::Command),
     Guardian(guardian::Command),
+    Worker(worker::Command),
     Status(status::Command),
     Amend(amend::Command),
     Recover(recover::Command),
@@ -81,6 +83,7 @@ fn run() -> Result<ExitCode> {
         Command::Audit(command) => return Ok(command.run()),
         Command::Setup(command) => command.run()?,
         Command::Guardian(command) => command.run()?,
+        Command::Worker(command) => command.run()?,
         Command::Status(command) => return command.run(),
         Command::Amend(command) => command.run()?,
         Command::Recover(command) => command.run()?,

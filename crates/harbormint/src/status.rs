@@ -10,7 +10,9 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use harbormint_guardian::{
     Totals,
-    dashboard::{Backing, Charge, Health, OVERVIEW_PATH, Overview, PeerState, Sample, Verdict},
+    dashboard::{
+        Backing, Charge, Health, OVERVIEW_PATH, Overview, PeerState, Sample, Verdict, Worker,
+    },
 };
 use harbormint_protocol::GuardianId;
 
@@ -81,6 +83,8 @@ fn describe(overview: &Overview) -> Vec<String> {
 
     lines.extend(overview.headroom.warnings().iter().map(|it| format!("  warning: {it}.")));
 
+    lines.extend(overview.workers_advice.iter().map(|it| format!("  warning: {it}")));
+
     let outstanding = Totals::from(status).outstanding;
     let recent = &history[history.len().saturating_sub(CHART_SAMPLES)..];
     let chart = |unit, value| chart(recent, unit, value);
@@ -90,6 +94,7 @@ fn describe(overview: &Overview) -> Vec<String> {
         ("requests", chart("a second", |sample| Some(sample.decided_per_s))),
         ("turned away", chart("a second", |sample| Some(sample.turned_away_per_s))),
         ("time to order", chart("ms", |sample| sample.order_mean_ms)),
+        ("workers", overview.workers.iter().map(worker).collect::<Vec<_>>().join("; ")),
         ("ledger", format!("position {}, block {}", status.mark.position, status.height)),
         ("epoch", format!("{}, certified up to {}", status.epoch, status.certified_epoch)),
         ("fingerprint", overview.fingerprint.to_string()),
@@ -120,6 +125,11 @@ fn roster(Overview { guardians, status, .. }: &Overview) -> impl Iterator<Item =
         let mark = if status.convicted.contains(&id) { "CONVICTED" } else { mark };
         format!("  {id:>2}  {state:<10}  {lag:<20}  {mark:<9}  {}", short(&peer.name))
     })
+}
+
+fn worker(Worker { name, cores, busy_percent, late }: &Worker) -> String {
+    let name = name.as_deref().map_or_else(|| "this guardian".into(), short);
+    format!("{name}: {busy_percent}% of {cores} cores{}", if *late { ", LATE" } else { "" })
 }
 
 fn reserve(backing: Option<Backing>) -> String {

@@ -1,14 +1,18 @@
-//! Hands jobs to workers as they have room, and their outcomes to those who wait.
+//! The one task that joins the queue to the workers, and gives outcomes to those who wait.
 
 use std::{collections::BTreeMap, future::pending, num::NonZeroUsize, sync::Arc, time::SystemTime};
 
 use commonware_macros::select;
-use commonware_runtime::{Clock, Spawner};
+use commonware_runtime::{
+    Clock, Metrics, Spawner,
+    telemetry::metrics::{Counter, Gauge, GaugeExt, MetricsExt},
+};
 use rand_core::CryptoRng;
 use tokio::sync::{mpsc, watch};
 
 use crate::{
     Class, Cost, Keys,
+    fleet::{Fleet, Worker, WorkerId, WorkerStatus},
     job::{Job, Report},
     queue::{Order, Queue},
     threads,
@@ -17,7 +21,9 @@ use crate::{
 pub(crate) enum Event {
     Order(Order),
     Keys(Keys),
-    Done(Report),
+    Joined(WorkerId, Worker),
+    Done(WorkerId, Report),
+    Left(WorkerId),
 }
 
 /// What the guardian may know of its workers' load.
@@ -26,37 +32,43 @@ pub(crate) struct Load {
     /// When the oldest order that waits came.
     pub oldest: Option<SystemTime>,
     pub oldest_signing: Option<SystemTime>,
-    pub cores: usize,
+    pub workers: Vec<WorkerStatus>,
 }
 
 struct Dispatcher {
     keys: Arc<Keys>,
     queue: Queue,
-    jobs: mpsc::UnboundedSender<Job>,
-    cores: usize,
+    fleet: Fleet,
     /// The orders of each job that is under way.
     running: BTreeMap<u64, Vec<Order>>,
     next_number: u64,
     charge: Box<dyn Fn(Class, Cost) + Send>,
+    connected: Gauge,
+    cores: Gauge,
+    late: Counter,
 }
 
 pub(crate) fn start(
-    context: impl Spawner + Clock + CryptoRng,
+    context: impl Spawner + Clock + Metrics + CryptoRng,
     keys: Keys,
     cores: NonZeroUsize,
     charge: impl Fn(Class, Cost) + Send + 'static,
 ) -> (mpsc::UnboundedSender<Event>, watch::Receiver<Load>) {
     let (sender, mut events) = mpsc::unbounded_channel();
     let reports = sender.clone();
-    let jobs = threads::start(&context, cores, move |it| drop(reports.send(Event::Done(it))));
+    let done = move |report| drop(reports.send(Event::Done(WorkerId::OWN, report)));
+    let mut fleet = Fleet::default();
+    fleet.join(WorkerId::OWN, Worker::new(None, cores, threads::start(&context, cores, done)));
     let mut dispatcher = Dispatcher {
         keys: Arc::new(keys),
         queue: Queue::default(),
-        jobs,
-        cores: cores.get(),
+        fleet,
         running: BTreeMap::new(),
         next_number: 0,
         charge: Box::new(charge),
+        connected: context.gauge("connected", "Workers, besides the guardian's own threads"),
+        cores: context.gauge("cores", "Cores that verify and sign, the guardian's own too"),
+        late: context.counter("late", "Times that a worker's jobs went to others"),
     };
     let (show, load) = watch::channel(dispatcher.load());
     context.child("dispatch").spawn(|clock| async move {
@@ -86,23 +98,31 @@ impl Dispatcher {
         match event {
             Event::Order(order) => self.queue.push(order, now),
             Event::Keys(keys) => self.keys = Arc::new(keys),
-            Event::Done(report) => self.answer(report),
+            Event::Joined(id, worker) => self.fleet.join(id, worker),
+            Event::Left(id) => self.fleet.leave(id),
+            Event::Done(id, report) => {
+                self.fleet.finish(id, report.number, report.cost.verify + report.cost.sign, now);
+                self.answer(report);
+            }
         }
     }
 
     /// Starts the jobs that are due and find room. Returns when to try again if nothing happens.
     fn dispatch(&mut self, now: SystemTime) -> Option<SystemTime> {
-        while self.running.len() < self.cores {
-            let Some(orders) = self.queue.next(now) else { return self.queue.due() };
+        self.late.inc_by(self.fleet.reassign(now));
+        while self.fleet.has_room() {
+            let Some(orders) = self.queue.next(now) else {
+                return self.queue.due().into_iter().chain(self.fleet.deadline()).min();
+            };
             let tasks = orders.iter().flat_map(|order| &order.tasks).cloned().collect();
-            let _ =
-                self.jobs.send(Job { number: self.next_number, keys: self.keys.clone(), tasks });
+            self.fleet.start(Job { number: self.next_number, keys: self.keys.clone(), tasks }, now);
             self.running.insert(self.next_number, orders);
             self.next_number += 1;
         }
-        None
+        self.fleet.deadline()
     }
 
+    /// The first report on a job is the one that counts.
     fn answer(&mut self, Report { number, outcomes, cost }: Report) {
         let Some(orders) = self.running.remove(&number) else { return };
         let total: usize = orders.iter().map(|order| order.weight).sum();
@@ -116,7 +136,9 @@ impl Dispatcher {
     }
 
     fn load(&mut self) -> Load {
-        let (oldest, oldest_signing) = (self.queue.oldest(), self.queue.oldest_signing());
-        Load { oldest, oldest_signing, cores: self.cores }
+        let workers: Vec<_> = self.fleet.statuses().collect();
+        let _ = self.connected.try_set(workers.len() - 1);
+        let _ = self.cores.try_set(WorkerStatus::cores(&workers));
+        Load { oldest: self.queue.oldest(), oldest_signing: self.queue.oldest_signing(), workers }
     }
 }

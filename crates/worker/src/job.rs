@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
     Entry, Rejection, Terms, VerifiedEntry, limits::GUARDIANS_MAX, verify_inputs,
 };
@@ -20,10 +21,10 @@ use crate::{
 pub(crate) struct Job {
     pub number: u64,
     pub keys: Arc<Keys>,
-    pub tasks: Vec<Task>,
+    pub tasks: Arc<[Task]>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Task {
     /// Verify the entry. With `sign`, also sign it if it is a sound request.
     Verify { entry: Entry, sign: bool },

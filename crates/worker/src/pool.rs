@@ -3,11 +3,11 @@
 use std::{
     future::pending,
     num::NonZeroUsize,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     time::{Duration, SystemTime},
 };
 
-use commonware_runtime::{Clock, Spawner};
+use commonware_runtime::{Clock, Metrics, Spawner};
 use futures::FutureExt;
 use harbormint_ledger::Accepted;
 use harbormint_protocol::{Entry, Rejection, RequestId, Terms, Verified, VerifiedEntry};
@@ -15,7 +15,7 @@ use rand_core::CryptoRng;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
 use crate::{
-    Class, Cost, Keys, Sealed,
+    Class, Cost, Keys, Sealed, WorkerStatus,
     dispatch::{self, Event, Load},
     job::{Outcome, Task, pieces},
     queue::Order,
@@ -27,7 +27,9 @@ use crate::{
 /// Dropping what a call returns cancels its work. While the guardian stops, no answer comes.
 #[derive(Clone)]
 pub struct Pool {
-    events: mpsc::UnboundedSender<Event>,
+    pub(crate) events: mpsc::UnboundedSender<Event>,
+    /// How many links to workers there have been.
+    pub(crate) links: Arc<AtomicU64>,
     load: watch::Receiver<Load>,
 }
 
@@ -42,13 +44,13 @@ pub struct Sound {
 impl Pool {
     /// Starts with one worker: `cores` threads of this process. `charge` hears what each order cost.
     pub fn start(
-        context: impl Spawner + Clock + CryptoRng,
+        context: impl Spawner + Clock + Metrics + CryptoRng,
         keys: Keys,
         cores: NonZeroUsize,
         charge: impl Fn(Class, Cost) + Send + 'static,
     ) -> Self {
         let (events, load) = dispatch::start(context, keys, cores, charge);
-        Self { events, load }
+        Self { events, links: Arc::default(), load }
     }
 
     /// Gives each entry the verdict that it would get alone. The same job signs those marked `true`.
@@ -103,9 +105,14 @@ impl Pool {
         oldest.and_then(|it| now.duration_since(it).ok()).unwrap_or_default()
     }
 
-    /// The cores of all workers together.
+    /// The cores of all workers that are relied on.
     pub fn cores(&self) -> usize {
-        self.load.borrow().cores
+        WorkerStatus::cores(&self.load.borrow().workers)
+    }
+
+    /// Every worker, the guardian's own threads first.
+    pub fn workers(&self) -> Vec<WorkerStatus> {
+        self.load.borrow().workers.clone()
     }
 
     fn seal<'a>(

@@ -114,7 +114,8 @@ struct Reporting {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Across machines (all but --parts and --results the same on each)")]
 struct Machines {
-    /// What this machine plays: `reserve`, `guardian-N`, `gateway-N`, `generator-N`, `strangers-N`.
+    /// What this machine plays: `reserve`, `guardian-N`, `worker-N-K`, `gateway-N`, `generator-N`,
+    /// `strangers-N`.
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["report", "html"])]
     #[arg(requires_all = ["seed", "guardian_hosts", "gateway_hosts", "reserve_host"])]
     parts: Vec<Part>,
@@ -122,6 +123,10 @@ struct Machines {
     /// The host of each guardian, in order.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "parts")]
     guardian_hosts: Vec<String>,
+
+    /// The host of each worker, guardian by guardian. Guardians then take the next 128 ports too.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "parts")]
+    worker_hosts: Vec<String>,
 
     /// The host of each gateway, in order.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "parts")]
@@ -237,6 +242,7 @@ impl Command {
         let machines = &self.machines;
         let hosts = Hosts {
             guardians: machines.guardian_hosts.clone(),
+            workers: machines.worker_hosts.clone(),
             gateways: machines.gateway_hosts.clone(),
             reserve: machines.reserve_host.clone().unwrap_or_default(),
         };

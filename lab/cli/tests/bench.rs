@@ -279,6 +279,20 @@ fn a_missed_expectation_fails_the_command() {
     fails(&mut harbormint(&folder, "bench hopeless.toml --rate 5 --work-dir work"), "p99_ms is");
 }
 
+#[test]
+fn workers_take_the_curve_work_and_may_die_and_hang() {
+    let folder = TempDir::new().unwrap();
+    let more = "workers = [2, 0, 1, 0]\nexpect = { completed = 1.0, liars = [] }\nfault = [
+        { at_s = 1, for_s = 1, guardians = [0, 2], kind = 'kill_worker' },
+        { at_s = 0.5, for_s = 2, guardians = [0], kind = 'pause_worker' }]";
+    fs::write(folder.path().join("workers.toml"), plain("reissue = 1", more)).unwrap();
+    succeeds(&mut harbormint(&folder, "bench workers.toml --work-dir work --report report.json"));
+    let report = report(&folder);
+    let parts = report["processes"].as_array().unwrap().iter().map(|it| &it["part"]);
+    let workers: Vec<_> = parts.filter(|it| it.as_str().unwrap().starts_with("worker")).collect();
+    assert_eq!(workers, ["worker-0-0", "worker-0-1", "worker-2-0"]);
+}
+
 /// What the small workload prints and reports with these faults in place of its own.
 fn run_with_faults(faults: &str) -> (String, Value) {
     let folder = TempDir::new().unwrap();

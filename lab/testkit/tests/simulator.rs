@@ -132,6 +132,11 @@ fn a_reserve_that_goes_back_neither_makes_nor_loses_money() {
     endure(Ordeal::RestoredReserve, 0..12, "operators approved an adoption");
 }
 
+#[test]
+fn workers_that_die_hang_and_slow_down_break_no_promise() {
+    endure(Ordeal::Workers, 0..6, "a worker is late, and others take its jobs");
+}
+
 /// Asserts that the seeds pass, and that `line` was logged, without which they would show nothing.
 fn endure(ordeal: Ordeal, seeds: Range<u64>, line: &str) {
     let sweep = sweep(ordeal, seeds, NZUsize!(2), |_, _| ());

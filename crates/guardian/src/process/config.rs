@@ -21,6 +21,7 @@ use zeroize::Zeroizing;
 use super::{
     dashboard::Door,
     secrets::{self, Passphrase},
+    worker_list,
 };
 use crate::{
     Error, Folder, Monitor, RunFile, Setup,
@@ -90,6 +91,11 @@ pub struct Config {
     #[arg(long, env = "HARBORMINT_THREADS")]
     pub threads: Option<NonZeroUsize>,
 
+    /// The file that lists the public keys of this guardian's workers, one a line. They get its key
+    /// shares. It is read again each second [default: the key file's name with `.workers` added].
+    #[arg(long, env = "HARBORMINT_WORKERS", value_name = "FILE")]
+    pub workers: Option<PathBuf>,
+
     /// The most to send each second to guardians that are catching up [default: 40000000].
     #[arg(long, env = "HARBORMINT_DONATE_BYTES_PER_S", value_name = "BYTES")]
     pub donate_bytes_per_s: Option<NonZeroU64>,
@@ -131,6 +137,9 @@ impl Config {
                 .of_guardian(me, &keys.identity),
             cores,
             gateways: self.gateway_keys.clone(),
+            workers: worker_list::follow(
+                self.workers.clone().unwrap_or_else(|| self.keys.with_added_extension("workers")),
+            ),
             free_time_per_second: FREE_TIME_PER_CORE * cores.get() as u32,
             // The rest is for the status pages and the peers' port.
             sessions_max: (descriptors_max().saturating_sub(OWN_DESCRIPTORS) / 4 * 3)

@@ -7,6 +7,7 @@ pub mod dashboard;
 mod http;
 pub mod secrets;
 mod space;
+mod worker_list;
 
 use std::{
     convert::Infallible,

@@ -15,3 +15,4 @@ pub(crate) mod resources;
 pub(crate) mod session;
 pub(crate) mod sign;
 pub(crate) mod watches;
+pub(crate) mod workers;

@@ -60,6 +60,7 @@ pub(crate) struct Resources {
     memory: [Quota; 2],
     listed: Arc<Listed>,
     has_earned: AtomicBool,
+    is_exempt: AtomicBool,
     first_earning: Notify,
 }
 
@@ -98,6 +99,7 @@ impl Commons {
             memory,
             listed: self.listed.clone(),
             has_earned: AtomicBool::new(false),
+            is_exempt: AtomicBool::new(false),
             first_earning: Notify::new(),
         })
     }
@@ -163,6 +165,11 @@ impl Resources {
         }
     }
 
+    /// Its frames are free from now on, since it is the operator's own worker.
+    pub fn exempt(&self) {
+        self.is_exempt.store(true, Relaxed);
+    }
+
     pub fn meter<I>(self: &Arc<Self>, stream: I) -> Metered<I> {
         Metered { stream, resources: self.clone(), frame: None }
     }
@@ -185,7 +192,7 @@ impl Resources {
 impl<I: Stream> Stream for Metered<I> {
     async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
         self.frame = None;
-        if len > FRAME_HEADER_BYTES_MAX {
+        if len > FRAME_HEADER_BYTES_MAX && !self.resources.is_exempt.load(Relaxed) {
             drop(self.resources.frames.pay(price::bytes(len)).await);
             self.frame = Some(self.resources.hold(len * FRAME_WEIGHT));
         }

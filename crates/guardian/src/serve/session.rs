@@ -161,6 +161,10 @@ async fn serve<E: Runtime>(
     let (namespace, identity) = (guardian.federation.id().0, &guardian.keys.identity);
     let handshake = call.accept(context, &namespace, identity, FRAME_BYTES_MAX as u32);
     let Ok((sender, receiver)) = handshake.await else { return };
+    if guardian.worker_door.lists(&receiver.peer()) {
+        resources.exempt();
+        return guardian.worker_door.admit((sender, receiver));
+    }
     // It is kept after the client has hung up, or what that has asked could not be thrown out.
     slot.advance(Stage::Session);
     resources.identify(receiver.peer());

@@ -23,6 +23,7 @@ pub fn check(workload: &Workload) -> Result<()> {
         "guardians that cheat are this build, which the first release does not talk to: \
          take the cheats out of the workload, or leave out --program"
     );
+    ensure!(workload.all_workers().next().is_none(), "the first release has no workers");
     Ok(())
 }
 

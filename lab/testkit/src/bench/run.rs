@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use harbormint_crypto::ed25519::SigningKey;
 use harbormint_protocol::{Amount, Federation};
 use harbormint_transport::descriptors_max;
 
@@ -28,7 +29,7 @@ use super::{
     servers::Servers,
     watch::Watch,
 };
-use crate::local::{Local, Node, write_keys};
+use crate::local::{Local, Node, enlist_worker, write_keys};
 
 /// A run whose data is on disk, ready to be played.
 pub struct Run {
@@ -56,6 +57,10 @@ impl Run {
         let fill = || {
             folder.remove()?;
             write_keys(&folder.layout(), &dealt)?;
+            for (guardian, number) in setup.workload.all_workers() {
+                let key = SigningKey::random(&mut setup.seed.rng("worker", (guardian, number)));
+                enlist_worker(&folder.layout(), guardian, number, &key)?;
+            }
             let guardians: Vec<_> = machine.parts.iter().filter_map(Part::guardian).collect();
             prepare::initialize_guardians(&setup, &dealt, outstanding, &guardians, &folder)?;
             for guardian in guardians.into_iter().filter(|_| machine.is_first_release) {

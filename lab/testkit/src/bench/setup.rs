@@ -35,6 +35,8 @@ pub struct Hosts {
     pub gateways: Vec<String>,
     /// Of the reserve.
     pub reserve: String,
+    /// Guardian by guardian. It is empty if the whole run is on one machine.
+    pub workers: Vec<String>,
 }
 
 /// One machine's share of a run.
@@ -74,6 +76,8 @@ pub enum Part {
     Reserve,
     /// A guardian, with its end of the links to the others.
     Guardian(GuardianId),
+    /// One of a guardian's workers, numbered from 0.
+    Worker(GuardianId, u8),
     /// A gateway, numbered from 0.
     Gateway(u8),
     /// A load generator, numbered from 0.
@@ -90,7 +94,8 @@ impl Setup {
         let generators = (0..self.generators).map(Part::Generator);
         let strangers = (0..STRANGERS).filter(|_| self.workload.has_strangers());
         let clients = generators.chain(strangers.map(Part::Strangers));
-        guardians.chain(gateways).chain(clients).chain([Part::Reserve]).collect()
+        let workers = self.workload.all_workers().map(|(id, number)| Part::Worker(id, number));
+        guardians.chain(workers).chain(gateways).chain(clients).chain([Part::Reserve]).collect()
     }
 
     /// The second of the run after which answers no longer count, and all faults end.
@@ -115,6 +120,12 @@ impl Setup {
         }
         let guardians = self.workload.guardians;
         ensure!(hosts.guardians.len() == guardians, "the workload has {guardians} guardians");
+        let workers = self.workload.all_workers().count();
+        ensure!(
+            hosts.workers.len() == workers
+                || hosts.workers.is_empty() && *parts == self.parts(hosts),
+            "the workload has {workers} workers, whose hosts --worker-hosts must list"
+        );
         let gateways = 1..=GATEWAYS_MAX;
         ensure!(gateways.contains(&hosts.gateways.len()), "a run has 1 to {GATEWAYS_MAX} gateways");
         ensure!(self.generators > 0, "a run needs a generator");
@@ -159,6 +170,7 @@ impl Hosts {
             guardians: vec![here.clone(); guardians],
             gateways: vec![here.clone(); gateways],
             reserve: here,
+            workers: Vec::new(),
         }
     }
 }
@@ -179,6 +191,7 @@ impl Part {
         match self {
             Self::Reserve => Some(Node::Reserve),
             Self::Guardian(id) => Some(Node::Guardian(id)),
+            Self::Worker(id, number) => Some(Node::Worker(id, number)),
             Self::Gateway(number) => Some(Node::Gateway(number.into())),
             Self::Generator(_) | Self::Strangers(_) => None,
         }
@@ -186,6 +199,11 @@ impl Part {
 
     pub(super) fn guardian(&self) -> Option<GuardianId> {
         if let Self::Guardian(id) = *self { Some(id) } else { None }
+    }
+
+    /// The guardian that it is, or works for.
+    pub(super) fn operator(&self) -> Option<GuardianId> {
+        if let Self::Guardian(id) | Self::Worker(id, _) = *self { Some(id) } else { None }
     }
 
     pub(super) fn generator(&self) -> Option<u8> {
@@ -202,6 +220,7 @@ impl fmt::Display for Part {
         match self {
             Self::Reserve => f.write_str("reserve"),
             Self::Guardian(id) => write!(f, "guardian-{id}"),
+            Self::Worker(id, number) => write!(f, "worker-{id}-{number}"),
             Self::Gateway(number) => write!(f, "gateway-{number}"),
             Self::Generator(number) => write!(f, "generator-{number}"),
             Self::Strangers(number) => write!(f, "strangers-{number}"),
@@ -215,6 +234,10 @@ impl FromStr for Part {
     fn from_str(text: &str) -> Result<Self> {
         let numbered = || match text.split_once('-')? {
             ("guardian", number) => number.parse().ok().map(GuardianId).map(Self::Guardian),
+            ("worker", numbers) => {
+                let (id, number) = numbers.split_once('-')?;
+                Some(Self::Worker(GuardianId(id.parse().ok()?), number.parse().ok()?))
+            }
             ("gateway", number) => number.parse().ok().map(Self::Gateway),
             ("generator", number) => number.parse().ok().map(Self::Generator),
             ("strangers", number) => number.parse().ok().map(Self::Strangers),
@@ -222,7 +245,7 @@ impl FromStr for Part {
         };
         let part = if text == "reserve" { Some(Self::Reserve) } else { numbered() };
         part.context(
-            "a part is `reserve`, `guardian-N`, `gateway-N`, `generator-N` or `strangers-N`",
+            "a part is `reserve`, `guardian-N`, `worker-N-K`, `gateway-N`, `generator-N` or `strangers-N`",
         )
     }
 }

@@ -8,8 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use harbormint_guardian::secrets::key_file;
-use harbormint_protocol::Dealt;
+use harbormint_crypto::ed25519::SigningKey;
+use harbormint_guardian::secrets::{identity_file, key_file};
+use harbormint_protocol::{Dealt, GuardianId};
 
 use super::{Layout, Local, Node, Ports};
 
@@ -31,6 +32,23 @@ pub fn write_keys(layout: &Layout, dealt: &Dealt) -> Result<()> {
         write_secret(&layout.keys(Node::Guardian(id)), &key_file(federation, keys))?;
     }
     Ok(fs::write(layout.federation(), serde_json::to_vec_pretty(federation)?)?)
+}
+
+/// Gives a worker its key, and puts that on its guardian's list.
+pub fn enlist_worker(
+    layout: &Layout,
+    guardian: GuardianId,
+    number: u8,
+    key: &SigningKey,
+) -> Result<()> {
+    let worker = Node::Worker(guardian, number);
+    write_secret(&layout.keys(worker), &identity_file(key))?;
+    let list = layout.workers(Node::Guardian(guardian));
+    Ok(writeln!(
+        File::options().append(true).create(true).open(list)?,
+        "{} {worker}",
+        key.public()
+    )?)
 }
 
 fn write_secret(path: &Path, contents: &[u8]) -> Result<()> {

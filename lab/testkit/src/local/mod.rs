@@ -10,7 +10,7 @@ pub use harbormint_devnet::{GATEWAYS_MAX, Layout, Local, Node, Ports};
 
 pub use self::{
     cheats::Cheats,
-    dealer::dealt,
+    dealer::{dealt, enlist_worker},
     programs::{companion, version},
 };
 pub(crate) use self::{

@@ -23,6 +23,7 @@ use super::{
     reserve::RemoteReserve,
     runtime::{Context, Image, Machine, MachineId, Network, Stop},
     scenario::Scenario,
+    workers::Workers,
 };
 use crate::{
     attackers::{self, Orders, Switches},
@@ -38,6 +39,7 @@ pub(super) struct Cluster {
     /// While they restart the mint, no further disk is harmed.
     pub operators: Option<Operators>,
     machines: Vec<Machine>,
+    workers: Workers,
     setups: Vec<Setup<RemoteReserve>>,
     backups: Vec<Vec<Image>>,
     /// At most f at a time.
@@ -110,6 +112,8 @@ impl Cluster {
             clients.push(machine.idle().await);
         }
 
+        let first = machines.len() as MachineId;
+        let workers = Workers::start(runtime, &network, &federation, &scenario.workers, first);
         let roster = &federation.charter().guardians;
         let setup = |(keys, me): (&GuardianKeys, &harbormint_protocol::Guardian)| Setup {
             folder: guardian::Folder::default(),
@@ -124,6 +128,7 @@ impl Cluster {
             listen_clients: me.client_address.parse().expect("it is numeric"),
             peers: None,
             cores: NonZeroUsize::new(2).expect("it is not zero"),
+            workers: workers.list(me),
             timing: scenario.timing,
             sessions_max: 1024,
             gateways: Vec::new(),
@@ -140,6 +145,7 @@ impl Cluster {
             omissions: Omissions::default(),
             operators: None,
             machines,
+            workers,
             setups,
             backups,
             faulty,
@@ -241,6 +247,7 @@ impl Cluster {
     /// Restarts guardians that a failing disk stopped. Any other exit fails the run, even a cheat's.
     pub fn supervise(&mut self) -> Result<(), String> {
         self.run_operators();
+        self.workers.tick()?;
         for id in self.machines() {
             self.observe(id);
             if self.is_wrongly_recovering(GuardianId(id)) {

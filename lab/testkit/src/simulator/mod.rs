@@ -21,6 +21,7 @@ pub mod runtime;
 mod scenario;
 mod sweep;
 mod time_limit;
+mod workers;
 
 use std::{
     panic::{self, AssertUnwindSafe},

@@ -60,6 +60,8 @@ pub enum Ordeal {
     Fees,
     /// Anything, and the reserve goes back to a backup.
     RestoredReserve,
+    /// Anything, and guardians have workers that die, hang and slow down.
+    Workers,
 }
 
 impl Ordeal {
@@ -68,6 +70,7 @@ impl Ordeal {
         let ms = Duration::from_millis;
         match self {
             Self::Mixed => Scenario::draw(seed),
+            Self::Workers => Scenario::draw(seed).with_workers(seed, 1.0),
             Self::Fees => Scenario { note_fee: NoteFee(Amount(1)), ..Scenario::draw(seed) },
             Self::RestoredReserve => Scenario { starts_calm: true, ..Scenario::draw(seed) }
                 .with_restored_reserve(seed, 1.0),

@@ -60,6 +60,8 @@ pub struct Scenario {
     pub errands: u32,
     /// The time between deposits that keep the ledger changing after the storm, until those end.
     pub traffic_gap: Option<Duration>,
+    /// The guardian of each worker.
+    pub workers: Vec<GuardianId>,
     /// The guardians that cheat, at most f. They go on until every honest guardian is live again.
     pub cheats: BTreeMap<GuardianId, Orders>,
 }
@@ -101,6 +103,18 @@ impl Scenario {
             .with_hindrances(seed)
             .with_slow_links(seed)
             .with_restored_reserve(seed, 0.1)
+            .with_workers(seed, 0.2)
+    }
+
+    /// The same, with this `chance` that the first four guardians have a few workers among them.
+    pub(super) fn with_workers(mut self, seed: u64, chance: f64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(45);
+        if rng.random_bool(chance) {
+            let count = rng.random_range(2..7);
+            self.workers = (0..count).map(|_| GuardianId(rng.random_range(0..4))).collect();
+        }
+        self
     }
 
     /// The same, with this `chance` of a reserve that goes back to a backup once or twice.
@@ -221,6 +235,7 @@ impl Scenario {
             victim: None,
             errands: rng.random_range(15..35),
             traffic_gap: None,
+            workers: Vec::new(),
             cheats: draw_cheats(rng, n),
         }
     }

@@ -22,4 +22,5 @@ mod slow_network;
 mod strangers;
 mod window;
 mod work;
+mod workers;
 mod world;

@@ -12,7 +12,7 @@ use futures::future::{join, join_all};
 use harbormint_client::{Config, Mint, Quorum};
 use harbormint_crypto::bls::SecretKey;
 use harbormint_guardian::{
-    Checkpoint, Misconduct, Monitor, Phase, Setup, Status, initialize_folder,
+    Checkpoint, Misconduct, Monitor, Phase, Setup, Status, WorkerList, initialize_folder,
 };
 use harbormint_ledger::Books;
 use harbormint_ordering::Timing;
@@ -26,6 +26,7 @@ use harbormint_testkit::{
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use tokio::sync::watch;
 
 use crate::{member::Member, payouts::SwitchedReserve};
 
@@ -51,6 +52,8 @@ pub struct World {
     pub runtime: deterministic::Context,
     network: Arc<Network>,
     pub setups: Vec<Setup<SwitchedReserve>>,
+    /// The keys that every guardian takes for its workers'.
+    pub workers: watch::Sender<WorkerList>,
     switches: Vec<Switches>,
     /// Guardians that have ever been told to cheat.
     cheats: BTreeSet<u8>,
@@ -439,6 +442,7 @@ impl World {
             machine.stop(Stop::Kill);
         }
         let roster = &federation.charter().guardians;
+        let workers = watch::Sender::default();
         let switched = SwitchedReserve::new(reserve.clone());
         let setups = guardians.into_iter().zip(roster).map(|(keys, me)| Setup {
             federation: federation.clone(),
@@ -450,6 +454,7 @@ impl World {
             listen_clients: me.client_address.parse().unwrap(),
             peers: None,
             cores: NonZeroUsize::new(2).unwrap(),
+            workers: workers.subscribe(),
             timing: Timing::default(),
             sessions_max: 1024,
             gateways: Vec::new(),
@@ -474,6 +479,7 @@ impl World {
             runtime,
             network,
             setups,
+            workers,
             switches,
             cheats,
             members,

@@ -8,6 +8,7 @@ mod headroom;
 mod overview;
 mod reconciliation;
 mod recorder;
+mod workers;
 
 use std::sync::Arc;
 
@@ -27,6 +28,7 @@ pub(super) use door::Door;
 pub use headroom::Headroom;
 pub use overview::{Charge, Health, Overview, Peer, PeerState, Sample};
 use recorder::Recorder;
+pub use workers::Worker;
 
 use crate::Setup;
 

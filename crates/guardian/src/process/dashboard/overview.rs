@@ -6,7 +6,7 @@ use harbormint_ordering::Heard;
 use harbormint_protocol::{Digest, GuardianId};
 use serde::{Deserialize, Serialize};
 
-use super::{Backing, Headroom, Verdict};
+use super::{Backing, Headroom, Verdict, Worker};
 use crate::{
     Census, Status,
     limits::{PEER_LAG_BLOCKS_MAX, PEER_SILENCE_MAX},
@@ -37,6 +37,11 @@ pub struct Overview {
     pub backing: Option<Backing>,
     /// What its machine has left.
     pub headroom: Headroom,
+    /// Its own threads, and then the machines that work for it.
+    #[serde(default)]
+    pub workers: Vec<Worker>,
+    /// Says to add a worker, when it is time to.
+    pub workers_advice: Option<String>,
     /// The proofs at `/proofs`.
     pub charges: Vec<Charge>,
     /// One for each second, oldest first.

@@ -52,6 +52,16 @@ function showGuardians({ guardians, me, status }) {
   byId("guardians").replaceChildren(...guardians.map(row));
 }
 
+function showWorkers({ workers, workers_advice }) {
+  const row = ({ name, cores, busy_percent, late }) => {
+    const state = html("span", { class: "tag" }, late ? "late" : "up");
+    const cells = [name === null ? "this guardian" : named(name), state, digits(cores), `${busy_percent}%`];
+    return html("tr", { "data-worker": name ?? "", "data-state": late ? "lagging" : "up" }, ...cells.map((cell) => html("td", {}, cell)));
+  };
+  write("workers-advice", workers_advice ?? "");
+  byId("workers").replaceChildren(...workers.map(row));
+}
+
 function showCharges({ charges, guardians }) {
   const item = ({ guardian, offence, deed }) =>
     html("li", { "data-guardian": guardian, "data-offence": offence },
@@ -124,7 +134,7 @@ function show(overview) {
   write("ledger", `Position ${digits(status.mark.position)} · block ${digits(status.height)} · ` +
     `epoch ${digits(status.epoch)}, certified up to ${digits(status.certified_epoch)} · Harbormint ${version}`);
   showHealth(overview.health, overview.headline, status.phase.catching_up);
-  [showGuardians, showCharges, showBacking, showTraffic].forEach((part) => part(overview));
+  [showGuardians, showCharges, showBacking, showTraffic, showWorkers].forEach((part) => part(overview));
 }
 
 /** Amounts can be too large for a JavaScript number. */

@@ -22,6 +22,7 @@ use super::{
     backing::Earlier,
     overview::{Charge, Overview, Peer, PeerState, Sample, judge},
     reconciliation::{Account, Reconciliation},
+    workers::{self, Looks},
 };
 use crate::{
     Conviction, Monitor, Phase, Setup, Status,
@@ -39,6 +40,7 @@ pub(super) struct Recorder {
     history: Mutex<VecDeque<Sample>>,
     reading: Mutex<Option<Reading>>,
     headroom: Arc<Mutex<Headroom>>,
+    workers: Mutex<Looks>,
     gauges: Gauges,
 }
 
@@ -72,12 +74,17 @@ struct Gauges {
     doubtful: Gauge,
     disk_free_bytes: Gauge,
     memory_used_percent: Gauge,
+    workers_busy_percent: Gauge,
 }
 
 impl Recorder {
     pub fn new<R>(context: Context, setup: &Setup<R>) -> Self {
         let Setup { federation, keys, monitor, .. } = setup;
         let gauges = Gauges {
+            workers_busy_percent: context.gauge(
+                "workers_busy_percent",
+                "How much of all its cores verifying and signing take",
+            ),
             voting: context.gauge("voting", "Guardians that are heard and vote, this one too"),
             ready: context.gauge("ready", "Those of them that say that they are ready"),
             absent: context.gauge("absent", "Guardians that do not"),
@@ -100,6 +107,7 @@ impl Recorder {
             history: Mutex::default(),
             reading: Mutex::default(),
             headroom: Headroom::follow(move || Headroom::measure(folder.path())),
+            workers: Mutex::default(),
             gauges,
         }
     }
@@ -113,6 +121,7 @@ impl Recorder {
             offence: misconduct.offence().into(),
             deed: misconduct.deed().into(),
         };
+        let workers = self.workers.lock().workers();
         Overview {
             mint: self.federation.charter().name.clone(),
             fingerprint: self.fingerprint,
@@ -125,6 +134,8 @@ impl Recorder {
             guardians,
             backing,
             headroom: *self.headroom.lock(),
+            workers_advice: workers::advice(&workers),
+            workers,
             charges: self.monitor.convictions().into_iter().map(charge).collect(),
             history: self.history.lock().iter().copied().collect(),
         }
@@ -147,6 +158,12 @@ impl Recorder {
                 &self.gauges.memory_used_percent,
                 headroom.memory_used_percent.unwrap_or_default(),
             );
+
+            if let Some(instruments) = self.monitor.instruments() {
+                let mut looks = self.workers.lock();
+                looks.add(self.context.current(), instruments.workers.workers());
+                show(&self.gauges.workers_busy_percent, workers::busy_percent(&looks.workers()));
+            }
 
             let metrics = self.monitor.instruments().and_then(|it| it.metrics.upgrade());
             let Some(metrics) = metrics else { continue };

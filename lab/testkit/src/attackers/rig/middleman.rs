@@ -5,13 +5,14 @@ use std::{net::SocketAddr, sync::Arc};
 use bytes::Bytes;
 use commonware_macros::select;
 use commonware_runtime::{Listener, SinkOf, StreamOf};
-use harbormint_guardian::Runtime;
+use harbormint_crypto::ed25519::PublicKey;
+use harbormint_guardian::{Runtime, WorkerList};
 use harbormint_protocol::{
     Bulletin, FederationId, GuardianKeys, Header, Query, Reply, Statement, decode, encode,
     limits::{BULLETIN_STATEMENTS_MAX, FRAME_BYTES_MAX},
 };
 use harbormint_transport::session;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use super::{
     Gang,
@@ -24,6 +25,7 @@ struct Middleman {
     keys: Arc<GuardianKeys>,
     federation: FederationId,
     private: SocketAddr,
+    workers: watch::Receiver<WorkerList>,
 }
 
 pub(super) async fn run<E: Runtime>(
@@ -32,9 +34,10 @@ pub(super) async fn run<E: Runtime>(
     keys: Arc<GuardianKeys>,
     mut listener: E::Listener,
     private: SocketAddr,
+    workers: watch::Receiver<WorkerList>,
 ) {
     let federation = gang.with(|cheat| cheat.federation.id());
-    let middleman = Middleman { gang, keys, federation, private };
+    let middleman = Middleman { gang, keys, federation, private, workers };
     loop {
         let Ok((_, sink, stream)) = listener.accept().await else {
             context.sleep(TICK).await;
@@ -43,6 +46,26 @@ pub(super) async fn run<E: Runtime>(
         let middleman = middleman.clone();
         context.child("session").spawn(|context| middleman.relay(context, sink, stream));
     }
+}
+
+/// `workers` and `own`, the key under which the middleman relays those of them that call on it.
+pub(super) fn listing(
+    context: &impl Runtime,
+    own: PublicKey,
+    mut workers: watch::Receiver<WorkerList>,
+) -> watch::Receiver<WorkerList> {
+    let (show, list) = watch::channel(WorkerList::new());
+    context.child("workers").spawn(move |_| async move {
+        loop {
+            let mut all = workers.borrow_and_update().clone();
+            all.insert(own, "relayed".into());
+            show.send_replace(all);
+            if workers.changed().await.is_err() {
+                return;
+            }
+        }
+    });
+    list
 }
 
 impl Middleman {
@@ -59,8 +82,28 @@ impl Middleman {
         let inner =
             session::dial(context.child("dial"), namespace, &private, identity.public(), limit);
         let (mut to_guardian, mut from_guardian) = inner.await.ok()?;
-        let outer = session::accept(context, namespace, identity, sink, stream, limit);
+        let outer =
+            session::accept(context.child("accept"), namespace, identity, sink, stream, limit);
         let (mut to_client, mut from_client) = outer.await.ok()?;
+        if self.workers.borrow().contains_key(&from_client.peer()) {
+            let key = identity.public();
+            let inner = session::dial_as(context, namespace, identity, &private, key, limit);
+            (to_guardian, from_guardian) = inner.await.ok()?;
+            let up = async {
+                loop {
+                    to_guardian.send(from_client.recv().await.ok()?).await.ok()?;
+                }
+            };
+            let down = async {
+                loop {
+                    to_client.send(from_guardian.recv().await.ok()?).await.ok()?;
+                }
+            };
+            return select! {
+                end = up => end,
+                end = down => end,
+            };
+        }
 
         let (replies, mut queued) = mpsc::channel(REPLIES_MAX);
         let up = async {

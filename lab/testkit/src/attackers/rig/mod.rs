@@ -54,8 +54,10 @@ pub async fn run<E: Runtime>(
 
     let (channels, postman) = wiretap::attach(&context, &gang, connect(&context, &setup)?);
     let (federation, keys) = (setup.federation.clone(), setup.keys.clone());
+    let workers = setup.workers.clone();
+    setup.workers = middleman::listing(&context, keys.identity.public(), workers.clone());
     let middleman =
-        middleman::run(context.child("middleman"), gang.clone(), keys, listener, private);
+        middleman::run(context.child("middleman"), gang.clone(), keys, listener, private, workers);
     let informants = informant::run(context.child("informant"), gang, federation, queries);
     let rig =
         context.child("rig").spawn(|_| futures::future::join3(postman, middleman, informants));

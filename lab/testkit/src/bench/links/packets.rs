@@ -46,15 +46,19 @@ impl Packets {
 
     /// The servers' addresses.
     pub fn hosts(&self) -> Hosts {
-        let mut hosts =
-            Hosts { guardians: Vec::new(), gateways: Vec::new(), reserve: String::new() };
+        let mut hosts = Hosts {
+            guardians: Vec::new(),
+            gateways: Vec::new(),
+            reserve: String::new(),
+            workers: Vec::new(),
+        };
         for site in self.sites.iter() {
             let address = self.address(*site, 0).to_string();
             match site {
                 Site::Server(Node::Guardian(_)) => hosts.guardians.push(address),
                 Site::Server(Node::Gateway(_)) => hosts.gateways.push(address),
                 Site::Server(Node::Reserve) => hosts.reserve = address,
-                Site::DirectClients | Site::Members => {}
+                Site::Server(Node::Worker(..)) | Site::DirectClients | Site::Members => {}
             }
         }
         hosts
@@ -86,7 +90,11 @@ impl Packets {
         }
     }
 
+    /// A worker shares its guardian's host.
     fn number(&self, site: Site) -> usize {
+        if let Site::Server(Node::Worker(guardian, _)) = site {
+            return self.number(Site::Server(Node::Guardian(guardian)));
+        }
         self.sites.iter().position(|it| *it == site).expect("every part has a host")
     }
 }

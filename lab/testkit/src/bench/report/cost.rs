@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use super::{NEVER, ratio, worst};
+use super::{NEVER, ratio};
 use crate::bench::{
     Part, Results,
     results::{Bytes, Usage},
@@ -33,17 +33,29 @@ impl Cost {
         };
 
         let all = || servers.usage.iter().filter(|usage| usage.part != Part::Reserve);
-        let cpu_us = |of_guardians: bool| {
-            let some = all().filter(move |usage| usage.part.guardian().is_some() == of_guardians);
-            some.map(|usage| usage.cpu_s * 1e6)
-        };
+        let gateways = all().filter(|usage| matches!(usage.part, Part::Gateway(_)));
         let curves: BTreeSet<_> = all().filter_map(|usage| usage.curve.clone()).collect();
         Self {
-            guardian_cpu_us_per_served: worst(cpu_us(true)).and_then(each),
-            gateway_cpu_us_per_served: cpu_us(false).reduce(|a, b| a + b).and_then(each),
-            bytes_per_served: all().filter_map(with_members).collect(),
+            guardian_cpu_us_per_served: busiest(&servers.usage)
+                .and_then(|(_, cpu_s)| each(cpu_s * 1e6)),
+            gateway_cpu_us_per_served: gateways
+                .map(|it| it.cpu_s * 1e6)
+                .reduce(|a, b| a + b)
+                .and_then(each),
+            bytes_per_served: all()
+                .filter(|it| !matches!(it.part, Part::Worker(..)))
+                .filter_map(with_members)
+                .collect(),
             link_bytes_per_served: all().filter_map(|it| bytes_each(it, it.link_bytes?)).collect(),
             curve_backend: curves.into_iter().reduce(|a, b| format!("{a}, {b}")),
         }
     }
+}
+
+/// The guardian that has used the most CPU time together with its workers, and that time.
+pub fn busiest(all: &[Usage]) -> Option<(&Usage, f64)> {
+    let cpu_s =
+        |id| all.iter().filter(|it| it.part.operator() == Some(id)).map(|it| it.cpu_s).sum();
+    let guardians = all.iter().filter_map(|usage| Some((usage, cpu_s(usage.part.guardian()?))));
+    guardians.max_by(|a: &(_, f64), b| a.1.total_cmp(&b.1))
 }

@@ -111,10 +111,10 @@ impl Report {
         let stalls = loaded.map(|span| tally.longest_stall_ms(span));
         let has_reissues = tally.kinds.contains_key(&Kind::Reissue);
 
-        let guardians = || servers.usage.iter().filter(|u| matches!(u.part, Part::Guardian(_)));
+        let guardians = || servers.usage.iter().filter(|u| u.part.operator().is_some());
         let gateways = || servers.usage.iter().filter(|u| matches!(u.part, Part::Gateway(_)));
-        let busiest = guardians().max_by(|a, b| a.cpu_s.total_cmp(&b.cpu_s));
-        let stages = busiest.iter().flat_map(|usage| &usage.stage_cpu_s);
+        let busiest = cost::busiest(&servers.usage);
+        let stages = busiest.iter().flat_map(|(usage, _)| &usage.stage_cpu_s);
         let blames = blame_s(results);
         let rejoins = || servers.rejoins.iter();
         let rejoin_s = |r: &Rejoin| r.rejoined_s.map_or(NEVER, |back| back - r.restarted_s);
@@ -144,7 +144,7 @@ impl Report {
                 rejoins().filter_map(|it| rejoin::worst_second(results, it)),
             ),
             burst: Burst::of(results),
-            guardian_cpu_us_per_request: busiest.and_then(|usage| us_per_request(usage.cpu_s)),
+            guardian_cpu_us_per_request: busiest.and_then(|(_, cpu_s)| us_per_request(cpu_s)),
             stage_cpu_us_per_request: stages
                 .filter_map(|(stage, cpu_s)| Some((stage.clone(), us_per_request(*cpu_s)?)))
                 .collect(),

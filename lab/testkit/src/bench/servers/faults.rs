@@ -47,6 +47,7 @@ impl Servers<'_> {
         if has_changed {
             self.watch.set_faults(self.seen.faults.values().cloned().collect());
             self.reconcile(now_s)?;
+            self.reconcile_workers()?;
         }
         Ok(())
     }
@@ -128,6 +129,7 @@ impl Servers<'_> {
                 self.links.begin(number, Trouble::Lossy { guardians, percent, exposure });
             }
             FaultKind::FloodReads | FaultKind::FloodCollects => {}
+            FaultKind::KillWorker | FaultKind::PauseWorker => {}
             FaultKind::Pause | FaultKind::ClockStep | FaultKind::Cheat(_) => {}
         }
         if fault.kind.kills() {

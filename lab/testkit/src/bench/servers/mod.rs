@@ -6,6 +6,7 @@ mod floods;
 mod meter;
 mod processes;
 mod rot;
+mod workers;
 
 use std::{collections::BTreeSet, thread, time::Instant};
 
@@ -62,7 +63,7 @@ impl<'a> Servers<'a> {
         watch: Watch,
         local: Local,
     ) -> Result<Self> {
-        let Machine { lab, parts, packets, real_network, .. } = machine;
+        let Machine { lab, hosts, ports, parts, packets, real_network, .. } = machine;
         let network = if *real_network { Network::default() } else { setup.workload.network };
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(1).thread_name("links").enable_all();
@@ -83,7 +84,10 @@ impl<'a> Servers<'a> {
                 ..ServerResults::default()
             },
             runtimes: runtimes.collect::<Result<_, _>>()?,
-            spare_ports: Ports::any()?,
+            spare_ports: match hosts.workers.is_empty() {
+                true => Ports::any()?,
+                false => ports.next_public()?,
+            },
         };
         let faults = &setup.workload.faults;
         let cuts = faults.iter().any(|fault| fault.kind == FaultKind::Partition);
@@ -102,8 +106,18 @@ impl<'a> Servers<'a> {
                 servers.processes.local.corrupt_with(lab, guardian);
             }
         }
-        let threads = threads_each(guardians)?.to_string();
+        let workers = parts.iter().filter(|part| matches!(part, Part::Worker(..))).count();
         for node in servers.processes.nodes() {
+            let mut threads = threads_each(guardians)?.to_string();
+            if let Node::Worker(guardian, _) = node {
+                let host = if hosts.workers.is_empty() {
+                    "127.0.0.1"
+                } else {
+                    &hosts.guardians[guardian.index()]
+                };
+                servers.aim_worker(node, guardian, host, packets.is_none() && slows);
+                threads = threads_each(guardians + workers)?.to_string();
+            }
             if machine.is_first_release {
                 first_release::drop_new_flags(&mut servers.processes.local, node);
             }
@@ -154,6 +168,7 @@ impl<'a> Servers<'a> {
         let mut gateways =
             self.processes.nodes().into_iter().filter(|n| matches!(n, Node::Gateway(_)));
         self.watch.is_ready(&self.setup.workload)
+            && self.have_workers_joined()
             && gateways.all(|node| self.processes.get(node, "/ready").is_some())
     }
 

@@ -104,17 +104,23 @@ impl Processes {
         guardians.iter().for_each(|guardian| self.read_meter(Node::Guardian(*guardian)));
         // Waiting for a large process to be gone takes a while, in which the others must not act.
         guardians.iter().try_for_each(|guardian| self.set_paused(*guardian, true))?;
-        for node in guardians.iter().copied().map(Node::Guardian) {
-            if self.local.pid(node).is_some() {
-                self.paused.remove(&node);
-                self.local.kill(node)?;
-            }
+        guardians.iter().try_for_each(|guardian| self.kill_node(Node::Guardian(*guardian)))
+    }
+
+    pub fn kill_node(&mut self, node: Node) -> Result<()> {
+        if self.local.pid(node).is_none() {
+            return Ok(());
         }
-        Ok(())
+        self.read_meter(node);
+        self.paused.remove(&node);
+        self.local.kill(node)
     }
 
     pub fn set_paused(&mut self, guardian: GuardianId, paused: bool) -> Result<()> {
-        let node = Node::Guardian(guardian);
+        self.set_node_paused(Node::Guardian(guardian), paused)
+    }
+
+    pub fn set_node_paused(&mut self, node: Node, paused: bool) -> Result<()> {
         match self.local.pid(node) {
             Some(_) if paused && self.paused.insert(node) => self.local.pause(node),
             Some(_) if !paused && self.paused.remove(&node) => self.local.resume(node),
@@ -138,10 +144,11 @@ impl Processes {
 
     fn read_meter(&mut self, node: Node) {
         let pid = self.local.pid(node);
-        let can_tell = pid.is_some() && node != Node::Reserve && !self.paused.contains(&node);
+        let has_metrics = matches!(node, Node::Guardian(_) | Node::Gateway(_));
+        let can_tell = pid.is_some() && has_metrics && !self.paused.contains(&node);
         let metrics = can_tell.then(|| self.get(node, "/metrics")).flatten();
         let Some(meter) = self.meters.get_mut(&node) else { return };
-        if let Some(packets) = &self.packets {
+        if let Some(packets) = self.packets.as_ref().filter(|_| !matches!(node, Node::Worker(..))) {
             meter.read_link(packets.bytes(node), self.is_measuring);
         }
         if let Some(pid) = pid {

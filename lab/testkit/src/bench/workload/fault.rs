@@ -53,6 +53,8 @@ pub enum Role {
 pub enum FaultKind {
     Kill,
     Pause,
+    KillWorker,
+    PauseWorker,
     Partition,
     Slow,
     Lossy,
@@ -147,6 +149,11 @@ impl FaultKind {
         matches!(self, Self::Kill | Self::WipeDisk | Self::StaleDisk | Self::Rot | Self::Behind)
     }
 
+    /// Whether it hits one worker of each of its guardians, and not the guardian.
+    pub fn hits_workers(self) -> bool {
+        matches!(self, Self::KillWorker | Self::PauseWorker)
+    }
+
     /// Whether strangers cause it, from outside the federation.
     pub fn is_by_strangers(self) -> bool {
         matches!(self, Self::FloodReads | Self::FloodCollects)
@@ -160,7 +167,7 @@ impl FaultKind {
 
     /// Whether its effects are counted, so that the run fails if it has none.
     pub fn must_act(self) -> bool {
-        matches!(self, Self::Lossy | Self::Cheat(Attack::WithholdVerdicts))
+        self.hits_workers() || matches!(self, Self::Lossy | Self::Cheat(Attack::WithholdVerdicts))
     }
 
     /// Whether it takes a guardian that cheats.

@@ -6,6 +6,7 @@ mod expect;
 mod fault;
 mod mix;
 mod network;
+mod workers;
 
 use std::{fs, ops::Range, path::Path, str::FromStr};
 
@@ -20,6 +21,7 @@ pub use expect::Expect;
 pub use fault::{Fault, FaultKind, Role, Victims};
 pub use mix::Kind;
 pub use network::Network;
+pub use workers::Workers;
 
 use super::limits::{FLOOD_PRELOADED_MIN, RATE_MAX, RUN_SECONDS_MAX};
 
@@ -30,6 +32,8 @@ use super::limits::{FLOOD_PRELOADED_MIN, RATE_MAX, RUN_SECONDS_MAX};
 pub struct Workload {
     pub name: String,
     pub guardians: usize,
+    #[serde(default)]
+    pub workers: Workers,
     #[serde(default = "default_members")]
     pub members: u64,
     #[serde(default)]
@@ -226,6 +230,7 @@ impl Workload {
         for (number, fault) in (1..).zip(&self.faults) {
             fault.check(self).with_context(|| format!("in fault number {number}"))?;
         }
+        self.check_workers()?;
         self.expect.check(self)
     }
 

@@ -1,0 +1,69 @@
+//! `harbormint worker`.
+
+use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, thread};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use harbormint_crypto::{bls, ed25519::SigningKey};
+use harbormint_guardian::secrets;
+use harbormint_protocol::Federation;
+use harbormint_transport::address;
+use harbormint_worker::Remote;
+
+use crate::files;
+
+/// Lend this machine's cores to a guardian. It gets that guardian's key shares.
+#[derive(Args)]
+pub struct Command {
+    /// The federation file.
+    #[arg(long, env = "HARBORMINT_FEDERATION", value_name = "FILE")]
+    federation: PathBuf,
+
+    /// The guardian to work for, by its name or its number in that file.
+    #[arg(long, env = "HARBORMINT_GUARDIAN", value_name = "NAME")]
+    guardian: String,
+
+    /// This worker's key. It is made if it is missing, and the guardian must list its public half.
+    #[arg(long, env = "HARBORMINT_WORKER_KEY", value_name = "FILE")]
+    key: PathBuf,
+
+    /// Where the guardian listens for clients [default: as in the federation file].
+    #[arg(long, env = "HARBORMINT_GUARDIAN_ADDRESS", value_name = "HOST:PORT")]
+    address: Option<String>,
+
+    /// How many cores to use [default: all].
+    #[arg(long, env = "HARBORMINT_THREADS")]
+    threads: Option<NonZeroUsize>,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        let federation: Federation = files::read_json(&self.federation)?;
+        let roster = &federation.charter().guardians;
+        let named = roster.iter().find(|it| it.name == self.guardian.trim());
+        let guardian = named.or_else(|| roster.get(self.guardian.trim().parse::<usize>().ok()?));
+        let guardian = guardian.with_context(|| {
+            let names: Vec<_> = roster.iter().map(|it| it.name.as_str()).collect();
+            format!("there is no guardian {:?}. From number 0 they are {names:?}", self.guardian)
+        })?;
+        let address = self.address.unwrap_or_else(|| guardian.client_address.clone());
+        address::check(&address)?;
+        if !self.key.exists() {
+            let key = SigningKey::random(&mut rand::rng());
+            files::create_secret(&self.key, &secrets::identity_file(&key))?;
+        }
+        let key = secrets::read_identity(&self.key, None)?;
+        tracing::info!(guardian = guardian.name, curve = bls::backend_name(), "starting");
+        tracing::info!("the guardian's list of workers must have this line: {}", key.public());
+
+        let all_cores = || thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        let worker = Remote {
+            federation: federation.id(),
+            guardian: guardian.identity,
+            address,
+            key: Arc::new(key),
+            cores: self.threads.unwrap_or_else(all_cores),
+        };
+        match harbormint_runtime::without_disk(1, |context| worker.run(context))? {}
+    }
+}
