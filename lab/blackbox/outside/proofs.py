@@ -43,7 +43,7 @@ class FalseOutcome(NamedTuple):
         said, fact = self.lie.statement, self.truth.fact
         contrary = Acceptance | Refusal if isinstance(fact, Acceptance) else Acceptance | Shares
         differs = isinstance(said, contrary) and said.id == fact.id and said.raw != fact.raw
-        return differs and federation.certifies(self.truth)
+        return differs and _counts_against(federation, self.truth, self.lie)
 
 
 class FalseAbsence(NamedTuple):
@@ -59,7 +59,7 @@ class FalseAbsence(NamedTuple):
         return (
             any(key in used and not answer for key, answer in said.items)
             and fact.id == summary.id(federation.id)
-            and federation.certifies(self.receipt)
+            and _counts_against(federation, self.receipt, self.lie)
         )
 
 
@@ -132,8 +132,15 @@ def file_convicts(federation: Federation, file: bytes, guardian: int) -> bool | 
     return proof.guardian == guardian and proof.convicts(federation)
 
 
+def _counts_against(federation: Federation, truth: Certificate, lie: Attested) -> bool:
+    alike = sum(by.header.era == lie.attestation.header.era for by in truth.attestations)
+    return alike > federation.f and federation.certifies(truth)
+
+
 def _contradict(one: Attested, other: Attested) -> bool:
     a, b = one.attestation.header, other.attestation.header
+    if a.era != b.era:
+        return False
     if a.position == b.position and a.head != b.head:
         return True
     a, b = one.statement, other.statement

@@ -118,6 +118,11 @@ class Header(NamedTuple):
     position: int
     head: bytes
 
+    @property
+    def era(self) -> int:
+        """How many signed restarts came before it, by the stamp on its head."""
+        return int.from_bytes(self.head[8:12], "little") if self.head[:8] == b"hmnt-era" else 0
+
 
 class Attestation(NamedTuple):
     header: Header
