@@ -8,15 +8,9 @@
 //! That names a liar, whose other shares are then left out unchecked. So a batch is searched at most
 //! once for each liar, however many lies it holds.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, OnceLock},
-    time::SystemTime,
-};
+use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 
-use harbormint_crypto::bls::{
-    self, BlindedMessage, Combined, Combiner, EncodedPoint, Parity, Share, VouchedMessage,
-};
+use harbormint_crypto::bls::{self, BlindedMessage, Combined, Combiner, EncodedPoint, Parity};
 use harbormint_protocol::{Federation, GuardianId, Keyset, Proof, RequestId, Statement, Summary};
 use rand_core::CryptoRng;
 
@@ -33,8 +27,6 @@ pub struct Gathered {
 /// One guardian's `Shares`, as many as the request has outputs.
 pub struct Offer {
     pub said: Said,
-    /// Decoding is done once, by whoever needs it first.
-    decoded: OnceLock<Result<Vec<Share>, usize>>,
 }
 
 pub enum Combination {
@@ -97,10 +89,7 @@ pub fn cross_check(federation: &Federation, batch: &[Gathered], banned: Set) -> 
         loop {
             let offers = gathered.offers_without(lies.liars);
             let Some(parity) = parity(&signers(&offers)) else { break };
-            let bad_output = match by_output(&offers) {
-                Ok(shares) => parity.first_failure(&shares.collect::<Vec<_>>()),
-                Err(output) => Some(output),
-            };
+            let bad_output = parity.first_failure(&Vec::from_iter(by_output(&offers)));
             if !bad_output.is_some_and(|output| lies.blame(federation, gathered, output)) {
                 break;
             }
@@ -111,7 +100,7 @@ pub fn cross_check(federation: &Federation, batch: &[Gathered], banned: Set) -> 
 
 impl Offer {
     pub fn new(said: Said) -> Self {
-        Self { said, decoded: OnceLock::new() }
+        Self { said }
     }
 
     pub fn guardian(&self) -> GuardianId {
@@ -123,20 +112,6 @@ impl Offer {
             Statement::Shares(shares) => &shares.shares,
             _ => unreachable!("an offer is made of shares"),
         }
-    }
-
-    /// The shares, or the index of one that is not on the curve.
-    fn decoded(&self) -> Result<&[Share], usize> {
-        let decode = || {
-            let shares = Share::decode_all(self.encoded());
-            match shares.iter().position(Option::is_none) {
-                Some(index) => Err(index),
-                None => {
-                    Ok(shares.into_iter().map(|share| share.expect("none is missing")).collect())
-                }
-            }
-        };
-        self.decoded.get_or_init(decode).as_deref().map_err(|index| *index)
     }
 }
 
@@ -185,8 +160,6 @@ impl Lies {
 /// One request's signatures, yet to be verified.
 struct Draft<'a> {
     gathered: &'a Gathered,
-    /// The request has a receipt, so honest guardians have checked these.
-    blinded: Vec<VouchedMessage>,
     /// Whose shares went into `signatures`.
     signers: Set,
     /// Or why there are none.
@@ -211,17 +184,12 @@ impl<'a> Draft<'a> {
                 let is_whole = signers.len() == federation.t();
                 let signatures = own.into_iter().collect::<Option<Vec<_>>>().filter(|_| is_whole);
 
-                let blinded = outputs.iter().map(|output| VouchedMessage::decode(&output.blinded));
                 let mut draft = Self {
                     gathered,
-                    blinded: blinded.flatten().collect(),
                     signers: signers.iter().copied().map(GuardianId).collect(),
                     signatures: Err(Combination::Impossible),
                 };
                 match signatures {
-                    _ if draft.blinded.len() < outputs.len() => {
-                        draft.give_up(Combination::Impossible)
-                    }
                     Some(signatures) => draft.signatures = Ok(signatures),
                     None => draft.interpolate(federation, banned, lies),
                 }
@@ -265,10 +233,10 @@ impl<'a> Draft<'a> {
 struct Group<'a> {
     requests: Vec<&'a Gathered>,
     /// [`by_output`] of each in turn.
-    shares: Vec<Share>,
+    shares: Vec<EncodedPoint>,
 }
 
-/// Sorts requests by whose offers are chosen. One with a malformed share goes under no signers.
+/// Sorts requests by whose offers are chosen.
 fn by_signers<'a>(
     batch: &'a [Gathered],
     choose: impl Fn(&'a Gathered) -> Vec<&'a Offer>,
@@ -276,37 +244,35 @@ fn by_signers<'a>(
     let mut groups = BTreeMap::<_, Group>::new();
     for gathered in batch {
         let offers = choose(gathered);
-        let shares = by_output(&offers).ok();
-        let signers = if shares.is_some() { signers(&offers) } else { Vec::new() };
-        let group = groups.entry(signers).or_default();
+        let group = groups.entry(signers(&offers)).or_default();
         group.requests.push(gathered);
-        group.shares.extend(shares.into_iter().flatten());
+        group.shares.extend(by_output(&offers));
     }
     groups
 }
 
 /// The signature on each output, or the index of an output whose shares make no valid point.
 fn interpolate(offers: &[&Offer], n: usize) -> Result<Vec<Combined>, usize> {
-    let shares: Vec<_> = by_output(offers)?.collect();
+    let shares: Vec<_> = by_output(offers).collect();
     let numbered = combine_rows(&signers(offers), &shares, n).into_iter().enumerate();
     numbered.map(|(index, signature)| signature.ok_or(index)).collect()
 }
 
-fn combine_rows(signers: &[u8], shares: &[Share], n: usize) -> Vec<Option<Combined>> {
+fn combine_rows(signers: &[u8], shares: &[EncodedPoint], n: usize) -> Vec<Option<Combined>> {
     let Some(combiner) = Combiner::new(signers, n) else { return Vec::new() };
-    combiner.combine_decoded(&shares.chunks(signers.len()).collect::<Vec<_>>())
+    combiner.combine_rows(shares)
 }
 
 fn signers(offers: &[&Offer]) -> Vec<u8> {
     offers.iter().map(|offer| offer.guardian().0).collect()
 }
 
-/// All shares of the first output, then of the second, and so on. Or an output with a malformed one.
-fn by_output<'a>(offers: &[&'a Offer]) -> Result<impl Iterator<Item = Share> + use<'a>, usize> {
-    let columns: Vec<_> = offers.iter().map(|offer| offer.decoded()).collect::<Result<_, _>>()?;
+/// All shares of the first output, then of the second, and so on.
+fn by_output<'a>(offers: &[&'a Offer]) -> impl Iterator<Item = EncodedPoint> + use<'a> {
+    let columns: Vec<_> = offers.iter().map(|offer| offer.encoded()).collect();
     let outputs = columns.first().map_or(0, |column| column.len());
     let width = columns.len();
-    Ok((0..outputs * width).map(move |index| columns[index % width][index / width]))
+    (0..outputs * width).map(move |index| columns[index % width][index / width])
 }
 
 /// The draft and the output of one signature that does not verify, if there is any.
@@ -322,7 +288,8 @@ fn find_one_invalid(
         for (output, wanted) in draft.gathered.summary.terms.outputs.iter().enumerate() {
             let key = keyset.mint_key(wanted.denomination);
             places.push((index, output));
-            items.push((key, &draft.blinded[output], &signatures[output]));
+            // The request has a receipt, so honest guardians have checked its points.
+            items.push((key, &wanted.blinded, &signatures[output]));
         }
     }
     if items.is_empty() || bls::all_valid_combined(&items, rng) {

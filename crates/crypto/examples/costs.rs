@@ -31,18 +31,17 @@ fn issuing(messages: &[[u8; 32]], rng: &mut ChaCha20Rng) {
     let blinding = Blinding::from_seed(&[1; 64]);
     let blinded: Vec<_> = time("blind", || messages.iter().map(|m| blinding.blind(m)).collect());
     let encoded: Vec<_> = blinded.iter().map(BlindedMessage::encode).collect();
-    let decoded = time("decode", || BlindedMessage::decode_all(&encoded));
-    let blinded: Vec<_> = decoded.into_iter().flatten().collect();
+    let unkeyed: Vec<_> = encoded.iter().map(|point| (None, point)).collect();
+    time("check", || bls::check_and_sign(&unkeyed));
 
     let (_, keys) = bls::deal(7, 5, rng);
     let work: Vec<_> = blinded.iter().map(|message| (&keys[0], message)).collect();
-    let signed = time("sign", || bls::sign_all(&work));
+    let signed = time("check and sign", || bls::sign_all(&work));
     for signers in [[0, 1, 2, 3, 4], [0, 2, 3, 5, 6]] {
         let sign = |message| bls::sign_all(&signers.map(|s| (&keys[usize::from(s)], message)));
-        let shares: Vec<_> = blinded.iter().map(sign).collect();
-        let shares: Vec<_> = shares.iter().map(Vec::as_slice).collect();
+        let shares: Vec<_> = blinded.iter().flat_map(sign).collect();
         let combiner = Combiner::new(&signers, 7).expect("five of seven");
-        time(&format!("combine {signers:?}"), || combiner.combine_all(&shares));
+        time(&format!("combine {signers:?}"), || combiner.combine_rows(&shares));
     }
     time("unblind", || signed.iter().filter_map(|share| blinding.unblind(share)).count());
 }

@@ -7,10 +7,7 @@
 use std::{hint::black_box, time::Instant};
 
 use harbormint_crypto::{
-    bls::{
-        self, Blinding, Combiner, Divisor, EncodedPoint, PublicKey, SecretKey, Share,
-        VouchedMessage,
-    },
+    bls::{self, Blinding, Combiner, Divisor, EncodedPoint, PublicKey, SecretKey},
     ed25519::{self, Signed, SigningKey},
 };
 use rand_chacha::ChaCha20Rng;
@@ -61,6 +58,13 @@ fn verifying(drawn: &[(&Denomination, [u8; 32])], rng: &mut ChaCha20Rng) {
         .map(|((key, serial), it)| (&key.public, serial, it))
         .collect();
     time("notes", |size| assert!(bls::all_valid(&notes[..NOTES * size], rng)));
+    let (groups, mut hints) = (vec![0; notes.len()], vec![None; notes.len()]);
+    time("notes with hints", |size| {
+        let len = NOTES * size;
+        assert!(
+            bls::find_invalid_groups(&notes[..len], &groups, &mut hints[..len], rng).is_empty()
+        );
+    });
 
     let witness = |(_, message): &(_, [u8; 32])| {
         let key = SigningKey::from_seed(*message);
@@ -86,12 +90,8 @@ fn issuing(drawn: &[(&Denomination, [u8; 32])], rng: &mut ChaCha20Rng) {
         let shares: Vec<EncodedPoint> = drawn.iter().zip(&blinded).flat_map(sign).collect();
         let combiner = Combiner::for_divided(&SIGNERS, 7, divisor).expect("five of seven");
         time(&format!("gateway, {name} shares"), |size| {
-            let shares = Share::decode_all(&shares[..SIGNERS.len() * OUTPUTS * size]);
-            let shares: Vec<_> = shares.into_iter().flatten().collect();
-            let combined = combiner.combine_decoded(&Vec::from_iter(shares.chunks(SIGNERS.len())));
-            let messages = points[..combined.len()].iter().filter_map(VouchedMessage::decode);
-            let messages: Vec<_> = messages.collect();
-            let items = drawn.iter().zip(&messages).zip(combined.iter().flatten());
+            let combined = combiner.combine_rows(&shares[..SIGNERS.len() * OUTPUTS * size]);
+            let items = drawn.iter().zip(&points).zip(combined.iter().flatten());
             let items: Vec<_> = items.map(|(((key, _), a), b)| (&key.public, a, b)).collect();
             assert!(items.len() == OUTPUTS * size && bls::all_valid_combined(&items, rng));
             black_box(items.iter().map(|item| item.2.encode()).collect::<Vec<_>>());

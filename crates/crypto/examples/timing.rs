@@ -1,50 +1,69 @@
 //! Looks for a dependence of signing time on the key, in the manner of dudect:
 //! `cargo run --release -p harbormint-crypto --example timing`
 //!
-//! Batches under one fixed key and under random keys are timed in random order, and Welch's t
-//! compares the two. Above 4.5 suggests a leak, and above 10 shows one. A leak is planted in the
-//! last line, to show that this machine is quiet enough for one to be seen.
+//! Jobs under one fixed key and under random keys are timed in random order, and Welch's t compares
+//! the two. Above 4.5 suggests a leak, and above 10 shows one. A leak is planted in the last column,
+//! to show that this machine is quiet enough for one to be seen. `HARBORMINT_CURVE` picks the back end.
 
 use std::{hint::black_box, time::Instant};
 
-use harbormint_crypto::bls::{self, BlindedMessage, Blinding, SecretKey};
+use harbormint_crypto::bls::{self, Blinding, EncodedPoint, SecretKey};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 
-const SAMPLES: usize = 100_000;
+/// For each figure.
+const SECONDS: u64 = 5;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
     let mut rng = ChaCha20Rng::seed_from_u64(std::process::id().into());
-    let blinded =
-        [1, 2, 3, 4, 5, 6, 7, 8].map(|n| Blinding::from_seed(&[n; 64]).blind(&[n; 32]).encode());
-    let messages: Vec<_> = BlindedMessage::decode_all(&blinded).into_iter().flatten().collect();
+    let blind = |n| Blinding::from_seed(&[n; 64]).blind(&[n; 32]).encode();
+    let points: Vec<_> = (1..=240).map(blind).collect();
     let sparse = std::array::from_fn(|index| u8::from(index == 0 || index == 31));
 
-    println!("largest |t| over {SAMPLES} batches on {}", bls::backend_name());
-    for (name, fixed, leak) in
-        [("a sparse key", sparse, 0), ("a dense key", [0x6f; 32], 0), ("a planted leak", sparse, 4)]
+    println!("largest |t| on {}, and the samples", bls::backend_name());
+    println!("{:<12}{:>18}{:>18}{:>18}", "", "a sparse key", "a dense key", "a planted leak");
+    // The two jobs take the two algorithms.
+    for (name, len, leak) in [("recoding", 0, 4), ("8 outputs", 8, 40), ("240 outputs", 240, 1000)]
     {
-        let mut times = [Vec::new(), Vec::new()];
-        for _ in 0..SAMPLES {
-            // Both classes are prepared in the same way, and in the same memory.
-            let class = rng.next_u32() as usize % 2;
-            let mut random: [u8; 32] = std::array::from_fn(|_| rng.next_u32() as u8);
-            random[0] &= 0x3f;
-            let bytes = [fixed, random][class];
-            let key = SecretKey::from_bytes(&bytes).expect("it is below the group order");
-            let work: Vec<_> = messages.iter().map(|message| (&key, message)).collect();
-            let steps = leak * bytes.iter().map(|byte| byte.count_ones()).sum::<u32>();
-
-            let start = Instant::now();
-            black_box(bls::sign_all(black_box(&work)));
-            (0..steps).for_each(|step| _ = black_box(step));
-            times[class].push(start.elapsed().as_secs_f64());
-        }
-        println!("{name:<20}{:>6.1}", largest_t(&times));
+        let cell = |(fixed, leak)| {
+            let times = sample(&mut rng, fixed, &points[..len], leak);
+            format!("{:>9.1}{:>9}", largest_t(&times), times[0].len() + times[1].len())
+        };
+        println!("{name:<12}{}", [(sparse, 0), ([0x6f; 32], 0), (sparse, leak)].map(cell).concat());
     }
+}
+
+/// Times signing `points`, or with none, reading the key. Each of its one bits adds `leak` steps.
+fn sample(
+    rng: &mut ChaCha20Rng,
+    fixed: [u8; 32],
+    points: &[EncodedPoint],
+    leak: u32,
+) -> [Vec<f64>; 2] {
+    let (mut times, began) = ([Vec::new(), Vec::new()], Instant::now());
+    while began.elapsed().as_secs() < SECONDS {
+        // Both classes are prepared in the same way, and in the same memory.
+        let class = rng.next_u32() as usize % 2;
+        let mut random: [u8; 32] = std::array::from_fn(|_| rng.next_u32() as u8);
+        random[0] &= 0x3f;
+        let bytes = [fixed, random][class];
+        let steps = leak * bytes.iter().map(|byte| byte.count_ones()).sum::<u32>();
+
+        let mut start = Instant::now();
+        let key = SecretKey::from_bytes(black_box(&bytes)).expect("it is below the group order");
+        if !points.is_empty() {
+            let work: Vec<_> = points.iter().map(|point| (Some(&key), point)).collect();
+            start = Instant::now();
+            black_box(bls::check_and_sign(black_box(&work)));
+        }
+        black_box(&key);
+        (0..steps).for_each(|step| _ = black_box(step));
+        times[class].push(start.elapsed().as_secs_f64());
+    }
+    times
 }
 
 /// Slow samples are mostly the machine's noise, so they are cut off at several percentiles.

@@ -6,7 +6,7 @@
 //!
 //! `ed25519-zebra` signs and checks. Where the processor has AVX-512 IFMA, batches go to
 //! commonware's faster and younger library instead, but [`find_invalid`] refuses nothing on its word.
-//! `HARBORMINT_CURVE=blst` rules that one out, as it does all other use of IFMA.
+//! `HARBORMINT_CURVE=avx2` rules that one out, as it does all other use of IFMA.
 
 use std::fmt;
 

@@ -4,8 +4,8 @@
 
 use bls12_381::{G1Affine, G1Projective, G2Affine, Scalar};
 use harbormint_crypto::bls::{
-    self, BlindedMessage, Blinding, Combiner, CompressedPoint, EncodedKey, EncodedPoint, PublicKey,
-    SecretKey, Share, VouchedMessage,
+    self, BlindedMessage, Blinding, Combiner, CompressedPoint, EncodedKey, EncodedPoint, Outcome,
+    PublicKey, SecretKey,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
@@ -141,20 +141,20 @@ impl Notes {
         let groups: Vec<_> = (0..open.len()).map(|index| index / 3).collect();
         let mut spoiled: Vec<_> = as_notes.iter().map(|index| groups[*index]).collect();
         spoiled.dedup();
-        assert_eq!(bls::find_invalid_groups(&open, &groups, rng), spoiled);
+        assert_eq!(
+            bls::find_invalid_groups(&open, &groups, &mut vec![None; open.len()], rng),
+            spoiled
+        );
         assert_eq!(bls::find_invalid_blind(&blind, rng), expected);
         assert_eq!(bls::all_valid(&open, rng), as_notes.is_empty());
         assert_eq!(bls::all_valid_blind(&blind, rng), expected.is_empty());
 
-        let vouch = |point: &BlindedMessage| VouchedMessage::decode(&point.encode()).unwrap();
-        let vouched: Vec<_> = points.iter().map(vouch).collect();
+        let vouched: Vec<_> = points.iter().map(BlindedMessage::encode).collect();
         let items: Vec<_> =
             open.iter().zip(&vouched).map(|(it, point)| (it.0, point, it.2)).collect();
         assert_eq!(bls::find_invalid_vouched(&items, rng), expected);
         let alone = Combiner::new(&[0], 1).unwrap();
-        let combine = |share: Option<Share>| alone.combine_decoded(&[&[share?]])[0];
-        let combined: Option<Vec<_>> =
-            Share::decode_all(&self.signatures).into_iter().map(combine).collect();
+        let combined: Option<Vec<_>> = alone.combine_rows(&self.signatures).into_iter().collect();
         let is_valid = combined.is_some_and(|combined| {
             let items: Vec<_> =
                 items.iter().zip(&combined).map(|(it, sum)| (it.0, it.1, sum)).collect();
@@ -176,9 +176,12 @@ fn an_invalid_point_is_never_signed_unblinded_or_accepted() {
         .find(|(_, signature)| with_unreduced_x(signature).is_some())
         .unwrap();
     assert_eq!(BlindedMessage::decode(&valid).unwrap().encode(), valid);
+    let key = bls::deal(1, 1, &mut rng()).0;
     for point in invalid_points(&valid) {
         assert_eq!(BlindedMessage::decode(&point), None, "{point}");
-        assert_eq!(BlindedMessage::decode_all(&[point; 9]), [None; 9]);
+        for key in [None, Some(&key)] {
+            assert_eq!(bls::check_and_sign(&[(key, &point); 9]), [Outcome::Invalid; 9]);
+        }
         assert_eq!(Blinding::from_seed(&[1; 64]).unblind(&point), None);
         notes.signatures[index] = point;
         let is_a_note = with_small_parts(&valid).contains(&point);
@@ -211,12 +214,13 @@ fn a_part_of_order_three_gets_the_same_verdict_whatever_the_weights() {
     }
 }
 
-/// The tests in this file use the fastest back end. This runs them all again on the other.
+/// The tests in this file use the fastest back end. This runs them all again on the next, and so on.
 #[test]
-fn plain_blst_gives_the_same_verdicts() {
-    if bls::backend_name() != "blst" {
+fn the_other_back_ends_give_the_same_verdicts() {
+    let names = ["avx512-ifma", "avx2", "blst"];
+    if let Some(next) = names.iter().skip_while(|name| **name != bls::backend_name()).nth(1) {
         let mut again = std::process::Command::new(std::env::current_exe().unwrap());
-        let output = again.env("HARBORMINT_CURVE", "blst").output().unwrap();
+        let output = again.env("HARBORMINT_CURVE", next).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
     }
 }
@@ -297,6 +301,31 @@ fn combining_a_share_with_a_small_order_part_gives_the_right_signature_or_none()
         }
     }
     assert!(survived > 0 && refused > 0);
+}
+
+/// A batch of 30 is large enough for its sums to be tested in place of its points.
+#[test]
+fn a_divided_share_with_a_small_order_part_gives_the_right_signature_or_fails_its_batch() {
+    let (mut rng, divisor) = (rng(), bls::Divisor::new(7));
+    let (whole, keys) = bls::deal(7, 5, &mut rng);
+    let (key, blinded) = (whole.public(), Blinding::from_seed(&[1; 64]).blind(&[2; 32]));
+    let (message, right) = (blinded.encode(), bls::sign_plainly(&whole, &blinded));
+    let sign = |key: &SecretKey| bls::sign_plainly(&key.divided(divisor), &blinded);
+    let all: Vec<_> = keys.iter().map(sign).collect();
+    for mask in (0..128u8).filter(|mask| mask.count_ones() == 5) {
+        let signers: Vec<u8> = (0..7).filter(|signer| mask >> signer & 1 == 1).collect();
+        let combiner = Combiner::for_divided(&signers, 7, divisor).unwrap();
+        let honest: Vec<_> = signers.iter().map(|signer| all[usize::from(*signer)]).collect();
+        for (error, rows) in [(order_three(), 30), (torsion(), 30), (torsion(), 1)] {
+            let (mut shares, liar) = (honest.repeat(rows), usize::from(mask) % 5);
+            shares[liar] = plus(&shares[liar], error);
+            let combined: Vec<_> = combiner.combine_rows(&shares).into_iter().flatten().collect();
+            let items: Vec<_> = combined.iter().map(|it| (&key, &message, it)).collect();
+            let is_right = combined.iter().all(|it| it.encode() == right);
+            assert_eq!((combined.len(), is_right), (rows, error == order_three()));
+            assert_eq!(bls::all_valid_combined(&items, &mut rng), is_right);
+        }
+    }
 }
 
 #[test]

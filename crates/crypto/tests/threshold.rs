@@ -1,7 +1,7 @@
 //! Any t guardians make the one right signature, and fewer cannot.
 
 use harbormint_crypto::bls::{
-    self, Blinding, Combiner, Divisor, EncodedPoint, Outcome, Parity, SecretKey, Share,
+    self, Blinding, Combiner, Divisor, EncodedPoint, Outcome, Parity, SecretKey,
 };
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
@@ -114,7 +114,6 @@ fn a_combiner_refuses_impossible_signers_and_missing_shares() {
 fn shares_agree_until_any_one_is_changed() {
     let mut rng = ChaCha20Rng::seed_from_u64(6);
     let blinded = Blinding::from_seed(&[9; 64]).blind(&MESSAGE);
-    let decode = |points: &[_]| Share::decode_all(points).into_iter().flatten().collect::<Vec<_>>();
     for (n, t) in [(4, 3), (7, 5), (16, 11), (31, 21)] {
         let (_, keys) = bls::deal(n, t, &mut rng);
         let mut shuffled: Vec<u8> = (0..n as u8).collect();
@@ -122,15 +121,42 @@ fn shares_agree_until_any_one_is_changed() {
         assert!(Parity::new(&shuffled[..t], n, t).is_none());
         for signers in [&shuffled[..=t], &shuffled] {
             let work: Vec<_> = signers.iter().map(|&s| (&keys[usize::from(s)], &blinded)).collect();
-            let shares = decode(&bls::sign_all(&work));
+            let shares = bls::sign_all(&work);
             let parity = Parity::new(signers, n, t).unwrap();
             assert_eq!((shares.len(), parity.first_failure(&shares)), (signers.len(), None));
             for index in 0..shares.len() {
                 let mut changed = shares.clone();
-                changed[index] = decode(&[blinded.encode()])[0];
+                changed[index] = blinded.encode();
                 assert_eq!(parity.first_failure(&changed), Some(0), "{index} of {signers:?}");
             }
         }
+    }
+}
+
+/// Guardians 0 and 4 have the coefficients 5 and 1 among the first five.
+#[test]
+fn two_errors_that_cancel_in_the_signature_do_not_agree_with_a_sixth_share() {
+    let (whole, keys) = bls::deal(7, 5, &mut ChaCha20Rng::seed_from_u64(9));
+    let [blinded, error] = [1, 2].map(|n| Blinding::from_seed(&[n; 64]).blind(&MESSAGE));
+    let mut negated = error.encode().compress();
+    negated.0[0] ^= 0x20;
+    let negated = bls::BlindedMessage::decode(&negated.decompress().unwrap()).unwrap();
+    for divisor in [Divisor::ONE, Divisor::new(7)] {
+        let sign = |key: &SecretKey| bls::sign_plainly(&key.divided(divisor), &blinded);
+        let honest: Vec<_> = keys[..6].iter().map(sign).collect();
+        let mut shares = honest.clone();
+        for (liar, errors) in [(0, &[error][..]), (4, &[negated; 5])] {
+            let share = bls::BlindedMessage::decode(&shares[liar]).unwrap();
+            shares[liar] =
+                bls::BlindedMessage::sum(errors.iter().chain([&share])).unwrap().encode();
+        }
+        let combiner = Combiner::for_divided(&[0, 1, 2, 3, 4], 7, divisor).unwrap();
+        assert_eq!(
+            combiner.combine_all(&[&shares[..5]]),
+            [Some(bls::sign_plainly(&whole, &blinded))]
+        );
+        let parity = Parity::new(&[0, 1, 2, 3, 4, 5], 7, 5).unwrap();
+        assert_eq!(parity.first_failure(&[honest.repeat(9), shares].concat()), Some(9));
     }
 }
 

@@ -59,7 +59,8 @@ impl Job {
     pub fn run(&self, rng: &mut impl CryptoRng) -> Report {
         let start = thread_time();
         let requests = self.tasks.iter().filter_map(|task| verify::request(task.entry()?));
-        let mut inputs = verify_inputs(&self.keys.federation, requests.cloned(), rng).into_iter();
+        let requests = requests.map(|it| (it.clone(), &[][..]));
+        let mut inputs = verify_inputs(&self.keys.federation, requests, rng).into_iter();
         let next = |task: &Task| verify::request(task.entry()?).and_then(|_| inputs.next());
         let inputs: Vec<_> = self.tasks.iter().map(next).collect();
         let verified = thread_time();

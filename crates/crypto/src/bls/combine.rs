@@ -5,25 +5,30 @@
 //! coefficients are small integers over one denominator, and combining takes a few additions and
 //! at most one full multiplication, instead of t.
 
-use super::backend::{Backend, Multiplier};
-use super::curve::{CurvePoint, G1, Scalar};
-use super::{Divisor, EncodedPoint};
+use super::{
+    Divisor, EncodedPoint,
+    backend::{Backend, on},
+    curve::{G1, Scalar},
+    recode::Multiplier,
+};
 
 /// Combines the shares of one set of guardians.
 #[derive(Clone)]
 pub struct Combiner {
     numerators: Vec<i128>,
-    /// Absent if the denominator is one, as it is for the first t guardians.
-    inverse_denominator: Option<Multiplier>,
+    /// What the shares' divisor leaves over the coefficients' denominator,
+    factor: i128,
+    /// or that leaves of the denominator, inverted. Plain shares of the first t guardians have neither.
+    inverse: Option<Multiplier>,
 }
 
-/// A share that is on the curve. Nothing else is known of it, not even its subgroup.
+/// What shares have been combined to. It may be no signature: ask [`all_valid_combined`](super::all_valid_combined).
 #[derive(Clone, Copy)]
-pub struct Share(CurvePoint);
-
-/// What shares have been combined to. It is in G1 and is not infinity, but may be no signature.
-#[derive(Clone, Copy)]
-pub struct Combined(pub(super) G1);
+pub struct Combined {
+    pub(super) point: EncodedPoint,
+    /// If it is not known to be in G1, it at least has no part of order 3.
+    pub(super) is_member: bool,
+}
 
 /// Tells, without a pairing, whether more than t shares agree with each other.
 ///
@@ -51,12 +56,12 @@ impl Combiner {
         let common = numerators.iter().fold(denominator, |common, n| gcd(common, n.abs()));
         let (divisor, denominator) = (i128::from(divisor.0), denominator / common);
         let shared = gcd(divisor, denominator);
-        let (factor, denominator) = (divisor / shared, denominator / shared);
-        let scaled = |numerator: &i128| (numerator / common).checked_mul(factor);
+        let denominator = denominator / shared;
+        let inverse = || Scalar::reduce_nonzero(&denominator.to_be_bytes()).invert().into();
         Some(Self {
-            numerators: numerators.iter().map(scaled).collect::<Option<_>>()?,
-            inverse_denominator: (denominator != 1)
-                .then(|| Scalar::reduce_nonzero(&denominator.to_be_bytes()).invert().into()),
+            numerators: numerators.iter().map(|numerator| numerator / common).collect(),
+            factor: divisor / shared,
+            inverse: (denominator != 1).then(inverse),
         })
     }
 
@@ -66,46 +71,43 @@ impl Combiner {
     /// missing. A result that verifies is the one right signature, but it does not vouch for the
     /// shares, whose errors may have cancelled.
     pub fn combine_all(&self, items: &[&[EncodedPoint]]) -> Vec<Option<EncodedPoint>> {
-        let decode = |shares: &&[EncodedPoint]| {
-            Share::decode_all(shares).into_iter().collect::<Option<Vec<_>>>().unwrap_or_default()
+        let combine = |shares: &&[EncodedPoint]| {
+            (shares.len() == self.numerators.len()).then_some(())?;
+            Some(G1::decode(&self.combine_rows(shares)[0]?.point)?.encode())
         };
-        let decoded: Vec<_> = items.iter().map(decode).collect();
-        let combined = self.combine_decoded(&decoded.iter().map(Vec::as_slice).collect::<Vec<_>>());
-        combined.iter().map(|signature| signature.as_ref().map(Combined::encode)).collect()
+        items.iter().map(combine).collect()
     }
 
-    /// [`Self::combine_all`], for a caller that has another use for the decoded shares.
-    pub fn combine_decoded(&self, items: &[&[Share]]) -> Vec<Option<Combined>> {
-        let backend = Backend::for_items(items.len());
-        let is_whole = |shares: &[Share]| shares.len() == self.numerators.len();
-        let whole = items.iter().copied().filter(|shares| is_whole(shares));
-        let mut sums = backend.vartime_row_sums(&points(whole), &self.numerators).into_iter();
-        let sums: Vec<_> =
-            items.iter().map(|shares| is_whole(shares).then(|| sums.next())?).collect();
-
+    /// The same for many: `shares` has one from each signer, for each message in turn.
+    pub fn combine_rows(&self, shares: &[EncodedPoint]) -> Vec<Option<Combined>> {
+        let backend = Backend::best();
+        let sums =
+            on!(backend, curve => curve.vartime_row_sums(shares, &self.numerators, self.factor));
+        let whole: Vec<_> = sums.iter().flatten().collect();
         // One subgroup check serves for all shares: a part of small order has either vanished
-        // from the sum, doing no harm, or fails here.
-        let Some(inverse) = &self.inverse_denominator else {
-            return backend.members(&sums).into_iter().map(|sum| sum.map(Combined)).collect();
+        // from the sum, doing no harm, or fails it. With no part of order 3, a batch can make it.
+        let is_member = self.inverse.is_some() || self.factor % 3 != 0;
+        let results = match &self.inverse {
+            Some(inverse) => {
+                let items: Vec<_> = whole.iter().map(|sum| (inverse, *sum)).collect();
+                on!(backend, curve => curve.sign(&items))
+            }
+            None if is_member => {
+                let verdicts = on!(backend, curve => curve.are_members(&whole));
+                whole.iter().zip(verdicts).map(|(sum, it)| it.then_some(**sum)).collect()
+            }
+            None => whole.iter().map(|sum| Some(**sum)).collect(),
         };
-        let sums = backend.check(&sums);
-        let work: Vec<_> = sums.iter().flatten().map(|sum| (inverse, sum)).collect();
-        let mut products = backend.multiply(&work).into_iter();
-        sums.iter().map(|sum| sum.and_then(|_| products.next().map(Combined))).collect()
+        let mut results = results.into_iter();
+        let next = |sum: &Option<_>| sum.and_then(|_| results.next()?);
+        sums.iter().map(next).map(|it| Some(Combined { point: it?, is_member })).collect()
     }
 }
 
 impl Combined {
     /// The point as it travels.
     pub fn encode(&self) -> EncodedPoint {
-        self.0.encode()
-    }
-}
-
-impl Share {
-    /// Reads each share that is a canonical encoding of a point other than infinity.
-    pub fn decode_all(encoded: &[EncodedPoint]) -> Vec<Option<Self>> {
-        encoded.iter().map(|share| CurvePoint::decode(share).map(Self)).collect()
+        self.point
     }
 }
 
@@ -126,15 +128,23 @@ impl Parity {
         Some(Self { checks: signers.windows(t + 1).map(check).collect::<Option<_>>()? })
     }
 
-    /// The first message whose shares do not lie on one polynomial.
+    /// The first message whose shares do not lie on one polynomial, or are not all points.
     ///
     /// `shares` has one from each signer, for each message in turn.
-    pub fn first_failure(&self, shares: &[Share]) -> Option<usize> {
+    pub fn first_failure(&self, shares: &[EncodedPoint]) -> Option<usize> {
         let rows = shares.chunks_exact(self.signers());
-        let backend = Backend::for_items(rows.len());
         let failure = |(start, check): (usize, &Vec<i128>)| {
-            let runs = points(rows.clone().map(|row| &row[start..start + check.len()]));
-            backend.vartime_row_sums(&runs, check).iter().position(|sum| !sum.is_infinity())
+            // The fast formulas cannot reach infinity, so one share is added once more, and is the sum.
+            let extra =
+                check.iter().position(|it| it % 2 != 0).expect("they have no common factor");
+            let mut coefficients = check.clone();
+            coefficients[extra] += 1;
+            let runs = Vec::from_iter(
+                rows.clone().flat_map(|row| &row[start..start + check.len()]).copied(),
+            );
+            let sums =
+                on!(Backend::best(), curve => curve.vartime_row_sums(&runs, &coefficients, 1));
+            sums.iter().zip(rows.clone()).position(|(sum, row)| *sum != Some(row[start + extra]))
         };
         self.checks.iter().enumerate().filter_map(failure).min()
     }
@@ -163,14 +173,29 @@ fn lagrange(signers: &[u8], n: usize) -> Option<(Vec<i128>, i128)> {
     Some((present.iter().map(numerator).collect(), absent.iter().product()))
 }
 
-fn points<'a>(rows: impl Iterator<Item = &'a [Share]>) -> Vec<CurvePoint> {
-    rows.flatten().map(|share| share.0).collect()
-}
-
 fn binomial(n: i128, k: i128) -> i128 {
     (1..=k).fold(1, |product, j| product * (n + 1 - j) / j)
 }
 
 fn gcd(a: i128, b: i128) -> i128 {
     if b == 0 { a } else { gcd(b, a % b) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_divisor_is_three_times_the_least_that_spares_every_set_its_division() {
+        for n in 4..=13 {
+            let sets = (0..1u32 << n).filter(|set| set.count_ones() as usize == n - (n - 1) / 3);
+            let factors = sets.map(|set| {
+                let signers: Vec<_> = (0..n as u8).filter(|it| set >> it & 1 == 1).collect();
+                let combiner = Combiner::for_divided(&signers, n, Divisor::new(n)).unwrap();
+                assert!(combiner.inverse.is_none(), "{signers:?}");
+                combiner.factor
+            });
+            assert_eq!(factors.fold(0, gcd), 3, "{n}");
+        }
+    }
 }

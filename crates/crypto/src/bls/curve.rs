@@ -14,7 +14,7 @@ use std::ptr;
 use blst::*;
 use zeroize::{Zeroize, Zeroizing};
 
-use super::{CompressedPoint, DST, EncodedKey, EncodedPoint};
+use super::{CompressedPoint, DST, EncodedKey, EncodedPoint, fp};
 
 /// The curve's parameter is minus this. The group's order is Z⁴ − Z² + 1.
 pub const Z: u64 = 0xd201_0000_0001_0000;
@@ -196,6 +196,11 @@ impl CurvePoint {
         unsafe { blst_p1_affine_is_inf(&self.0) }
     }
 
+    /// Multiplies by Z + 1, which takes any point into G1, and its part of small order to nothing.
+    pub fn clear_cofactor(self) -> G1 {
+        G1(Self::vartime_sum(&[self], &[i128::from(Z) + 1]).0)
+    }
+
     /// This point, if it is in the prime-order subgroup and not infinity.
     pub fn check(self) -> Option<G1> {
         // SAFETY: references only.
@@ -206,13 +211,12 @@ impl CurvePoint {
 
 /// A member of the prime-order group of messages and signatures.
 #[derive(Clone, Copy, PartialEq, Eq)]
-#[repr(transparent)]
 pub struct G1(blst_p1_affine);
 
 impl G1 {
-    /// For a back end that has checked or made the point itself.
-    pub fn trust(point: CurvePoint) -> Self {
-        Self(point.0)
+    pub fn generator() -> Self {
+        // SAFETY: blst returns a pointer to a constant.
+        Self(unsafe { *blst_p1_affine_generator() })
     }
 
     pub fn widen(&self) -> CurvePoint {
@@ -253,36 +257,6 @@ impl G1 {
     pub fn sum<'a>(points: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
         Some(Self(CurvePoint::sum(points.into_iter().map(Self::widen)).0))
             .filter(|sum| !sum.is_infinity())
-    }
-
-    /// `Σ weight · point`.
-    pub fn vartime_sum(points: &[Self], weights: &[u64]) -> Self {
-        assert_eq!(points.len(), weights.len());
-        // blst's tables go wrong on infinity.
-        let finite = points.iter().zip(weights).filter(|(point, _)| !point.is_infinity());
-        let (points, weights): (Vec<Self>, Vec<_>) =
-            finite.map(|(p, w)| (p, w.to_le_bytes())).unzip();
-        let mut sum = blst_p1::default();
-        if !points.is_empty() {
-            // To blst, a pointer followed by null means one contiguous array.
-            let point_list = [points.as_ptr().cast::<blst_p1_affine>(), ptr::null()];
-            let weight_list = [weights.as_ptr().cast::<u8>(), ptr::null()];
-            // SAFETY: `G1` is transparent, both arrays hold `points.len()` elements, a weight
-            // has 64 bits, and the scratch space has the size that blst asks for.
-            unsafe {
-                let scratch_bytes = blst_p1s_mult_pippenger_scratch_sizeof(points.len());
-                let mut scratch = vec![0; scratch_bytes.div_ceil(size_of::<limb_t>())];
-                blst_p1s_mult_pippenger(
-                    &mut sum,
-                    point_list.as_ptr(),
-                    points.len(),
-                    weight_list.as_ptr(),
-                    64,
-                    scratch.as_mut_ptr(),
-                );
-            }
-        }
-        Self(to_affine(&sum))
     }
 
     fn is_infinity(&self) -> bool {
@@ -339,6 +313,23 @@ impl G2 {
         // SAFETY: references only.
         unsafe { blst_p2_affine_is_inf(&self.0) }
     }
+}
+
+/// The two elements that RFC 9380 maps to the curve for `message`.
+pub fn hash_to_field(message: &[u8; 32]) -> [blst_fp; 2] {
+    let mut bytes = [0; 128];
+    // SAFETY: each pointer comes with its own length.
+    unsafe {
+        blst_expand_message_xmd(
+            bytes.as_mut_ptr(),
+            128,
+            message.as_ptr(),
+            32,
+            DST.as_ptr(),
+            DST.len(),
+        );
+    }
+    [&bytes[..64], &bytes[64..]].map(fp::reduce)
 }
 
 /// The bits of an encoding's first byte that mean "compressed", "infinity" and "the larger y".

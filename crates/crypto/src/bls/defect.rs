@@ -10,10 +10,12 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use blst::*;
 
+#[cfg(target_arch = "x86_64")]
+use super::ifma::{self, Ifma};
 use super::{
     backend::Backend,
     curve::{CurvePoint, G2, Scalar, Z},
-    ifma::{Ifma, Lines},
+    miller,
 };
 
 /// How far a signature is from being right: a value of the pairing that is one if it is right.
@@ -26,17 +28,33 @@ pub struct Defect(blst_fp12);
 #[derive(Clone)]
 pub struct Prepared {
     pub point: G2,
-    lines: Arc<OnceLock<Option<Lines>>>,
+    lines: Arc<Lines>,
+}
+
+#[derive(Default)]
+struct Lines {
+    #[cfg(target_arch = "x86_64")]
+    ifma: OnceLock<Option<ifma::Lines>>,
+    blst: OnceLock<miller::Lines>,
 }
 
 impl Defect {
     /// `Π e(point, key)`.
     pub fn of(backend: Backend, pairs: &[(CurvePoint, &Prepared)]) -> Self {
-        let by_ifma = |ifma: Ifma| {
-            let pairs = pairs.iter().map(|(point, key)| Some((point.0, key.lines(ifma)?)));
-            Some(ifma.pair(&pairs.collect::<Option<Vec<_>>>()?))
+        let by_ifma = match backend {
+            #[cfg(target_arch = "x86_64")]
+            Backend::Ifma(_) => by_ifma(pairs),
+            _ => None,
         };
-        Self(backend.0.and_then(by_ifma).unwrap_or_else(|| by_blst(pairs)))
+        let pairs = pairs.iter().map(|(point, key)| {
+            (*point, key.lines.blst.get_or_init(|| miller::Lines::new(&key.point)))
+        });
+        Self(by_ifma.unwrap_or_else(|| miller::product(pairs)))
+    }
+
+    /// The same by blst alone, which keeps nothing. Single checks use it, and so are a second opinion.
+    pub fn plainly(pairs: &[(CurvePoint, &Prepared)]) -> Self {
+        Self(by_blst(pairs))
     }
 
     pub fn is_none(&self) -> bool {
@@ -74,16 +92,21 @@ impl Prepared {
     fn minus_generator_over(divisor: u64) -> Self {
         G2::mul_generator(&Scalar::reduce_nonzero(&divisor.to_be_bytes()).invert().negate()).into()
     }
-
-    fn lines(&self, ifma: Ifma) -> Option<&Lines> {
-        self.lines.get_or_init(|| ifma.lines(&self.point.0)).as_ref()
-    }
 }
 
 impl From<G2> for Prepared {
     fn from(point: G2) -> Self {
         Self { point, lines: Arc::default() }
     }
+}
+
+#[cfg(target_arch = "x86_64")]
+fn by_ifma(pairs: &[(CurvePoint, &Prepared)]) -> Option<blst_fp12> {
+    let ifma = Ifma::detect()?;
+    let pairs = pairs.iter().map(|(point, key)| {
+        Some((point.0, key.lines.ifma.get_or_init(|| ifma.lines(&key.point.0)).as_ref()?))
+    });
+    Some(ifma.pair(&pairs.collect::<Option<Vec<_>>>()?))
 }
 
 fn by_blst(pairs: &[(CurvePoint, &Prepared)]) -> blst_fp12 {
@@ -105,4 +128,49 @@ fn by_blst(pairs: &[(CurvePoint, &Prepared)]) -> blst_fp12 {
         }
     }
     product
+}
+
+#[cfg(test)]
+mod tests {
+    use rand_chacha::ChaCha20Rng;
+
+    use super::*;
+    use crate::bls::{fixtures::*, fp};
+
+    fn random_keys(rng: &mut ChaCha20Rng, len: usize) -> Vec<Prepared> {
+        (0..len).map(|_| G2::mul_generator(&Scalar::random(rng)).into()).collect()
+    }
+
+    #[test]
+    fn pairings_of_awkward_points_agree_with_blst() {
+        repeat(|backend, rng| {
+            let (points, keys) = (awkward_points(rng, 130), random_keys(rng, 9));
+            let keys = keys.iter().chain([Prepared::base(), Prepared::base_for_mapped()]);
+            let pairs: Vec<_> = points.into_iter().zip(keys.cycle()).collect();
+            // The longest take more than one loop, and reach the bounds of each.
+            for pairs in
+                pairs[..30].chunks(1).chain([0, 2, 21, 63, 64, 130].map(|len| &pairs[..len]))
+            {
+                assert!(Defect::of(backend, pairs) == Defect::plainly(pairs));
+            }
+            let by_blst = pairs.iter().all(|(_, key)| key.lines.blst.get().is_some());
+            assert_eq!(by_blst, backend.name() != "avx512-ifma");
+        });
+    }
+
+    #[test]
+    fn a_pairing_sees_only_the_part_in_g1() {
+        repeat(|backend, rng| {
+            let key = &random_keys(rng, 1)[0];
+            let inverse = Scalar::reduce_nonzero(&(Z + 1).to_be_bytes()).invert();
+            let order_three =
+                CurvePoint(blst_p1_affine { x: fp::reduce(&[0]), y: fp::reduce(&[2]) });
+            for point in awkward_points(rng, 40).into_iter().chain([order_three]) {
+                let part = point.clear_cofactor().mul(&inverse).widen();
+                let expected = Defect::plainly(&[(part, key)]);
+                assert_eq!(expected.is_none(), part.is_infinity());
+                assert!(Defect::of(backend, &[(point, key)]) == expected);
+            }
+        });
+    }
 }

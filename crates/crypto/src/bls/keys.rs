@@ -2,9 +2,9 @@
 
 use std::fmt;
 
-use super::backend::{Backend, Multiplier};
 use super::curve::{CurvePoint, G1, G2, Scalar};
 use super::defect::{Defect, Prepared};
+use super::recode::Multiplier;
 use super::{BlindedMessage, Divisor, EncodedKey, EncodedPoint};
 
 /// The public side of a mint key or of a key share. It is in G2 and is not infinity.
@@ -30,14 +30,13 @@ impl PublicKey {
     /// point of small order.
     pub fn verify(&self, message: &[u8; 32], signature: &EncodedPoint) -> bool {
         CurvePoint::decode(signature).is_some_and(|signature| {
-            let cleared = Backend(None).clear_cofactors(&[G1::hash(message).widen(), signature]);
-            self.signs(&cleared[0], &cleared[1])
+            self.signs(&G1::hash(message).widen().clear_cofactor(), &signature.clear_cofactor())
         })
     }
 
     /// Whether `signature`, a share or a combination of shares, is this key's on `message`.
     pub fn verify_blind(&self, message: &BlindedMessage, signature: &EncodedPoint) -> bool {
-        G1::decode(signature).is_some_and(|signature| self.signs(&message.0.point, &signature))
+        G1::decode(signature).is_some_and(|signature| self.signs(&message.0, &signature))
     }
 
     /// Whether `share` is on `message`, by this key over `divisor`.
@@ -47,13 +46,12 @@ impl PublicKey {
         message: &BlindedMessage,
         share: &EncodedPoint,
     ) -> bool {
-        G1::decode(share)
-            .is_some_and(|share| self.signs(&message.0.point, &share.mul(&divisor.scalar())))
+        G1::decode(share).is_some_and(|share| self.signs(&message.0, &share.mul(&divisor.scalar())))
     }
 
     fn signs(&self, message: &G1, signature: &G1) -> bool {
         let pairs = [(message.widen(), &self.prepared), (signature.widen(), Prepared::base())];
-        Defect::of(Backend(None), &pairs).is_none()
+        Defect::plainly(&pairs).is_none()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use harbormint_crypto::{
-    bls::{BlindedMessage, sign_all},
+    bls::{BlindedMessage, Hint, sign_all},
     tweak::BaseKey,
 };
 use harbormint_protocol::*;
@@ -15,6 +15,26 @@ use crate::mint::{MINT, acceptance, denomination, key, mark};
 fn verify(request: &Request) -> Verified {
     let rng = &mut ChaCha20Rng::seed_from_u64(0);
     verify_all(MINT.federation(), [Arc::new(request.clone())], rng).remove(0).unwrap()
+}
+
+#[test]
+fn hints_change_no_verdict_and_come_out_right() {
+    let sound = Arc::new(MINT.sign(&MINT.draft("hints", &[0, 1], &[1, 0])));
+    let mut forged = MINT.draft("forged", &[0, 1], &[1, 0]);
+    forged.notes[0].note.signature = forged.notes[1].note.signature;
+    let forged = Arc::new(MINT.sign(&forged));
+    let verify = |hints: &[Hint]| {
+        let requests = [&forged, &sound].map(|it| (it.clone(), hints));
+        let verdicts =
+            verify_inputs(MINT.federation(), requests, &mut ChaCha20Rng::seed_from_u64(0));
+        verdicts.into_iter().map(|it| Ok(it?.hints().to_vec())).collect::<Vec<_>>()
+    };
+    let alone = verify(&[]);
+    let [Err(Rejection::ForgedNote), Ok(right)] = &alone[..] else { panic!("{alone:?}") };
+    assert_eq!(right.len(), 2);
+    for hints in [&right[..], &right[..1], &[right[1], right[0]], &[Hint([7; 48]); 3]] {
+        assert_eq!(verify(hints), alone);
+    }
 }
 
 #[test]

@@ -6,15 +6,13 @@
 //!
 //! Nothing here branches on an element or uses one as an address.
 
-use std::{arch::x86_64::*, hint::black_box};
+use std::arch::x86_64::*;
 
 use super::{
     bound::Bound,
     limbs::{Constant, MASK, P},
 };
-
-/// One bit for each lane.
-pub type Lanes = __mmask8;
+use crate::bls::field::Lanes;
 
 /// Eight field elements. Every limb is below 2⁵², since the multiplier ignores higher bits.
 #[derive(Clone, Copy)]
@@ -72,25 +70,6 @@ impl Fp {
         Self { limbs, bound: self.bound.either(other.bound) }
     }
 
-    /// In each lane, the candidate that the three lowest bits of `indices` name. All are read.
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn look_up(candidates: [&Self; 8], indices: __m512i) -> Self {
-        let bit = |bit: u32| _mm512_movm_epi64(_mm512_test_epi64_mask(indices, splat(1 << bit)));
-        // A compiler that knew these for masks would put them on the loads, which might then skip.
-        let [ones, twos, fours] = black_box([bit(0), bit(1), bit(2)]);
-        let blend = |mask, clear, set| _mm512_ternarylogic_epi64::<0xca>(mask, set, clear);
-        let (mut limbs, mut bound) = ([_mm512_setzero_si512(); 8], candidates[0].bound);
-        unroll!(i => {
-            let limb = |n: usize| candidates[n].limbs[i];
-            let of_two = |n: usize| blend(ones, limb(n), limb(n + 1));
-            let of_four = |n: usize| blend(twos, of_two(n), of_two(n + 2));
-            limbs[i] = blend(fours, of_four(0), of_four(4));
-        });
-        unroll!(n => bound = bound.either(candidates[n].bound));
-        Self { limbs, bound }
-    }
-
     /// Lane i takes the lane that `lanes[i]` names: 0 to 7 are of `self`, and 8 to 15 of `other`.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
@@ -112,68 +91,6 @@ impl Fp {
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn negate(&self, lanes: Lanes) -> Self {
         self.select(lanes, &linear!(-1 * self; + 2 p))
-    }
-
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn is_zero(&self) -> Lanes {
-        let mut any = _mm512_setzero_si512();
-        let limbs = self.times_power_of_two(&const { Constant::power_of_two(0) });
-        unroll!(i => any = _mm512_or_si512(any, limbs[i]));
-        _mm512_testn_epi64_mask(any, any)
-    }
-
-    /// Whether the element, as an integer below p, is odd.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn is_odd(&self) -> Lanes {
-        let limbs = self.times_power_of_two(&const { Constant::power_of_two(0) });
-        _mm512_test_epi64_mask(limbs[0], splat(1))
-    }
-
-    /// The limbs of the element times `power`, as an integer below p.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub(super) fn times_power_of_two(&self, power: &Constant) -> [__m512i; 8] {
-        let product = self.mul(&Self::splat(power));
-        let mut less = product;
-        unroll!(i => less.limbs[i] = _mm512_sub_epi64(less.limbs[i], splat(P[i])));
-        carry(&mut less.limbs);
-        let negative = _mm512_movepi64_mask(less.limbs[7]);
-        less.select(negative, &product).limbs
-    }
-
-    /// A square root of each element, or else of its negative: the power (p + 1)/4.
-    ///
-    /// Each squaring waits for the one before, so two chains take little longer than one.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn roots(elements: &[Self; 2]) -> [Self; 2] {
-        const WINDOW: usize = 5;
-        // The lowest limb of p is not all ones, so adding one carries nothing.
-        let bit = |n: usize| (P[(n + 2) / 52] + u64::from(n + 2 < 52)) >> ((n + 2) % 52) & 1;
-        let odd_powers = elements.each_ref().map(|element| {
-            let (square, mut odd_powers) = (element.square(), [*element; 1 << (WINDOW - 1)]);
-            for i in 1..odd_powers.len() {
-                odd_powers[i] = odd_powers[i - 1].mul(&square);
-            }
-            odd_powers
-        });
-
-        let ([mut a, mut b], mut left) = (*elements, 378);
-        while left > 0 {
-            // The longest window that starts and ends with a one, or else a single zero.
-            let longest = (1..=WINDOW.min(left)).rev().find(|len| bit(left - len) == 1);
-            let len = if bit(left - 1) == 1 { longest.unwrap_or(1) } else { 1 };
-            let mut window = 0;
-            for _ in 0..len {
-                left -= 1;
-                window = 2 * window + bit(left);
-                a = a.square();
-                b = b.square();
-            }
-            if window > 0 {
-                a = a.mul(&odd_powers[0][window as usize / 2]);
-                b = b.mul(&odd_powers[1][window as usize / 2]);
-            }
-        }
-        [a, b]
     }
 }
 

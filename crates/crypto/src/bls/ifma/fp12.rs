@@ -9,10 +9,11 @@ use std::array;
 use blst::blst_fp12;
 
 use super::{
-    constants::ONE,
     convert::vector,
-    field::{Fp, Lanes, Sum, linear},
+    field::{Fp, Sum, linear},
+    limbs::ONE,
 };
+use crate::bls::field::Lanes;
 
 /// The lanes of the odd powers of w.
 const ODD: Lanes = 0b1010_1010;

@@ -1,50 +1,36 @@
 //! Integers as eight limbs of 52 bits, least significant first, and constants made at compile time.
 
+use crate::bls::field;
+
 pub const BITS: u32 = 52;
 pub const MASK: u64 = (1 << BITS) - 1;
 
 pub type Limbs = [u64; 8];
 
-/// The field's order, a little under 2³⁸¹.
-pub const P: Limbs = parse(
-    "1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf\
-     6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab",
-);
+/// The field's order.
+pub const P: Limbs = {
+    let (mut limbs, mut i) = ([0; 8], 0);
+    while i < 8 {
+        limbs[i] = field::limb(&field::P, BITS as usize, i);
+        i += 1;
+    }
+    limbs
+};
 
 /// −1/p modulo 2⁵².
-pub const MINUS_P_INVERSE: u64 = {
-    // Each of Newton's steps doubles the number of right bits.
-    let (mut inverse, mut steps) = (1u64, 0);
-    while steps < 6 {
-        inverse = inverse.wrapping_mul(2u64.wrapping_sub(P[0].wrapping_mul(inverse)));
-        steps += 1;
-    }
-    inverse.wrapping_neg() & MASK
-};
+pub const MINUS_P_INVERSE: u64 = field::MINUS_P_INVERSE & MASK;
+
+/// One in our Montgomery form, which is an element times 2⁴¹⁶.
+pub const ONE: Constant = Constant::power_of_two(8 * BITS);
 
 /// The limbs of a number below p.
 pub struct Constant(pub Limbs);
 
 impl Constant {
-    /// A field element in our Montgomery form, which is the element times 2⁴¹⁶.
-    pub const fn new(hex: &str) -> Self {
-        Self(shift_left(parse(hex), 8 * BITS))
-    }
-
     /// 2^`exponent` modulo p as it is, for moving between forms.
     pub const fn power_of_two(exponent: u32) -> Self {
-        Self(shift_left(parse("1"), exponent))
+        Self(shift_left([1, 0, 0, 0, 0, 0, 0, 0], exponent))
     }
-}
-
-const fn parse(hex: &str) -> Limbs {
-    let (digits, mut limbs, mut i) = (hex.as_bytes(), [0; 8], 0);
-    while i < digits.len() {
-        let digit = (digits[digits.len() - 1 - i] as char).to_digit(16).expect("a hex digit");
-        limbs[i / 13] |= (digit as u64) << (4 * (i % 13));
-        i += 1;
-    }
-    limbs
 }
 
 /// `value · 2^bits` modulo p, for a value below p.

@@ -9,23 +9,10 @@ use std::array;
 use blst::*;
 
 use super::field::Fp;
-use crate::bls::curve::Z;
+use crate::bls::miller::{Step, steps};
 
 /// The a and b of each line, real part first, two lines to a vector. It takes 17 KiB.
 pub struct Lines(pub(super) Vec<Fp>);
-
-/// Which line a step of the loop takes.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Step {
-    Double,
-    Add,
-}
-
-/// The 68 steps that multiply by Z.
-pub fn steps() -> impl Iterator<Item = Step> {
-    let of_bit = |bit: u32| [Some(Step::Double), (Z >> bit & 1 == 1).then_some(Step::Add)];
-    (0..Z.ilog2()).rev().flat_map(of_bit).flatten()
-}
 
 impl Lines {
     /// `key` must be in G2. `None` if it is infinity, or if a line goes through (0, 0).

@@ -7,8 +7,9 @@ use blst::{blst_fp12, blst_fp12_frobenius_map, blst_fp12_inverse, blst_p1_affine
 use super::{
     field::{Fp, linear},
     fp12::{Factor, Fp12},
-    lines::{Lines, Step, steps},
+    lines::Lines,
 };
+use crate::bls::miller::{Step, steps};
 
 /// Any point on the curve, and a key's lines.
 pub type Pair<'a> = (blst_p1_affine, &'a Lines);

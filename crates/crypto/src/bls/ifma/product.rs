@@ -15,12 +15,6 @@ impl Fp {
         self.mul_lazy(other).carry()
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn square(&self) -> Self {
-        self.square_lazy().carry()
-    }
-
     /// A product that is not yet carried, since `linear!` will do that.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
@@ -37,37 +31,12 @@ impl Fp {
     #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn square_lazy(&self) -> Sum {
-        let mut product = Product::square::<0>(self);
+        let mut product = Product::square(self);
         unroll!(i => product.reduce(i));
         product.finish(1)
     }
 
-    /// `self · a + b · c`, for the price of one reduction.
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn mul_add(&self, a: &Self, b: &Self, c: &Self) -> Self {
-        let mut product = Product::new();
-        unroll!(i => {
-            product.add_row(i, self.limbs[i], a);
-            product.add_row(i, b.limbs[i], c);
-            product.reduce(i);
-        });
-        product.finish(2).carry()
-    }
-
-    /// `self · a + 8·b²`, likewise.
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn mul_add_eight_squares(&self, a: &Self, b: &Self) -> Self {
-        let mut product = Product::square::<3>(b);
-        unroll!(i => {
-            product.add_row(i, self.limbs[i], a);
-            product.reduce(i);
-        });
-        product.finish(9).carry()
-    }
-
-    /// `Σ a · b` over a few pairs, likewise.
+    /// `Σ a · b` over a few pairs, for the price of one reduction.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn dot<'a>(pairs: impl Iterator<Item = (&'a Self, &'a Self)>) -> Sum {
@@ -95,17 +64,16 @@ impl Product {
         Self([_mm512_setzero_si512(); 16]).with_ones()
     }
 
-    /// `a²`, shifted left by `SHIFT` bits.
+    /// `a²`.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn square<const SHIFT: u32>(Fp { limbs: a, .. }: &Fp) -> Self {
+    fn square(Fp { limbs: a, .. }: &Fp) -> Self {
         let mut square = Self([_mm512_setzero_si512(); 16]);
         unroll!(i => {
             // Rows up to this one have now put all their cross terms in columns 2i and 2i + 1.
             unroll!(j => if j > i { square.add(i + j, a[i], a[j]) });
-            square.shift::<1>(2 * i);
+            square.double(2 * i);
             square.add(2 * i, a[i], a[i]);
-            square.shift::<SHIFT>(2 * i);
         });
         square.with_ones()
     }
@@ -132,12 +100,12 @@ impl Product {
         unroll!(j => self.add(column + j, a, b.limbs[j]));
     }
 
-    /// Shifts `column` and the one above it.
+    /// Doubles `column` and the one above it.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn shift<const BITS: u32>(&mut self, column: usize) {
-        self.0[column] = _mm512_slli_epi64::<BITS>(self.0[column]);
-        self.0[column + 1] = _mm512_slli_epi64::<BITS>(self.0[column + 1]);
+    fn double(&mut self, column: usize) {
+        self.0[column] = _mm512_slli_epi64::<1>(self.0[column]);
+        self.0[column + 1] = _mm512_slli_epi64::<1>(self.0[column + 1]);
     }
 
     /// Adds the multiple of p that sets the lower 52 bits of `column`, and carries the rest away.

@@ -10,10 +10,7 @@ use std::{
 
 use commonware_utils::sync::Mutex;
 use harbormint_client::Issued;
-use harbormint_crypto::{
-    bls::{self, VouchedMessage},
-    ed25519::Signed,
-};
+use harbormint_crypto::{bls, ed25519::Signed};
 use harbormint_protocol::Federation;
 use tokio::sync::oneshot;
 
@@ -87,11 +84,10 @@ impl Shared {
         for (owner, Case { prepared, issued, .. }) in batch.iter().enumerate() {
             let outputs = prepared.request.terms.outputs.iter().zip(&issued.signatures);
             rows.extend(outputs.map(|(output, signature)| {
-                let point = VouchedMessage::decode(&output.blinded).expect("we made it");
-                (owner, keyset.mint_key(output.denomination), point, signature)
+                (owner, keyset.mint_key(output.denomination), &output.blinded, signature)
             }));
         }
-        let items: Vec<_> = rows.iter().map(|(_, key, point, sig)| (*key, point, *sig)).collect();
+        let items: Vec<_> = rows.iter().map(|(_, key, point, sig)| (*key, *point, *sig)).collect();
         for bad in bls::find_invalid_vouched(&items, &mut rand::rng()) {
             verdicts[rows[bad].0] = false;
         }

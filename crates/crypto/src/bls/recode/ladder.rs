@@ -8,15 +8,14 @@
 //! The four low parts are written with the same sign in each binary place (Faz-Hernández, Longa
 //! and Sánchez, 2013), so each place adds or subtracts one of eight sums of P, Z·P, Z²·P and Z³·P.
 //! The four high parts do the same with A·P.
-//!
-//! Nothing here branches on the multiplier.
 
 use std::array;
 
 use subtle::{Choice, ConditionallySelectable};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use super::curve::{Scalar, Z};
+use super::divide;
+use crate::bls::curve::{Scalar, Z};
 
 /// The upper half of Z's bits.
 pub const A: u64 = Z >> 32;
@@ -74,19 +73,4 @@ fn align(parts: &mut [i64; 4], negate: u8) -> [u8; PLACES] {
     });
     assert!(others[0] | others[1] | others[2] == 0, "a part was out of range");
     digits
-}
-
-/// Divides a big-endian number in place, a bit at a time, and returns the remainder.
-fn divide(number: &mut [u8], divisor: u64) -> u64 {
-    let mut remainder = 0u128;
-    for byte in number {
-        for _ in 0..8 {
-            remainder = remainder << 1 | u128::from(*byte >> 7);
-            let less = remainder.wrapping_sub(divisor.into());
-            let fits = (!less >> 127) as u8;
-            remainder.conditional_assign(&less, Choice::from(fits));
-            *byte = *byte << 1 | fits;
-        }
-    }
-    remainder as u64
 }

@@ -1,0 +1,5 @@
+//! Every algorithm against blst.
+
+mod hash;
+mod sign;
+mod sums;
