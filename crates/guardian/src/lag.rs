@@ -47,6 +47,11 @@ impl Lag {
         self.holds(|status| status.is_window_full)
     }
 
+    /// Whether our lane has as much under way as the links will carry soon.
+    pub fn is_congested(&self) -> bool {
+        self.holds(|status| status.is_congested)
+    }
+
     fn holds(&self, test: impl FnOnce(&Status) -> bool) -> bool {
         self.0.get().is_some_and(|ordering| test(&ordering.borrow()))
     }

@@ -86,6 +86,11 @@ pub(crate) fn weight(payload: &[u8]) -> usize {
     payload.len().max(BATCH_WEIGHT_BYTES_MIN)
 }
 
+/// About what a batch with this payload takes on a link.
+pub(crate) fn size(payload: &[u8]) -> usize {
+    size_of::<SignedHeader>() + payload.len()
+}
+
 /// Borsh reads `Bytes` one at a time, and a `Vec<u8>` in one go.
 fn read_bytes(reader: &mut impl std::io::Read) -> std::io::Result<Bytes> {
     Vec::deserialize_reader(reader).map(Bytes::from)

@@ -127,6 +127,9 @@ pub struct Status {
     pub needs_jump: bool,
     /// We vote for no new block until [`Handle::slide_window`] makes room.
     pub is_window_full: bool,
+    /// Our lane is as far ahead of a quorum as the links carry in a fraction of a second. The caller
+    /// should turn work away. This changes many times a second under overload.
+    pub is_congested: bool,
     /// The blocks that have not been pruned.
     pub kept: Extent,
 }

@@ -91,6 +91,21 @@ pub(crate) const UNDELIVERED_BYTES_MAX: usize = 128 << 20;
 /// Events that wait for the reader, and as many again that wait for the disk.
 pub(crate) const EVENTS_MAX: usize = 16;
 
+/// A queueing delay up to this is taken for chance: a late report, a busy core or a lost packet.
+pub(crate) const BACKLOG_NOISE: Duration = Duration::from_millis(60);
+/// The queueing delay at which an overloaded lane is held.
+pub(crate) const BACKLOG_TARGET: Duration = Duration::from_millis(120);
+/// What a lane may have under way on any link, so that its rate can still be measured.
+pub(crate) const LANE_FLIGHT_BYTES_MIN: u64 = 24 << 10;
+/// What a batch may take to be ordered, beyond its hops and fsyncs, while some peer's link is full.
+pub(crate) const COMMIT_TARGET: Duration = Duration::from_millis(600);
+/// For how long a report, an acknowledgement or a full window says something about the links.
+pub(crate) const FLOW_MEMORY: Duration = Duration::from_secs(1);
+/// A path's shortest round trip is remembered for one to two times this long.
+pub(crate) const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(2);
+/// Pushes that are timed for each peer: as many as a lane's window holds.
+pub(crate) const UNACKNOWLEDGED_PUSHES_MAX: usize = LANE_WINDOW_BYTES / BATCH_WEIGHT_BYTES_MIN;
+
 /// The least time between two reports of batches that we have checked, on average.
 pub(crate) const NEWS_GAP: Duration = Duration::from_millis(2);
 

@@ -11,6 +11,7 @@ pub(crate) struct Metrics {
     pub leader: Gauge,
     pub leader_changes: Counter,
     pub leader_timeout_ms: Gauge,
+    pub backlog_ms: Gauge,
     pub peers: Vec<PeerMetrics>,
 }
 
@@ -55,6 +56,7 @@ impl Metrics {
             leader: registry.gauge("leader", "The guardian that proposes blocks"),
             leader_changes: registry.counter("leader_changes", "Terms begun since the start"),
             leader_timeout_ms: registry.gauge("leader_timeout_ms", "The timeout now in force"),
+            backlog_ms: registry.gauge("backlog_ms", "How long batches queue to reach a quorum"),
             peers: (0..guardians).map(peer).collect(),
         }
     }

@@ -68,19 +68,26 @@ impl<S: Sender<PublicKey = PublicKey>> Outbox<S> {
         Self { roster, bulk, control, owed }
     }
 
-    /// Sends to one guardian, or to all. Returns the message's size.
-    pub fn send_bulk(&mut self, to: Option<u8>, message: &Bulk) -> usize {
+    /// Sends a batch of our own to all.
+    pub fn push(&mut self, batch: SignedBatch) {
+        self.bulk.send(Recipients::All, encode(&Bulk::Push(batch)), false);
+    }
+
+    /// Sends an answer, and returns its size.
+    pub fn answer(&mut self, to: u8, message: &Bulk) -> usize {
         let bytes = encode(message);
         let size = bytes.len();
-        self.bulk.send(self.recipients(to), bytes, false);
+        self.bulk.send(self.recipients(Some(to)), bytes, false);
         size
     }
 
     /// Sends to one guardian, or to all.
     pub fn send(&mut self, to: Option<u8>, message: &Control) {
         let answers = match message {
-            Control::GetBlocks { .. } | Control::GetBatches { .. } => 1,
-            Control::GetStretch { .. } => STRETCH_ANSWERS_MAX,
+            Control::GetStretch { bytes_max: None, .. } => STRETCH_ANSWERS_MAX,
+            Control::GetBlocks { .. } | Control::GetBatches { .. } | Control::GetStretch { .. } => {
+                1
+            }
             _ => 0,
         };
         if let Some(owed) = to.map(|peer| &self.owed[usize::from(peer)]) {

@@ -103,6 +103,12 @@ impl Vouchers {
         tally.wait_for(|tally| self.suffice(tally)).await.expect("we hold the sender");
     }
 
+    /// How many have vouched for the batch, or reported a later one of its lane.
+    pub(crate) fn holders(&self) -> usize {
+        let Tally { vouched, passed, .. } = *self.tally.borrow();
+        (vouched | passed).count_ones() as usize
+    }
+
     /// Returns whether `peer` is a new one.
     pub(crate) fn add(&self, peer: u8) -> bool {
         self.tally.send_if_modified(|tally| insert(&mut tally.vouched, peer))

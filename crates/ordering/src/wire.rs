@@ -80,11 +80,13 @@ pub enum Control {
         tip: Tip,
         /// The sequence number that the sender has already.
         above: u64,
+        /// If this is given, there is one answer, of one batch or at most this many bytes.
+        bytes_max: Option<u32>,
     },
 }
 
 /// Where a guardian stands. Nothing here is proven, so safety never rests on fewer than f+1.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// It can serve the blocks above this height.
     pub pruned_height: u64,
@@ -102,6 +104,20 @@ pub struct Report {
     pub missing: u32,
     /// What a view usually costs it, which is mostly fsyncs.
     pub view_ms: u16,
+    /// How long its pushes queue on their way to a quorum.
+    pub backlog_ms: u16,
+    /// The last push that it got from each guardian, valid or not. Those left out have had none.
+    pub acks: Vec<Ack>,
+}
+
+/// Names a push to its author: the start of its digest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ack([u8; 4]);
+
+impl Ack {
+    pub(crate) fn of(&Tip { digest: [a, b, c, d, ..], .. }: &Tip) -> Self {
+        Self([a, b, c, d])
+    }
 }
 
 pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {

@@ -201,6 +201,7 @@ fn has_room<E: Runtime>(guardian: &Guardian<E>) -> bool {
         && guardian.unapplied_bytes.load(Relaxed) < UNAPPLIED_BYTES_MAX
         && guardian.lane.capacity() > 0
         && !guardian.lag.is_window_full()
+        && !guardian.lag.is_congested()
         && !guardian.monitor.is_short_of_disk.load(Relaxed)
 }
 

@@ -2,6 +2,9 @@
 //!
 //! The remedies are TCP's (RFC 5681, RFC 6298): waits that follow the round trips, a window for
 //! each peer, and single probes at doubling intervals for one that does not answer.
+//!
+//! A stretch of a lane is asked for whole only once. If more of that lane is needed soon after, all
+//! of it may still be on its way, so further requests begin small and grow with each prompt answer.
 
 use std::{
     collections::VecDeque,
@@ -11,12 +14,12 @@ use std::{
 use harbormint_crypto::Committee;
 
 use super::{
-    fetch::{Item, Need},
+    fetch::{Ask, Item, Need},
     peers::nth_greatest,
 };
 use crate::{
     elapsed,
-    limits::{OWED_ANSWERS_MAX, PEER_REQUESTS_MAX},
+    limits::{OWED_ANSWERS_MAX, PAYLOAD_BYTES_MAX, PEER_REQUESTS_MAX},
 };
 
 // None of these is counted in timeouts. Those grow in a stall, which may be waiting for us.
@@ -28,8 +31,15 @@ const EXCUSE_MAX: Duration = Duration::from_secs(32);
 /// How far the interval between probes may double.
 const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(4);
 
+/// What a further request for a lane brings at first: a tenth of a second at 10 Mbit/s.
+const STRETCH_BYTES_MIN: usize = 128 << 10;
+/// After a prompt answer, the next may be this many times as long.
+const STRETCH_GROWTH: usize = 4;
+
 pub(super) struct Congestion {
     routes: Vec<Route>,
+    /// For each lane: what the next request may bring, and when the last was made.
+    stretches: Vec<(usize, SystemTime)>,
     /// How long a healthy peer may take to answer.
     pub timeout: Duration,
 }
@@ -55,7 +65,8 @@ impl Congestion {
             window: PEER_REQUESTS_MAX,
             probes: 0,
         };
-        Self { routes: vec![route; guardians], timeout: Duration::ZERO }
+        let stretches = vec![(0, SystemTime::UNIX_EPOCH); guardians];
+        Self { routes: vec![route; guardians], stretches, timeout: Duration::ZERO }
     }
 
     /// How much longer than usual anything may take: twice as much as all but f peers are late by.
@@ -84,7 +95,28 @@ impl Congestion {
                 && overdue + self.timeout >= interval)
     }
 
-    pub fn asked(&mut self, peer: u8, need: Need, now: SystemTime) {
+    /// What is left to ask for of `need`, given the requests of the last timeout that are unanswered.
+    pub fn beyond_asked(&self, need: Need, now: SystemTime) -> Option<Need> {
+        let Item::Batch(author, tip) = need.item else { return Some(need) };
+        let asked = self.routes.iter().flat_map(|route| &route.asked);
+        let mut above = need.stretch_above.unwrap_or(need.above);
+        for (other, _) in asked.filter(|(_, at)| elapsed(*at, now) < self.timeout) {
+            let Item::Batch(lane, top) = other.item else { continue };
+            if (lane, top.lane) == (author, tip.lane)
+                && other.stretch_above.unwrap_or(other.above) < tip.sequence
+            {
+                above = above.max(top.sequence);
+            }
+        }
+        let rest = match need.stretch_above {
+            Some(_) => Need { stretch_above: Some(above), ..need },
+            None => Need { above, ..need },
+        };
+        (above < tip.sequence).then_some(rest)
+    }
+
+    /// Notes a request, and bounds its size.
+    pub fn ask(&mut self, peer: u8, need: Need, now: SystemTime) -> Ask {
         let is_probe = need.is_final() && !self.has_room(&self.routes[usize::from(peer)], now);
         let route = &mut self.routes[usize::from(peer)];
         route.probes = route.probes.saturating_add(is_probe.into());
@@ -97,15 +129,31 @@ impl Congestion {
             route.asked.pop_front();
         }
         route.asked.push_back((need, now));
+
+        let (Item::Batch(author, _), Some(_)) = (need.item, need.stretch_above) else {
+            return Ask { peer, need, bytes_max: None };
+        };
+        let stretch = &mut self.stretches[usize::from(author)];
+        let (bytes, last) = std::mem::replace(stretch, (STRETCH_BYTES_MIN, now));
+        let is_bounded = last > SystemTime::UNIX_EPOCH
+            && elapsed(last, now) < MEMORY
+            && bytes <= PAYLOAD_BYTES_MAX;
+        Ask { peer, need, bytes_max: is_bounded.then_some(bytes as u32) }
     }
 
     /// Takes an answer that begins with `item`. A peer answers in order, so it owes nothing older.
-    pub fn answered(&mut self, peer: u8, item: Item, is_news: bool, now: SystemTime) {
+    pub fn answered(&mut self, peer: u8, item: Item, bytes: usize, is_news: bool, now: SystemTime) {
         let route = &mut self.routes[usize::from(peer)];
         let Some(index) = route.asked.iter().rposition(|(it, _)| it.item == item) else { return };
         route.round_trip = elapsed(route.asked[index].1, now);
         route.asked.drain(..=index);
         (route.last_answer, route.probes) = (now, 0);
+        if let Item::Batch(author, _) = item
+            && route.round_trip <= self.timeout
+        {
+            let (next, _) = &mut self.stretches[usize::from(author)];
+            *next = (bytes * STRETCH_GROWTH).max(*next);
+        }
         let is_wasted = !is_news && route.round_trip > self.timeout;
         route.window = if is_wasted { 1 } else { PEER_REQUESTS_MAX.min(route.window + 1) };
     }

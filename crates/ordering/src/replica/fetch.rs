@@ -42,6 +42,20 @@ impl Need {
     }
 }
 
+/// A request to send.
+pub(super) struct Ask {
+    pub peer: u8,
+    pub need: Need,
+    /// If only so much of a stretch is to come.
+    pub bytes_max: Option<u32>,
+}
+
+impl Ask {
+    fn coming_above(&self) -> Option<u64> {
+        self.need.stretch_above.filter(|_| self.bytes_max.is_none())
+    }
+}
+
 /// Who should have an item.
 #[derive(Clone, Copy)]
 pub(super) enum Source {
@@ -135,8 +149,8 @@ impl Fetcher {
     }
 
     /// Notes an answer that begins with `item`, whether or not we still need it.
-    pub fn received(&mut self, peer: u8, item: Item, now: SystemTime) {
-        self.congestion.answered(peer, item, self.requests.contains_key(&item), now);
+    pub fn received(&mut self, peer: u8, item: Item, bytes: usize, now: SystemTime) {
+        self.congestion.answered(peer, item, bytes, self.requests.contains_key(&item), now);
     }
 
     pub fn need(&self, item: &Item) -> Option<Need> {
@@ -153,16 +167,19 @@ impl Fetcher {
     }
 
     /// Replaces what is needed, most urgent first. Returns whom to ask for what now.
+    ///
+    /// While links are full, anything may take `grace` longer to come.
     pub fn plan(
         &mut self,
         needs: Vec<Need>,
         peers: &Peers,
         metrics: &Metrics,
         timeout: Duration,
+        grace: Duration,
         now: SystemTime,
-    ) -> Vec<(u8, Need)> {
+    ) -> Vec<Ask> {
         self.congestion.timeout = timeout;
-        let allowance = self.congestion.allowance(now);
+        let allowance = self.congestion.allowance(now).max(grace);
         let mut earlier = std::mem::take(&mut self.requests);
         let mut load = vec![0; self.shunned_until.len()];
         let (mut due, mut asks) = (Vec::new(), Vec::new());
@@ -184,10 +201,10 @@ impl Fetcher {
             } else if let Some(peer) = request.asked {
                 load[usize::from(peer)] += 1;
                 if begun.is_some() && request.coming_above.is_none() {
-                    request.coming_above = need.stretch_above;
+                    let ask = self.congestion.ask(peer, need, now);
+                    request.coming_above = ask.coming_above();
                     metrics.peers[usize::from(peer)].requests.inc();
-                    self.congestion.asked(peer, need, now);
-                    asks.push((peer, need));
+                    asks.push(ask);
                 }
             }
             self.requests.insert(need.item, request);
@@ -195,6 +212,10 @@ impl Fetcher {
 
         for item in due {
             let request @ Request { need, asked, .. } = self.requests[&item];
+            // On free links it is quicker to ask twice than to wait out a cheat.
+            let rest =
+                if grace.is_zero() { Some(need) } else { self.congestion.beyond_asked(need, now) };
+            let Some(need) = rest else { continue };
             // Others hold what a quorum voted for. Waiting out a leader that lacks it for block after
             // block, while the timeouts double, would take minutes.
             let is_worth_asking = |peer| {
@@ -217,10 +238,10 @@ impl Fetcher {
             }
             load[usize::from(peer)] += 1;
             metrics.peers[usize::from(peer)].requests.inc();
-            let (due, coming_above) = (now + timeout, need.stretch_above);
+            let ask = self.congestion.ask(peer, need, now);
+            let (due, coming_above) = (now + timeout, ask.coming_above());
             self.requests.insert(item, Request { need, due, asked: Some(peer), coming_above });
-            self.congestion.asked(peer, need, now);
-            asks.push((peer, need));
+            asks.push(ask);
         }
         asks
     }

@@ -104,6 +104,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
         let ordered = &head.tips[usize::from(roster.me)];
         let mut replica = Self {
             own: OwnLane::open(config.signer.clone(), nonces, ordered, context.current()),
+            flow: super::flow::Flow::new(guardians),
+            pushed: vec![Tip::default(); guardians],
             lanes: (0..guardians).map(|_| Lane::new()).collect(),
             chain: Chain::new(head),
             archive: found.archive,

@@ -9,7 +9,9 @@ use rand_core::Rng as _;
 
 use super::lane::start_of;
 use crate::{
-    Header, LaneName, Milestone, SignedBatch, Tip, batch::weight, limits::LANE_WINDOW_BYTES,
+    Header, LaneName, Milestone, SignedBatch, Tip,
+    batch::{size, weight},
+    limits::LANE_WINDOW_BYTES,
     network::Roster,
 };
 
@@ -56,6 +58,10 @@ impl OwnLane {
     /// The sequence number of the oldest batch that is not ordered, if there is one.
     pub fn awaited(&self) -> Option<u64> {
         (self.unordered.len() as u64).checked_sub(1).map(|later| self.tip.sequence - later)
+    }
+
+    pub fn unordered_bytes(&self) -> u64 {
+        self.unordered.iter().map(|payload| size(payload) as u64).sum()
     }
 
     pub fn has_room(&self) -> bool {

@@ -76,6 +76,13 @@ impl Peers {
         Duration::from_millis(costs.max().unwrap_or(0).into())
     }
 
+    /// A backlog that some honest peer has, or exceeds.
+    pub(super) fn backlog(&self) -> Duration {
+        let backlogs = self.present().map(|report| report.backlog_ms).collect();
+        let faults = Committee::of(self.reports.len()).faults();
+        Duration::from_millis(nth_greatest(backlogs, faults + 1).into())
+    }
+
     pub(super) fn record_lack(&mut self, peer: u8, author: u8, now: SystemTime) {
         self.lacks[usize::from(author)][usize::from(peer)] = Some(now);
     }

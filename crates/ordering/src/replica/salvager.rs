@@ -64,7 +64,7 @@ async fn answer(
         Item::Block(digest) => return ancestors(&digest, above, |digest| salvage.cut(digest)),
         Item::Batch(author, tip) => (author, tip),
     };
-    let (mut batches, mut fits) = (Vec::new(), room_for_batches());
+    let (mut batches, mut fits) = (Vec::new(), room_for_batches(crate::PAYLOAD_BYTES_MAX));
     while tip.sequence > above
         && let Some(batch) = salvage.batch(author, tip).await
         && fits(batches.len(), batch.payload.len())

@@ -13,7 +13,7 @@ use crate::{
     Cut, Digest, Error, SignedBatch, Tip, Validator,
     limits::{
         ANSWER_BATCHES_MAX, ANSWER_BLOCKS_MAX, BATCH_WEIGHT_BYTES_MIN, PAYLOAD_BYTES_MAX,
-        SERVE_BYTES_PER_S,
+        SERVE_BYTES_PER_S, STRETCH_ANSWERS_MAX,
     },
     log::{Location, Reader},
     metrics::Metrics,
@@ -32,8 +32,10 @@ pub(super) enum Answer {
 
 impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     /// Answers a request for an item, and for its ancestors above a height or sequence number.
-    /// A lane's batches come in up to `answers` answers.
-    pub(super) fn serve(&self, peer: u8, mut item: Item, above: u64, answers: usize) {
+    /// There is one answer of `bytes_max`, or else as many as a lane's window takes.
+    pub(super) fn serve(&self, peer: u8, mut item: Item, above: u64, bytes_max: Option<usize>) {
+        let answers = if bytes_max.is_some() { 1 } else { STRETCH_ANSWERS_MAX };
+        let bytes_max = bytes_max.unwrap_or(usize::MAX).min(PAYLOAD_BYTES_MAX);
         for _ in 0..answers {
             let Ok(slot) = self.servers[usize::from(peer)].try_reserve() else {
                 self.metrics.peers[usize::from(peer)].dropped.inc();
@@ -42,7 +44,7 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
             let answer = match &mut item {
                 Item::Block(digest) => self.find_blocks(digest, above),
                 Item::Batch(_, tip) if tip.sequence <= above => return,
-                Item::Batch(author, tip) => self.find_batches(*author, tip, above),
+                Item::Batch(author, tip) => self.find_batches(*author, tip, above, bytes_max),
             };
             let Some(answer) = answer else {
                 if let Some(salvager) = &self.salvager {
@@ -61,8 +63,8 @@ impl<V: Validator, S: Sender<PublicKey = PublicKey>> Replica<V, S> {
     }
 
     /// Leaves `tip` where the next answer would begin.
-    fn find_batches(&self, author: u8, tip: &mut Tip, above: u64) -> Option<Answer> {
-        let (mut held, mut logged, mut fits) = (Vec::new(), Vec::new(), room_for_batches());
+    fn find_batches(&self, author: u8, tip: &mut Tip, above: u64, bytes: usize) -> Option<Answer> {
+        let (mut held, mut logged, mut fits) = (Vec::new(), Vec::new(), room_for_batches(bytes));
         while tip.sequence > above {
             let count = held.len() + logged.len();
             if let Some(found) = self.lanes[usize::from(author)].get(tip) {
@@ -97,11 +99,11 @@ pub(super) fn ancestors<'a>(
 }
 
 /// Says of each batch in turn, by how many came before it and by its size, whether it fits in one answer.
-pub(super) fn room_for_batches() -> impl FnMut(usize, usize) -> bool {
+pub(super) fn room_for_batches(bytes_max: usize) -> impl FnMut(usize, usize) -> bool {
     let mut bytes = 0;
     move |count, size| {
         bytes += size;
-        count == 0 || (count < ANSWER_BATCHES_MAX && bytes <= PAYLOAD_BYTES_MAX)
+        count == 0 || (count < ANSWER_BATCHES_MAX && bytes <= bytes_max)
     }
 }
 
@@ -124,7 +126,7 @@ pub(super) async fn run<S: Sender<PublicKey = PublicKey>>(
                 (Bulk::Batches(batches), logged.len())
             }
         };
-        let bytes = outbox.send_bulk(Some(peer), &message) as u64;
+        let bytes = outbox.answer(peer, &message) as u64;
         metrics.peers[usize::from(peer)].served_bytes.inc_by(bytes);
 
         // A read costs the disk as much for a tiny batch as for a larger one.

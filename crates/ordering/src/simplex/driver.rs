@@ -154,6 +154,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             let passed = elapsed(std::mem::replace(&mut self.last_tick, now), now).min(2 * tick);
             let prune = inputs.wishes.borrow().prune;
             self.replica.prune(prune);
+            self.replica.sample_links(now);
             self.replica.set_ready(inputs.wishes.borrow().ready);
             let is_open = inputs.wishes.borrow().is_open;
             self.review_standing(is_open, now).await?;
@@ -222,7 +223,12 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
     }
 
     fn news_due(&self) -> Option<SystemTime> {
-        self.replica.has_news().then(|| self.last_report + NEWS_GAP)
+        self.replica.has_news().then(|| self.last_report + self.news_gap())
+    }
+
+    /// On full links, reports take the room of batches, and gain little beside the queues.
+    fn news_gap(&self) -> Duration {
+        (self.replica.backlog() / 4).clamp(NEWS_GAP, self.timing.heartbeat / 4)
     }
 
     fn follow(&mut self, progress: Progress, now: SystemTime) {
@@ -374,6 +380,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         if is_voting && !quorum_is_up && peers.quorum_is_up(silence, now) {
             self.timeouts.heard_by_turns(now);
         }
+        self.timeouts.fit_links(self.replica.backlog());
         self.timeouts.tick(quorum_is_up, self.questions.lag.slow_view(), now);
         // A cheat may report that it is quick, and not vote. What it really takes shows as a queue.
         self.questions.set_pace(peers.view_cost().max(self.queued()), timeout);
@@ -413,7 +420,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
 
     fn report(&mut self, now: SystemTime) {
         // After a pause two may go at once. A batch waits for the last of its t vouchers.
-        self.last_report = (self.last_report + NEWS_GAP).clamp(now - NEWS_GAP, now);
+        let gap = self.news_gap();
+        self.last_report = (self.last_report + gap).clamp(now - gap, now);
         let complaint = self.complaints.is_complaining().then_some(self.progress.term);
         let is_voting = self.standing.role() == Role::Voting;
         self.replica.report(is_voting, complaint, self.questions.lag.usual_view());
@@ -474,6 +482,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             awaited: self.replica.awaited(),
             needs_jump: self.replica.needs_jump(),
             is_window_full: self.replica.is_window_full(),
+            is_congested: self.replica.is_congested(),
             kept: self.replica.kept(),
         };
         self.status.send_if_modified(|old| std::mem::replace(old, status.clone()) != status);

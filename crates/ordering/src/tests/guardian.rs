@@ -83,6 +83,10 @@ pub struct History {
     /// How long each guardian waits between appends, if it appends.
     pub load: Option<Duration>,
     pub payload_bytes: usize,
+    /// Whether it leaves out an append while its lane is congested, as a real one does.
+    pub sheds: bool,
+    /// The nodes that have left one out.
+    pub shedders: BTreeSet<usize>,
     /// How many blocks a guardian keeps, if it prunes.
     pub retention: Option<u64>,
     /// The height of the newest certified checkpoint.
@@ -197,7 +201,9 @@ impl Guardian {
             machine.sleep(load.unwrap_or(Duration::from_millis(50))).await;
             let payload = {
                 let mut history = self.history.lock();
-                if history.load.is_none() {
+                let is_shed = history.sheds && handle.status().borrow().is_congested;
+                history.shedders.extend(is_shed.then_some(self.node));
+                if history.load.is_none() || is_shed {
                     continue;
                 }
                 history.appended += 1;

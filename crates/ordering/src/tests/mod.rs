@@ -14,6 +14,7 @@ pub(crate) mod machine;
 mod marks;
 mod narrows;
 mod network;
+mod overload;
 mod repairs;
 mod rollbacks;
 mod rot;

@@ -139,5 +139,5 @@ fn three_that_return_on_narrow_links_are_not_sent_what_has_waited_again_and_agai
         world.wait_until(60, "ordering", |world| world.height() > height + 10).await;
     });
     let copies = answered.load(Relaxed) / (count as usize * bytes);
-    harbormint_known_bug::fails(111, "copies", || assert!(copies < 2, "{copies} copies"));
+    assert!(copies < 2, "{copies} copies");
 }

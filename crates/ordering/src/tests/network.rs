@@ -54,6 +54,10 @@ pub struct Links {
     pub far: BTreeMap<usize, Duration>,
     /// Nodes whose link takes so long to bring a MiB of bulk data.
     pub narrow: BTreeMap<usize, Duration>,
+    /// Pairs whose connection takes so long to carry a MiB, as TCP does at a steady loss.
+    pub thin: BTreeMap<(usize, usize), Duration>,
+    /// Whether small messages pass the bulk data on such a connection. They take its time even so.
+    pub votes_pass: bool,
     /// May alter a packet, or return false to drop it.
     pub tamper: Box<dyn FnMut(&mut Packet) -> bool + Send>,
     /// Every different vote, by the node that sent it and its view.
@@ -62,6 +66,7 @@ pub struct Links {
     nodes: BTreeMap<usize, (PublicKey, Vec<Queue>)>,
     in_flight: BTreeMap<(SystemTime, u64), Packet>,
     busy_until: BTreeMap<usize, SystemTime>,
+    thin_busy_until: BTreeMap<(usize, usize), SystemTime>,
     sent: u64,
 }
 
@@ -81,6 +86,9 @@ impl Network {
             nodes: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             busy_until: BTreeMap::new(),
+            thin: BTreeMap::new(),
+            votes_pass: false,
+            thin_busy_until: BTreeMap::new(),
             sent: 0,
         };
         let network = Self(Arc::new((Mutex::new(links), Notify::new())));
@@ -144,6 +152,14 @@ impl Links {
                 let takes = *per_mib * packet.bytes.len() as u32 / (1 << 20);
                 departure = departure.max(*busy_until) + takes;
                 *busy_until = departure;
+            }
+            if let Some(per_mib) = self.thin.get(&(packet.from, packet.to)) {
+                let busy_until =
+                    self.thin_busy_until.entry((packet.from, packet.to)).or_insert(now);
+                let takes = *per_mib * packet.bytes.len() as u32 / (1 << 20);
+                *busy_until = departure.max(*busy_until) + takes;
+                let passes = self.votes_pass && packet.channel != BULK;
+                departure = if passes { departure + takes } else { *busy_until };
             }
             let delay = self.delay + self.far.get(&packet.from).copied().unwrap_or_default();
             let arrival = departure + delay + Duration::from_millis(jitter);

@@ -88,9 +88,7 @@ fn report(world: &World, reporter: usize, tip: Tip) {
         tips: head.tips,
         voting: true,
         ready: true,
-        complaint: None,
-        missing: 0,
-        view_ms: 0,
+        ..Report::default()
     });
     world.network.port(reporter, CONTROL).send(Recipients::All, encode(&report), true);
 }
@@ -244,13 +242,11 @@ fn a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane() {
     assert_eq!(kept, 8, "an honest leader has lost its term");
 }
 
-/// It asks for the second part again and again, and copies of the first fill its link.
+/// The first part is still on its way when it asks for the second, and must not come again.
 #[test]
 fn a_leader_on_a_slow_link_has_time_to_repair_a_heavy_lane_that_is_reported_in_two_parts() {
-    harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
-        let is_kept = (0..8).all(|seed| keeps_its_term_on_a_slow_link(seed, None, LAST_LATE));
-        assert!(is_kept, "the honest leader has lost its term");
-    });
+    let is_kept = (0..8).all(|seed| keeps_its_term_on_a_slow_link(seed, None, LAST_LATE));
+    assert!(is_kept, "the honest leader has lost its term");
 }
 
 /// The honest lanes come over the same link, and wait behind the heavy one.
@@ -332,19 +328,17 @@ async fn keep_reporting(world: &World, milliseconds: u64) {
     }
 }
 
-/// The leader has checked it at leisure. The voters begin when they hear of it, and need a second.
+/// The leader has checked it at leisure. The voters need a second, so it must not be proposed at once.
 #[test]
 fn voters_have_time_to_check_a_batch_that_the_leader_alone_was_sent() {
-    harbormint_known_bug::fails(65, "the honest leader has lost its term", || {
-        simulate(0, 7, async |world| {
-            world.history().check_time_per_mib = ms(1000);
-            world.come_to_rest().await;
-            world.cut_power(AUTHOR);
-            let height = world.height();
-            push(world, &[LEADER], &heavy_lane(world, 0, PAYLOAD_BYTES_MAX)[0]);
-            keep_reporting(world, 4000).await;
-            assert_repaired(world, height);
-        });
+    simulate(0, 7, async |world| {
+        world.history().check_time_per_mib = ms(1000);
+        world.come_to_rest().await;
+        world.cut_power(AUTHOR);
+        let height = world.height();
+        push(world, &[LEADER], &heavy_lane(world, 0, PAYLOAD_BYTES_MAX)[0]);
+        keep_reporting(world, 4000).await;
+        assert_repaired(world, height);
     });
 }
 

@@ -86,7 +86,7 @@ fn control_messages() {
         Control::Proposal(cut()),
         Control::GetBlocks { digest: [1; 32], above: 2 },
         Control::GetBatches { author: 1, tip: tips[0], above: 2 },
-        Control::GetStretch { author: 1, tip: tips[0], above: 2 },
+        Control::GetStretch { author: 1, tip: tips[0], above: 2, bytes_max: Some(3) },
         Control::Probe(1),
         Control::Milestone(milestone),
         Control::Signed {
@@ -105,6 +105,8 @@ fn control_messages() {
             complaint: Some(3),
             missing: 4,
             view_ms: 5,
+            backlog_ms: 6,
+            acks: vec![Default::default(); 4],
         }),
     ];
     target("ordering, control", seeds).with_byte_strings().run(canonical::<Control>, drop);

@@ -22,6 +22,11 @@ const CALM_FINALIZATIONS: u32 = 8;
 /// How far slow disks alone may raise the timeouts.
 const LAG_DOUBLINGS_MAX: u32 = 2;
 
+/// The same for full links,
+const LINK_DOUBLINGS_MAX: u32 = 4;
+/// where a timeout is at least this many times the backlog.
+const BACKLOG_HOPS: u32 = 6;
+
 pub(crate) struct Timeouts {
     base: Duration,
     doublings: u32,
@@ -98,6 +103,16 @@ impl Timeouts {
         let fits = |doublings: &u32| self.base * (1 << doublings) >= slow_view;
         let least = (0..LAG_DOUBLINGS_MAX).find(fits).unwrap_or(LAG_DOUBLINGS_MAX);
         self.doublings = self.doublings.max(least);
+    }
+
+    /// A view takes several hops, and on full links each may queue for as long as a push does.
+    pub fn fit_links(&mut self, backlog: Duration) {
+        let fits = |doublings: &u32| self.base * (1 << doublings) >= backlog * BACKLOG_HOPS;
+        let least = (0..LINK_DOUBLINGS_MAX).find(fits).unwrap_or(LINK_DOUBLINGS_MAX);
+        if least > 0 && least >= self.stall_doublings {
+            (self.doublings, self.stall_doublings) = (self.doublings.max(least), least);
+            self.calm = 0;
+        }
     }
 
     pub fn proposed(&mut self, view: u64, now: SystemTime) {
