@@ -1,6 +1,6 @@
 //! Money. It has no `+`: every sum says what happens when it does not fit.
 
-use std::{fmt, io};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -94,11 +94,5 @@ impl Denomination {
 impl BorshDeserialize for Denomination {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Self::new(u8::deserialize_reader(reader)?).ok_or_else(|| io::ErrorKind::InvalidData.into())
-    }
-}
-
-impl fmt::Display for Amount {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
     }
 }

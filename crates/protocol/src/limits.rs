@@ -8,6 +8,18 @@ pub const DENOMINATIONS: usize = 40;
 /// Changes of address that a federation file remembers.
 pub const MOVES_MAX: usize = 64;
 
+/// The most that one payment moves.
+pub const PAYMENT_AMOUNT_MAX: crate::Amount = crate::Amount(1 << 45);
+
+/// The id in a payment request.
+pub const ORDER_ID_BYTES_MAX: usize = 64;
+
+/// Its memo, and its URL.
+pub const PAYMENT_TEXT_BYTES_MAX: usize = 256;
+
+/// Its expiry: the end of the year 9999.
+pub const PAYMENT_EXPIRY_MAX_S: u64 = 253_402_300_799;
+
 /// Changes in one amendment.
 pub const AMENDMENT_CHANGES_MAX: usize = 16;
 

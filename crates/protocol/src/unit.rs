@@ -1,16 +1,18 @@
 //! What a mint's amounts are counted in.
 
-use std::io;
+use std::{cell::RefCell, fmt, io};
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
+
+use crate::Amount;
 
 /// The most decimal places. With more, the largest note would be worth less than 500 whole units.
 pub const DECIMALS_MAX: u8 = 9;
 /// The longest code.
 pub const CODE_LEN_MAX: usize = 12;
 
-/// A currency, and how finely the mint divides it. An [`Amount`](crate::Amount) counts the smallest part.
+/// A currency, and how finely the mint divides it. An [`Amount`] counts the smallest part.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Unit {
@@ -20,7 +22,70 @@ pub struct Unit {
     pub decimals: u8,
 }
 
+/// Why a text is no amount. It has one that would be.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("that is not clearly an amount: write one such as {0}, with no other mark")]
+pub struct BadAmount(String);
+
+thread_local! {
+    static SHOWN: RefCell<Option<Unit>> = const { RefCell::new(None) };
+}
+
+/// Reads what a person has typed. Either a point or a comma may come before the decimals, and a text
+/// that could mean two amounts is refused.
+pub fn parse_amount(text: &str, unit: Option<&Unit>) -> Result<Amount, BadAmount> {
+    let (code, decimals) = unit.map_or(("", 0), |it| (&it.code, usize::from(it.decimals)));
+    let (text, code) = (text.trim().to_ascii_uppercase(), code.to_ascii_uppercase());
+    let text = text.strip_suffix(&code).or(text.strip_prefix(&code)).unwrap_or(&text).trim();
+    let text = text.strip_prefix('+').unwrap_or(text);
+    let amount = match (read(text, '.', ','), read(text, ',', '.')) {
+        // As before there were units, only a comma groups the digits of a whole number.
+        (english, _) if decimals == 0 => english,
+        (Some(english), Some(other)) => Some(english).filter(|it| *it == other),
+        (english, other) => english.or(other),
+    };
+    let scale = |(whole, part): (String, &str)| {
+        (part.len() <= decimals).then(|| format!("{whole}{part:0<decimals$}").parse().ok())?
+    };
+    let example = || if decimals == 0 { "1250".into() } else { format!("12.{:0<decimals$}", 5) };
+    amount.and_then(scale).map(Amount).ok_or_else(|| BadAmount(example()))
+}
+
+/// The digits before and after `point`, if `text` is a number where `group` or a space parts thousands.
+fn read(text: &str, point: char, group: char) -> Option<(String, &str)> {
+    let (whole, part) = text.split_once(point).unwrap_or((text, ""));
+    let is_mark = |c: char| c == group || c.is_whitespace() || matches!(c, '\'' | '’');
+    let groups = Vec::from_iter(whole.split(is_mark));
+    let is_grouped = groups.len() == 1
+        || (1..=3).contains(&groups[0].len())
+            && !groups[0].starts_with('0')
+            && groups[1..].iter().all(|it| it.len() == 3);
+    let digits = groups.concat();
+    let is_number = digits.chars().chain(part.chars()).all(|c| c.is_ascii_digit())
+        && !text.is_empty()
+        && !text.ends_with(point);
+    (is_grouped && is_number).then_some((digits, part))
+}
+
+impl fmt::Display for Amount {
+    /// As a whole number, unless this thread [shows a unit](Unit::show_on_this_thread).
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(Unit { code, decimals }) = SHOWN.with_borrow(Clone::clone) else {
+            return self.0.fmt(f);
+        };
+        let (one, places) = (10u64.pow(decimals.into()), usize::from(decimals));
+        let part = if places == 0 { String::new() } else { format!(".{:0places$}", self.0 % one) };
+        f.pad(&format!("{}{part} {code}", self.0 / one))
+    }
+}
+
 impl Unit {
+    /// From now on this thread displays amounts in `unit`, also inside errors. It is for a program
+    /// that speaks to a person about one mint, as a locale is. JSON and bytes do not change.
+    pub fn show_on_this_thread(unit: Option<Self>) {
+        SHOWN.set(unit);
+    }
+
     pub(crate) fn is_valid(&self) -> bool {
         (1..=CODE_LEN_MAX).contains(&self.code.len())
             && self.code.bytes().all(|letter| letter.is_ascii_alphabetic())
@@ -31,4 +96,56 @@ impl Unit {
 /// A mint without a unit has no bytes for it, so that its id and fingerprint stay as they were founded.
 pub(crate) fn encode_if_some(unit: &Option<Unit>, writer: &mut impl io::Write) -> io::Result<()> {
     unit.as_ref().map_or(Ok(()), |unit| borsh::to_writer(writer, unit))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn unit(decimals: u8) -> Unit {
+        Unit { code: "EUR".into(), decimals }
+    }
+
+    #[test]
+    fn an_amount_is_read_as_people_write_it_or_not_at_all() {
+        let read = |text, decimals| parse_amount(text, Some(&unit(decimals))).ok().map(|it| it.0);
+        for text in
+            ["1250.50", " 1250,5 ", "1,250.50", "1.250,50", "1\u{202f}250,50 eur", "EUR 1'250.5"]
+        {
+            assert_eq!(read(text, 2), Some(125_050), "{text}");
+        }
+        assert_eq!(
+            [read("12", 2), read(".5", 2), read("1,250,000", 2)],
+            [1200, 50, 125_000_000].map(Some)
+        );
+        assert_eq!([read("0.125", 3), read("1250.125", 3)], [125, 1_250_125].map(Some));
+        let refused = [
+            "1,250", "1.250", "12.505", "12.", "", "-5", "1e3", "12 50", "5 USD", "1,25,0",
+            "1,250,50",
+        ];
+        for text in refused.into_iter().chain(["184467440737095517"]) {
+            assert_eq!(read(text, 2), None, "{text}");
+        }
+        assert_eq!([read("1,250", 3), read("1.250", 4)], [None, None]);
+    }
+
+    #[test]
+    fn a_mint_without_a_unit_takes_whole_numbers() {
+        let read = |text| parse_amount(text, None).ok().map(|it| it.0);
+        assert_eq!(["1250", "+1250", "1,250", "1 250"].map(read), [Some(1250); 4]);
+        assert_eq!(["12.50", "1.250", "12,50", "1250 EUR"].map(read), [None; 4]);
+    }
+
+    #[test]
+    fn what_is_shown_is_read_back() {
+        for (decimals, amount, shown) in
+            [(2, 1250, "12.50 EUR"), (2, 5, "0.05 EUR"), (0, 7, "7 EUR")]
+        {
+            Unit::show_on_this_thread(Some(unit(decimals)));
+            assert_eq!(Amount(amount).to_string(), shown);
+            assert_eq!(parse_amount(shown, Some(&unit(decimals))), Ok(Amount(amount)));
+        }
+        Unit::show_on_this_thread(None);
+        assert_eq!(Amount(1250).to_string(), "1250");
+    }
 }

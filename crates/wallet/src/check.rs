@@ -113,24 +113,32 @@ impl Wallet {
     ) -> Result<Vec<Operation>, Error> {
         let mut changed = Vec::new();
         for before in self.store.operations(Status::Unclaimed)? {
-            let notes = self.store.notes_of(before.number, State::Sent)?;
-            let gone: Vec<_> =
-                notes.iter().filter(|n| spent.contains(&n.serial)).copied().collect();
-            self.count_as_paid(&gone)?;
-            let Some(mut payment) = self.store.operation(before.number)? else { continue };
-            if let Some(token) = self.store.locked_token(payment.number)? {
-                if telltale(&token).is_some_and(|serial| spent.contains(&serial)) {
-                    self.end(&mut payment, Status::Done)?;
-                }
-            } else if payment.lost == payment.amount {
-                self.forget(&notes)?;
-                self.end(&mut payment, tokens_end_as)?;
-            }
-            if (payment.lost, payment.status) != (before.lost, before.status) {
-                changed.push(payment);
-            }
+            let after = self.update_payment(before.number, spent, tokens_end_as)?;
+            changed.extend(after.filter(|it| (it.lost, it.status) != (before.lost, before.status)));
         }
         Ok(changed)
+    }
+
+    /// Returns the unclaimed payment with this number, as it stands once `spent` is counted.
+    pub(crate) fn update_payment(
+        &self,
+        number: u64,
+        spent: &BTreeSet<Serial>,
+        tokens_end_as: Status,
+    ) -> Result<Option<Operation>, Error> {
+        let notes = self.store.notes_of(number, State::Sent)?;
+        let gone: Vec<_> = notes.iter().filter(|n| spent.contains(&n.serial)).copied().collect();
+        self.count_as_paid(&gone)?;
+        let Some(mut payment) = self.store.operation(number)? else { return Ok(None) };
+        if let Some(token) = self.store.locked_token(number)? {
+            if telltale(&token).is_some_and(|serial| spent.contains(&serial)) {
+                self.end(&mut payment, Status::Done)?;
+            }
+        } else if payment.lost == payment.amount {
+            self.forget(&notes)?;
+            self.end(&mut payment, tokens_end_as)?;
+        }
+        Ok(Some(payment))
     }
 
     fn forget(&self, notes: &[Note]) -> Result<(), Error> {

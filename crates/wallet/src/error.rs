@@ -2,11 +2,11 @@
 
 use std::{fmt, io, path::PathBuf};
 
-use harbormint_protocol::{Amount, Overflow, Rejection, TextError};
+use harbormint_protocol::{Amount, BadAmount, BadTerms, Overflow, Rejection, TextError};
 use harbormint_reserve::Refusal;
 use harbormint_transport::{address::BadGateway, proxy::BadProxy};
 
-use crate::{Failure, Kind, Operation, Status, WordsError, limits::AMOUNT_MAX};
+use crate::{Failure, Kind, Operation, ShopRefusal, Status, WordsError, limits::AMOUNT_MAX};
 
 /// Why a call did not start its operation. It has paid nobody, and may be repeated.
 ///
@@ -41,8 +41,22 @@ pub enum Error {
     Storage(String),
     #[error("the wallet in {} has other words: use another folder", .0.display())]
     OtherWords(PathBuf),
-    #[error("an amount must be from 1 to {AMOUNT_MAX}")]
+    #[error("an amount must be from {} to {AMOUNT_MAX}", Amount(1))]
     BadAmount,
+    #[error(transparent)]
+    UnclearAmount(#[from] BadAmount),
+    #[error(transparent)]
+    Terms(#[from] BadTerms),
+    #[error("the request has expired: ask the payee for a new one")]
+    Expired,
+    #[error("this request is not paid again: operation {} has paid it, or may yet", .0.number)]
+    PaidBefore(Box<Operation>),
+    #[error("nothing was paid: {0}")]
+    ShopRefused(ShopRefusal),
+    #[error("operation {0} has no proof that it paid a request")]
+    NoProof(u64),
+    #[error("this does not prove that its request was paid")]
+    FalseProof,
     #[error("the wallet can spend only {0}")]
     InsufficientFunds(Amount),
     #[error("the wallet has that much, but not the mint's fee of {0} for new notes as well")]
@@ -106,6 +120,8 @@ pub enum Party {
     Mint,
     /// The ledger of the backing asset.
     Reserve,
+    /// A payee that takes tokens over HTTP.
+    Shop,
 }
 
 impl Error {
@@ -123,7 +139,12 @@ impl Error {
             Self::Storage(_) => 704,
             Self::OtherWords(_) => 705,
             Self::BelowFee(_) => 710,
-            Self::BadAmount => 711,
+            Self::BadAmount | Self::UnclearAmount(_) | Self::Terms(BadTerms::Amount) => 711,
+            Self::Terms(_) => 733,
+            Self::Expired => 730,
+            Self::PaidBefore(_) => 731,
+            Self::ShopRefused(_) => 732,
+            Self::NoProof(_) | Self::FalseProof => 734,
             Self::InsufficientFunds(_) | Self::NoneLeftForFee(_) => 712,
             Self::NoneLeftForMerging(_) => 712,
             Self::NoChange { .. } => 713,
@@ -187,6 +208,7 @@ impl fmt::Display for Party {
         f.write_str(match self {
             Self::Mint => "the mint",
             Self::Reserve => "the reserve",
+            Self::Shop => "the shop",
         })
     }
 }

@@ -8,7 +8,7 @@ use harbormint_protocol::{
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
-    Doubt, Error, Failure, Kind, Network, Progress, Wallet, Written,
+    Doubt, Error, Failure, Kind, Network, Operation, Progress, Wallet, Written,
     change::{price, select},
     draft::Wanted,
     plan::{Plan, merge, shorten, split, tidy},
@@ -135,12 +135,20 @@ impl Wallet {
         notes: &[Note],
         wanted: Wanted,
     ) -> Result<Written, Error> {
-        self.begin(kind, amount, |operation| {
-            for note in notes {
-                self.store.move_note(note.serial, State::Pending, operation.number)?;
-            }
-            self.draft(operation, Inputs::Notes(notes.to_vec()), wanted)
-        })
+        self.begin(kind, amount, |operation| self.set_aside(operation, notes, wanted))
+    }
+
+    /// Drafts the request of `operation` that hands in these notes of our own.
+    pub(crate) fn set_aside(
+        &self,
+        operation: &mut Operation,
+        notes: &[Note],
+        wanted: Wanted,
+    ) -> Result<(), Error> {
+        for note in notes {
+            self.store.move_note(note.serial, State::Pending, operation.number)?;
+        }
+        self.draft(operation, Inputs::Notes(notes.to_vec()), wanted)
     }
 
     fn begin_change(&self, Plan { inputs, outputs }: Plan) -> Result<Written, Error> {

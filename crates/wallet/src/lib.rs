@@ -14,6 +14,7 @@ mod change;
 mod check;
 mod closed;
 mod counters;
+mod delivery;
 mod draft;
 mod error;
 mod finish;
@@ -27,10 +28,12 @@ mod network;
 mod notices;
 mod operation;
 mod pasted;
+mod pay;
 mod plan;
 mod progress;
 mod receive;
 mod redeem;
+mod requests;
 mod restore;
 mod resume;
 mod retries;
@@ -41,14 +44,17 @@ mod sent;
 mod store;
 mod wallet;
 
+pub use delivery::ShopRefusal;
 pub use error::{Error, Party};
 pub use join::fetch_federation;
 pub use network::Network;
 pub use operation::{
-    Cause, DepositStep, Destination, Kind, Operation, RedeemStep, RestoreStep, Status,
+    Cause, DepositStep, Destination, Kind, Operation, RedeemStep, RestoreStep, Status, now_s,
 };
 pub use pasted::{AnyToken, Backup, WordsError};
+pub use pay::Delivery;
 pub use progress::{Doubt, Failure, Progress, Written};
+pub use requests::{Order, Waiting};
 pub use retries::{Miss, Routes};
 pub use route::Route;
 pub use seed::{Keys, Seed};

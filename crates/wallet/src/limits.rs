@@ -3,7 +3,10 @@
 use harbormint_protocol::Amount;
 
 /// One deposit, payment or redemption. Its notes always fit one request, with room for change.
-pub const AMOUNT_MAX: Amount = Amount(1 << 45);
+pub const AMOUNT_MAX: Amount = harbormint_protocol::limits::PAYMENT_AMOUNT_MAX;
+
+/// The most that is read of a shop's answer.
+pub const SHOP_ANSWER_BYTES_MAX: usize = 16 << 10;
 
 /// Notes of each small denomination in a stock, and so about the number of payments that it makes
 /// without a network.

@@ -5,7 +5,7 @@
 
 use harbormint_client::Mint;
 use harbormint_crypto::bls::EncodedPoint;
-use harbormint_protocol::{Amount, LockedSecret, LockedToken, Payee, Salt, Terms};
+use harbormint_protocol::{Amount, LockedSecret, LockedToken, Payee, PaymentRequest, Salt, Terms};
 use harbormint_reserve::{Accounts, Reserve};
 
 use crate::{
@@ -28,6 +28,7 @@ impl Wallet {
 
     pub(crate) fn draw_address(&self) -> Result<(), Error> {
         self.store.set_salt(Salt(rand::random()))?;
+        self.store.forget_own_requests()?;
         self.store.anchor_anew()
     }
 
@@ -40,13 +41,26 @@ impl Wallet {
         amount: Amount,
         payee: Payee,
     ) -> Result<Progress, Error> {
+        self.lock_for(network, amount, payee, None).await
+    }
+
+    pub(crate) async fn lock_for(
+        &mut self,
+        network: &Network<impl Mint, impl Accounts + Reserve>,
+        amount: Amount,
+        payee: Payee,
+        request: Option<&PaymentRequest>,
+    ) -> Result<Progress, Error> {
         if payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
         }
         self.quote_lock(amount)?;
         let exact = self.gather(network, price(amount, self.fee())?, Fit::Request).await?;
         let wanted = Wanted::notes(amount.denominations().collect());
-        let written = self.spend(Kind::Lock(payee), amount, &exact, wanted)?;
+        let written = self.begin(Kind::Lock(payee), amount, |operation| {
+            self.store.answer(operation.number, request)?;
+            self.set_aside(operation, &exact, wanted)
+        })?;
         Ok(self.run(network, written).await)
     }
 
@@ -80,10 +94,11 @@ impl Wallet {
         self.check_payee(&token.payee)?;
         self.refuse_repeat(&token.plain_notes())?;
         // The device that had the address may have given goods for this token already.
-        if token.payee != self.payee()? {
+        let (standing, request) = (self.payee()?, self.store.own_request(token.payee.salt)?);
+        if token.payee != standing && request.is_none() {
             return Err(Error::OtherAddress);
         }
-        self.take_locked(token, Kind::Accept)
+        self.take_locked(token, Kind::Accept, request.as_ref())
     }
 
     /// [`Self::accept_offline`], and reissues the notes at once.
@@ -106,7 +121,7 @@ impl Wallet {
     ) -> Result<Progress, Error> {
         self.check_payee(&token.payee)?;
         self.refuse_repeat(&token.plain_notes())?;
-        let written = self.take_locked(token, Kind::Receive)?;
+        let written = self.take_locked(token, Kind::Receive, None)?;
         Ok(self.run(network, written).await)
     }
 
@@ -129,14 +144,19 @@ impl Wallet {
         Ok(locks)
     }
 
-    fn check_payee(&self, payee: &Payee) -> Result<(), Error> {
+    pub(crate) fn check_payee(&self, payee: &Payee) -> Result<(), Error> {
         if payee.federation != self.federation.id() {
             return Err(Error::OtherMint);
         }
         (*payee == self.keys.payee(payee.salt)).then_some(()).ok_or(Error::OtherPayee)
     }
 
-    fn take_locked(&self, token: &LockedToken, kind: Kind) -> Result<Written, Error> {
+    pub(crate) fn take_locked(
+        &self,
+        token: &LockedToken,
+        kind: Kind,
+        request: Option<&PaymentRequest>,
+    ) -> Result<Written, Error> {
         let amount = self.verify_locked(token)?;
         self.check_outlasts_fees(amount, 1)?;
         let state = State::incoming(kind);
@@ -155,7 +175,7 @@ impl Wallet {
             {
                 self.end(&mut payment, Status::Done)?;
             }
-            Ok(())
+            Ok(self.store.answer(operation.number, request)?)
         })
     }
 }

@@ -194,8 +194,7 @@ impl Operation {
     pub(crate) fn new(number: u64, kind: Kind, amount: Amount) -> Self {
         Self {
             number,
-            #[expect(clippy::disallowed_methods, reason = "the history is in wall time")]
-            began_at_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+            began_at_s: now_s(),
             kind,
             amount,
             status: if kind == Kind::Send { Status::Unclaimed } else { Status::Pending },
@@ -206,6 +205,12 @@ impl Operation {
             is_shared: false,
         }
     }
+}
+
+/// Unix time, as the history and the expiry of requests have it.
+#[expect(clippy::disallowed_methods, reason = "people and payees go by wall time")]
+pub fn now_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 impl Kind {

@@ -8,8 +8,8 @@ use std::{
 
 use harbormint_crypto::bls;
 use harbormint_protocol::{
-    Amount, Federation, FederationId, Note, NoteFee, Overflow, OwnedNote, Rejection, Token, TrySum,
-    limits::TOKEN_NOTES_MAX,
+    Amount, Federation, FederationId, Note, NoteFee, Overflow, OwnedNote, PaymentRequest,
+    Rejection, Token, TrySum, limits::TOKEN_NOTES_MAX,
 };
 
 use crate::{
@@ -165,6 +165,11 @@ impl Wallet {
         Ok(self.store.history(count)?)
     }
 
+    /// The operation with this number.
+    pub fn operation(&self, number: u64) -> Result<Option<Operation>, Error> {
+        Ok(self.store.operation(number)?)
+    }
+
     /// The operations that [`Self::resume`] would carry on, oldest first.
     pub fn pending(&self) -> Result<Vec<Operation>, Error> {
         Ok(self.store.operations(Status::Pending)?)
@@ -177,6 +182,14 @@ impl Wallet {
 
     /// Puts exactly `amount` in a token. With a network, call [`Self::make_change`] first.
     pub fn send(&mut self, amount: Amount) -> Result<Written<(Operation, Token)>, Error> {
+        self.send_for(amount, None)
+    }
+
+    pub(crate) fn send_for(
+        &mut self,
+        amount: Amount,
+        request: Option<&PaymentRequest>,
+    ) -> Result<Written<(Operation, Token)>, Error> {
         self.check_outlasts_fees(amount, 1)?;
         let taken = self.notes_for_token(amount)?;
         let mut token = Token { federation: self.federation.id(), notes: Vec::new() };
@@ -186,7 +199,7 @@ impl Wallet {
                 self.store.set_payment(note.serial, Some(operation.number))?;
             }
             token = self.token(operation.number)?;
-            Ok(())
+            Ok(self.store.answer(operation.number, request)?)
         })?;
         Ok(written.map(|operation| (operation, token)))
     }

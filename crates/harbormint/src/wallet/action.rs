@@ -1,8 +1,7 @@
 //! The wallet's commands, and what the wallet does before each.
 
-use clap::Subcommand;
-
-use super::input;
+use clap::{Args, Subcommand};
+use harbormint_protocol::{Amount, BadAmount, Unit, parse_amount};
 
 #[derive(Subcommand)]
 pub enum Action {
@@ -30,30 +29,46 @@ pub enum Action {
     },
     /// Get play money in your account at a reserve that has a faucet.
     Faucet {
-        #[arg(value_parser = input::amount)]
-        amount: u64,
+        /// Such as 1250, or 12.50 at a mint with a unit.
+        amount: String,
     },
     /// Turn money in your account at the reserve into notes.
     Deposit {
-        #[arg(value_parser = input::amount)]
-        amount: u64,
+        /// Such as 1250, or 12.50 at a mint with a unit.
+        amount: String,
     },
     /// Print a token to hand to the payee. Needs no network when the change is at hand.
     Send {
-        #[arg(value_parser = input::amount)]
-        amount: u64,
+        /// Such as 1250, or 12.50 at a mint with a unit.
+        amount: String,
         /// Ask the mint nothing, and fail if that leaves the wallet without change.
         // Gain: no wait for a mint that cannot be reached. Off, since the wallet then misses a restore
         // elsewhere. Turn it on where there is no network. See journal/wallet-defaults.md.
         #[arg(long)]
         offline: bool,
     },
+    /// Print a request for a payment, to show to the payer. Needs no network.
+    Request(Asking),
+    /// Pay a request, once. A shop gets the token by itself. For any other payee it is printed.
+    Pay {
+        /// The request, or a link with it. Left out, it is read from standard input.
+        #[arg(default_value = "-", hide_default_value = true)]
+        request: String,
+        /// Ask nobody, and print a token that is not locked.
+        #[arg(long)]
+        offline: bool,
+    },
+    /// Print the proof that a payment has paid its request, or check somebody's proof.
+    Proof {
+        /// The payment's number in the history, or a proof.
+        payment: String,
+    },
     /// Show the address to which payers can lock notes. Needs no network.
     Address,
     /// Print a token that only one payee can spend, and can accept offline. It cannot be taken back.
     Lock {
-        #[arg(value_parser = input::amount)]
-        amount: u64,
+        /// Such as 1250, or 12.50 at a mint with a unit.
+        amount: String,
         /// What the payee's `address` command prints.
         #[arg(long, value_name = "ADDRESS")]
         to: String,
@@ -85,8 +100,8 @@ pub enum Action {
     },
     /// Turn notes into money at the reserve.
     Redeem {
-        #[arg(value_parser = input::amount)]
-        amount: u64,
+        /// Such as 1250, or 12.50 at a mint with a unit.
+        amount: String,
         /// The account to pay [default: a new one of your own]
         #[arg(long, value_name = "ADDRESS")]
         to: Option<String>,
@@ -134,24 +149,61 @@ pub enum Action {
     },
 }
 
+#[derive(Args)]
+pub struct Asking {
+    /// Such as 1250, or 12.50 at a mint with a unit.
+    amount: String,
+    /// What it is for. The payer sees this.
+    #[arg(long, default_value = "", hide_default_value = true)]
+    pub memo: String,
+    /// Your name for the order.
+    #[arg(long, default_value = "", hide_default_value = true)]
+    pub id: String,
+    /// No wallet begins to pay it after so many seconds.
+    #[arg(long, value_name = "SECONDS")]
+    pub expires_in: Option<u64>,
+    /// Then read the payer's token from standard input. If that is locked, it is final with no network.
+    #[arg(long)]
+    pub wait: bool,
+    /// Do not ask the mint to reissue that token yet.
+    #[arg(long, requires = "wait")]
+    pub offline: bool,
+}
+
 impl Action {
+    /// The amount that it names, or zero.
+    pub fn amount(&self, unit: Option<&Unit>) -> Result<Amount, BadAmount> {
+        match self {
+            Self::Faucet { amount }
+            | Self::Deposit { amount }
+            | Self::Send { amount, .. }
+            | Self::Lock { amount, .. }
+            | Self::Redeem { amount, .. }
+            | Self::Request(Asking { amount, .. }) => parse_amount(amount, unit),
+            _ => Ok(Amount::ZERO),
+        }
+    }
+
     /// Whether it uses a network at all.
     pub fn is_online(&self) -> bool {
         match *self {
             Self::Balance { offline }
             | Self::Send { offline, .. }
+            | Self::Pay { offline, .. }
             | Self::Receive { offline, .. }
             | Self::History { offline, .. }
             | Self::Token { offline, .. } => !offline,
+            Self::Request(Asking { wait, offline, .. }) => wait && !offline,
             // Nothing may stand in the way of these.
-            Self::Words { .. } | Self::Address => false,
+            Self::Words { .. } | Self::Address | Self::Proof { .. } => false,
             _ => true,
         }
     }
 
-    /// Whether the wallet first carries on with what is pending. A restore does that in its own order.
+    /// Whether the wallet first carries on with what is pending. A restore does that in its own order,
+    /// and nothing may keep an awaited token from being written down.
     pub fn resumes_first(&self) -> bool {
-        self.is_online() && !matches!(self, Self::Restore { .. })
+        self.is_online() && !matches!(self, Self::Restore { .. } | Self::Request(_))
     }
 
     /// Whether it shows or moves money that a restore elsewhere may have taken.

@@ -1,9 +1,10 @@
 //! What a member is told before a command takes a fee, or does what cannot be undone.
 
-use harbormint_protocol::{Address, Amount, Payee};
+use harbormint_protocol::{Address, Amount, Payee, PaymentRequest};
+use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::{AnyToken, Error, Wallet};
 
-use super::{Action, input, output::tell};
+use super::{Action, input, output::tell, requests::describe};
 
 /// Who hears what a command is about to do.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,9 +48,16 @@ impl Audience {
 
 impl Proposal {
     /// `None` for a command that costs nothing, and takes nothing from anyone.
-    pub fn of(action: &Action, wallet: &Wallet) -> Result<Option<Self>, Error> {
-        let paying = |what: String, amount, fee: Amount| {
-            let left = wallet.balance()?.spendable.try_sub(Amount(amount))?.try_sub(fee)?;
+    pub fn of(
+        action: &Action,
+        amount: Amount,
+        wallet: &Wallet,
+        proxy: &Proxy,
+    ) -> Result<Option<Self>, Error> {
+        let paying = |what: String, amount: Amount, fee: Amount| {
+            let spendable = wallet.balance()?.spendable;
+            let left = spendable.try_sub(amount).and_then(|rest| rest.try_sub(fee));
+            let left = left.or(Err(Error::InsufficientFunds(spendable)))?;
             let text = format!("{what} The mint's fee is {fee}, and you will have {left} left.");
             Ok::<_, Error>(Self { text, has_fee: fee > Amount::ZERO })
         };
@@ -62,23 +70,30 @@ impl Proposal {
             Ok::<_, Error>(getting(token.amount()?, wallet.quote_receive(&token)?))
         };
         Ok(match *action {
-            Action::Redeem { amount, ref to } => {
+            Action::Redeem { ref to, .. } => {
                 let to = to.as_deref().map(str::parse::<Address>).transpose()?;
                 let to = to.map_or("a new account of your own".into(), |to| to.to_string());
-                let fee = wallet.quote_redeem(Amount(amount))?;
+                let fee = wallet.quote_redeem(amount)?;
                 Some(paying(format!("The reserve will pay {amount} to {to}."), amount, fee)?)
             }
-            Action::Lock { amount, ref to } => {
+            Action::Lock { ref to, .. } => {
                 let to: Payee = to.parse()?;
                 let what = format!("This locks {amount} to {to}, and cannot be taken back.");
-                Some(paying(what, amount, wallet.quote_lock(Amount(amount))?)?)
+                Some(paying(what, amount, wallet.quote_lock(amount)?)?)
             }
-            Action::Send { amount, offline: false } => {
+            Action::Send { offline: false, .. } => {
                 let what = format!("To send {amount}, the wallet first makes change.");
-                paying(what, amount, wallet.quote_send(Amount(amount))?)?.if_it_costs()
+                paying(what, amount, wallet.quote_send(amount)?)?.if_it_costs()
             }
-            Action::Deposit { amount } => {
-                getting(Amount(amount), wallet.quote_deposit(Amount(amount))?).if_it_costs()
+            Action::Pay { ref request, offline } => {
+                let request: PaymentRequest = request.parse()?;
+                let terms = request.terms();
+                let fee = if offline { Amount::ZERO } else { wallet.quote_pay(&request, proxy)? };
+                let what = format!("This pays {}.{}", terms.amount, describe(terms));
+                Some(paying(what, terms.amount, fee)?)
+            }
+            Action::Deposit { .. } => {
+                getting(amount, wallet.quote_deposit(amount)?).if_it_costs()
             }
             Action::Receive { ref token, .. } | Action::Recover { ref token } => {
                 receiving(token.parse()?)?.if_it_costs()

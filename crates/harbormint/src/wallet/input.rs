@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, IsTerminal, Read, Write};
 
-use harbormint_protocol::{TextError, limits::PASTED_BYTES_MAX};
+use harbormint_protocol::{PaymentRequest, TextError, limits::PASTED_BYTES_MAX};
 use harbormint_wallet::{AnyToken, Backup, Error, WordsError};
 use rustix::process::{getpgrp, getpid};
 use zeroize::Zeroizing;
@@ -15,24 +15,19 @@ pub fn read_token(argument: &str) -> Result<String, Error> {
     Ok(read("Paste the token: ", |text| text.parse::<AnyToken>().is_ok())?.to_string())
 }
 
+/// The same for a payment request.
+pub fn read_request(argument: &str) -> Result<String, Error> {
+    if argument != "-" {
+        return Ok(argument.into());
+    }
+    Ok(read("Paste the request: ", |text| text.parse::<PaymentRequest>().is_ok())?.to_string())
+}
+
 /// The words, or a whole backup as `words` prints it.
 pub fn read_backup() -> Result<Zeroizing<String>, Error> {
     read("Your 12 words: ", |text| {
         !matches!(text.parse::<Backup>(), Err(Error::Words(WordsError::Count(..12))))
     })
-}
-
-/// Reads a whole number, which may be in groups of three as the web wallet shows it.
-pub fn amount(text: &str) -> Result<u64, &'static str> {
-    let groups: Vec<_> = text.trim().split(|c: char| c == ',' || c.is_whitespace()).collect();
-    let is_grouped = groups.len() == 1
-        || (1..=3).contains(&groups[0].len()) && groups[1..].iter().all(|it| it.len() == 3);
-    groups
-        .concat()
-        .parse()
-        .ok()
-        .filter(|_| is_grouped)
-        .ok_or("expected a whole number, such as 1250")
 }
 
 /// Whether a person has typed this very command, and so can be asked.

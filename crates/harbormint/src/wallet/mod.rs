@@ -5,6 +5,7 @@ mod consent;
 mod input;
 mod output;
 mod report;
+mod requests;
 mod visit;
 mod wording;
 
@@ -19,13 +20,13 @@ use std::{
 use action::Action;
 use clap::Args;
 use consent::Audience;
-use harbormint_protocol::Invite;
+use harbormint_protocol::{Invite, Unit};
 use harbormint_transport::{
     address::{BadGateway, check_gateway, check_gateway_via},
     proxy::Proxy,
 };
 use harbormint_wallet::{Backup, Error, Network, Seed, Wallet, WordsError, fetch_federation};
-use input::{read_backup, read_token};
+use input::{read_backup, read_request, read_token};
 use output::{News, print};
 use report::Report;
 use tokio::time::{Instant, sleep};
@@ -83,13 +84,28 @@ impl Command {
         news.has_proxy = proxy.is_set();
         // Before the wallet is locked: whoever writes the input may need the wallet first.
         let (invite, backup) = self.read_input(&folder)?;
-        let wallet = match invite {
+        let mut wallet = match invite {
             Some(invite) => {
                 news.has_gateways = !self.gateways(&invite.gateways).is_empty();
                 self.join(&folder, invite, backup.as_ref().map(|it| &it.seed), &proxy).await?
             }
             None => self.in_turn(|| Wallet::open(&folder)).await?,
         };
+        let unit = wallet.federation().charter().unit.clone();
+        let amount = self.action.amount(unit.as_ref())?;
+        Unit::show_on_this_thread(unit);
+        let mut awaited = None;
+        if let Action::Request(asking) = &self.action
+            && asking.wait
+        {
+            let waiting = wallet.request_and_wait(asking.order(amount))?;
+            // Other commands may use the wallet meanwhile.
+            drop(wallet);
+            let request = waiting.request().expect("it is new");
+            print(Ok(requests::made(request, true)), &News::default(), self.json);
+            awaited = Some((waiting, read_token("-")?));
+            wallet = self.in_turn(|| Wallet::open(&folder)).await?;
+        }
         let usual = wallet.gateways();
         let gateways = self.gateways(&usual);
         news.has_gateways = !gateways.is_empty();
@@ -101,7 +117,9 @@ impl Command {
             network.check_routes()?;
         }
         let audience = Audience::new(self.json);
-        Visit { wallet, network, audience, backup, news }.perform(&self.action).await
+        Visit { wallet, network, proxy, audience, amount, awaited, backup, news }
+            .perform(&self.action)
+            .await
     }
 
     /// Reads standard input if the command takes any. A token takes the place of its `-`.
@@ -111,6 +129,10 @@ impl Command {
             | Action::Recover { token }
             | Action::Check { payment: Some(token), .. } => {
                 *token = read_token(token)?;
+                (None, None)
+            }
+            Action::Pay { request, .. } => {
+                *request = read_request(request)?;
                 (None, None)
             }
             Action::Join { invite } => (Some(invite.parse()?), None),

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use super::{
     consent::Audience,
+    requests,
     wording::{self, failure_json, operation_json, sentence},
 };
 
@@ -92,7 +93,9 @@ pub fn error(error: &Error) -> Report {
     };
     let mut report = Report::of_error(json, Ending::Failure, Some(error));
     match error {
-        Error::Repeated(first) => report.json["operation"] = operation_json(first),
+        Error::Repeated(first) | Error::PaidBefore(first) => {
+            report.json["operation"] = operation_json(first)
+        }
         Error::Preparing(Failure::Spent { .. }) => report = report.adding(COPY_IN_USE),
         Error::NoAnswer { .. } | Error::Stopped => {
             report = report.adding("This command has paid nothing. You can run it again.");
@@ -144,7 +147,7 @@ pub fn joined(wallet: &Wallet, audience: Audience) -> Result<Report, Error> {
         ),
         json: json!({
             "federation": federation.id(), "name": name, "guardians": n, "threshold": t,
-            "address": address, "note_fee": fee,
+            "address": address, "note_fee": fee, "unit": federation.charter().unit,
         }),
         ..Report::default()
     };
@@ -322,6 +325,21 @@ fn operation(wallet: &Wallet, operation: &Operation) -> Report {
     Report { text, aside, json, deed, ..Report::default() }
 }
 
+/// For a token that is locked to a request which the wallet was waiting for.
+pub fn paid_in_person(wallet: &Wallet, accepted: Operation) -> Report {
+    let now = wallet.operation(accepted.number).ok().flatten().unwrap_or(accepted);
+    let mut json = json!({ "operation": operation_json(&now), "final": true });
+    json["balance"] = json!(wallet.balance().ok().map(balance_json));
+    let text = format!("Accepted {}. It is final.", now.amount);
+    let aside = match now.status {
+        Status::Pending => {
+            "It is spendable, and in your backup, once `harbormint wallet check` has reissued it. Keep the token until then."
+        }
+        _ => "",
+    };
+    Report { deed: Some(text.clone()), text, aside: aside.into(), json, ..Report::default() }
+}
+
 pub fn sent(wallet: &Wallet, payment: &Operation, token: &Token) -> Report {
     let (amount, left) = (payment.amount, what_is_left(wallet));
     let aside = format!("Whoever has this token can take the {amount}.{left}");
@@ -352,25 +370,36 @@ pub fn token(token: &impl Display, amount: Amount) -> Report {
     Report { json: json!({ "token": text, "amount": amount }), text, ..Report::default() }
 }
 
-pub fn history(newest_first: &[Operation]) -> Report {
+pub fn history(wallet: &Wallet, newest_first: &[Operation]) -> Result<Report, Error> {
     let row = |number: &str, when: &str, kind: &str, amount: &str, status: &str| {
         format!("{number:>4}  {when:<12}{kind:<10}{amount:>15}  {status}")
     };
-    let rows = newest_first.iter().rev().map(|op| {
+    let (mut rows, mut operations) =
+        (vec![row("#", "when", "what", "amount", "status")], Vec::new());
+    for op in newest_first.iter().rev() {
         let (number, amount) = (op.number.to_string(), wording::amount(op).to_string());
-        row(
+        let (mut standing, mut json) = (wording::standing(op), operation_json(op));
+        if let Some(request) = wallet.request_of(op.number)? {
+            standing += &format!(".{}", requests::describe(request.terms()));
+            json["request"] = requests::request_json(&request);
+        }
+        if let Kind::Lock(payee) = op.kind {
+            json["payee"] = payee.to_string().into();
+        }
+        rows.push(row(
             &number,
             &wording::ago(op.began_at_s),
             wording::kind(op),
             &amount,
-            &wording::standing(op),
-        )
-    });
-    Report {
-        text: lines([row("#", "when", "what", "amount", "status")].into_iter().chain(rows)),
-        json: json!({ "operations": newest_first.iter().rev().map(operation_json).collect::<Value>() }),
-        ..Report::default()
+            &standing,
+        ));
+        operations.push(json);
     }
+    Ok(Report {
+        text: rows.join("\n"),
+        json: json!({ "operations": operations }),
+        ..Report::default()
+    })
 }
 
 /// A warning, if some price that the wallet could afford needs a network.

@@ -5,9 +5,10 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use harbormint_protocol::{Address, Amount};
 use harbormint_reserve::HttpReserve;
+use harbormint_transport::proxy::Proxy;
 use harbormint_wallet::{
     AnyToken, Backup, Destination, Doubt, Error, Kind, Network, Operation, Progress, Route, Status,
-    Wallet, Written,
+    Waiting, Wallet, Written,
 };
 use tokio::signal::ctrl_c;
 
@@ -16,6 +17,7 @@ use super::{
     consent::{Audience, Proposal},
     output::News,
     report::{self, Report},
+    requests,
 };
 
 /// How long each question may hold up a command that is about something else.
@@ -25,7 +27,12 @@ const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Visit<'a> {
     pub wallet: Wallet,
     pub network: Network<Route, HttpReserve>,
+    pub proxy: Proxy,
     pub audience: Audience,
+    /// The amount that the command names, or zero.
+    pub amount: Amount,
+    /// The request that the command has waited for, and the token that has come.
+    pub awaited: Option<(Waiting, String)>,
     /// What the member has given on standard input, for a command that reads words.
     pub backup: Option<Backup>,
     pub news: &'a mut News,
@@ -139,7 +146,8 @@ impl Visit<'_> {
 
     async fn act(&mut self, action: &Action) -> Result<Report, Error> {
         let (wallet, network) = (&mut self.wallet, &self.network);
-        let mut proposal = Proposal::of(action, wallet)?;
+        let amount = self.amount;
+        let mut proposal = Proposal::of(action, amount, wallet, &self.proxy)?;
         if let Action::Deposit { .. } = action {
             proposal = Proposal::with_transfer_fee(proposal, network.transfer_fee().await?);
         }
@@ -147,26 +155,36 @@ impl Visit<'_> {
         let progress = match *action {
             Action::Join { .. } => return report::joined(wallet, self.audience),
             Action::Words { .. } => return self.words(),
-            Action::History { last, .. } => return Ok(report::history(&wallet.history(last)?)),
+            Action::History { last, .. } => return report::history(wallet, &wallet.history(last)?),
+            Action::Request(ref asking) => {
+                return match self.awaited.take() {
+                    Some((waiting, token)) => {
+                        self.take_awaited(waiting, &token, asking.offline).await
+                    }
+                    None => Ok(requests::made(&wallet.request(asking.order(amount))?, false)),
+                };
+            }
+            Action::Pay { ref request, offline } => {
+                return self.pay(&request.parse()?, offline).await;
+            }
+            Action::Proof { ref payment } => return self.proof(payment),
             Action::Address => return Ok(report::payee(wallet.payee()?)),
             Action::Token { number, .. } => return self.token(number),
-            Action::Send { amount, offline } => return self.send(Amount(amount), offline).await,
+            Action::Send { offline, .. } => return self.send(amount, offline).await,
             Action::Receive { ref token, offline } => return self.receive(token, offline).await,
             Action::Check { payment: None, all } => return self.check(all).await,
             Action::Check { payment: Some(ref it), .. } => return self.check_payment(it).await,
             Action::Balance { .. } => return report::balance(wallet),
             Action::Account => return self.account().await,
-            Action::Faucet { amount } => wallet.faucet(network, Amount(amount)).await?,
-            Action::Deposit { amount } => wallet.deposit(network, Amount(amount)).await?,
+            Action::Faucet { .. } => wallet.faucet(network, amount).await?,
+            Action::Deposit { .. } => wallet.deposit(network, amount).await?,
             Action::Recover { ref token } => wallet.recover(network, &token.parse()?).await?,
             Action::TakeBack { number } => wallet.take_back(network, number).await?,
-            Action::Lock { amount, ref to } => {
-                wallet.lock(network, Amount(amount), to.parse()?).await?
-            }
-            Action::Redeem { amount, ref to } => {
+            Action::Lock { ref to, .. } => wallet.lock(network, amount, to.parse()?).await?,
+            Action::Redeem { ref to, .. } => {
                 let to = to.as_deref().map(str::parse).transpose()?;
                 let to = to.map_or(Destination::Own, |Address(to)| Destination::Account(to));
-                wallet.redeem(network, Amount(amount), to).await?
+                wallet.redeem(network, amount, to).await?
             }
             Action::Restore { ref paid, .. } => {
                 let mut paid = paid.iter().map(|it| it.parse()).collect::<Result<Vec<_>, _>>()?;
@@ -195,7 +213,7 @@ impl Visit<'_> {
         })
     }
 
-    async fn receive(&mut self, token: &str, offline: bool) -> Result<Report, Error> {
+    pub async fn receive(&mut self, token: &str, offline: bool) -> Result<Report, Error> {
         let (wallet, network) = (&mut self.wallet, &self.network);
         // With no network, to write it down is all that was asked.
         let kept = |written: Written| written.saved().map_or_else(|doubt| *doubt, Progress::Done);
@@ -205,7 +223,12 @@ impl Visit<'_> {
             (AnyToken::Locked(token), true) => kept(wallet.accept_offline(&token)?),
             (AnyToken::Locked(token), false) => wallet.accept(network, &token).await?,
         };
-        Ok(report::progress(wallet, &progress))
+        let report = report::progress(wallet, &progress);
+        let Progress::Done(taken) = progress else { return Ok(report) };
+        Ok(match wallet.request_of(taken.number) {
+            Ok(Some(request)) => requests::with_standing(report, &request, taken.amount),
+            _ => report,
+        })
     }
 
     fn words(&self) -> Result<Report, Error> {
@@ -246,6 +269,9 @@ impl Visit<'_> {
     }
 
     async fn check(&mut self, all: bool) -> Result<Report, Error> {
+        if let Some(unanswered) = self.deliver_all().await? {
+            return Ok(unanswered);
+        }
         match self.ask_and_restock(all).await {
             Ok(Some(not_done)) => return Ok(report::progress(&self.wallet, &not_done)),
             Err(Error::NoAnswer { .. }) if !self.wallet.pending()?.is_empty() => {}

@@ -1,10 +1,9 @@
 //! How one operation is put, for people and as JSON.
 
-use std::time::SystemTime;
-
 use harbormint_protocol::{Address, Amount, Conflict, NoteFee, encode};
 use harbormint_wallet::{
     Cause, DepositStep, Destination, Failure, Kind, Operation, RedeemStep, RestoreStep, Status,
+    now_s,
 };
 use serde_json::{Value, json};
 
@@ -210,9 +209,7 @@ fn status(operation: &Operation) -> &'static str {
 }
 
 pub fn ago(time_s: u64) -> String {
-    #[expect(clippy::disallowed_methods, reason = "the history is in wall time")]
-    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    match now_s.saturating_sub(time_s) / 60 {
+    match now_s().saturating_sub(time_s) / 60 {
         0 => "just now".into(),
         minutes @ ..120 => format!("{minutes} min ago"),
         minutes @ ..2880 => format!("{} h ago", minutes / 60),

@@ -6,6 +6,7 @@ mod amendments;
 mod mishaps;
 mod people;
 mod reports;
+mod requests;
 mod routes;
 
 use std::{

@@ -43,6 +43,8 @@ pub enum TextKind {
     Payee,
     LockedToken,
     GuardianCode,
+    PaymentRequest,
+    PaymentProof,
 }
 
 impl TextError {
@@ -81,13 +83,15 @@ impl Checksum for LongBech32m {
 }
 
 impl TextKind {
-    pub(super) const ALL: [Self; 6] = [
+    pub(super) const ALL: [Self; 8] = [
         Self::Invite,
         Self::Token,
         Self::Address,
         Self::Payee,
         Self::LockedToken,
         Self::GuardianCode,
+        Self::PaymentRequest,
+        Self::PaymentProof,
     ];
 
     pub(super) fn prefix(self) -> &'static str {
@@ -98,6 +102,8 @@ impl TextKind {
             Self::Payee => "hmpayee",
             Self::LockedToken => "hmlocked",
             Self::GuardianCode => "hmguardian",
+            Self::PaymentRequest => "hmrequest",
+            Self::PaymentProof => "hmproof",
         }
     }
 
@@ -109,6 +115,8 @@ impl TextKind {
             Self::Payee => "payee's address",
             Self::LockedToken => "locked token",
             Self::GuardianCode => "guardian's code",
+            Self::PaymentRequest => "payment request",
+            Self::PaymentProof => "proof of payment",
         }
     }
 
@@ -120,6 +128,8 @@ impl TextKind {
             Self::Payee => "a payee's address",
             Self::LockedToken => "a locked token",
             Self::GuardianCode => "a guardian's code",
+            Self::PaymentRequest => "a payment request",
+            Self::PaymentProof => "a proof of payment",
         }
     }
 

@@ -12,8 +12,9 @@ use harbormint_crypto::{
 };
 
 use crate::{
-    Account, Amount, Denomination, Digest, Federation, FederationId, KeysetId, Lock, LockedNote,
-    LockedToken, Note, Overflow, OwnedNote, Payee, Serial, TrySum, limits::TOKEN_NOTES_MAX,
+    Account, Amount, Denomination, Digest, Federation, FederationId, KeysetId, Lock, LockedToken,
+    Note, Overflow, OwnedNote, Payee, PaymentProof, PaymentRequest, Serial, TrySum,
+    limits::TOKEN_NOTES_MAX,
 };
 pub use codec::{TextError, TextKind};
 pub use search::{Pasted, Sighting};
@@ -81,19 +82,26 @@ impl Token {
     }
 }
 
-impl fmt::Display for Invite {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        TextKind::Invite.write(f, self)
-    }
+/// For the kinds whose text holds just their encoding.
+macro_rules! text_form {
+    ($($kind:ident),*) => {$(
+        impl fmt::Display for $kind {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                TextKind::$kind.write(f, self)
+            }
+        }
+
+        impl FromStr for $kind {
+            type Err = TextError;
+
+            fn from_str(text: &str) -> Result<Self, TextError> {
+                TextKind::$kind.read(text)
+            }
+        }
+    )*};
 }
 
-impl FromStr for Invite {
-    type Err = TextError;
-
-    fn from_str(text: &str) -> Result<Self, TextError> {
-        TextKind::Invite.read(text)
-    }
-}
+text_form!(Invite, Payee, GuardianCode, PaymentRequest, PaymentProof);
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -137,20 +145,6 @@ impl FromStr for Address {
     }
 }
 
-impl fmt::Display for Payee {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        TextKind::Payee.write(f, self)
-    }
-}
-
-impl FromStr for Payee {
-    type Err = TextError;
-
-    fn from_str(text: &str) -> Result<Self, TextError> {
-        TextKind::Payee.read(text)
-    }
-}
-
 impl fmt::Display for LockedToken {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let notes: Vec<_> = self.notes.iter().map(|n| (n.lock, n.signature.compress())).collect();
@@ -162,29 +156,8 @@ impl FromStr for LockedToken {
     type Err = TextError;
 
     fn from_str(text: &str) -> Result<Self, TextError> {
-        let malformed = TextError::Malformed(TextKind::LockedToken);
         let (payee, notes): (_, Vec<(Lock, CompressedPoint)>) = TextKind::LockedToken.read(text)?;
-        if !(1..=TOKEN_NOTES_MAX).contains(&notes.len()) {
-            return Err(malformed);
-        }
-        let notes = notes
-            .into_iter()
-            .map(|(lock, signature)| Some(LockedNote { lock, signature: signature.decompress()? }));
-        Ok(Self { payee, notes: notes.collect::<Option<_>>().ok_or(malformed)? })
-    }
-}
-
-impl fmt::Display for GuardianCode {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        TextKind::GuardianCode.write(f, self)
-    }
-}
-
-impl FromStr for GuardianCode {
-    type Err = TextError;
-
-    fn from_str(text: &str) -> Result<Self, TextError> {
-        TextKind::GuardianCode.read(text)
+        Self::unpack(payee, &notes).ok_or(TextError::Malformed(TextKind::LockedToken))
     }
 }
 
@@ -197,7 +170,7 @@ mod tests {
     use harbormint_crypto::{bls::Blinding, tweak::BaseKey};
 
     use super::*;
-    use crate::{Nonce, Salt};
+    use crate::{LockedNote, Nonce, Salt};
 
     const ALPHABET: &str = "qpzry9x8gf2tvdw0s3jn54khce6mua7l1bio";
 

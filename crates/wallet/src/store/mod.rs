@@ -3,6 +3,7 @@
 mod anchor;
 mod migrate;
 mod notes;
+mod requests;
 
 use std::{
     cell::Cell,

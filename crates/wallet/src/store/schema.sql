@@ -51,4 +51,16 @@ CREATE TABLE payout_accounts (inputs_digest BLOB PRIMARY KEY) STRICT;
 -- The restore notices that this device's requests have filed.
 CREATE TABLE own_notices (id BLOB PRIMARY KEY) STRICT;
 
+-- The payment requests that this device has made, and takes tokens for.
+CREATE TABLE own_requests (salt BLOB PRIMARY KEY, request BLOB NOT NULL) STRICT;
+
+-- The request that an operation pays, or takes a token for.
+CREATE TABLE answers (
+    operation INTEGER PRIMARY KEY,
+    digest BLOB NOT NULL,
+    request BLOB NOT NULL,
+    acknowledgement BLOB NOT NULL DEFAULT x'00'
+) STRICT;
+CREATE INDEX answers_by_digest ON answers (digest);
+
 CREATE TABLE anchor (id INTEGER PRIMARY KEY, anchor BLOB NOT NULL) STRICT;

@@ -33,6 +33,7 @@ impl Member {
             UPDATE notes SET is_exposed = exposure = x'01';
             ALTER TABLE notes DROP COLUMN exposure;
             DROP TABLE named_payees; DROP TABLE payout_accounts; DROP TABLE own_notices;
+            DROP TABLE own_requests; DROP TABLE answers;
             PRAGMA user_version = 5;";
         file.execute_batch(columns).unwrap();
     }

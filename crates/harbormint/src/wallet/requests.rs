@@ -1,0 +1,188 @@
+//! The commands that ask for a payment, pay a request, and show the proof.
+
+use std::time::Duration;
+
+use harbormint_protocol::{Amount, PaymentProof, PaymentRequest, PaymentTerms};
+use harbormint_wallet::{AnyToken, Delivery, Error, Order, Progress, Status, Waiting, now_s};
+use serde_json::{Value, json};
+
+use super::{
+    action::Asking,
+    report::{self, Ending, Report},
+    visit::Visit,
+    wording,
+};
+
+impl Asking {
+    pub fn order(&self, amount: Amount) -> Order {
+        let expires = self.expires_in.map(|seconds| now_s().saturating_add(seconds));
+        Order { amount, id: self.id.trim().into(), memo: self.memo.trim().into(), expires }
+    }
+}
+
+/// A new request.
+pub fn made(request: &PaymentRequest, is_awaited: bool) -> Report {
+    let next = match is_awaited {
+        true => {
+            "This waits for the payer's token. If you stop it, only `recover` takes that token."
+        }
+        false => "Give the payer's token to `harbormint wallet receive`.",
+    };
+    Report {
+        text: request.to_string(),
+        aside: format!("That asks for {}. {next}", request.terms().amount),
+        json: json!({ "request": request_json(request) }),
+        ..Report::default()
+    }
+}
+
+/// The payee's words are quoted, and apart from the amount.
+pub fn describe(terms: &PaymentTerms) -> String {
+    let words = [("It is for", &terms.memo), ("The order's id is", &terms.id)].into_iter();
+    let words = words.filter(|(_, text)| !text.is_empty());
+    let place = terms.origin().map(|origin| format!(" The token goes to {origin}."));
+    words.map(|(label, text)| format!(" {label} {text:?}.")).chain(place).collect()
+}
+
+pub fn request_json(request: &PaymentRequest) -> Value {
+    let PaymentTerms { amount, id, memo, expires, deliver_to, .. } = request.terms();
+    json!({
+        "text": request.to_string(), "amount": amount, "id": id, "memo": memo,
+        "expires": expires, "deliver_to": deliver_to,
+    })
+}
+
+/// Adds whether a token that is worth `got` pays `request`.
+pub fn with_standing(mut report: Report, request: &PaymentRequest, got: Amount) -> Report {
+    let asked = request.terms().amount;
+    let (missing, extra) =
+        (asked.try_sub(got).unwrap_or_default(), got.try_sub(asked).unwrap_or_default());
+    let standing = match (missing, extra) {
+        (Amount::ZERO, Amount::ZERO) => format!("That is the {asked} that you asked for."),
+        (Amount::ZERO, _) => format!("That is {extra} more than you asked for."),
+        _ => format!("That is NOT enough: {missing} of the {asked} is missing."),
+    };
+    report.text = format!("{}\n{standing}{}", report.text, describe(request.terms()));
+    (report.json["request"], report.json["missing"]) = (request_json(request), json!(missing));
+    report
+}
+
+impl Visit<'_> {
+    /// Takes the token that has come for `waiting`.
+    pub async fn take_awaited(
+        &mut self,
+        mut waiting: Waiting,
+        text: &str,
+        offline: bool,
+    ) -> Result<Report, Error> {
+        let request = waiting.request().expect("it is not paid yet").clone();
+        let token: AnyToken = text.parse()?;
+        let report = match &token {
+            // A payer who is offline cannot lock one.
+            AnyToken::Open(_) => self.receive(text, offline).await?,
+            AnyToken::Locked(token) => {
+                match self.wallet.accept_awaited(&mut waiting, token)?.saved() {
+                    Err(in_doubt) => report::progress(&self.wallet, &in_doubt),
+                    Ok(accepted) => {
+                        if !offline {
+                            // The payment is final whether or not the mint answers.
+                            let _ = self.wallet.resume(&self.network).await;
+                        }
+                        report::paid_in_person(&self.wallet, accepted)
+                    }
+                }
+            }
+        };
+        let has_come = report.ending == Ending::Success;
+        Ok(if has_come { with_standing(report, &request, token.amount()?) } else { report })
+    }
+
+    pub async fn pay(&mut self, request: &PaymentRequest, offline: bool) -> Result<Report, Error> {
+        let (wallet, terms) = (&mut self.wallet, request.terms());
+        let mut report = if !offline && terms.deliver_to.is_none() {
+            let progress = wallet.pay_in_person(&self.network, request).await?;
+            report::progress(wallet, &progress)
+        } else {
+            if !offline {
+                wallet.make_change(&self.network, terms.amount).await?;
+            }
+            match wallet.pay_by_token(request, &self.proxy)?.saved() {
+                Err(in_doubt) => report::progress(wallet, &in_doubt),
+                Ok((payment, token)) if offline => report::sent(wallet, &payment, &token),
+                Ok((payment, _)) => self.deliver(payment.number, self.network.timeout).await,
+            }
+        };
+        report.json["request"] = request_json(request);
+        Ok(report)
+    }
+
+    /// Has each shop answer that is yet to. Returns the report of the first that does not.
+    pub async fn deliver_all(&mut self) -> Result<Option<Report>, Error> {
+        let mut unfinished = None;
+        for number in self.wallet.undelivered()? {
+            let report = self.deliver(number, self.network.timeout).await;
+            if report.ending == Ending::Unfinished {
+                unfinished = unfinished.or(Some(report));
+            } else {
+                self.news.finished.extend(self.wallet.operation(number)?);
+            }
+        }
+        Ok(unfinished)
+    }
+
+    /// The token is made, so nothing here may look as if the payment could be repeated.
+    async fn deliver(&mut self, number: u64, patience: Duration) -> Report {
+        let delivery = self.wallet.deliver(&self.network, (&self.proxy, patience), number).await;
+        let wallet = &self.wallet;
+        match delivery {
+            Ok(Delivery::Paid(payment)) => {
+                let mut report = report::progress(wallet, &Progress::Done(payment.clone()));
+                let proof = wallet.proof(number).ok().flatten();
+                report.json["proof"] = json!(proof.map(|proof| proof.to_string()));
+                let text = format!(
+                    "Paid {}. `harbormint wallet proof {number}` prints the shop's receipt.",
+                    payment.amount
+                );
+                Report { deed: Some(text.clone()), text, ..report }
+            }
+            // The shop may have lied, and have spent some of it.
+            Ok(Delivery::Refused(refusal, Progress::Done(back))) if back.status == Status::Done => {
+                report::error(&Error::ShopRefused(refusal))
+                    .adding(&wording::sentence(&back, wallet.fee()))
+            }
+            Ok(Delivery::Refused(refusal, back)) => {
+                let report = report::progress(wallet, &back);
+                let doubt = format!(
+                    "The shop said no ({refusal}), but the token has not come back whole. Do not pay again yet."
+                );
+                Report { ending: Ending::Unfinished, ..report.adding(&doubt) }
+            }
+            Err(why) => {
+                report::progress(wallet, &Progress::Pending { number, why }).adding(&format!(
+                    "The shop may have the token. `harbormint wallet check` asks it again, and \
+                 `harbormint wallet take-back {number}` tries to get the money back."
+                ))
+            }
+        }
+    }
+
+    /// Prints the proof of the payment with this number, or checks a proof.
+    pub fn proof(&self, number_or_proof: &str) -> Result<Report, Error> {
+        let (proof, is_ours): (PaymentProof, _) = match number_or_proof.trim().parse() {
+            Ok(number) => (self.wallet.proof(number)?.ok_or(Error::NoProof(number))?, true),
+            Err(_) => (number_or_proof.parse()?, false),
+        };
+        self.wallet.verify_proof(&proof)?;
+        let terms = proof.request.terms();
+        let finding = format!(
+            "A request for {} was paid, to {}.{}",
+            terms.amount,
+            terms.payee,
+            describe(terms)
+        );
+        let json = json!({ "proof": proof.to_string(), "request": request_json(&proof.request) });
+        let (text, aside) =
+            if is_ours { (proof.to_string(), finding) } else { (finding, String::new()) };
+        Ok(Report { text, aside, json, ..Report::default() })
+    }
+}

@@ -1,0 +1,69 @@
+//! Posting a token to a shop, which is not trusted. `docs/payments.md` has its answers.
+
+use std::time::Duration;
+
+use harbormint_crypto::ed25519::Signature;
+use harbormint_protocol::{PaymentRequest, Token};
+use harbormint_transport::{proxy::Proxy, read_body};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::{Error, Miss, Party, Routes, limits::SHOP_ANSWER_BYTES_MAX};
+
+/// Why a shop has taken no note of a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ShopRefusal {
+    #[error("the shop does not know this request, or cannot read the token")]
+    Invalid,
+    #[error("the shop takes another mint's money")]
+    OtherMint,
+    #[error("the request has expired, is cancelled or is paid already")]
+    Late,
+    #[error("the shop says that the token is worth too little")]
+    TooLittle,
+    #[error("the shop says that the token is worth too much")]
+    TooMuch,
+    #[error("the shop says that some of the token is spent")]
+    Spent,
+}
+
+#[derive(Deserialize)]
+struct Answer {
+    status: serde_json::Value,
+    signature: Option<Signature>,
+}
+
+/// The shop's signature for `token`, or its refusal. It asks until there is one, for at most `patience`.
+pub(crate) async fn post(
+    request: &PaymentRequest,
+    token: &Token,
+    proxy: &Proxy,
+    patience: Duration,
+) -> Result<Result<Signature, ShopRefusal>, Error> {
+    let body = &json!({ "request": request.to_string(), "token": token.to_string() });
+    let shop = Routes::new(Party::Shop, Vec::from_iter(request.terms().deliver_to.as_deref()));
+    let ask = |url: &&str| {
+        let call = proxy.client_for(url).build().map(|http| http.post(*url).json(body).send());
+        async move {
+            let mut response = call?.await?;
+            if response.status() != 200 {
+                return Err(Miss::new(&format!("HTTP status {}", response.status().as_u16())));
+            }
+            let bytes = read_body(&mut response, SHOP_ANSWER_BYTES_MAX).await?;
+            let bytes = bytes.ok_or_else(|| Miss::new("its answer is too large"))?;
+            let senseless = |_| Miss::new("its answer makes no sense");
+            let Answer { status, signature } = serde_json::from_slice(&bytes).map_err(senseless)?;
+            match status.as_str() {
+                Some("pending") => Err(Miss::new("it is still taking the token")),
+                Some("paid") => signature
+                    .filter(|it| request.is_acknowledged(token.id(), it))
+                    .map(Ok)
+                    .ok_or_else(|| Miss::new("its receipt is not signed by the payee")),
+                _ => serde_json::from_value(status).map(Err).map_err(senseless),
+            }
+        }
+    };
+    shop.ask(patience, ask).await
+}

@@ -1,0 +1,101 @@
+//! Asking for a payment, and taking the token that answers. `docs/payments.md` has the rules.
+
+use harbormint_protocol::{
+    Amount, LockedToken, PaymentEvidence, PaymentProof, PaymentRequest, PaymentTerms, Salt,
+};
+
+use crate::{Error, Kind, Wallet, Written};
+
+/// What a payee asks for. See [`PaymentTerms`].
+#[derive(Clone, Debug, Default)]
+#[allow(missing_docs, reason = "they are those of the terms")]
+pub struct Order {
+    pub amount: Amount,
+    pub id: String,
+    pub memo: String,
+    pub expires: Option<u64>,
+}
+
+/// A request that only this value can take a payment for. No copy of the wallet's files knows it.
+#[derive(Debug)]
+pub struct Waiting(Option<PaymentRequest>);
+
+impl Waiting {
+    /// The request, until it is paid.
+    pub fn request(&self) -> Option<&PaymentRequest> {
+        self.0.as_ref()
+    }
+}
+
+impl Wallet {
+    /// Makes a request, and remembers it. [`Self::accept`] takes a token for it as one for the
+    /// wallet's address, so the payment is final once it is reissued.
+    pub fn request(&self, order: Order) -> Result<PaymentRequest, Error> {
+        self.part_from_original()?;
+        let request = self.sign_request(order)?;
+        self.store.add_request(&request)?;
+        Ok(request)
+    }
+
+    /// Makes a request that is kept nowhere. A token that is locked to it is final with no network.
+    ///
+    /// If the result is dropped, only [`Self::recover`] takes such a token.
+    pub fn request_and_wait(&self, order: Order) -> Result<Waiting, Error> {
+        Ok(Waiting(Some(self.sign_request(order)?)))
+    }
+
+    /// Takes the one token that `waiting` is for, whatever it is worth. After an error it waits on.
+    pub fn accept_awaited(
+        &mut self,
+        waiting: &mut Waiting,
+        token: &LockedToken,
+    ) -> Result<Written, Error> {
+        self.check_payee(&token.payee)?;
+        let request = waiting.request().filter(|it| it.terms().payee == token.payee);
+        let written =
+            self.take_locked(token, Kind::Accept, Some(request.ok_or(Error::OtherAddress)?))?;
+        waiting.0 = None;
+        Ok(written)
+    }
+
+    /// The request that the operation with this number has paid, or has taken a token for.
+    pub fn request_of(&self, number: u64) -> Result<Option<PaymentRequest>, Error> {
+        Ok(self.store.payment_request(number)?.map(|(request, _)| request))
+    }
+
+    /// Succeeds if `proof` shows that its request was paid in full. It needs no network.
+    pub fn verify_proof(
+        &self,
+        PaymentProof { request, evidence }: &PaymentProof,
+    ) -> Result<(), Error> {
+        let PaymentTerms { payee, amount, .. } = *request.terms();
+        if payee.federation != self.federation.id() {
+            return Err(Error::OtherMint);
+        }
+        let is_paid = match evidence {
+            PaymentEvidence::Acknowledged(token, signature) => {
+                request.is_acknowledged(*token, signature)
+            }
+            PaymentEvidence::Locked(notes) => LockedToken::unpack(payee, notes)
+                .is_some_and(|token| self.verify_locked(&token).is_ok_and(|it| it >= amount)),
+        };
+        is_paid.then_some(()).ok_or(Error::FalseProof)
+    }
+
+    fn sign_request(
+        &self,
+        Order { amount, id, memo, expires }: Order,
+    ) -> Result<PaymentRequest, Error> {
+        self.check_outlasts_fees(amount, 1)?;
+        let salt = Salt(rand::random());
+        let terms = PaymentTerms {
+            payee: self.keys.payee(salt),
+            amount,
+            id,
+            memo,
+            expires,
+            deliver_to: None,
+        };
+        Ok(PaymentRequest::sign(terms, &self.keys.payee_key(salt))?)
+    }
+}

@@ -1,0 +1,59 @@
+//! The tables of payment requests: those that this device has made, and those that operations answer.
+
+use harbormint_protocol::{Digest, PaymentEvidence, PaymentRequest, Salt, encode};
+use rusqlite::Result;
+
+use super::{Store, decoded};
+use crate::{Operation, Status};
+
+impl Store {
+    pub fn add_request(&self, request: &PaymentRequest) -> Result<()> {
+        let salt = request.terms().payee.salt;
+        self.write("INSERT INTO own_requests VALUES (?, ?)", (salt.0, encode(request)))
+    }
+
+    pub fn own_request(&self, salt: Salt) -> Result<Option<PaymentRequest>> {
+        let query = "SELECT request FROM own_requests WHERE salt = ?";
+        Ok(self.read(query, [salt.0], |row| decoded(row, 0))?.pop())
+    }
+
+    pub fn forget_own_requests(&self) -> Result<()> {
+        self.write("DELETE FROM own_requests", ())
+    }
+
+    /// Notes that `operation` answers `request`, if there is one.
+    pub fn answer(&self, operation: u64, request: Option<&PaymentRequest>) -> Result<()> {
+        let Some(request) = request else { return Ok(()) };
+        let query = "INSERT INTO answers (operation, digest, request) VALUES (?, ?, ?)";
+        self.write(query, (operation, request.digest().0, encode(request)))
+    }
+
+    pub fn acknowledge(&self, operation: u64, evidence: &PaymentEvidence) -> Result<()> {
+        let query = "UPDATE answers SET acknowledgement = ? WHERE operation = ?";
+        self.write(query, (encode(&Some(evidence)), operation))
+    }
+
+    /// The request that `operation` answers, and the shop's word that it has.
+    pub fn payment_request(
+        &self,
+        operation: u64,
+    ) -> Result<Option<(PaymentRequest, Option<PaymentEvidence>)>> {
+        let query = "SELECT request, acknowledgement FROM answers WHERE operation = ?";
+        let parse = |row: &rusqlite::Row| Ok((decoded(row, 0)?, decoded(row, 1)?));
+        Ok(self.read(query, [operation.cast_signed()], parse)?.pop())
+    }
+
+    /// Those that answer the request with this digest.
+    pub fn operations_for(&self, digest: Digest) -> Result<Vec<Operation>> {
+        let query = "SELECT operations.operation FROM answers
+            JOIN operations ON number = answers.operation WHERE digest = ? ORDER BY number";
+        self.read(query, [digest.0], |row| decoded(row, 0))
+    }
+
+    /// The numbers of the operations with this status that answer a request, with no word from a shop.
+    pub fn unacknowledged(&self, status: Status) -> Result<Vec<u64>> {
+        let query = "SELECT number FROM operations JOIN answers ON number = answers.operation
+            WHERE status = ? AND acknowledgement = x'00' ORDER BY number";
+        self.read(query, [encode(&status)], |row| row.get(0))
+    }
+}
