@@ -68,8 +68,8 @@ pub enum Error {
     #[error("the wallet needs the mint to make change for that. {}", payable(*below, *above))]
     NoChange { below: Option<Amount>, above: Option<Amount> },
     #[error(
-        "these files are a copy or a backup, so their money may have been spent since. The wallet \
-         must reach the mint once before it can pay"
+        "these files are a copy or a backup, so their money may have been spent since. They pay \
+         nobody until `restore` has moved the money here"
     )]
     StaleCopy,
     #[error("{}", harbormint_reserve::Refusal::WindingDown)]

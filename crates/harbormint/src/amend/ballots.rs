@@ -48,7 +48,9 @@ impl<'a> Guardians<'a> {
         let Operator { federation, guardian, keys, .. } = self.operator;
         let all = self.pages().await?.into_iter().flat_map(|(ordered, waiting)| [ordered, waiting]);
         let last = self.newest(all.flatten()).remove(guardian);
+        // The guardians may have lost a ballot that a cheat has kept, so the clock counts too.
         let number = last.map_or(0, |ballot| ballot.number.saturating_add(1));
+        let number = number.max(harbormint_wallet::now_s() * 1000);
         let ballot = Ballot::sign(&keys.identity, federation.id(), *guardian, number, choice);
         let settled = async {
             self.ask_all(Method::POST, encode(&ballot)).await?;

@@ -15,7 +15,7 @@ use super::{
 };
 
 const STALE_COPY: &str = "These files are a copy or a backup, and may be out of date. `harbormint wallet \
-                          check` restores them, which moves the money here from the original.";
+                          restore` restores them, which moves the money here from the original.";
 const COPY_IN_USE: &str = "Another copy of this wallet may be in use. `harbormint wallet check --all` \
                            finds all that it has spent.";
 

@@ -89,7 +89,7 @@ impl Visit<'_> {
         }
         self.network.timeout = timeout;
         if silence.is_none() && action.uses_balance() && self.wallet.is_copy()? {
-            self.update_copy().await?;
+            self.update_copy(is_check).await?;
         }
         *begun_after = Some(self.last_number()?);
         match silence {
@@ -101,12 +101,14 @@ impl Visit<'_> {
     }
 
     /// What it leaves unfinished shows in the balance, and pays nobody.
-    async fn update_copy(&mut self) -> Result<(), Error> {
+    async fn update_copy(&mut self, is_check: bool) -> Result<(), Error> {
         // Nobody can be asked, and the original may be in use.
-        if self.audience != Audience::Person
-            && let Some(original) = self.wallet.original()?
-        {
-            return Err(Error::CopyOf(original));
+        if self.audience != Audience::Person {
+            match self.wallet.original()? {
+                Some(original) => return Err(Error::CopyOf(original)),
+                None if is_check => return Err(Error::StaleCopy),
+                None => {}
+            }
         }
         self.audience.agree(Some(Proposal::updating_copy(&self.wallet))).await?;
         let progress = self.wallet.restore(&self.network, &[]).await?;

@@ -118,9 +118,11 @@ fn a_backup_that_is_put_back_is_brought_up_to_date_before_it_pays() {
     assert_eq!(alice.succeeds("check")["balance"]["spendable"], 800);
 
     std::fs::remove_dir_all(&alice.0).unwrap();
-    let checked = backup.succeeds("check");
-    assert_eq!(json!([checked["balance"]["spendable"], checked["was_copy"]]), json!([800, true]));
-    bob.succeeds(&format!("receive {}", backup.token("send 200")));
+    // It may be on another machine. Only a payment shows that the backup is meant to take over.
+    assert_eq!(backup.exits(1, "check")["error"]["code"], 727);
+    let sent = backup.succeeds("send 200");
+    assert_eq!(json!([sent["balance"]["spendable"], sent["was_copy"]]), json!([600, true]));
+    bob.succeeds(&format!("receive {}", sent["token"].as_str().unwrap()));
 }
 
 #[test]
