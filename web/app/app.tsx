@@ -1,7 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { BrowserCrew, Code, InviteText, Problem, Wallet, type Overview } from "../core/index.ts";
 import { useInterval, usePersistence, useRegularly, useRoute } from "./hooks.ts";
-import { Details } from "./screens/details.tsx";
+import { Line } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
 import { Invited } from "./screens/invited.tsx";
 import { Address, Receive } from "./screens/receive.tsx";
@@ -57,6 +57,8 @@ export function App({ store }: { store: WatchedStore }) {
   );
 }
 
+const lastNumber = ({ operations }: Overview) => operations.at(-1)?.number ?? -1;
+
 function Screens(given: {
   store: WatchedStore;
   wallet: Wallet;
@@ -90,9 +92,8 @@ function Screens(given: {
   if (!overview) return unsaved && <Unsaved wallet={wallet} error={unsaved} retry={refresh} />;
   const props = { wallet, join, mayBeDeleted, ...overview };
   const [name, number] = route.split("/");
-  const operation = overview.operations[Number(number)];
-  if (name === "history" && operation)
-    return <Details key={number} {...props} operation={operation} />;
+  if (name === "history" && /^\d+$/.test(number!) && Number(number) <= lastNumber(overview))
+    return <Line key={number} {...props} number={Number(number)} />;
   if (name === "send") return <Send {...props} />;
   if (name === "receive") return <Receive {...props} />;
   if (name === "address") return <Address {...props} />;

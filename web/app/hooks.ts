@@ -63,6 +63,17 @@ export function useInterval(work: () => unknown, intervalMs: number, isWanted: b
   }, [isWanted]);
 }
 
+/** What `load` gave last. It is called again when an input changes. */
+export function useLoaded<T>(load: () => Promise<T>, inputs: unknown[]): T | undefined {
+  const [value, setValue] = useState<T>();
+  useEffect(() => {
+    let isStale = false;
+    load().then((it) => isStale || setValue(it), console.warn);
+    return () => void (isStale = true);
+  }, inputs);
+  return value;
+}
+
 export interface Task {
   isBusy: boolean;
   error: Error | undefined;

@@ -1,17 +1,17 @@
-import type { Purse, Store } from "../core/index.ts";
+import type { Changes, Get, RecordStore } from "../core/index.ts";
 
 /** Tells every tab, this one too, when the purse has changed. */
-export class WatchedStore implements Store {
+export class WatchedStore implements RecordStore {
   readonly #writes = new BroadcastChannel(CHANNEL);
 
-  constructor(private readonly store: Store) {}
+  constructor(private readonly store: RecordStore) {}
 
-  read() {
-    return this.store.read();
+  look<T>(work: (get: Get) => T): Promise<T> {
+    return this.store.look(work);
   }
 
-  async write(change: (purse: Purse | undefined) => Purse) {
-    await this.store.write(change);
+  async transact(work: (get: Get) => Changes): Promise<void> {
+    await this.store.transact(work);
     this.#writes.postMessage(null);
   }
 

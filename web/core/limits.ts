@@ -60,6 +60,9 @@ export const PART_NOTES_MIN = 8;
 export const PART_KEYS_MIN = 200;
 /** Half of what a request may spend, so that its outputs fit whatever the inputs are worth. */
 export const INPUT_NOTES_MAX = 128;
+/** How many of the latest an overview shows. */
+export const RECENT_OPERATIONS = 100;
+export const SCAN_OPERATIONS_MAX = 1000;
 export const CHANGE_ROUNDS_MAX = 64;
 
 /** Changes of address that a federation file remembers. */

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { wordingOf } from "../app/outcomes.ts";
-import { Simulation, SOUND, UNANSWERED, without } from "./simulation.ts";
+import { Simulation, SOUND, UNANSWERED, without, type Device } from "./simulation.ts";
 
 for (const noteFee of [0n, 3n]) {
   test(`a backup that is put back pays with good notes, at a fee of ${noteFee}`, async (t) => {
@@ -48,4 +48,20 @@ test("a token says so if the fee leaves too little to reissue its notes", async 
   const phone = await world.member(5000n);
   const payment = await world.run(phone.wallet.send(await phone.spendable()));
   assert.match(wordingOf(payment).warning!, /has not confirmed/);
+});
+
+test("a copy that receives its original's token does not count that money twice", async (t) => {
+  const world = new Simulation(t);
+  const phone = await world.member(100n);
+  let backup!: Device;
+  phone.network = async (call) => {
+    if (call.url.endsWith("/submit")) backup = await world.copyOf(phone);
+    return SOUND(call);
+  };
+  const { token } = await world.run(phone.wallet.send(16n));
+  await backup.wallet.accept(token!);
+  await world.run(backup.wallet.resume());
+  const { operations, balance } = await backup.wallet.overview();
+  const sum = operations.reduce((sum, it) => sum + wordingOf(it).change, 0n);
+  assert.equal(sum, balance.spendable);
 });

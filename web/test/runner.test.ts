@@ -5,7 +5,7 @@ import type { Context } from "../core/wallet/context.ts";
 
 test("those who wait for a slow disk at the start share one write", async () => {
   let writes = 0;
-  const store = { write: async () => void writes++ };
+  const store = { update: async () => void writes++ };
   const runner = new Runner({ store } as unknown as Context);
   await Promise.all([runner.sync(), runner.sync(), runner.sync()]);
   assert.equal(writes, 1);

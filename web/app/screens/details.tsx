@@ -13,14 +13,23 @@ import {
   type Wallet,
 } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useTask } from "../hooks.ts";
+import { useLoaded, useTask } from "../hooks.ts";
 import { Copy, Form, Icon, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
 import { Facts, ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
 import { unspentWording, wordingOf } from "../outcomes.ts";
 import { figure, gains, when } from "../wording.ts";
 
-export function Details({ wallet, operation }: Props & { operation: Operation }) {
+/** The overview has only the latest operations, so an older one is fetched. */
+export function Line({ number, ...props }: Props & { number: number }): VNode | null {
+  const { wallet, operations } = props;
+  const recent = operations.find((it) => it.number === number);
+  const older = useLoaded(() => wallet.history({ before: number + 1, count: 1 }), [operations]);
+  const operation = recent ?? older?.[0];
+  return operation ? <Details {...props} operation={operation} /> : null;
+}
+
+function Details({ wallet, operation }: Props & { operation: Operation }) {
   const { title, badge, tone, explanation, warning, change, sum } = wordingOf(operation);
   const { status, amount, fee, timeMs, receipts, token } = operation;
   const [takingBack, checking] = [useReview(), useTask()];

@@ -1,22 +1,24 @@
 import { useState } from "preact/hooks";
 import { cashedOut, Code, Problem, type Operation } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
-import { useIsOnline } from "../hooks.ts";
+import { useIsOnline, useLoaded } from "../hooks.ts";
 import { Icon, Offline } from "../parts/layout.tsx";
 import { isWorthShowing, wordingOf } from "../outcomes.ts";
 import { figure, when } from "../wording.ts";
 import { BackupCard } from "./backup.tsx";
 import { Offer } from "./details.tsx";
 
-const PAGE_ROWS = 30;
+const PAGE_OPERATIONS = 100;
 const ACTIONS = { send: "Send", receive: "Receive", deposit: "Deposit", redeem: "Redeem" } as const;
 
 export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }) {
   const { wallet, balance, operations, isRestoring, isSeekingDeposits, trouble } = props;
   const { isBackedUp, isEmpty, isMintSilent, mayBeDeleted, hasJustJoined } = props;
-  const [rows, setRows] = useState(PAGE_ROWS);
+  const [count, setCount] = useState(0);
+  const older = useLoaded(() => wallet.history({ count }), [count, operations]) ?? [];
+  const known = new Map([...older, ...operations].map((it) => [it.number, it]));
   const isOnline = useIsOnline();
-  const history = operations.filter(isWorthShowing).reverse();
+  const history = [...known.values()].filter(isWorthShowing).sort((a, b) => b.number - a.number);
   const offer = history.find(({ status }) => status === "offered");
   return (
     <main>
@@ -79,13 +81,13 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
         <p class="quiet">Nothing yet. Deposit, or have someone pay you.</p>
       ) : (
         <ul class="card history">
-          {history.slice(0, rows).map((operation) => (
+          {history.map((operation) => (
             <Row key={operation.number} operation={operation} />
           ))}
         </ul>
       )}
-      {history.length > rows && (
-        <button onClick={() => setRows(rows + PAGE_ROWS)}>Show older</button>
+      {known.size <= (operations.at(-1)?.number ?? -1) && (
+        <button onClick={() => setCount(known.size + PAGE_OPERATIONS)}>Show older</button>
       )}
     </main>
   );

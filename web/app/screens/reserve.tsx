@@ -113,7 +113,7 @@ function Account({ wallet, operations }: Pick<Props, "wallet" | "operations">) {
 
 function PlayMoney({ wallet, operations }: Pick<Props, "wallet" | "operations">): VNode | null {
   const [hasFaucet, setHasFaucet] = useState<boolean>();
-  const [countBefore] = useState(operations.length);
+  const [countBefore] = useState((operations.at(-1)?.number ?? -1) + 1);
   const task = useTask();
   const ask = async () => hasFaucet ?? setHasFaucet((await wallet.reserveTerms()).hasFaucet);
   useRepeatedly(ask, RESERVE_PAUSE_MS, [hasFaucet]);

@@ -7,9 +7,9 @@ import { publicKey } from "../protocol/signing.ts";
 import type { Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
 import type { Outline } from "./outputs.ts";
+import { nextNumber, operationsBetween } from "./past.ts";
 import { at, begin, type Purse } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
-import { existing } from "./store.ts";
 
 interface Holding {
   account: Hex;
@@ -47,7 +47,7 @@ export function accountsOf(secrets: Secrets, { accounts }: Purse): Hex[] {
 /** Signs with the key of the account that it is from. Returns why it is refused, if it is. */
 export async function makeTransfer(context: Context, transfer: Transfer): Promise<Refusal | null> {
   const { store, secrets, reserve } = context;
-  const own = existing(await store.read()).accounts.find((it) => it.account === transfer.from);
+  const own = (await store.read()).accounts.find((it) => it.account === transfer.from);
   return reserve.transfer(transfer, own ? secrets.payout(own.inputsDigest) : secrets.account());
 }
 
@@ -89,7 +89,7 @@ export async function prepareDeposit(
   signal: AbortSignal | undefined,
 ): Promise<(purse: Purse) => Operation> {
   const { store, secrets, mint } = context;
-  const before = existing(await store.read());
+  const before = await store.read();
   const funding = await fundingFor(context, before, amount);
   const from = funding?.from ?? publicKey(secrets.account());
   // The moves are no operation, since the money stays the member's whatever becomes of them.
@@ -104,7 +104,7 @@ export async function prepareDeposit(
   const deposit = { kind: "deposit", amount, transfer } as const;
   return (purse) => {
     // An empty account gets no verdict, so a transfer from it would wait until money arrives.
-    const meanwhile = drawnFrom(from, purse.operations.slice(before.operations.length));
+    const meanwhile = drawnFrom(from, operationsBetween(purse, nextNumber(before)));
     if (funding && meanwhile <= funding.spare)
       return begin(purse, { ...deposit, ...at("transferring") });
     const { code, message } = tooLittleAtReserve();

@@ -1,7 +1,7 @@
 import { STORAGE_OPEN_MS_MAX } from "../limits.ts";
 import { random32, type Hex } from "../protocol/borsh.ts";
-import type { Purse } from "./purse.ts";
-import { maybeWritten, unwritable, type Store } from "./store.ts";
+import { FILE, HEAD } from "./past.ts";
+import { maybeWritten, unwritable, type Changes, type Get, type RecordStore } from "./store.ts";
 
 /**
  * A purse in IndexedDB, whose writing transactions take turns across all tabs.
@@ -9,7 +9,7 @@ import { maybeWritten, unwritable, type Store } from "./store.ts";
  * When its disk fails, Chromium closes connections, and calls a commit aborted that it later finds in its
  * log. So after a failure this connects anew, and believes nothing that it has not written again.
  */
-export class BrowserStore implements Store {
+export class BrowserStore implements RecordStore {
   #connection: Promise<Connection> | undefined;
   #hasConnected = false;
 
@@ -19,36 +19,45 @@ export class BrowserStore implements Store {
   /** Throws error 704 unless it can connect now. */
   static async open(name?: string): Promise<BrowserStore> {
     const store = new BrowserStore(name);
-    await store.read();
+    await store.look(() => {});
     return store;
   }
 
-  read(): Promise<Purse | undefined> {
-    return this.#use((database) =>
-      resultOf(database.transaction(TABLE).objectStore(TABLE).get(PURSE)),
+  async look<T>(work: (get: Get) => T): Promise<T> {
+    const outcome = await this.#use(
+      (database) =>
+        new Promise<Outcome<T>>((resolve, reject) => {
+          const transaction = database.transaction(TABLE);
+          transaction.onabort = () => reject(transaction.error);
+          fetching(transaction.objectStore(TABLE), work, resolve);
+        }),
     );
+    if ("error" in outcome) throw outcome.error;
+    return outcome.result;
   }
 
-  async write(change: (purse: Purse | undefined) => Purse): Promise<void> {
+  async transact(work: (get: Get) => Changes): Promise<void> {
     const own = random32();
-    let replaced: Contents | undefined;
+    /** The writes that it follows, once it is handed to the browser. */
+    let earlier: Hex[] | undefined;
     let isGivenUp = false;
-    const edit = (contents: Contents) => {
+    const edit = (get: Get) => {
       // The transaction may get its turn after the caller was told that it failed.
       if (isGivenUp) throw unwritable();
-      const purse = change(contents.purse);
-      replaced = contents;
-      return { purse, writes: [own, ...contents.writes].slice(0, WRITES_KEPT) };
+      const [writes, changes] = [writesIn(get), work(get)];
+      earlier = writes;
+      changes.records.set(WRITES, [own, ...writes].slice(0, WRITES_KEPT));
+      return changes;
     };
     const unput = await this.#use((database) => commit(database, edit)).catch(async (error) => {
       isGivenUp = true;
-      if (!replaced) throw error;
+      if (!earlier) throw error;
       const writes = await this.#use(rewrite).catch(() => Promise.reject(maybeWritten()));
       if (writes.includes(own)) return;
-      const reachBack = writes.length < WRITES_KEPT || writes.includes(replaced.writes[0]!);
+      const reachBack = writes.length < WRITES_KEPT || writes.includes(earlier[0]!);
       throw reachBack ? error : maybeWritten();
     });
-    if (unput) throw replaced ? unwritable() : unput.error;
+    if (unput) throw earlier ? unwritable() : unput.error;
   }
 
   /** Any failure is error 704, and ends the connection. */
@@ -107,16 +116,9 @@ class Connection {
 }
 
 const TABLE = "wallet";
-const PURSE = "purse";
 const WRITES = "writes";
 /** Others may come between an aborted write and the look for it. */
 const WRITES_KEPT = 16;
-
-interface Contents {
-  purse: Purse | undefined;
-  /** The random names of the last writes that made the purse, newest first. */
-  writes: Hex[];
-}
 
 /** After a full disk, Chromium may never answer. */
 function openDatabase(name: string): Promise<IDBDatabase> {
@@ -136,35 +138,74 @@ function openDatabase(name: string): Promise<IDBDatabase> {
   });
 }
 
-/** Makes what can be read final, so that no aborted commit can replace it. Returns its `writes`. */
+/** Makes what can be read final, so that no aborted commit can replace it. Returns the last writes. */
 async function rewrite(database: IDBDatabase): Promise<Hex[]> {
   let writes!: Hex[];
-  const unput = await commit(database, (contents) => (({ writes } = contents), contents));
+  const unput = await commit(database, (get) => {
+    const records = new Map([[HEAD, get([HEAD])[0]]]).set(WRITES, (writes = writesIn(get)));
+    return { replacesAll: false, records };
+  });
   if (unput) throw unput.error;
   return writes;
 }
 
+/** The random names of the last transactions, newest first. */
+function writesIn(get: Get): Hex[] {
+  return (get([WRITES])[0] as Hex[] | undefined) ?? [];
+}
+
 /** Rejects if the browser aborts it. What `edit` or `put` throws is returned: no commit was tried then. */
-function commit(database: IDBDatabase, edit: (contents: Contents) => Contents) {
+function commit(database: IDBDatabase, edit: (get: Get) => Changes) {
   return new Promise<{ error: unknown } | void>((resolve, reject) => {
     // Without "strict" a browser reports success before the bytes are on disk.
     const transaction = database.transaction(TABLE, "readwrite", { durability: "strict" });
     transaction.oncomplete = () => resolve();
     transaction.onabort = () => reject(transaction.error);
     const table = transaction.objectStore(TABLE);
-    const [purse, writes] = [table.get(PURSE), table.get(WRITES)];
-    writes.onsuccess = () => {
-      try {
-        const edited = edit({ purse: purse.result, writes: writes.result ?? [] });
-        table.put(edited.purse, PURSE);
-        table.put(edited.writes, WRITES);
-      } catch (error) {
-        resolve({ error });
-        transaction.abort();
-      }
+    const write = (get: Get) => {
+      const { replacesAll, records } = edit(get);
+      if (replacesAll) table.clear();
+      for (const [key, value] of records) table.put(value, key);
     };
+    fetching(table, write, (outcome) => {
+      if (!("error" in outcome)) return;
+      resolve(outcome);
+      transaction.abort();
+    });
   });
 }
+
+type Outcome<T> = { result: T } | { error: unknown };
+
+/** IndexedDB answers only later. So `work` is stopped at a key that is not fetched yet, and then run again. */
+function fetching<T>(
+  table: IDBObjectStore,
+  work: (get: Get) => T,
+  end: (outcome: Outcome<T>) => void,
+): void {
+  const requests = new Map<string, IDBRequest>();
+  const fetch = (keys: string[]) => {
+    for (const key of keys) requests.set(key, table.get(key));
+    // A transaction answers in order.
+    requests.get(keys.at(-1)!)!.onsuccess = run;
+  };
+  const get: Get = (keys) => {
+    const missing = [...new Set(keys)].filter((key) => !requests.has(key));
+    if (missing.length === 0) return keys.map((key) => structuredClone(requests.get(key)!.result));
+    fetch(missing);
+    throw UNFETCHED;
+  };
+  const run = () => {
+    try {
+      end({ result: work(get) });
+    } catch (error) {
+      if (error !== UNFETCHED) end({ error });
+    }
+  };
+  fetch([HEAD, FILE, WRITES]);
+}
+
+const UNFETCHED = new Error("a record is not fetched yet");
 
 function resultOf<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {

@@ -4,8 +4,8 @@ import type { Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
 import type { Context } from "./context.ts";
 import { moveTo, type Operation } from "./operation.ts";
+import { operationAt } from "./past.ts";
 import { writeOff, type Held } from "./purse.ts";
-import { existing, update } from "./store.ts";
 
 /** Drops those of the spendable `notes` that are spent, and says so in the history. */
 export async function dropSpent(
@@ -18,7 +18,7 @@ export async function dropSpent(
     notes.map(({ serial }) => serial),
     isByRestore,
   );
-  await update(context.store, (purse) => {
+  await context.store.update((purse) => {
     const gone = purse.notes.filter(({ serial }) => spent.has(serial));
     writeOff(purse, gone, isByRestore);
   });
@@ -32,9 +32,9 @@ export async function checkPayment(
 ): Promise<Operation> {
   const { store } = context;
   const spent = await spentOf(context, serials, ending === "overtaken");
-  if (spent.size === 0) return existing(await store.read()).operations[number]!;
-  return update(store, ({ operations }) => {
-    const payment = operations[number]!;
+  if (spent.size === 0) return store.look((purse) => operationAt(purse, number));
+  return store.update((purse) => {
+    const payment = operationAt(purse, number);
     if (payment.status !== "unclaimed") return payment;
     const seenSpent = worth(payment.notes.filter(({ serial }) => spent.has(serial)));
     if (spent.size === serials.length) closePayment(payment, ending);
@@ -55,5 +55,5 @@ async function spentOf(
   isAfterNotice: boolean,
 ): Promise<Set<Hex>> {
   if (!isAfterNotice) return gateways.spent(serials);
-  return gateways.spentAfterNotices(serials, existing(await store.read()).notices.read);
+  return gateways.spentAfterNotices(serials, (await store.read()).notices.read);
 }

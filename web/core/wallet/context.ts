@@ -6,7 +6,8 @@ import { connectionTo } from "../net/routes.ts";
 import { Federation } from "../protocol/federation.ts";
 import type { Purse } from "./purse.ts";
 import { Secrets } from "./secrets.ts";
-import { onlyFor, type Store } from "./store.ts";
+import type { RecordStore, Store } from "./store.ts";
+import { Vault } from "./vault.ts";
 
 export interface Options extends Partial<Connection> {
   /** Without one, the arithmetic is done on the caller's thread. */
@@ -15,7 +16,7 @@ export interface Options extends Partial<Connection> {
 
 /** What an open wallet works with. */
 export interface Context {
-  store: Store;
+  store: Vault;
   secrets: Secrets;
   mint: Federation;
   gateways: Gateways;
@@ -23,12 +24,12 @@ export interface Context {
   crew: Crew;
 }
 
-export function contextOf(store: Store, purse: Purse, options: Options): Context {
+export function contextOf(store: Store | RecordStore, purse: Purse, options: Options): Context {
   const { crew = ALONE } = options;
   const mint = new Federation(purse.file);
   const connection = connectionTo([...purse.gateways, mint.charter.reserve.url], options);
   return {
-    store: onlyFor(purse, store),
+    store: new Vault(store, purse.id),
     crew,
     mint,
     secrets: new Secrets(purse.words, mint.id),

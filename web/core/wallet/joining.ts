@@ -11,8 +11,9 @@ import { drawSeries } from "./counters.ts";
 import { holdsNothing, newPurse, type Purse } from "./purse.ts";
 import { checkFeeMax } from "./quotes.ts";
 import { beginRestore, hasPast } from "./restore.ts";
-import type { Store } from "./store.ts";
+import type { RecordStore, Store } from "./store.ts";
 import { parsePayee } from "./tokens.ts";
+import { Vault } from "./vault.ts";
 import { newWords, parseWords, WORDS_COUNT } from "./words.ts";
 
 export interface JoinOptions extends Options {
@@ -24,7 +25,11 @@ export interface JoinOptions extends Options {
   replacesEmpty?: boolean;
 }
 
-export async function join(store: Store, invite: string, options: JoinOptions): Promise<void> {
+export async function join(
+  store: Store | RecordStore,
+  invite: string,
+  options: JoinOptions,
+): Promise<void> {
   const { words: backup, feeMax, replacesEmpty } = options;
   checkFeeMax(feeMax);
   const words = backup === undefined ? undefined : parseWords(backup);
@@ -41,7 +46,7 @@ export async function join(store: Store, invite: string, options: JoinOptions): 
     );
   }
 
-  await store.write((stored) => {
+  await new Vault(store).replace((stored) => {
     // The id leaves out later keysets, and an invite must not bring in keys of its own.
     if (stored && !new Federation(stored.file).hasKeysOf(mint))
       throw new Problem(Code.otherMintsWallet, "The wallet here belongs to another mint.");
@@ -59,7 +64,7 @@ export async function join(store: Store, invite: string, options: JoinOptions): 
 /** Whether nothing but its history would be lost with it. */
 export function isEmpty(purse: Purse): boolean {
   const isOver = ({ status, step }: Purse["operations"][0]) =>
-    status !== "unclaimed" && (status !== "pending" || step === "searching");
+    status !== "pending" || step === "searching";
   return holdsNothing(purse) && purse.operations.every(isOver);
 }
 

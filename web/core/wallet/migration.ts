@@ -9,22 +9,14 @@ import type { AttestedDeposit, Payout } from "../protocol/statements.ts";
 import type { Counters } from "./counters.ts";
 import type { Draft } from "./drafts.ts";
 import { cashedOut, mayBeDoneElsewhere, paidOut, type Line, type Operation } from "./operation.ts";
-import { at, begin, newPurse, PURSE_VERSION } from "./purse.ts";
+import { WHOLE_VERSION, type WholePurse } from "./past.ts";
+import { at, begin, newPurse } from "./purse.ts";
 import type { Doubt, Held, Purse } from "./purse.ts";
-import type { Store } from "./store.ts";
 
-/** The store, showing its purse in today's form. The next write stores that. */
-export function migrating(store: Store): Store {
-  return {
-    isNeverCopied: store.isNeverCopied,
-    read: async () => migrate(await store.read()),
-    write: (change) => store.write((purse) => change(migrate(purse))),
-  };
-}
-
-function migrate(stored: Purse | Unversioned | undefined): Purse | undefined {
-  if (stored && !("version" in stored)) return fromUnversioned(stored);
-  if (!stored || stored.version === PURSE_VERSION) return stored;
+/** A whole purse of any release, in today's form. */
+export function migrate(stored: object): WholePurse {
+  if (!("version" in stored)) return fromUnversioned(stored as Unversioned);
+  if (stored.version === WHOLE_VERSION) return stored as WholePurse;
   throw new Problem(
     Code.newerVersion,
     "A newer version of the wallet has been used here. Close all its tabs, and open it again while online.",
@@ -33,7 +25,7 @@ function migrate(stored: Purse | Unversioned | undefined): Purse | undefined {
 
 /** What release 977a911 stored. Those before it lacked the optional fields, and had `isRestoring`. */
 interface Unversioned
-  extends Counters, Pick<Purse, "words" | "file" | "gateways" | "salt" | "seen"> {
+  extends Counters, Pick<WholePurse, "words" | "file" | "gateways" | "salt" | "seen"> {
   id?: Hex;
   isRestoring?: boolean;
   restoring?: { notes: Held[]; payees: Payee[] };
@@ -66,7 +58,7 @@ interface OldDraft extends Pick<Draft, "counter" | "keyset" | "denominations"> {
   payout?: Payout;
 }
 
-function fromUnversioned(old: Unversioned): Purse {
+function fromUnversioned(old: Unversioned): WholePurse {
   const { id = old.salt, words, file, gateways, salt, nextCounter, filedCounter, seen } = old;
   const operations = old.operations.map(operationOf);
   const purse: Purse = {
@@ -80,7 +72,6 @@ function fromUnversioned(old: Unversioned): Purse {
     ),
     doubt: doubtOf(old),
     notes: old.notes.map(({ position: _position, ...note }) => note),
-    seen,
     operations,
   };
   // A restore that filed no notice may have taken what these requests bring.
@@ -92,7 +83,8 @@ function fromUnversioned(old: Unversioned): Purse {
     const [amount, search] = [worth(notes), { payees, feeMax: undefined }];
     begin(purse, { kind: "restore", ...at("searching"), amount, known: amount, notes, search });
   }
-  return purse;
+  const { past: _, unclaimedInPast: __, ...fields } = purse;
+  return { ...fields, version: WHOLE_VERSION, seen };
 }
 
 /** A restore that found any of the notes found the oldest. One with no position may be of any age. */

@@ -11,6 +11,7 @@ import { worth } from "../protocol/notes.ts";
 import { atLeast, fewest, price, upTo, type Coin } from "./change.ts";
 import type { Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
+import { nextNumber } from "./past.ts";
 import { split, without, type Plan } from "./plan.ts";
 import { at, balanceOf, begin, figure, withdraw, type Held, type Purse } from "./purse.ts";
 
@@ -32,16 +33,16 @@ export type PaymentKind = "send" | "lock" | "redeem";
 export function needsOf(
   kind: PaymentKind,
   amount: bigint,
-  { isKeysetClosed, operations }: Purse,
+  purse: Purse,
   { mint, store }: Pick<Context, "mint" | "store">,
 ): { best: Need; least: Need } {
-  const fee = mint.noteFee;
+  const [{ isKeysetClosed }, fee] = [purse, mint.noteFee];
   const exact = { amount, isExact: true };
   switch (kind) {
     case "send": {
       const least = { ...exact, countMax: TOKEN_NOTES_MAX };
       if (isKeysetClosed) return { best: least, least };
-      const freshFrom = store.isNeverCopied ? undefined : operations.length;
+      const freshFrom = store.isNeverCopied ? undefined : nextNumber(purse);
       return { best: { ...least, isShort: true, freshFrom }, least };
     }
     case "lock": {

@@ -4,9 +4,9 @@ import { NEXT_GATEWAY_AFTER_MS, NOTICES_WAIT_MS, PAGE_NOTICES } from "../limits.
 import { Gateways } from "../net/gateways.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
+import { nextNumber } from "./past.ts";
 import { holdsNothing, raiseDoubt, type Purse } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
-import { existing, update } from "./store.ts";
 
 /**
  * Reads the new restore notices, and drops what another device has spent. It names a note only if it has
@@ -35,13 +35,13 @@ export async function catchUpBriefly(context: Context): Promise<boolean> {
 /** Raises a doubt if another device has filed one with this wallet's MAC. */
 export async function readNotices({ store, gateways, secrets }: Context): Promise<void> {
   for (let isAtEnd = false; !isAtEnd;) {
-    const before = existing(await store.read()).notices;
+    const before = (await store.read()).notices;
     const page = Math.floor(before.read / PAGE_NOTICES);
     const { notices, count } = await gateways.notices(page);
     const start = page * PAGE_NOTICES;
     isAtEnd = notices.length < PAGE_NOTICES;
     if (start + notices.length <= before.read && before.undecided.length === 0) return;
-    await update(store, (purse) => {
+    await store.update((purse) => {
       const known = purse.notices;
       const fresh = notices.filter((_, place) => start + place >= known.read);
       known.read = Math.max(known.read, start + notices.length);
@@ -61,19 +61,19 @@ export async function readNotices({ store, gateways, secrets }: Context): Promis
 export async function settleDoubt(context: Context): Promise<void> {
   const { store, gateways } = context;
   for (;;) {
-    const { doubt, notes, operations, notices } = existing(await store.read());
+    const { doubt, notes, notices } = await store.read();
     if (!doubt) return;
     const isOvertaken =
       doubt.cause === "migration" && (await gateways.spent(doubt.serials)).size > 0;
     if (doubt.cause !== "migration") await dropSpent(context, notes, doubt.cause === "restore");
     if (doubt.cause === "restore") {
       // The restore has shown the mint these tokens already.
-      for (const payment of operations.slice(0, notices.operationsOvertaken)) {
+      for await (const payment of store.scan(notices.operationsOvertaken)) {
         if (payment.kind === "send" && payment.status === "unclaimed")
           await checkPayment(context, payment, "overtaken");
       }
     }
-    await update(store, (purse) => {
+    await store.update((purse) => {
       if (isOvertaken) noticeRestore(purse);
       else if (purse.doubt?.id === doubt.id) delete purse.doubt;
     });
@@ -92,7 +92,7 @@ function sortOutNotices(secrets: Secrets, purse: Purse): void {
 }
 
 function noticeRestore(purse: Purse): void {
-  purse.notices.operationsOvertaken = purse.operations.length;
+  purse.notices.operationsOvertaken = nextNumber(purse);
   raiseDoubt(purse, "restore");
 }
 

@@ -1,4 +1,4 @@
-// All that a wallet keeps. It is plain data, and changes only as a whole.
+// All that a wallet keeps. It changes in transactions, and `past.ts` says how it is stored.
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { random32, type Hex } from "../protocol/borsh.ts";
@@ -8,12 +8,9 @@ import { formatAmount } from "../protocol/unit.ts";
 import { startOf, type Counters } from "./counters.ts";
 import { paidOut } from "./operation.ts";
 import type { Kind, Line, Operation, State, Subject } from "./operation.ts";
-
-/** Whoever changes what is stored raises this, and adds a step to `migration.ts`. */
-export const PURSE_VERSION = 1;
+import { markSeen, nextNumber, Past, unseen } from "./past.ts";
 
 export interface Purse extends Counters {
-  version: typeof PURSE_VERSION;
   /** Random, to tell it from any that later takes its place, even with the same words. */
   id: Hex;
   words: string;
@@ -34,10 +31,11 @@ export interface Purse extends Counters {
   doubt?: Doubt;
   /** What can be spent. Every other note belongs to an operation. */
   notes: Held[];
-  /** The serial of every note that this wallet has had. */
-  seen: Set<Hex>;
-  /** Oldest first. An operation's number is its place here. */
+  /** Those that are open, the newest, and any that this transaction has fetched. Oldest first. */
   operations: Operation[];
+  /** How many of the other operations are unclaimed payments. */
+  unclaimedInPast: number;
+  past: Past;
 }
 
 /** What the wallet knows of the list of restore notices. */
@@ -90,7 +88,6 @@ export const newSalt = (): Hex => bytesToHex(randomBytes(16));
 
 export function newPurse(words: string, file: FederationFile, gateways: string[]): Purse {
   return {
-    version: PURSE_VERSION,
     id: random32(),
     words,
     isBackedUp: false,
@@ -103,8 +100,9 @@ export function newPurse(words: string, file: FederationFile, gateways: string[]
     accounts: [],
     notices: { read: 0, own: [], undecided: [], operationsOvertaken: 0 },
     notes: [],
-    seen: new Set(),
     operations: [],
+    unclaimedInPast: 0,
+    past: new Past(),
   };
 }
 
@@ -115,7 +113,7 @@ export type Beginning = Partial<Line> & { amount: bigint } & {
 
 export function begin(purse: Purse, fields: Beginning): Operation {
   const fresh = { revision: 0, timeMs: Date.now(), fee: 0n, lost: 0n, receipts: [], notes: [] };
-  const operation: Operation = { number: purse.operations.length, ...fresh, ...fields };
+  const operation: Operation = { number: nextNumber(purse), ...fresh, ...fields };
   purse.operations.push(operation);
   return operation;
 }
@@ -158,15 +156,21 @@ export function writeOff(purse: Purse, spent: Held[], isByRestore = false): void
 
 /** Returns the notes that are new to the wallet, and remembers them. */
 export function admit(purse: Purse, notes: Held[]): Held[] {
-  return notes.filter(({ serial }) => !purse.seen.has(serial) && purse.seen.add(serial));
+  const fresh = unseen(
+    purse,
+    notes.map(({ serial }) => serial),
+  );
+  markSeen(purse, fresh);
+  return notes.filter(({ serial }) => fresh.delete(serial));
 }
 
-/** Whether it has no note, and no request in flight that may bring one. */
-export function holdsNothing({ notes, operations }: Purse): boolean {
-  return notes.length === 0 && operations.every((it) => it.notes.length === 0 && !it.draft);
+/** Whether it has no note or unclaimed token, and no request in flight that may bring one. */
+export function holdsNothing({ notes, operations, unclaimedInPast }: Purse): boolean {
+  const isIdle = (it: Operation) => it.notes.length === 0 && !it.draft && it.status !== "unclaimed";
+  return notes.length === 0 && unclaimedInPast === 0 && operations.every(isIdle);
 }
 
-export function balanceOf(purse: Purse): Balance {
+export function balanceOf(purse: Pick<Purse, "notes" | "operations">): Balance {
   const balance = { spendable: worth(purse.notes), pending: 0n, locked: 0n, unconfirmed: 0n };
   for (const operation of purse.operations) {
     const { kind, status, notes, amount, padding = [] } = operation;

@@ -6,6 +6,7 @@ import { worth } from "../protocol/notes.ts";
 import { tokenId } from "../protocol/payments.ts";
 import { closePayment } from "./checks.ts";
 import { moveTo, type Operation } from "./operation.ts";
+import { NAME, operationsNamed } from "./past.ts";
 import { admit, at, begin, type Held, type Purse } from "./purse.ts";
 import { refuseRepeat } from "./repeats.ts";
 
@@ -20,9 +21,10 @@ export function beginReceiving(
     const message = "This token is for another address of your 12 words. It is no new payment.";
     throw new Problem(Code.lockedToEarlierAddress, message);
   }
-  const serials = notes.map(({ serial }) => serial).join();
-  const own = purse.operations.find((it) => canTakeBack(it) && it.serials?.join() === serials);
-  if (own) closePayment(own, "returned");
+  const serials = notes.map(({ serial }) => serial);
+  const [own] = operationsNamed(purse, [NAME.sent(serials[0]!)]);
+  if (own && canTakeBack(own) && own.serials?.join() === serials.join())
+    closePayment(own, "returned");
   else admitToken(purse, notes, noteFee);
   return beginReissuing(purse, salt ? "receiveLocked" : "receive", notes);
 }

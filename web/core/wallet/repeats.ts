@@ -3,6 +3,7 @@
 import { Code, Problem } from "../errors.ts";
 import { tokenId } from "../protocol/payments.ts";
 import { mayBeDoneElsewhere, type Operation } from "./operation.ts";
+import { NAME, operationsNamed } from "./past.ts";
 import { figure, type Held, type Purse } from "./purse.ts";
 
 /** Error 715 for a whole token that the wallet has taken before, with the operation that took it. */
@@ -19,8 +20,7 @@ export class Repeated extends Problem {
 }
 
 export function refuseRepeat(purse: Purse, notes: Held[]): void {
-  const id = tokenId(notes);
-  const first = purse.operations.find((operation) => operation.tokenId === id);
+  const [first] = operationsNamed(purse, [NAME.received(tokenId(notes))]);
   if (first) throw new Repeated(first, purse);
 }
 

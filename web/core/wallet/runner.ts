@@ -5,9 +5,10 @@ import { Code, Delay, Problem } from "../errors.ts";
 import { OPERATIONS_AT_ONCE_MAX } from "../limits.ts";
 import type { Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
+import { nextNumber, operationAt } from "./past.ts";
 import type { Purse } from "./purse.ts";
 import { step } from "./steps.ts";
-import { existing, unwritable, update } from "./store.ts";
+import { unwritable } from "./store.ts";
 
 export class Runner {
   /** By the name of a job, or the number of an operation. */
@@ -18,12 +19,12 @@ export class Runner {
 
   constructor(private readonly context: Context) {}
 
-  async read(): Promise<Purse> {
-    return existing(await this.context.store.read());
+  read(): Promise<Purse> {
+    return this.context.store.read();
   }
 
   async update<T>(change: (purse: Purse) => T): Promise<T> {
-    const result = await update(this.context.store, change);
+    const result = await this.context.store.update(change);
     this.#isSynced = true;
     return result;
   }
@@ -49,7 +50,7 @@ export class Runner {
     return this.once(number, async () => {
       await this.sync();
       // The caller's copy may be old, or may have been changed.
-      let current = (await this.read()).operations[number]!;
+      let current = await this.context.store.look((purse) => operationAt(purse, number));
       try {
         while (current.status === "pending")
           current = await this.record(await step(this.context, current), number);
@@ -63,9 +64,9 @@ export class Runner {
 
   /** Gives every pending operation that is wanted its turn. Returns whether all of them ended. */
   async finishAll(isWanted: (operation: Operation) => boolean = () => true): Promise<boolean> {
-    const { operations } = await this.read();
-    const count = operations.length;
-    const pending = operations.filter(
+    const purse = await this.read();
+    const count = nextNumber(purse);
+    const pending = purse.operations.filter(
       (operation) => operation.status === "pending" && isWanted(operation),
     );
     const queues = [...new Set(pending.map(awaited))].map((party) =>
@@ -146,8 +147,8 @@ export function awaited(operation: Operation): "search" | "reserve" | "payouts" 
   return transfer || step === "delivering" ? "reserve" : payout ? "payouts" : "mint";
 }
 
-function delay({ operations }: Purse, number: number, { code }: Delay): Operation {
-  const operation = operations[number]!;
+function delay(purse: Purse, number: number, { code }: Delay): Operation {
+  const operation = operationAt(purse, number);
   if (operation.status === "pending") operation.delay = code;
   return operation;
 }

@@ -1,30 +1,46 @@
-// Where a purse is kept.
+// Where a purse is kept: the two kinds of store that a program may give the wallet.
 
 import { Code, Problem } from "../errors.ts";
-import type { Purse } from "./purse.ts";
+import type { WholePurse } from "./past.ts";
 
-export interface Store {
-  /** No backup or copy of it can exist, so an online `send` need not first reissue its notes. */
-  readonly isNeverCopied?: boolean;
-
-  read(): Promise<Purse | undefined>;
+/**
+ * Values under keys, in transactions. The wallet touches a few for each call, however long its history is.
+ * A value is plain data with `bigint`s, and `get` returns a copy, or `undefined`.
+ *
+ * A store that cannot answer `get` at once may throw from it, fetch those keys, and call `work` again.
+ */
+export interface RecordStore extends Copies {
+  /** No write may come between its `get`s. */
+  look<T>(work: (get: Get) => T): Promise<T>;
 
   /**
-   * Replaces the purse with what `change` makes of a copy. It must resolve only once that would
-   * survive a power cut, change nothing if it rejects, and let no other write come between. If it cannot
-   * tell, it rejects with `maybeWritten()`, and answers no read until the outcome is on disk.
+   * Makes the changes that `work` returns. It must resolve only once that would survive a power cut, change
+   * nothing if it rejects, and let no other write come between. If it cannot tell, it rejects with
+   * error 722, and answers no look until the outcome is on disk.
    */
-  write(change: (purse: Purse | undefined) => Purse): Promise<void>;
+  transact(work: (get: Get) => Changes): Promise<void>;
 }
 
-/** Changes the purse in place, all at once or not at all. */
-export async function update<T>(store: Store, change: (purse: Purse) => T): Promise<T> {
-  let result!: T;
-  await store.write((purse) => {
-    result = change(existing(purse));
-    return purse!;
-  });
-  return result;
+export type Get = (keys: string[]) => unknown[];
+export type Records = Map<string, unknown>;
+
+export interface Changes {
+  /** All earlier records are deleted first. */
+  replacesAll: boolean;
+  records: Records;
+}
+
+/** One value, which is rewritten at each step, history and all. It is simple, and slows down as that grows. */
+export interface Store extends Copies {
+  read(): Promise<WholePurse | undefined>;
+
+  /** Replaces the purse with what `change` makes of a copy, under the rules of `RecordStore.transact`. */
+  write(change: (purse: WholePurse | undefined) => WholePurse): Promise<void>;
+}
+
+interface Copies {
+  /** No backup or copy of it can exist, so an online `send` need not first reissue its notes. */
+  readonly isNeverCopied?: boolean;
 }
 
 export function unwritable(): Problem {
@@ -39,35 +55,16 @@ export function maybeWritten(): Problem {
   );
 }
 
-export function existing(purse: Purse | undefined): Purse {
-  if (!purse) throw new Problem(Code.noWallet, "There is no wallet here.");
-  return purse;
-}
-
-/** The store, for one purse alone. A tab may outlive its own, and must not use the next with its keys. */
-export function onlyFor({ id }: Purse, store: Store): Store {
-  const own = (purse: Purse | undefined) => {
-    if (purse && purse.id !== id)
-      throw new Problem(Code.otherWords, "Another wallet has taken the place of this one.");
-    return purse;
-  };
-  return {
-    isNeverCopied: store.isNeverCopied,
-    read: async () => own(await store.read()),
-    write: (change) => store.write((purse) => change(own(purse))),
-  };
-}
-
 /** It forgets everything when the program ends, so it is for tests. */
 export class MemoryStore implements Store {
   readonly isNeverCopied = true;
-  #purse: Purse | undefined;
+  #purse: WholePurse | undefined;
 
-  async read() {
+  async read(): Promise<WholePurse | undefined> {
     return structuredClone(this.#purse);
   }
 
-  async write(change: (purse: Purse | undefined) => Purse) {
+  async write(change: (purse: WholePurse | undefined) => WholePurse): Promise<void> {
     this.#purse = structuredClone(change(structuredClone(this.#purse)));
   }
 }

@@ -1,5 +1,5 @@
 import { Code, Problem } from "../errors.ts";
-import { NOTICES_INTERVAL_MS } from "../limits.ts";
+import { NOTICES_INTERVAL_MS, RECENT_OPERATIONS } from "../limits.ts";
 import type { Terms } from "../net/reserve.ts";
 import { random32 } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
@@ -12,10 +12,10 @@ import { checkPayment, dropSpent } from "./checks.ts";
 import { contextOf, type Context, type Options } from "./context.ts";
 import { beginPayment } from "./drafts.ts";
 import { isEmpty, join, type JoinOptions } from "./joining.ts";
-import { migrating } from "./migration.ts";
 import { isFresh, noneLeftForFee, type PaymentKind } from "./needs.ts";
 import { started, type Operation, type Started } from "./operation.ts";
 import { catchUp, catchUpBriefly } from "./overtaken.ts";
+import { nextNumber, operationAt, operationsBetween } from "./past.ts";
 import { pay, tidy, type Payment } from "./paying.ts";
 import { at, balanceOf, begin, type Balance, type Purse } from "./purse.ts";
 import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } from "./quotes.ts";
@@ -24,14 +24,15 @@ import { beginReceiving, beginRecovering, beginReturning } from "./receiving.ts"
 import { Repeated } from "./repeats.ts";
 import { beginRestore, takeUpOffer } from "./restore.ts";
 import { allOf, awaited, Runner } from "./runner.ts";
-import type { Store } from "./store.ts";
+import type { RecordStore, Store } from "./store.ts";
 import { handOver, openToken, parsePayee } from "./tokens.ts";
+import { Vault } from "./vault.ts";
 
 export interface Overview {
   balance: Balance;
   /** Any one amount up to this can be paid with no network. */
   offlineReach: bigint;
-  /** Oldest first. */
+  /** The latest 100, and any older ones that are not over. Oldest first. `history` has the rest. */
   operations: Operation[];
   /** This device's address for locked notes. A restore changes it. */
   address: string;
@@ -65,7 +66,7 @@ export class Wallet {
   #caughtUpMs = -Infinity;
   #isMintSilent = false;
 
-  private constructor(store: Store, purse: Purse, options: Options) {
+  private constructor(store: Store | RecordStore, purse: Purse, options: Options) {
     this.#context = contextOf(store, purse, options);
     this.mint = this.#context.mint;
     this.#runner = new Runner(this.#context);
@@ -73,21 +74,31 @@ export class Wallet {
   }
 
   /** The wallet in the store, if there is one. It needs no network. */
-  static async open(store: Store, options: Options = {}): Promise<Wallet | undefined> {
-    const purse = await migrating(store).read();
-    return purse && new Wallet(migrating(store), purse, options);
+  static async open(
+    store: Store | RecordStore,
+    options: Options = {},
+  ): Promise<Wallet | undefined> {
+    const purse = await new Vault(store).peek();
+    return purse && new Wallet(store, purse, options);
   }
 
   /** Makes a wallet. One that exists keeps its money, and takes the invite's addresses. */
-  static async join(store: Store, invite: string, options: JoinOptions = {}): Promise<Wallet> {
-    await join(migrating(store), invite, options);
+  static async join(
+    store: Store | RecordStore,
+    invite: string,
+    options: JoinOptions = {},
+  ): Promise<Wallet> {
+    await join(store, invite, options);
     return (await Wallet.open(store, options))!;
   }
 
   /** It throws while the store has taken no write, since a power cut might undo what it would show. */
   async overview(): Promise<Overview> {
     await this.#runner.sync();
-    const purse = await this.#read();
+    const purse = await this.#look((it) => {
+      operationsBetween(it, nextNumber(it) - RECENT_OPERATIONS);
+      return it;
+    });
     const { operations, isBackedUp } = purse;
     return {
       balance: balanceOf(purse),
@@ -100,6 +111,17 @@ export class Wallet {
       isRestoring: operations.some(({ search }) => search),
       isSeekingDeposits: operations.some(({ claimed }) => claimed),
     };
+  }
+
+  /** Up to `count` operations whose numbers are below `before`, oldest first. Numbers begin at 0. */
+  async history({ before = Infinity, count = RECENT_OPERATIONS } = {}): Promise<Operation[]> {
+    if (![before, count].every((it) => Number.isInteger(it) || it === Infinity))
+      throw new Problem(Code.notUnclaimed, "Operations are counted in whole numbers.");
+    await this.#runner.sync();
+    return this.#look((purse) => {
+      const end = Math.min(before, nextNumber(purse));
+      return operationsBetween(purse, end - count, end);
+    });
   }
 
   async words(): Promise<string> {
@@ -159,10 +181,11 @@ export class Wallet {
 
   /** The same for `takeBack` or `approve`. With no operation it is for a restore that finds nothing new. */
   async quoteReissue(operation?: Operation): Promise<Quote> {
-    const purse = await this.#read();
-    return operation
-      ? quoteReissue(lookUp(purse, operation).notes, purse.notes, this.mint.noteFee)
-      : quoteReissue(purse.notes, [], this.mint.noteFee);
+    return this.#look((purse) =>
+      operation
+        ? quoteReissue(lookUp(purse, operation).notes, purse.notes, this.mint.noteFee)
+        : quoteReissue(purse.notes, [], this.mint.noteFee),
+    );
   }
 
   /** Fills the account with play money, if the reserve has any. */
@@ -192,7 +215,7 @@ export class Wallet {
     checkAmount("send", amount, this.mint);
     const isOnline = await catchUpBriefly(this.#context);
     const kind = "send";
-    const first = (await this.#read()).operations.length;
+    const first = nextNumber(await this.#read());
     const write: Payment["begin"] = (purse, notes) => {
       const isUnchecked =
         !(isOnline && this.#context.store.isNeverCopied) &&
@@ -272,7 +295,7 @@ export class Wallet {
   /** Asks whether a payment's token is spent. That shows the mint that its notes belong together. */
   async checkClaimed(payment: Operation): Promise<Operation> {
     await this.#catchUp();
-    return checkPayment(this.#context, lookUp(await this.#read(), payment));
+    return checkPayment(this.#context, await this.#look((it) => lookUp(it, payment)));
   }
 
   /**
@@ -297,8 +320,9 @@ export class Wallet {
     const restore = await this.#runner.update((purse) => beginRestore(purse, { payees, feeMax }));
     try {
       await this.#runner.finishAll();
-      const { isRestoring, isSeekingDeposits, operations } = await this.overview();
-      if (!isRestoring && !isSeekingDeposits) return started(operations[restore.number]!);
+      const { isRestoring, isSeekingDeposits } = await this.overview();
+      if (!isRestoring && !isSeekingDeposits)
+        return started(await this.#look((it) => lookUp(it, restore)));
       throw new Error(`The ${isRestoring ? "mint" : "reserve"} is not answering.`);
     } catch (error) {
       const rest = "The restore is not finished, and the wallet carries on with it.";
@@ -343,11 +367,13 @@ export class Wallet {
 
   /** Takes an operation as far as it will go. It is still `pending` if no answer came, or none could be stored. */
   async finish(operation: Operation): Promise<Started> {
-    const stored = () =>
-      this.#read().then(
-        (purse) => lookUp(purse, operation),
-        () => operation,
-      );
+    const stored = async () => {
+      const found = await this.#look(
+        (purse) => isListed(purse, operation) && lookUp(purse, operation),
+      ).catch(() => operation);
+      if (!found) throw noSuchOperation();
+      return found;
+    };
     return started(await this.#runner.finish(operation).catch(stored));
   }
 
@@ -368,14 +394,25 @@ export class Wallet {
     return this.finish(await this.#runner.update(write));
   }
 
-  async #read(): Promise<Purse> {
-    return (this.#lastRead = await this.#runner.read());
+  #read(): Promise<Purse> {
+    return this.#look((purse) => purse);
+  }
+
+  #look<T>(work: (purse: Purse) => T): Promise<T> {
+    return this.#context.store.look((purse) => work((this.#lastRead = purse)));
   }
 }
 
 /** The caller's copy may be old, or may have been changed. */
-function lookUp({ operations }: Purse, { number }: Operation): Operation {
-  const operation = Number.isInteger(number) && operations[number];
-  if (!operation) throw new Problem(Code.notUnclaimed, "This wallet has no such operation.");
-  return operation;
+function lookUp(purse: Purse, operation: Operation): Operation {
+  if (!isListed(purse, operation)) throw noSuchOperation();
+  return operationAt(purse, operation.number);
+}
+
+function isListed(purse: Purse, { number }: Operation): boolean {
+  return Number.isInteger(number) && number >= 0 && number < nextNumber(purse);
+}
+
+function noSuchOperation(): Problem {
+  return new Problem(Code.notUnclaimed, "This wallet has no such operation.");
 }

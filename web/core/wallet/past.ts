@@ -1,0 +1,158 @@
+// A purse as records, so that no call reads or writes more for a longer history. See `docs/formats.md`.
+//
+// One record, the head, has the notes and the operations that are still open. Each ended operation and each
+// serial that the wallet has had is a record of its own. A transaction fetches those that it asks for.
+
+import type { Hex } from "../protocol/borsh.ts";
+import type { Operation } from "./operation.ts";
+import type { Purse } from "./purse.ts";
+import type { Get, Records } from "./store.ts";
+
+/** Whoever changes what is stored raises one of these, and adds a step to `migration.ts`. */
+export const WHOLE_VERSION = 1;
+export const HEAD_VERSION = 2;
+export const HEAD = "purse";
+export const FILE = "federation";
+
+/** A purse with all of its past, as a `Store` keeps it. An operation's number is its place in the list. */
+export interface WholePurse extends Omit<Purse, "past" | "unclaimedInPast"> {
+  version: typeof WHOLE_VERSION;
+  /** The serial of every note that this wallet has had. */
+  seen: Set<Hex>;
+}
+
+/** What a purse has outside its head. It can be used only in the transaction that has read the purse. */
+export class Past {
+  /** What is to be written. */
+  readonly added: Records = new Map();
+
+  constructor(
+    private readonly stored: Get = (keys) => keys.map(() => undefined),
+    readonly file?: Purse["file"],
+  ) {}
+
+  get(keys: string[]): unknown[] {
+    return this.stored(keys).map((value, i) => this.added.get(keys[i]!) ?? value);
+  }
+}
+
+/** The names by which an operation is found. No two operations have the same at the same time. */
+export const NAME = {
+  /** Of the operation that took this token. */
+  received: (tokenId: Hex) => `received/${tokenId}`,
+  /** Of the unclaimed payment whose `serials` begin with this one. */
+  sent: (serial: Hex) => `sent/${serial}`,
+  transfer: (nonce: Hex) => `transfer/${nonce}`,
+};
+
+export function nextNumber({ operations }: Pick<Purse, "operations">): number {
+  return (operations.at(-1)?.number ?? -1) + 1;
+}
+
+/** It must exist. It joins `purse.operations`, so a change to it is written. */
+export function operationAt(purse: Purse, number: number): Operation {
+  return operationsAt(purse, [number])[0]!;
+}
+
+/** Those from the number `start` up to `end`, as far as there are any. */
+export function operationsBetween(purse: Purse, start: number, end = Infinity): Operation[] {
+  const first = Math.max(start, 0);
+  const length = Math.min(end, nextNumber(purse)) - first;
+  return operationsAt(
+    purse,
+    Array.from({ length }, (_, i) => first + i),
+  );
+}
+
+export function operationsNamed(purse: Purse, names: string[]): (Operation | undefined)[] {
+  const numbers = purse.past.get(names).filter((it) => it !== undefined);
+  // An entry of the index is never deleted, so its operation may have lost that name since.
+  operationsAt(purse, numbers as number[]);
+  const named = new Map(purse.operations.flatMap((it) => namesOf(it).map((name) => [name, it])));
+  return names.map((name) => named.get(name));
+}
+
+/** Those that the wallet has never had a note of. */
+export function unseen({ past }: Purse, serials: Hex[]): Set<Hex> {
+  const marks = past.get(serials.map((serial) => SEEN + serial));
+  return new Set(serials.filter((_, i) => !marks[i]));
+}
+
+export function markSeen({ past }: Purse, serials: Iterable<Hex>): void {
+  for (const serial of serials) past.added.set(SEEN + serial, true);
+}
+
+/** The purse in records of today's version. */
+export function load(get: Get): Purse | undefined {
+  const [head, file] = get([HEAD, FILE]) as [Head | undefined, Purse["file"]];
+  if (!head) return undefined;
+  const { version: _, ...fields } = head;
+  return { ...fields, file, past: new Past(get, file) };
+}
+
+/** The records that have changed. The newest operation stays in the head, where it tells the next number. */
+export function save({ past, file, ...fields }: Purse): Records {
+  const records = new Map(past.added);
+  const head: Head = { ...fields, version: HEAD_VERSION, operations: [] };
+  for (const operation of fields.operations) {
+    if (isOpen(operation) || operation === fields.operations.at(-1)) {
+      head.operations.push(operation);
+      continue;
+    }
+    records.set(OPERATION + operation.number, operation);
+    for (const name of namesOf(operation)) records.set(name, operation.number);
+    if (operation.status === "unclaimed") head.unclaimedInPast++;
+  }
+  if (file !== past.file) records.set(FILE, file);
+  return records.set(HEAD, head);
+}
+
+export function split({ version: _, seen, ...fields }: WholePurse): Records {
+  const purse = { ...fields, unclaimedInPast: 0, past: new Past() };
+  markSeen(purse, seen);
+  return save(purse);
+}
+
+export function unite(records: Records): WholePurse {
+  const purse = load(getFrom(records))!;
+  operationsBetween(purse, 0);
+  const { past: _, unclaimedInPast: __, ...fields } = purse;
+  const marks = [...records.keys()].filter((key) => key.startsWith(SEEN));
+  const seen = new Set(marks.map((key) => key.slice(SEEN.length)));
+  return { ...fields, version: WHOLE_VERSION, seen };
+}
+
+export function getFrom(records: Records): Get {
+  return (keys) => keys.map((key) => records.get(key));
+}
+
+type Head = Omit<Purse, "past" | "file"> & { version: typeof HEAD_VERSION };
+
+const OPERATION = "operation/";
+const SEEN = "seen/";
+
+/** Whether the balance, the backup or `resume` needs it. */
+function isOpen({ status, notes, lacksMemo }: Operation): boolean {
+  if (status === "unclaimed") return !!lacksMemo;
+  return status === "pending" || status === "offered" || notes.length > 0;
+}
+
+function namesOf({ tokenId, serials, transfer }: Operation): string[] {
+  return [
+    tokenId && NAME.received(tokenId),
+    serials?.[0] && NAME.sent(serials[0]),
+    transfer && NAME.transfer(transfer.nonce),
+  ].filter((name) => name !== undefined);
+}
+
+function operationsAt(purse: Purse, numbers: number[]): Operation[] {
+  const loaded = new Map(purse.operations.map((it) => [it.number, it]));
+  const missing = [...new Set(numbers)].filter((number) => !loaded.has(number));
+  for (const operation of purse.past.get(missing.map((it) => OPERATION + it)) as Operation[]) {
+    loaded.set(operation.number, operation);
+    purse.operations.push(operation);
+    if (operation.status === "unclaimed") purse.unclaimedInPast--;
+  }
+  purse.operations.sort((a, b) => a.number - b.number);
+  return numbers.map((number) => loaded.get(number)!);
+}

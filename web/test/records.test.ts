@@ -1,0 +1,110 @@
+// What a call reads and writes does not grow with the history, and every kind of store keeps all of it.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, rmSync, statSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { serialize } from "node:v8";
+import { Wallet, type Get, type RecordStore } from "../core/index.ts";
+import { NodeStore } from "../core/node.ts";
+import { lengthened, storeWhole } from "./long-life.ts";
+import { Simulation, type Device } from "./simulation.ts";
+
+test("a payment moves as many bytes after 3,000 operations as after 200", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = [await world.member(1000n), await world.member(1000n)];
+  await world.run(phone.wallet.send(5n));
+  const { token } = await world.run(payer.wallet.send(100n));
+  const moved: number[] = [];
+  for (const count of [200, 3000]) {
+    const store = storeIn(t);
+    await storeWhole(store, lengthened(await phone.purse(), count));
+    const meter = new Meter(store);
+    const wallet = (await Wallet.open(meter, { ...phone.options(), isOffline: () => true }))!;
+    await wallet.confirmBackup();
+    meter.bytes = 0;
+    await wallet.accept(token!);
+    await world.run(wallet.send(1n));
+    await wallet.overview();
+    await wallet.history({ before: 50, count: 10 });
+    moved.push(meter.bytes);
+  }
+  assert(moved[1]! < 1.05 * moved[0]!, `${moved.join(" and ")} bytes`);
+});
+
+test("a whole purse of an earlier release becomes records, and forgets nothing", async (t) => {
+  const world = new Simulation(t);
+  const [phone, payer] = [await world.member(1000n), await world.member(1000n)];
+  const { token } = await world.run(payer.wallet.send(100n));
+  await world.run(phone.wallet.receive(token!));
+  const payment = await world.run(phone.wallet.send(5n));
+  const [store, whole] = [storeIn(t), lengthened(await phone.purse(), 300)];
+  await storeWhole(store, whole);
+  for (let opening = 0; opening < 2; opening++) {
+    const wallet = await opened(store, phone);
+    assert.deepEqual(await wallet.history({ count: Infinity }), whole.operations);
+    await assert.rejects(wallet.accept(token!), { code: 715 });
+  }
+  const wallet = await opened(store, phone);
+  assert.equal((await world.run(wallet.takeBack(payment))).status, "takenBack");
+  assert.equal((await wallet.overview()).balance.spendable, 1100n);
+});
+
+test("other words leave no record of the empty wallet that they replace", async (t) => {
+  const world = new Simulation(t);
+  const [phone, store] = [await world.member(), storeIn(t)];
+  const first = await world.run(Wallet.join(store, world.mint.invite, phone.options()));
+  for (const amount of [1n, 2n, 3n]) await world.run(first.faucet(amount));
+  const options = { ...phone.options(), words: await phone.wallet.words(), replacesEmpty: true };
+  await world.run(Wallet.join(store, world.mint.invite, options));
+  assert.deepEqual(await store.look((get) => get(["operation/1"])), [undefined]);
+  await assert.rejects(first.overview(), { code: 705 });
+});
+
+test("Node's store is private, and a change that throws leaves nothing", async (t) => {
+  const folder = folderFor(t);
+  const store = new NodeStore(join(folder, "new"));
+  t.after(() => store.close());
+  assert.equal(statSync(join(folder, "new")).mode & 0o777, 0o700);
+  const records = new Map<string, unknown>().set("a", 1n).set("b", () => {});
+  await assert.rejects(store.transact(() => ({ replacesAll: false, records })));
+  assert.deepEqual(await store.look((get) => get(["a"])), [undefined]);
+  assert.throws(() => new NodeStore(join(folder, "new", "data.mdb", "x")), { code: 704 });
+});
+
+async function opened(store: RecordStore, device: Device): Promise<Wallet> {
+  return (await Wallet.open(store, device.options()))!;
+}
+
+function folderFor(t: TestContext): string {
+  const folder = mkdtempSync(join(tmpdir(), "harbormint-records-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  return folder;
+}
+
+function storeIn(t: TestContext): NodeStore {
+  const store = new NodeStore(folderFor(t));
+  t.after(() => store.close());
+  return store;
+}
+
+class Meter implements RecordStore {
+  bytes = 0;
+
+  constructor(private readonly store: RecordStore) {}
+
+  look: RecordStore["look"] = (work) => this.store.look((get) => work(this.#metered(get)));
+
+  transact: RecordStore["transact"] = (work) =>
+    this.store.transact((get) => this.#counted(work(this.#metered(get))));
+
+  #metered(get: Get): Get {
+    return (keys) => this.#counted(get(keys));
+  }
+
+  #counted<T>(value: T): T {
+    this.bytes += serialize(value).length;
+    return value;
+  }
+}
