@@ -1,12 +1,22 @@
 import { useEffect, useState } from "preact/hooks";
-import { BrowserCrew, Code, InviteText, Problem, Wallet, type Overview } from "../core/index.ts";
+import {
+  BrowserCrew,
+  Code,
+  InviteText,
+  Problem,
+  RequestText,
+  Wallet,
+  type Overview,
+} from "../core/index.ts";
 import { useInterval, usePersistence, useRegularly, useRoute } from "./hooks.ts";
+import { Ask } from "./screens/ask.tsx";
 import { Line } from "./screens/details.tsx";
 import { Home } from "./screens/home.tsx";
 import { Invited } from "./screens/invited.tsx";
 import { Address, Receive } from "./screens/receive.tsx";
 import { Deposit, Redeem } from "./screens/reserve.tsx";
 import { OtherWords } from "./screens/other-words.tsx";
+import { FindRequest, Pay } from "./screens/pay.tsx";
 import { Send } from "./screens/send.tsx";
 import { Settings } from "./screens/settings.tsx";
 import { Unsaved } from "./screens/unsaved.tsx";
@@ -48,7 +58,7 @@ export function App({ store }: { store: WatchedStore }) {
     setWallet(joined);
   };
   if (wallet === undefined) return unopened && <Unsaved error={unopened} retry={open} />;
-  if (wallet === null) return <Welcome link={InviteText.matches(route) ? route : ""} join={join} />;
+  if (wallet === null) return <Welcome route={route} join={join} />;
   return (
     <Screens
       {...{ store, wallet, route, join, hasJustJoined }}
@@ -96,6 +106,9 @@ function Screens(given: {
     return <Line key={number} {...props} number={Number(number)} />;
   if (name === "send") return <Send {...props} />;
   if (name === "receive") return <Receive {...props} />;
+  if (name === "ask") return <Ask key={route} {...props} restOf={Number(number)} />;
+  if (name === "pay") return <FindRequest />;
+  if (RequestText.matches(route)) return <Pay key={route} {...props} request={route} />;
   if (name === "address") return <Address {...props} />;
   if (name === "deposit") return <Deposit {...props} />;
   if (name === "redeem") return <Redeem {...props} />;

@@ -2,6 +2,7 @@
 
 import { cashedOut, Code, DELAYS, paidOut, worth } from "../core/index.ts";
 import type { Operation, OperationOf } from "../core/index.ts";
+import { requestStory } from "./requests.ts";
 import { figure, signed } from "./wording.ts";
 
 export interface Wording extends Story {
@@ -12,7 +13,7 @@ export interface Wording extends Story {
   sum: string;
 }
 
-interface Story {
+export interface Story {
   /** In place of its kind's. */
   title?: string;
   /** A word or two on where it stands, unless it is simply done. */
@@ -28,7 +29,8 @@ export function wordingOf(operation: Operation): Wording {
   const change = principalOf(operation) - fee;
   const isPlain = change === 0n || (status === "pending" && change > 0n);
   const sum = !isPlain ? signed(change) : amount > 0n ? figure(amount) : "";
-  return { title: TITLES[kind], ...storyOf(operation), change, sum };
+  const story = storyOf(operation);
+  return { title: TITLES[kind], ...story, ...requestStory(operation, story), change, sum };
 }
 
 /** Whether it has a line in the history. */

@@ -1,6 +1,6 @@
 // How amounts are put to a member, and read from one.
 
-import { formatAmount, parseAmount, type Quote, type Unit } from "../core/index.ts";
+import { formatAmount, parseAmount, type Quote, type Terms, type Unit } from "../core/index.ts";
 import type { Question } from "./parts/review.tsx";
 
 /** A page has one mint. */
@@ -20,6 +20,15 @@ export function when(timeMs: number): string {
     hour: "numeric",
     minute: "2-digit",
   });
+}
+
+/** What a payee has written into a request. */
+export function particulars({ id, memo }: Terms): Question["facts"] {
+  const facts = [
+    { name: "The payee wrote", value: memo, isQuoted: true },
+    { name: "Order", value: id, isQuoted: true },
+  ];
+  return facts.filter(({ value }) => value !== "");
 }
 
 /** What a payment costs, and what it leaves. */

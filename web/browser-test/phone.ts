@@ -36,9 +36,9 @@ export class Phone {
   }
 
   /** A phone with nothing stored, at the link that `harbormint dev` prints. */
-  static async open(browser: Browser, url: string): Promise<Phone> {
+  static async open(browser: Browser, url: string, locale = "en-US"): Promise<Phone> {
     const screen = { viewport: { width: 390, height: 760 }, isMobile: true, hasTouch: true };
-    const context = await browser.newContext({ ...screen, locale: "en-US" });
+    const context = await browser.newContext({ ...screen, locale });
     context.setDefaultTimeout(PATIENCE_MS);
     const phone = new Phone(await context.newPage());
     await phone.page.goto(url);

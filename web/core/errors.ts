@@ -36,6 +36,9 @@ export const Code = {
   partlyPaid: 723,
   changeUnfinished: 724,
   badRoute: 728,
+  expired: 730,
+  alreadyPaid: 731,
+  badRequest: 732,
 } as const;
 
 /** Anything that can go wrong without a bug. The message is fit to show to a member. */

@@ -62,6 +62,8 @@ export const PART_KEYS_MIN = 200;
 export const INPUT_NOTES_MAX = 128;
 /** How many of the latest an overview shows. */
 export const RECENT_OPERATIONS = 100;
+/** A wallet that has made more stops waiting for the oldest. */
+export const WAITING_REQUESTS_MAX = 1000;
 export const SCAN_OPERATIONS_MAX = 1000;
 export const CHANGE_ROUNDS_MAX = 64;
 

@@ -4,9 +4,9 @@ import { split } from "../../core/index.ts";
 
 const FRAME_MS = 250;
 
-/** One QR code, or a loop of them if the text is long. */
-export function Qr({ text }: { text: string }) {
-  const parts = useMemo(() => split(text), [text]);
+/** One QR code, or a loop of them if the text is long. One that `isWhole` is for a phone's own camera. */
+export function Qr({ text, isWhole }: { text: string; isWhole?: boolean }) {
+  const parts = useMemo(() => (isWhole ? [text] : split(text)), [text]);
   const [tick, setTick] = useState(0);
   useEffect(() => {
     if (parts.length === 1) return;

@@ -13,7 +13,7 @@ export interface Proposal {
 
 export interface Question {
   title: string;
-  facts: { name: string; value: string; isCode?: boolean }[];
+  facts: { name: string; value: string; isCode?: boolean; isQuoted?: boolean }[];
   caution?: string;
   yes: string;
 }
@@ -84,10 +84,10 @@ export function ReviewedForm(props: {
 export function Facts({ facts }: Pick<Question, "facts">): VNode {
   return (
     <>
-      {facts.map(({ name, value, isCode }) => (
+      {facts.map(({ name, value, isCode, isQuoted }) => (
         <p class="pair">
           <span class="quiet">{name}</span>
-          <output aria-label={name} class={isCode ? "code" : ""}>
+          <output aria-label={name} class={isCode ? "code" : isQuoted ? "memo" : ""}>
             {value}
           </output>
         </p>

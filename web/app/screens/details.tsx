@@ -6,6 +6,7 @@ import { useEffect, useState } from "preact/hooks";
 import {
   AccountText,
   canTakeBack,
+  missing,
   Receipt,
   type Federation,
   type Operation,
@@ -18,7 +19,7 @@ import { Copy, Form, Icon, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
 import { Facts, ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
 import { unspentWording, wordingOf } from "../outcomes.ts";
-import { figure, gains, when } from "../wording.ts";
+import { figure, gains, particulars, when } from "../wording.ts";
 
 /** The overview has only the latest operations, so an older one is fetched. */
 export function Line({ number, ...props }: Props & { number: number }): VNode | null {
@@ -31,7 +32,9 @@ export function Line({ number, ...props }: Props & { number: number }): VNode | 
 
 function Details({ wallet, operation }: Props & { operation: Operation }) {
   const { title, badge, tone, explanation, warning, change, sum } = wordingOf(operation);
-  const { status, amount, fee, timeMs, receipts, token } = operation;
+  const { status, amount, fee, timeMs, receipts, token, proof, isUndelivered } = operation;
+  const terms = operation.asked ?? operation.request?.terms;
+  const facts = terms ? particulars(terms) : [];
   const [takingBack, checking] = [useReview(), useTask()];
   const [hasAskedBack, setHasAskedBack] = useState(false);
   const takeBack = async (): Promise<Proposal> => ({
@@ -82,15 +85,32 @@ function Details({ wallet, operation }: Props & { operation: Operation }) {
       {hasAskedBack && status === "done" && (
         <p class="notice bad">It was too late to take it back. You got nothing back.</p>
       )}
+      {facts.length > 0 && (
+        <section class="card">
+          <Facts facts={facts} />
+        </section>
+      )}
+      {!operation.asked?.deliverTo && missing(operation) > wallet.mint.noteFee && (
+        <a class="button" href={`#ask/${operation.number}`}>
+          Ask for the missing {figure(missing(operation))}
+        </a>
+      )}
       {status === "offered" && <Offer wallet={wallet} restore={operation} />}
       {token && <Copy label="Token" text={token} />}
-      {token && (
+      {token && !isUndelivered && (
         <Form task={checking} action="See if it is collected" isMinor onSubmit={check}>
           {isStillThere && <small class="centred">{unspentWording(operation)}</small>}
         </Form>
       )}
       {canTakeBack(operation) && (
         <ReviewedForm review={takingBack} action="Take it back" isMinor propose={takeBack} />
+      )}
+      {proof && (
+        <details class="card">
+          <summary>Proof of payment</summary>
+          <p class="quiet">With this, anyone can check that the request was paid.</p>
+          <Copy label="Proof" text={proof} />
+        </details>
       )}
       {receipts.map((receipt) => (
         <ReceiptCard mint={wallet.mint} receipt={receipt} />

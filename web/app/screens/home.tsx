@@ -1,9 +1,10 @@
 import { useState } from "preact/hooks";
-import { cashedOut, Code, Problem, type Operation } from "../../core/index.ts";
+import { cashedOut, Code, Problem, worth, type Operation } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useIsOnline, useLoaded } from "../hooks.ts";
 import { Icon, Offline } from "../parts/layout.tsx";
 import { isWorthShowing, wordingOf } from "../outcomes.ts";
+import { isFinalOffline } from "../requests.ts";
 import { figure, when } from "../wording.ts";
 import { BackupCard } from "./backup.tsx";
 import { Offer } from "./details.tsx";
@@ -19,6 +20,7 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
   const known = new Map([...older, ...operations].map((it) => [it.number, it]));
   const isOnline = useIsOnline();
   const history = [...known.values()].filter(isWorthShowing).sort((a, b) => b.number - a.number);
+  const paid = worth(operations.filter(isFinalOffline).flatMap(({ notes }) => notes));
   const offer = history.find(({ status }) => status === "offered");
   return (
     <main>
@@ -37,8 +39,9 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
         {isRestoring && <p>Looking for your money…</p>}
         {!isRestoring && isSeekingDeposits && <p>Asking the reserve about your deposits…</p>}
         {balance.pending > 0n && <p>{figure(balance.pending)} more is waiting for an answer</p>}
-        {balance.locked > 0n && (
-          <p>{figure(balance.locked)} more is locked to you, and not final yet</p>
+        {paid > 0n && <p>{figure(paid)} more is paid, and can be spent once you are online</p>}
+        {balance.locked > paid && (
+          <p>{figure(balance.locked - paid)} more is locked to you, and not final yet</p>
         )}
         {!isRestoring && balance.unconfirmed > 0n && (
           <p>{figure(balance.unconfirmed)} more is not final yet</p>

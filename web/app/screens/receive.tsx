@@ -8,6 +8,27 @@ import { ReviewedForm, useReview, type Proposal, type Review } from "../parts/re
 import { figure, gains } from "../wording.ts";
 
 export function Receive({ wallet }: Props) {
+  return (
+    <Screen title="Receive">
+      <a class="card choice" href="#ask">
+        <span>
+          <b>Ask for an amount</b>
+          <small>You then see whether all of it was paid, even while you are offline.</small>
+        </span>
+      </a>
+      <TakeToken wallet={wallet} />
+      <a class="card choice" href="#address">
+        <span>
+          <b>Show my address</b>
+          <small>The payer cannot take back a payment that is locked to it.</small>
+        </span>
+      </a>
+    </Screen>
+  );
+}
+
+/** With a `request`, the token is held against that. */
+export function TakeToken({ wallet, request }: Pick<Props, "wallet"> & { request?: string }) {
   const [token, setToken] = useState("");
   const [review, recovery] = [useReview(), useReview()];
   const { task } = review;
@@ -20,7 +41,7 @@ export function Receive({ wallet }: Props) {
   const receive = async (text: string): Promise<Proposal> => ({
     question: await question(text),
     async carryOut() {
-      const operation = await wallet.accept(text);
+      const operation = await wallet.accept(text, request);
       // With a network the member sees the outcome, and not a moment of "not final" before it.
       await Promise.race([
         wallet.finish(operation),
@@ -36,7 +57,7 @@ export function Receive({ wallet }: Props) {
   const canRecover =
     task.error instanceof Problem && task.error.code === Code.lockedToEarlierAddress;
   return (
-    <Screen title="Receive">
+    <>
       <ReviewedForm review={review} action="Receive" propose={() => receive(token)}>
         <CodeField
           label="The payer's token"
@@ -53,16 +74,13 @@ export function Receive({ wallet }: Props) {
       )}
       {canRecover && (
         <ReviewedForm review={recovery} action="Recover it" isMinor propose={recover}>
-          <small>If it was paid to a device that you have lost, you can still get the money.</small>
+          <small>
+            The money is yours. If the wallet was closed since you asked for it, or it was paid to a
+            device that you have lost, you can still get it.
+          </small>
         </ReviewedForm>
       )}
-      <a class="card choice" href="#address">
-        <span>
-          <b>Show my address</b>
-          <small>The payer cannot take back a payment that is locked to it.</small>
-        </span>
-      </a>
-    </Screen>
+    </>
   );
 }
 

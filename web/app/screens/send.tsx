@@ -74,6 +74,14 @@ export function Send({ wallet, balance, operations, offlineReach }: Props) {
           />
         )}
       </ReviewedForm>
+      {!review.question && (
+        <a class="card choice" href="#pay">
+          <span>
+            <b>Pay a request</b>
+            <small>Scan or paste the code that a shop or a payee shows you.</small>
+          </span>
+        </a>
+      )}
     </Screen>
   );
 }

@@ -1,12 +1,14 @@
 import { useEffect, useState } from "preact/hooks";
+import { InviteText, RequestText } from "../../core/index.ts";
 import type { Join } from "../app.tsx";
 import { go, useTask } from "../hooks.ts";
 import { CodeField, WordsField } from "../parts/fields.tsx";
 import { Form } from "../parts/layout.tsx";
 
-export function Welcome(props: { link: string; join: Join }) {
-  const [invite, setInvite] = useState(props.link);
-  useEffect(() => void (props.link && setInvite(props.link)), [props.link]);
+export function Welcome(props: { route: string; join: Join }) {
+  const link = InviteText.matches(props.route) ? props.route : "";
+  const [invite, setInvite] = useState(link);
+  useEffect(() => void (link && setInvite(link)), [link]);
   const [words, setWords] = useState<string>();
   const task = useTask();
   const isRestoring = words !== undefined;
@@ -18,6 +20,12 @@ export function Welcome(props: { link: string; join: Join }) {
       <img src="icon.svg" alt="" />
       <h1>Harbormint</h1>
       <p>Private digital cash for your community. It works even when the network does not.</p>
+      {RequestText.matches(props.route) && (
+        <p class="notice wait">
+          This link asks for a payment, but this browser has no wallet. If yours is in another
+          browser, paste the link there, under Send.
+        </p>
+      )}
       <Form
         task={task}
         action={isRestoring ? "Restore my wallet" : "Join the mint"}

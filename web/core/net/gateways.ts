@@ -43,7 +43,7 @@ export class Gateways {
         "This invite names no gateway, and a browser needs one.",
       );
     }
-    gateways.forEach(checkUrl);
+    for (const url of gateways) checkUrl(url);
     const mint = await ask(connection, gateways, {
       path: "/federation",
       verify(answer) {

@@ -6,6 +6,8 @@ import { ANSWER_BYTES_MAX, NEXT_GATEWAY_AFTER_MS, RETRY_MS_MAX, RETRY_MS_MIN } f
 
 export interface Connection {
   fetch: typeof fetch;
+  /** The program has given it, and so answers for its use of a proxy. */
+  hasOwnFetch?: boolean;
   /** How long one question is pursued. */
   patienceMs: number;
   /** Every URL is asked within this long, for a caller that will not wait out its patience. */
@@ -16,7 +18,7 @@ export interface Connection {
 
 export interface Call<T> {
   /** Who is asked, if not the mint. */
-  party?: "reserve";
+  party?: "reserve" | "shop";
   /** The errors that tell this call to wait for longer than anyone's patience. */
   delays?: DelayCode[];
   path: string;
@@ -136,7 +138,7 @@ async function fetchOnce(
   const headers: Record<string, string> = {};
   if (typeof body === "string") headers["Content-Type"] = "application/json";
   else if (body && isRetry) headers["Harbormint-Retry"] = "1";
-  const response = await connection.fetch(url.replace(/\/$/, "") + path, {
+  const response = await connection.fetch(path ? url.replace(/\/$/, "") + path : url, {
     method: body ? "POST" : "GET",
     body: body as BodyInit | undefined,
     headers,

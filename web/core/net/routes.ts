@@ -5,31 +5,35 @@ import { PATIENCE_MS } from "../limits.ts";
 import type { Connection } from "./http.ts";
 
 /** Throws unless the address has TLS, or stays off the public internet. */
-export function checkUrl(url: string): void {
+export function checkUrl(url: string, party: "gateway" | "shop" = "gateway"): void {
   const { protocol, hostname = "" } = parse(url) ?? {};
   if (protocol === "https:") return;
   if (protocol === "http:" && (LOOPBACK.test(hostname) || PRIVATE.some((it) => it.test(hostname))))
     return;
   const flaw = protocol === "http:" ? "is not encrypted" : "is no web address";
+  const message = {
+    gateway: `The invite's gateway ${url.slice(0, 100)} ${flaw}. Ask the mint for an invite with an https:// address.`,
+    shop: `The shop's address ${url.slice(0, 100)} ${flaw}. It needs an https:// address.`,
+  };
+  throw new Problem(Code.badRoute, message[party]);
+}
+
+/** Node's `fetch` passes over a proxy that the environment names, and would show the member's address. */
+export function checkProxy({ hasOwnFetch }: Pick<Connection, "hasOwnFetch">, url: string): void {
+  const proxy = PROXY_VARIABLES.find((name) => globalThis.process?.env[name]);
+  if (!proxy || hasOwnFetch || LOOPBACK.test(parse(url)?.hostname ?? "")) return;
   throw new Problem(
     Code.badRoute,
-    `The invite's gateway ${url.slice(0, 100)} ${flaw}. Ask the mint for an invite with an https:// address.`,
+    `${proxy} is set, and Node's own fetch may ignore it. Give the wallet a \`fetch\` that uses the proxy.`,
   );
 }
 
-/**
- * What the caller has given, or else the platform's own. Node's `fetch` passes over a proxy that the
- * environment names, and would show the member's address. So that is refused.
- */
+/** What the caller has given, or else the platform's own. */
 export function connectionTo(urls: string[], given: Partial<Connection>): Connection {
-  const proxy = PROXY_VARIABLES.find((name) => globalThis.process?.env[name]);
-  if (proxy && !given.fetch && urls.some((url) => !LOOPBACK.test(parse(url)?.hostname ?? ""))) {
-    throw new Problem(
-      Code.badRoute,
-      `${proxy} is set, and Node's own fetch may ignore it. Give the wallet a \`fetch\` that uses the proxy.`,
-    );
-  }
+  const hasOwnFetch = !!given.fetch;
+  for (const url of urls) checkProxy({ hasOwnFetch }, url);
   return {
+    hasOwnFetch,
     fetch: given.fetch ?? ((url, options) => fetch(url, options)),
     patienceMs: given.patienceMs ?? PATIENCE_MS,
     isOffline: given.isOffline ?? (() => globalThis.navigator?.onLine === false),

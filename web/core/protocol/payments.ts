@@ -37,6 +37,20 @@ export const ProofText = textForm(
   }),
 );
 
+export const REFUSALS = [
+  "invalid",
+  "other_mint",
+  "late",
+  "too_little",
+  "too_much",
+  "spent",
+] as const;
+export type Refusal = (typeof REFUSALS)[number];
+
+/** What a shop says to a delivery. */
+export type Answer =
+  { status: "paid"; signature: Hex } | { status: "pending" } | { status: Refusal };
+
 /** Names a request. The payee chooses its `id`, so that does not. */
 export function digestOf(terms: Terms): Hex {
   return hash("payment-request", Terms.write(terms));

@@ -1,9 +1,11 @@
 // What becomes of an operation at a mint that has closed its keyset, and so issues no notes.
 
 import { Code } from "../errors.ts";
+import { worth } from "../protocol/notes.ts";
 import type { Context } from "./context.ts";
 import { cashingOut, type Draft } from "./drafts.ts";
 import { fail } from "./endings.ts";
+import { isAllOrNothing } from "./operation.ts";
 import { release } from "./purse.ts";
 import type { Consequence } from "./steps.ts";
 
@@ -22,6 +24,10 @@ export function meetClosedKeyset(context: Context, draft: Draft, code: number): 
     if (code === Code.keysetClosed && operation.step !== "spending") {
       operation.draft = cashingOut(context, purse, operation, draft);
       return;
+    }
+    if (isAllOrNothing(operation)) {
+      operation.lost = worth(operation.notes.splice(0));
+      return fail(purse, operation, code, "The mint has less money left than this.");
     }
     for (const note of operation.notes) {
       if (operation.kind === "receive" || operation.kind === "send") note.isExposed = true;

@@ -9,7 +9,7 @@ import { Secrets } from "./secrets.ts";
 import type { RecordStore, Store } from "./store.ts";
 import { Vault } from "./vault.ts";
 
-export interface Options extends Partial<Connection> {
+export interface Options extends Partial<Pick<Connection, "fetch" | "patienceMs" | "isOffline">> {
   /** Without one, the arithmetic is done on the caller's thread. */
   crew?: Crew;
 }

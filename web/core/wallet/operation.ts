@@ -4,6 +4,7 @@ import type { DelayCode } from "../errors.ts";
 import type { Transfer } from "../net/reserve.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Payee } from "../protocol/locks.ts";
+import type { PaymentRequest, Refusal, Terms } from "../protocol/payments.ts";
 import type { Receipt } from "../protocol/statements.ts";
 import type { Draft } from "./drafts.ts";
 import type { Held } from "./purse.ts";
@@ -29,7 +30,8 @@ interface Kinds {
       | Stopped<"elsewhere" | "failed">;
   };
   send: {
-    subject: object;
+    /** With a `refusal`, the shop did not want the token, and the wallet takes it back. */
+    subject: Answering & { refusal?: Refusal };
     /**
      * It is `done` once its token is spent, by the payee or by anyone else, and `overtaken` if a restore
      * may have done that. It is `returned` if this wallet has received the token in another operation.
@@ -42,7 +44,7 @@ interface Kinds {
   };
   lock: {
     /** Release 977a911 wrote no memo, so a restore must be given the payee of a lock that it made. */
-    subject: { payee: Payee; lacksMemo?: boolean };
+    subject: Answering & { payee: Payee; lacksMemo?: boolean };
     state: AtMint<"spending"> | Unclaimed | Ended<"done"> | Stopped<"failed">;
   };
   receive: Receiving;
@@ -85,8 +87,16 @@ interface Kinds {
   gone: { subject: object; state: Ended<"done"> };
 }
 
+interface Answering {
+  /** The one that it pays. */
+  request?: PaymentRequest;
+  /** Shows anyone that the request is paid. */
+  proof?: string;
+}
+
 interface Receiving {
-  subject: { tokenId?: Hex };
+  /** A locked token that answers what was `asked` is final at once, since no copy can take it. */
+  subject: { tokenId?: Hex; asked?: Terms };
   /** It is `unknown` if the token proved spent, and a copy of this wallet may have received it. */
   state: AtMint<"reissuing"> | Ended<"done"> | Stopped<"unknown" | "failed">;
 }
@@ -133,6 +143,8 @@ export interface Unclaimed {
   seenSpent?: bigint;
   /** It was made without the mint's word, so another device or a copy may have spent its notes before. */
   isUnchecked?: boolean;
+  /** Its shop has not answered yet, and the wallet keeps asking. */
+  isUndelivered?: boolean;
 }
 
 type Ended<Status> = { status: Status };
@@ -164,6 +176,7 @@ const STATE_FIELDS: Record<KeysOf<State<Kind>>, true> = {
   serials: true,
   seenSpent: true,
   isUnchecked: true,
+  isUndelivered: true,
   problem: true,
 };
 
@@ -175,7 +188,20 @@ const STATE_FIELDS: Record<KeysOf<State<Kind>>, true> = {
 export type Started = Operation & { progress: "done" | "failed" | "pending" | "inDoubt" };
 
 export function started(operation: Operation): Started {
-  return { ...operation, progress: PROGRESS[operation.status] };
+  const { status, refusal, isUndelivered } = operation;
+  const isRefused = refusal !== undefined && status !== "pending";
+  const progress = isUndelivered ? "pending" : isRefused ? "failed" : PROGRESS[status];
+  return { ...operation, progress };
+}
+
+/** What a received token leaves unpaid of the request that it answers. It is negative if it was too much. */
+export function missing({ asked, amount, lost }: Operation): bigint {
+  return asked ? asked.amount - (amount - lost) : 0n;
+}
+
+/** Whether it is a shop's, which takes all of a token or none. */
+export function isAllOrNothing({ asked }: Operation): boolean {
+  return !!asked?.deliverTo;
 }
 
 const PROGRESS: Record<Operation["status"], Started["progress"]> = {

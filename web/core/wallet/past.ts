@@ -4,6 +4,7 @@
 // serial that the wallet has had is a record of its own. A transaction fetches those that it asks for.
 
 import type { Hex } from "../protocol/borsh.ts";
+import { digestOf } from "../protocol/payments.ts";
 import type { Operation } from "./operation.ts";
 import type { Purse } from "./purse.ts";
 import type { Get, Records } from "./store.ts";
@@ -43,6 +44,10 @@ export const NAME = {
   /** Of the unclaimed payment whose `serials` begin with this one. */
   sent: (serial: Hex) => `sent/${serial}`,
   transfer: (nonce: Hex) => `transfer/${nonce}`,
+  /** Of the payment for the request with this digest, unless that has come to nothing. */
+  paid: (digest: Hex) => `paid/${digest}`,
+  /** Of the delivery that pays this wallet's own request, likewise. */
+  answered: (digest: Hex) => `answered/${digest}`,
 };
 
 export function nextNumber({ operations }: Pick<Purse, "operations">): number {
@@ -107,7 +112,8 @@ export function save({ past, file, ...fields }: Purse): Records {
   return records.set(HEAD, head);
 }
 
-export function split({ version: _, seen, ...fields }: WholePurse): Records {
+export function split(whole: WholePurse): Records {
+  const { version: _, seen, ...fields } = whole;
   const purse = { ...fields, unclaimedInPast: 0, past: new Past() };
   markSeen(purse, seen);
   return save(purse);
@@ -132,13 +138,18 @@ const OPERATION = "operation/";
 const SEEN = "seen/";
 
 /** Whether the balance, the backup or `resume` needs it. */
-function isOpen({ status, notes, lacksMemo }: Operation): boolean {
-  if (status === "unclaimed") return !!lacksMemo;
+function isOpen({ status, notes, lacksMemo, isUndelivered }: Operation): boolean {
+  if (status === "unclaimed") return !!(lacksMemo || isUndelivered);
   return status === "pending" || status === "offered" || notes.length > 0;
 }
 
-function namesOf({ tokenId, serials, transfer }: Operation): string[] {
+function namesOf(operation: Operation): string[] {
+  const { status, tokenId, serials, transfer, request, asked, problem, refusal } = operation;
+  const isBack = status === "takenBack" || status === "returned";
+  const stands = !problem && !isBack && (!refusal || status === "pending");
   return [
+    request && stands ? NAME.paid(digestOf(request.terms)) : undefined,
+    asked?.deliverTo && stands ? NAME.answered(digestOf(asked)) : undefined,
     tokenId && NAME.received(tokenId),
     serials?.[0] && NAME.sent(serials[0]),
     transfer && NAME.transfer(transfer.nonce),

@@ -3,22 +3,23 @@
 import { Code, Problem } from "../errors.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import { worth } from "../protocol/notes.ts";
-import { tokenId } from "../protocol/payments.ts";
+import { tokenId, type Terms } from "../protocol/payments.ts";
 import { closePayment } from "./checks.ts";
 import { moveTo, type Operation } from "./operation.ts";
 import { NAME, operationsNamed } from "./past.ts";
 import { admit, at, begin, type Held, type Purse } from "./purse.ts";
 import { refuseRepeat } from "./repeats.ts";
 
-/** A locked token has the salt of the address that it is for. */
+/** A locked token has the salt of the address that it is for. With `asked`, that is the request's. */
 export function beginReceiving(
   purse: Purse,
-  { notes, salt }: { notes: Held[]; salt?: Hex },
+  { notes, salt, asked }: { notes: Held[]; salt?: Hex; asked?: Terms },
   noteFee: bigint,
 ): Operation {
   refuseRepeat(purse, notes);
-  if (salt && salt !== purse.salt) {
-    const message = "This token is for another address of your 12 words. It is no new payment.";
+  if (salt && !asked && salt !== purse.salt) {
+    const message =
+      "This token is for another address of your 12 words, or for a request that this wallet no longer waits for. It is no new payment.";
     throw new Problem(Code.lockedToEarlierAddress, message);
   }
   const serials = notes.map(({ serial }) => serial);
@@ -26,13 +27,14 @@ export function beginReceiving(
   if (own && canTakeBack(own) && own.serials?.join() === serials.join())
     closePayment(own, "returned");
   else admitToken(purse, notes, noteFee);
-  return beginReissuing(purse, salt ? "receiveLocked" : "receive", notes);
+  const kind = salt ? "receiveLocked" : "receive";
+  return begin(purse, { kind, ...reissuing(notes), asked });
 }
 
 export function beginRecovering(purse: Purse, notes: Held[], noteFee: bigint): Operation {
   refuseRepeat(purse, notes);
   admitToken(purse, notes, noteFee);
-  return beginReissuing(purse, "restore", notes);
+  return begin(purse, { kind: "restore", ...reissuing(notes) });
 }
 
 export function canTakeBack(operation: Operation): boolean {
@@ -56,11 +58,6 @@ function admitToken(purse: Purse, notes: Held[], noteFee: bigint): void {
     );
 }
 
-function beginReissuing(
-  purse: Purse,
-  kind: "receive" | "receiveLocked" | "restore",
-  notes: Held[],
-): Operation {
-  const token = { amount: worth(notes), notes, tokenId: tokenId(notes) };
-  return begin(purse, { kind, ...at("reissuing"), ...token });
+function reissuing(notes: Held[]) {
+  return { ...at("reissuing"), amount: worth(notes), notes, tokenId: tokenId(notes) };
 }

@@ -1,6 +1,7 @@
 // Notes into tokens, and tokens into verified notes. None of it needs a network.
 
 import { Code, Problem } from "../errors.ts";
+import { TOKEN_NOTES_MAX } from "../limits.ts";
 import type { Hex } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import { lock, type Payee } from "../protocol/locks.ts";
@@ -37,8 +38,12 @@ export function openToken(
   mint: Federation,
   secrets: Secrets,
   text: string,
+  countMax = TOKEN_NOTES_MAX,
 ): { notes: Held[]; salt?: Hex } {
   const token = findCode(text, "hmtoken", "hmlocked");
+  const form = LockedTokenText.matches(token) ? LockedTokenText : TokenText;
+  if (form.parse(token).notes.length > countMax)
+    throw new Problem(Code.senselessText, "This token has too many notes.");
   const opened = LockedTokenText.matches(token)
     ? openLocked(mint, secrets, token)
     : openPlain(mint, token);

@@ -1,18 +1,21 @@
 import { Code, Problem } from "../errors.ts";
 import { NOTICES_INTERVAL_MS, RECENT_OPERATIONS } from "../limits.ts";
-import type { Terms } from "../net/reserve.ts";
+import type { Terms as ReserveTerms } from "../net/reserve.ts";
 import { random32 } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
+import type { Terms } from "../protocol/payments.ts";
 import { publicKey } from "../protocol/signing.ts";
 import { AccountText, InviteText, PayeeText } from "../protocol/text.ts";
 import { accountsOf, fundingFor, prepareDeposit, tooLittleAtReserve } from "./accounts.ts";
+import { openRequest } from "./answering.ts";
+import { Till, type Delivery, type Wish } from "./asking.ts";
 import { backupOf, type Backup } from "./backup.ts";
-import { ascending, price, reach } from "./change.ts";
+import { ascending, reach } from "./change.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
 import { contextOf, type Context, type Options } from "./context.ts";
 import { beginPayment } from "./drafts.ts";
 import { isEmpty, join, type JoinOptions } from "./joining.ts";
-import { isFresh, noneLeftForFee, type PaymentKind } from "./needs.ts";
+import type { PaymentKind } from "./needs.ts";
 import { started, type Operation, type Started } from "./operation.ts";
 import { catchUp, catchUpBriefly } from "./overtaken.ts";
 import { nextNumber, operationAt, operationsBetween } from "./past.ts";
@@ -20,12 +23,12 @@ import { pay, tidy, type Payment } from "./paying.ts";
 import { at, balanceOf, begin, type Balance, type Purse } from "./purse.ts";
 import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } from "./quotes.ts";
 import type { Quote } from "./quotes.ts";
-import { beginReceiving, beginRecovering, beginReturning } from "./receiving.ts";
-import { Repeated } from "./repeats.ts";
+import { beginRecovering, beginReturning } from "./receiving.ts";
 import { beginRestore, takeUpOffer } from "./restore.ts";
 import { allOf, awaited, Runner } from "./runner.ts";
+import { beginAnswer, beginLock, beginSend, carry, kindFor } from "./sending.ts";
 import type { RecordStore, Store } from "./store.ts";
-import { handOver, openToken, parsePayee } from "./tokens.ts";
+import { openToken, parsePayee } from "./tokens.ts";
 import { Vault } from "./vault.ts";
 
 export interface Overview {
@@ -61,6 +64,7 @@ export class Wallet {
   readonly mint: Federation;
   readonly #context: Context;
   readonly #runner: Runner;
+  readonly #till: Till;
   /** For the backup alone, which is needed most when the store fails. */
   #lastRead: Purse;
   #caughtUpMs = -Infinity;
@@ -70,6 +74,7 @@ export class Wallet {
     this.#context = contextOf(store, purse, options);
     this.mint = this.#context.mint;
     this.#runner = new Runner(this.#context);
+    this.#till = new Till(this.#context, this.#runner);
     this.#lastRead = purse;
   }
 
@@ -157,7 +162,7 @@ export class Wallet {
     return amounts.reduce((sum, amount) => sum + amount);
   }
 
-  reserveTerms(): Promise<Terms> {
+  reserveTerms(): Promise<ReserveTerms> {
     return this.#context.reserve.terms();
   }
 
@@ -171,6 +176,14 @@ export class Wallet {
     const funding = await fundingFor(this.#context, purse, amount);
     if (!funding) throw tooLittleAtReserve();
     return { ...quoteDeposit(amount, purse, noteFee), reserveFee: funding.fees };
+  }
+
+  /** The same for `pay`, with what the request says. */
+  async quoteRequest(text: string): Promise<Quote & { terms: Terms; isLocked: boolean }> {
+    const request = await openRequest(this.#context, text);
+    const isOnline = !this.#context.gateways.connection.isOffline();
+    const [kind, { terms }] = [kindFor(request, await this.#read(), isOnline), request];
+    return { ...(await this.quote(kind, terms.amount)), terms, isLocked: kind === "lock" };
   }
 
   /** The same for receiving or recovering a token, whether or not it is a new payment. */
@@ -214,27 +227,40 @@ export class Wallet {
   async send(amount: bigint, signal?: AbortSignal): Promise<Started> {
     checkAmount("send", amount, this.mint);
     const isOnline = await catchUpBriefly(this.#context);
-    const kind = "send";
-    const first = nextNumber(await this.#read());
-    const write: Payment["begin"] = (purse, notes) => {
-      const isUnchecked =
-        !(isOnline && this.#context.store.isNeverCopied) &&
-        !notes.every((it) => isFresh(it, first));
-      return begin(purse, { kind, amount, notes, ...handOver(this.mint, notes), isUnchecked });
-    };
-    return started(await this.#pay({ kind, amount, isOnline, signal, begin: write }));
+    return started(await beginSend(this.#context, this.#runner, { amount, isOnline, signal }));
   }
 
   /** Makes a token that only the payee can claim, and that cannot be taken back. */
   async lock(amount: bigint, address: string, signal?: AbortSignal): Promise<Started> {
     checkAmount("lock", amount, this.mint);
-    const [kind, payee] = ["lock", parsePayee(this.mint, address)] as const;
+    const order = { amount, payee: parsePayee(this.mint, address), isOnline: true, signal };
     await this.#catchUp();
-    const { spendable } = balanceOf(await this.#read());
-    if (amount <= spendable && spendable < price(amount, this.mint.noteFee)) throw noneLeftForFee();
-    const begin: Payment["begin"] = (purse, notes) =>
-      beginPayment(this.#context, purse, { kind, ...at("spending"), amount, payee, notes });
-    return this.finish(await this.#pay({ kind, amount, isOnline: true, signal, begin }));
+    return this.finish(await beginLock(this.#context, this.#runner, order));
+  }
+
+  /**
+   * Answers a payment request. One that names a shop is `pending` until that has signed for the token, and
+   * has `failed` if it refuses. For any other, show the payee the `token`. A request that this wallet has
+   * paid before throws `AlreadyPaid`, so this may be repeated after a crash.
+   */
+  async pay(request: string, signal?: AbortSignal): Promise<Started> {
+    await this.#runner.sync();
+    const opened = await openRequest(this.#context, request);
+    checkAmount("send", opened.terms.amount, this.mint);
+    return this.finish(await beginAnswer(this.#context, this.#runner, opened, signal));
+  }
+
+  /** Makes a payment request, with no network and no write. Without `deliverTo`, this object waits for it. */
+  request(wish: Wish): string {
+    return this.#till.request(wish);
+  }
+
+  /**
+   * Decides on what a payer has posted to a request's `deliverTo`, as parsed JSON. It may be called any number
+   * of times at once. A request that is cancelled is not `isOpen`. If it throws, answer with an HTTP error.
+   */
+  takeDelivery(body: unknown, isOpen: (terms: Terms) => boolean = () => true): Promise<Delivery> {
+    return this.#till.takeDelivery(body, isOpen);
   }
 
   /**
@@ -254,28 +280,25 @@ export class Wallet {
       const notes = ascending(chosen);
       return beginPayment(this.#context, purse, { kind, ...at("spending"), amount, payout, notes });
     };
-    return this.finish(await this.#pay({ kind, amount, isOnline: true, signal, begin }));
+    const payment = { kind, amount, isOnline: true, signal, begin } as const;
+    return this.finish(await pay(this.#context, this.#runner, payment));
   }
 
   /**
    * Verifies a token and keeps it, with no network. **It is not final** until `finish` has reissued it.
    * If its kind is `receive`, the payer can still spend it. If it is `receiveLocked`, only this wallet can,
    * but an exact copy of this wallet may have taken it as a payment already.
+   * Only one that is locked to a request for which this object waits is final at once. It has `asked`, as has
+   * an unlocked one for which the `request` is given, and `missing` tells what it leaves unpaid.
    * A token that it has taken before throws `Repeated`, which has the first operation.
    */
-  async accept(token: string): Promise<Started> {
-    const opened = openToken(this.mint, this.#context.secrets, token);
-    const take = (purse: Purse) => beginReceiving(purse, opened, this.mint.noteFee);
-    return this.#runner.update(take).then(started, async (error) => {
-      // A till may act on what became of the token the first time, so that must be on disk.
-      if (error instanceof Repeated) await this.#runner.sync();
-      throw error;
-    });
+  async accept(token: string, request?: string): Promise<Started> {
+    return started(await this.#till.accept(token, request));
   }
 
   /** Accepts a token and reissues it. */
-  async receive(token: string): Promise<Started> {
-    return this.finish(await this.accept(token));
+  async receive(token: string, request?: string): Promise<Started> {
+    return this.finish(await this.accept(token, request));
   }
 
   /** Reissues a token that `accept` refuses with error 718. Another device may have counted on it. */
@@ -361,19 +384,18 @@ export class Wallet {
       if (await runner.finishAll(needsMintAlone))
         await runner.once("tidy", () => tidy(this.#context, runner));
     };
-    await allOf([runner.finishAll(), restock()]);
+    const deliver = async () => {
+      await runner.sync();
+      const undelivered = (await this.#read()).operations.filter((it) => it.isUndelivered);
+      await allOf(undelivered.map((payment) => carry(this.#context, runner, payment)));
+    };
+    await allOf([runner.finishAll(), restock(), deliver()]);
     if (!this.#isMintSilent) await restock();
   }
 
   /** Takes an operation as far as it will go. It is still `pending` if no answer came, or none could be stored. */
   async finish(operation: Operation): Promise<Started> {
-    const stored = async () => {
-      const found = await this.#look(
-        (purse) => isListed(purse, operation) && lookUp(purse, operation),
-      ).catch(() => operation);
-      if (!found) throw noSuchOperation();
-      return found;
-    };
+    const stored = () => this.#look((purse) => lookUp(purse, operation)).catch(() => operation);
     return started(await this.#runner.finish(operation).catch(stored));
   }
 
@@ -382,10 +404,6 @@ export class Wallet {
     await catchUp(this.#context);
     this.#caughtUpMs = Date.now();
     this.#isMintSilent = false;
-  }
-
-  #pay(payment: Payment): Promise<Operation> {
-    return pay(this.#context, this.#runner, payment);
   }
 
   /** The signal is tested inside the write, so what the member has left is either written by then or never. */
@@ -404,15 +422,8 @@ export class Wallet {
 }
 
 /** The caller's copy may be old, or may have been changed. */
-function lookUp(purse: Purse, operation: Operation): Operation {
-  if (!isListed(purse, operation)) throw noSuchOperation();
-  return operationAt(purse, operation.number);
-}
-
-function isListed(purse: Purse, { number }: Operation): boolean {
-  return Number.isInteger(number) && number >= 0 && number < nextNumber(purse);
-}
-
-function noSuchOperation(): Problem {
-  return new Problem(Code.notUnclaimed, "This wallet has no such operation.");
+function lookUp(purse: Purse, { number }: Operation): Operation {
+  if (Number.isInteger(number) && number >= 0 && number < nextNumber(purse))
+    return operationAt(purse, number);
+  throw new Problem(Code.notUnclaimed, "This wallet has no such operation.");
 }

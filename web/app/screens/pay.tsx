@@ -1,0 +1,71 @@
+// Paying a request: it is shown, and one tap pays it.
+
+import type { VNode } from "preact";
+import { useEffect, useState } from "preact/hooks";
+import { AlreadyPaid, RequestText } from "../../core/index.ts";
+import type { Props } from "../app.tsx";
+import { go, useIsOnline, useTask } from "../hooks.ts";
+import { CodeField } from "../parts/fields.tsx";
+import { Form, Screen } from "../parts/layout.tsx";
+import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
+import { costs, figure, particulars } from "../wording.ts";
+
+export function FindRequest(): VNode {
+  const [text, setText] = useState("");
+  const task = useTask();
+  const open = async (found: string) => go(RequestText.format(RequestText.parse(found)), "replace");
+  return (
+    <Screen title="Pay a request">
+      <Form task={task} action="Look at it" onSubmit={() => open(text)}>
+        <CodeField
+          label="The payee's request"
+          placeholder="Paste it here, or scan it"
+          value={text}
+          onChange={setText}
+          onScan={(found) => task.run(() => open(found))}
+        />
+      </Form>
+    </Screen>
+  );
+}
+
+export function Pay({ wallet, request }: Props & { request: string }): VNode {
+  const [review, isOnline] = [useReview(), useIsOnline()];
+  const { task } = review;
+  const propose = async (): Promise<Proposal> => {
+    const { terms, isLocked, ...quote } = await wallet.quoteRequest(request);
+    const shop = terms.deliverTo ? [{ name: "To", value: new URL(terms.deliverTo).host }] : [];
+    return {
+      question: {
+        title: `Pay ${figure(terms.amount)}?`,
+        facts: [...shop, ...particulars(terms), ...costs(quote)],
+        caution: isLocked || isOnline ? "You cannot take it back." : OFFLINE,
+        yes: "Pay it",
+      },
+      async carryOut(signal) {
+        task.go(`history/${(await wallet.pay(request, signal)).number}`, "replace");
+      },
+    };
+  };
+  useEffect(() => task.run((signal) => review.begin(propose, signal)), [isOnline]);
+  return (
+    <Screen title="Pay a request">
+      {task.error instanceof AlreadyPaid ? (
+        <>
+          <p class="notice wait">{task.error.message}</p>
+          <a class="button primary" href={`#history/${task.error.first.number}`}>
+            See that payment
+          </a>
+        </>
+      ) : (
+        <ReviewedForm
+          review={{ ...review, cancel: () => go("", "replace") }}
+          action="Look at it"
+          propose={propose}
+        />
+      )}
+    </Screen>
+  );
+}
+
+const OFFLINE = "You are offline, so the payee must scan your payment.";

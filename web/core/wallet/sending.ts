@@ -1,0 +1,91 @@
+// Beginning the payments that end in a token: a send, a lock, and the answer to a request.
+
+import { IMPATIENCE } from "../limits.ts";
+import type { Payee } from "../protocol/locks.ts";
+import type { PaymentRequest } from "../protocol/payments.ts";
+import { deliverPayment, refuseUnlessDue } from "./answering.ts";
+import { price } from "./change.ts";
+import type { Context } from "./context.ts";
+import { beginPayment } from "./drafts.ts";
+import { isFresh, noneLeftForFee } from "./needs.ts";
+import type { Operation } from "./operation.ts";
+import { catchUpBriefly } from "./overtaken.ts";
+import { nextNumber } from "./past.ts";
+import { pay, type Payment } from "./paying.ts";
+import { at, balanceOf, begin, type Purse } from "./purse.ts";
+import type { Runner } from "./runner.ts";
+import { handOver } from "./tokens.ts";
+
+interface Order extends Pick<Payment, "amount" | "isOnline" | "signal"> {
+  request?: PaymentRequest;
+}
+
+export async function beginSend(
+  context: Context,
+  runner: Runner,
+  order: Order,
+): Promise<Operation> {
+  const [{ amount, isOnline, request }, { mint, store }] = [order, context];
+  const [kind, first] = ["send", nextNumber(await store.read())] as const;
+  const write: Payment["begin"] = (purse, notes) => {
+    if (request) refuseUnlessDue(purse, request);
+    const isChecked = (isOnline && store.isNeverCopied) || notes.every((it) => isFresh(it, first));
+    const flags = { isUnchecked: !isChecked, isUndelivered: !!request?.terms.deliverTo };
+    return begin(purse, { kind, amount, notes, request, ...handOver(mint, notes), ...flags });
+  };
+  return pay(context, runner, { ...order, kind, begin: write });
+}
+
+export async function beginLock(
+  context: Context,
+  runner: Runner,
+  order: Order & { payee: Payee },
+): Promise<Operation> {
+  const [{ amount, payee, request }, kind] = [order, "lock" as const];
+  const { spendable } = balanceOf(await context.store.read());
+  if (amount <= spendable && spendable < price(amount, context.mint.noteFee))
+    throw noneLeftForFee();
+  const write: Payment["begin"] = (purse, notes) => {
+    if (request) refuseUnlessDue(purse, request);
+    return beginPayment(context, purse, { kind, ...at("spending"), amount, payee, notes, request });
+  };
+  return pay(context, runner, { ...order, kind, begin: write });
+}
+
+export async function beginAnswer(
+  context: Context,
+  runner: Runner,
+  request: PaymentRequest,
+  signal: AbortSignal | undefined,
+): Promise<Operation> {
+  const { amount, payee } = request.terms;
+  const order = { amount, request, signal, isOnline: await catchUpBriefly(context) };
+  if (kindFor(request, await context.store.read(), order.isOnline) === "lock")
+    return beginLock(context, runner, { ...order, payee });
+  const payment = await beginSend(context, runner, order);
+  // It is written down, so nothing may throw. `resume` delivers it later, with more patience.
+  const patienceMs = context.gateways.connection.patienceMs / IMPATIENCE;
+  if (payment.isUndelivered) await carry(context, runner, payment, patienceMs).catch(() => {});
+  return payment;
+}
+
+/** A token for a shop is not locked, so that it can be taken back whatever the shop does. */
+export function kindFor(
+  { terms }: PaymentRequest,
+  purse: Purse,
+  isOnline: boolean,
+): "lock" | "send" {
+  return isOnline && !terms.deliverTo && !purse.isKeysetClosed ? "lock" : "send";
+}
+
+/** Delivers a payment to its shop, and takes it back if that refuses it. */
+export async function carry(
+  context: Context,
+  runner: Runner,
+  payment: Operation,
+  patienceMs?: number,
+): Promise<void> {
+  const name = `delivery ${payment.number}`;
+  await runner.once(name, () => deliverPayment(context, payment, patienceMs));
+  await runner.finish(payment);
+}
