@@ -42,6 +42,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [restore-notices](restore-notices.md): noticing it with a question that is the same for all.
 - [locked-payments-in-a-restore](locked-payments-in-a-restore.md): finding them from the words alone.
 - [wallet-defaults](wallet-defaults.md): what the command-line wallet does unasked.
+- [payment-requests](payment-requests.md): what makes a payment final offline, and why a shop gets no locked token.
 - [put-back-data](put-back-data.md): a browser's old data hands out no spent note, and what it cannot know.
 - [web-wallet-steps](web-wallet-steps.md): versioned data and typed steps in the browser.
 - [linking](linking.md): what denominations and tags give away, and what hiding that costs.

@@ -1,8 +1,9 @@
 // `node build.mjs` writes the wallet into `dist/`. With `--check` it fails if that would change
 // anything. With `--tests` it builds the tests into `.build/`, since Node 20 cannot run TypeScript.
+// With `--library` it leaves only the licences in `lib/`, which `tsc` then fills.
 
 import { createHash } from "node:crypto";
-import { mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { basename } from "node:path";
 import { build } from "esbuild";
 
@@ -10,9 +11,17 @@ process.chdir(import.meta.dirname);
 
 if (process.argv.includes("--tests")) {
   rmSync(".build", { recursive: true, force: true });
-  const entryPoints = ["test/*.test.ts", "browser-test/*.test.ts", "browser-test/restoring.ts"];
+  const entryPoints = [
+    "test/*.test.ts",
+    "browser-test/*.test.ts",
+    "browser-test/restoring.ts",
+    "browser-test/timing.ts",
+  ];
   const forNode = { platform: "node", format: "esm", packages: "external", sourcemap: "inline" };
   await build({ entryPoints, outdir: ".build", outbase: ".", bundle: true, ...forNode });
+} else if (process.argv.includes("--library")) {
+  rmSync("lib", { recursive: true, force: true });
+  for (const name of ["LICENSE-APACHE", "LICENSE-MIT"]) cpSync(`../${name}`, `lib/${name}`);
 } else {
   const wallet = ["app/main.tsx", "app/style.css"].map((file) => ({ in: file, out: "wallet" }));
   const files = await bundle([...wallet, { in: "app/crew.ts", out: "crew" }]);

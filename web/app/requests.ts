@@ -10,8 +10,8 @@ export function requestStory(operation: Operation, usual: Story): Partial<Story>
   return operation.request ? payersStory(operation, usual) : {};
 }
 
-export function isFinalOffline({ kind, status, asked }: Operation): boolean {
-  return kind === "receiveLocked" && status === "pending" && !!asked;
+export function isFinalOffline({ status, isFinal }: Operation): boolean {
+  return status === "pending" && !!isFinal;
 }
 
 function payeesStory(operation: Operation, usual: Story): Partial<Story> {

@@ -23,9 +23,9 @@ export function when(timeMs: number): string {
 }
 
 /** What a payee has written into a request. */
-export function particulars({ id, memo }: Terms): Question["facts"] {
+export function particulars({ id, memo }: Terms, author = "The payee"): Question["facts"] {
   const facts = [
-    { name: "The payee wrote", value: memo, isQuoted: true },
+    { name: `${author} wrote`, value: memo, isQuoted: true },
     { name: "Order", value: id, isQuoted: true },
   ];
   return facts.filter(({ value }) => value !== "");

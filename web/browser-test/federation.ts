@@ -64,6 +64,16 @@ export class LocalFederation {
     return (await promisify(execFile)(PROGRAM, all, { cwd: this.folder })).stdout;
   }
 
+  /** Three of the four operators carry an amendment with these options of `propose`. */
+  async amend(...options: string[]): Promise<void> {
+    const as = async (guardian: number, ...command: string[]) => {
+      const keys = join(this.folder, this.#name, "keys", `guardian-${guardian}`);
+      return (await promisify(execFile)(PROGRAM, ["amend", "--keys", keys, ...command])).stdout;
+    };
+    const id = /[0-9a-f]{8,}/.exec(await as(0, "propose", ...options))![0];
+    for (const guardian of [1, 2]) await as(guardian, "approve", id);
+  }
+
   /** Makes a member's command-line wallet from 12 words. */
   async restore(member: string, words: string): Promise<void> {
     const running = promisify(execFile)(

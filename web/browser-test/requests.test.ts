@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { MemoryStore, verifyProof, Wallet } from "../core/index.ts";
-import { LocalFederation, PATIENCE_MS } from "./federation.ts";
+import { LocalFederation, PATIENCE_MS, until } from "./federation.ts";
 import { launch, Phone, photograph } from "./phone.ts";
 
 const MEMO = "<b>Beans</b> & 2 × café https://a.example";
@@ -113,6 +113,19 @@ test("payment requests", async (suite) => {
     await pay("A-2", /was cancelled.*The money came back/);
     await ada.holds("60.11 EUR");
     assert.equal((await shop.overview()).balance.spendable, 1999n);
+  });
+
+  await suite.test("a mint that winds down says so, and takes no deposit", async () => {
+    await mint.amend("--wind-down", "We close <b>in May</b>.", "--successor", mint.invite);
+    await until(async () => (await fetch(`${mint.node("gateway-0").url}/amendments/1`)).ok);
+    await ada.page.reload();
+    await ada.sees("We close <b>in May</b>.");
+    await photograph(ada.page, "closing");
+    await ada.go("Deposit");
+    await ada.type("Amount", "1");
+    await ada.press("Deposit");
+    await ada.sees(/^This mint is closing, and takes no more deposits/);
+    await photograph(ada.page, "closing-deposit");
   });
 
   assert.deepEqual(Phone.errors, []);

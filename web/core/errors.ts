@@ -17,6 +17,7 @@ export const Code = {
   payoutsBacklogged: 303,
   paused: 304,
   insufficientFunds: 602,
+  windingDown: 608,
   noFunds: 625,
   noWallet: 701,
   otherMintsWallet: 702,

@@ -7,6 +7,7 @@ export { BrowserCrew, serveJobs } from "./browser-crew.ts";
 export type { Crew } from "./crew.ts";
 export { Code, DELAYS, Problem } from "./errors.ts";
 export type { Connection } from "./net/http.ts";
+export type { WindDown } from "./protocol/amendments.ts";
 export type { Federation } from "./protocol/federation.ts";
 export { worth } from "./protocol/notes.ts";
 export { Joiner, split } from "./protocol/parts.ts";

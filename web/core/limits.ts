@@ -14,6 +14,8 @@ export const URL_BYTES_MAX = 256;
 export const TIME_S_MAX = 253_402_300_799n;
 export const DELIVERED_NOTES_MAX = 128;
 export const DECIMALS_MAX = 9;
+export const CHANGES_MAX = 16;
+export const LINE_BYTES_MAX = 4096;
 
 // Shared by all wallets, so that any of them can restore what another wrote.
 export const AMOUNT_MAX = 2n ** 45n;

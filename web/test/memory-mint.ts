@@ -35,6 +35,7 @@ export class MemoryMint {
   /** By their tags. */
   readonly memos = new Map<Hex, Hex>();
   readonly notices: RestoreNotice[] = [];
+  readonly links: Uint8Array[] = [];
   /** What the reserve takes from a sender, on top of each transfer. */
   transferFee = 0n;
   /** Whether it issues no more notes. */
@@ -73,6 +74,7 @@ export class MemoryMint {
     }
     const bytes = body as Uint8Array;
     if (path === "federation") return json(this.federation.file);
+    if (path === "amendments") return this.links[Number(account) - 1] ?? new Uint8Array();
     if (path === "submit") return Answer.write(this.#submit(decode(Request, bytes)));
     if (path === "collect") return Issued.write(this.#issue(decode(Summary, bytes)));
     if (path === "attest-deposit") return this.#attest(decode(bytes32, bytes));
@@ -274,6 +276,6 @@ export function json(value: unknown): Uint8Array {
 
 const EXAMPLE = exampleMint();
 const RESERVE_SECRET = repeated("05");
-const GUARDIAN_SECRETS = EXAMPLE.charter.guardians.map(({ identity }) =>
+export const GUARDIAN_SECRETS = EXAMPLE.charter.guardians.map(({ identity }) =>
   ["01", "02", "03", "04"].map(repeated).find((it) => publicKey(it) === identity)!,
 );

@@ -54,7 +54,11 @@ for (const [name, old] of Object.entries(RELEASED)) {
     const asked: string[] = [];
     phone.network = (call) => (asked.push(call.url), SOUND(call));
     await world.run((await phone.start()).wallet.resume());
-    assert.deepEqual(asked, ["first/notices"], "it names a note at each opening");
+    assert.deepEqual(
+      asked,
+      ["first/notices", "first/amendments/1"],
+      "it names a note at each opening",
+    );
   });
 }
 

@@ -85,7 +85,10 @@ test("a notice is found on any page, and a new wallet skips those before it", as
   assert.equal(await phone.spendable(), 0n);
 
   const [newcomer, pages] = [await world.member(), [] as number[]];
-  newcomer.network = (call) => (pages.push((call.body as Uint8Array)[32]!), SOUND(call));
+  newcomer.network = (call) => {
+    if (call.body) pages.push((call.body as Uint8Array)[32]!);
+    return SOUND(call);
+  };
   await world.run(newcomer.wallet.checkOvertaken());
   assert.deepEqual(pages, [0, 4]);
 });

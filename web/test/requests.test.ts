@@ -29,6 +29,14 @@ test("a payee that waits is paid offline, and no copy of it is", async (t) => {
   await assert.rejects(stall.wallet.accept(token!, request), { code: 718 });
 });
 
+test("a token for an earlier request does not pass for the one that is shown", async (t) => {
+  const world = new Simulation(t);
+  const [ada, stall] = [await world.member(1000n), await world.member()];
+  const { token } = await world.run(ada.wallet.pay(stall.wallet.request({ amount: 7n })));
+  const payment = await stall.wallet.accept(token!, stall.wallet.request({ amount: 700n }));
+  assert.equal(wordingOf(payment).badge, "693 missing");
+});
+
 test("money for a forgotten request is the payee's, from the words alone", async (t) => {
   const world = new Simulation(t);
   const [ada, stall] = [await world.member(1000n), await world.member()];

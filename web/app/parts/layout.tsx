@@ -18,6 +18,15 @@ export function Screen({ title, children }: { title: string; children: Component
   );
 }
 
+/** An amount in large type, which shrinks to stay on one line. */
+export function Headline({ label, text }: { label: string; text: string }) {
+  return (
+    <output aria-label={label} style={{ fontSize: `${Math.min(2.8, 30 / text.length)}rem` }}>
+      {text}
+    </output>
+  );
+}
+
 export function Offline() {
   return useIsOnline() ? null : <span class="badge offline">Offline</span>;
 }

@@ -6,7 +6,7 @@ import { missing, type Wish } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useTask } from "../hooks.ts";
 import { AmountField } from "../parts/fields.tsx";
-import { Copy, Form, Screen } from "../parts/layout.tsx";
+import { Copy, Form, Headline, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
 import { amountOf, figure } from "../wording.ts";
 import { TakeToken } from "./receive.tsx";
@@ -47,7 +47,7 @@ export function Ask({ wallet, operations, restOf }: Props & { restOf: number }):
   return (
     <Screen title="Ask for a payment">
       <section class="outcome">
-        <output aria-label="Amount">{figure(request.amount)}</output>
+        <Headline label="Amount" text={figure(request.amount)} />
         {request.memo && <bdi class="memo">{request.memo}</bdi>}
         <Qr text={link} isWhole />
         <p>Let the payer scan this, and then scan the payment that they show you.</p>

@@ -15,7 +15,7 @@ import {
 } from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useLoaded, useTask } from "../hooks.ts";
-import { Copy, Form, Icon, Screen } from "../parts/layout.tsx";
+import { Copy, Form, Headline, Icon, Screen } from "../parts/layout.tsx";
 import { Qr } from "../parts/qr.tsx";
 import { Facts, ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
 import { unspentWording, wordingOf } from "../outcomes.ts";
@@ -34,7 +34,7 @@ function Details({ wallet, operation }: Props & { operation: Operation }) {
   const { title, badge, tone, explanation, warning, change, sum } = wordingOf(operation);
   const { status, amount, fee, timeMs, receipts, token, proof, isUndelivered } = operation;
   const terms = operation.asked ?? operation.request?.terms;
-  const facts = terms ? particulars(terms) : [];
+  const facts = terms ? particulars(terms, operation.asked && "You") : [];
   const [takingBack, checking] = [useReview(), useTask()];
   const [hasAskedBack, setHasAskedBack] = useState(false);
   const takeBack = async (): Promise<Proposal> => ({
@@ -65,7 +65,7 @@ function Details({ wallet, operation }: Props & { operation: Operation }) {
             <Icon name={tone} />
           </span>
         )}
-        <output aria-label="Amount">{token ? figure(amount) : sum}</output>
+        <Headline label="Amount" text={token ? figure(amount) : sum} />
         <span role="status" class={`badge ${tone}`}>
           {badge ?? "Done"}
         </span>

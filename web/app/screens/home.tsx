@@ -1,8 +1,15 @@
 import { useState } from "preact/hooks";
-import { cashedOut, Code, Problem, worth, type Operation } from "../../core/index.ts";
+import {
+  cashedOut,
+  Code,
+  Problem,
+  worth,
+  type Operation,
+  type WindDown,
+} from "../../core/index.ts";
 import type { Props } from "../app.tsx";
 import { useIsOnline, useLoaded } from "../hooks.ts";
-import { Icon, Offline } from "../parts/layout.tsx";
+import { Copy, Headline, Icon, Offline } from "../parts/layout.tsx";
 import { isWorthShowing, wordingOf } from "../outcomes.ts";
 import { isFinalOffline } from "../requests.ts";
 import { figure, when } from "../wording.ts";
@@ -33,9 +40,10 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
           </a>
         </header>
         <small>Balance, as this device knows it</small>
-        <output aria-label="Balance">
-          {isRestoring && balance.spendable === 0n ? "…" : figure(balance.spendable)}
-        </output>
+        <Headline
+          label="Balance"
+          text={isRestoring && balance.spendable === 0n ? "…" : figure(balance.spendable)}
+        />
         {isRestoring && <p>Looking for your money…</p>}
         {!isRestoring && isSeekingDeposits && <p>Asking the reserve about your deposits…</p>}
         {balance.pending > 0n && <p>{figure(balance.pending)} more is waiting for an answer</p>}
@@ -65,6 +73,7 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
           The mint is not answering. Nothing is lost, and the wallet keeps trying.
         </p>
       )}
+      {props.windDown && <Closing windDown={props.windDown} />}
       <News operations={operations} />
       {offer && <Offer wallet={wallet} restore={offer} />}
       {isEmpty && (
@@ -93,6 +102,20 @@ export function Home(props: Props & { trouble: unknown; hasJustJoined: boolean }
         <button onClick={() => setCount(known.size + PAGE_OPERATIONS)}>Show older</button>
       )}
     </main>
+  );
+}
+
+export function Closing({ windDown: { notice, successor } }: { windDown: WindDown }) {
+  return (
+    <section class="card urgent">
+      <h3>This mint is closing</h3>
+      <p>It takes no more deposits. Spend or redeem your money while it runs. Its operators say:</p>
+      <p class="memo">{notice}</p>
+      {successor && (
+        <small>They name another mint. Join it in a wallet of its own, with this code.</small>
+      )}
+      {successor && <Copy label="The other mint's invite code" text={successor} />}
+    </section>
   );
 }
 

@@ -39,7 +39,8 @@ export function Pay({ wallet, request }: Props & { request: string }): VNode {
       question: {
         title: `Pay ${figure(terms.amount)}?`,
         facts: [...shop, ...particulars(terms), ...costs(quote)],
-        caution: isLocked || isOnline ? "You cannot take it back." : OFFLINE,
+        caution:
+          isLocked || isOnline ? "You cannot take it back." : terms.deliverTo ? LATER : OFFLINE,
         yes: "Pay it",
       },
       async carryOut(signal) {
@@ -68,4 +69,5 @@ export function Pay({ wallet, request }: Props & { request: string }): VNode {
   );
 }
 
+const LATER = "You are offline. The wallet sends it once it can, or a till can scan it.";
 const OFFLINE = "You are offline, so the payee must scan your payment.";

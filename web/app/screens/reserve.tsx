@@ -10,11 +10,12 @@ import { AmountField, CodeField } from "../parts/fields.tsx";
 import { Copy, Form, Screen } from "../parts/layout.tsx";
 import { ReviewedForm, useReview, type Proposal } from "../parts/review.tsx";
 import { costs, figure, gains, amountOf } from "../wording.ts";
+import { Closing } from "./home.tsx";
 
 const PLAY_MONEY = 10_000n;
 const RESERVE_PAUSE_MS = 2000;
 
-export function Deposit({ wallet, operations }: Props) {
+export function Deposit({ wallet, operations, windDown }: Props) {
   const [typed, setTyped] = useState("");
   const review = useReview();
   const deposit = async (): Promise<Proposal> => {
@@ -34,6 +35,7 @@ export function Deposit({ wallet, operations }: Props) {
   };
   return (
     <Screen title="Deposit">
+      {windDown && <Closing windDown={windDown} />}
       <Account {...{ wallet, operations }} />
       {!review.question && <PlayMoney {...{ wallet, operations }} />}
       <ReviewedForm review={review} action="Deposit" propose={deposit}>

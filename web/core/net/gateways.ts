@@ -4,10 +4,12 @@ import { ALONE, atOnce, type Crew } from "../crew.ts";
 import { believe, Code, Problem } from "../errors.ts";
 import {
   FEDERATION_BYTES_MAX,
+  IMPATIENCE,
   PAGE_NOTICES,
   READ_ITEMS_MAX,
   READS_AT_ONCE_MAX,
 } from "../limits.ts";
+import { Link, verifyLink, type Amendment } from "../protocol/amendments.ts";
 import { bytes32, decode, list, random32, struct, u32, type Hex } from "../protocol/borsh.ts";
 import { pinnedBy, type Federation } from "../protocol/federation.ts";
 import type { Listing, Question, ReadKind } from "../protocol/readings.ts";
@@ -97,6 +99,22 @@ export class Gateways {
         const attested = decode(AttestedDeposit, bytes);
         verifyDeposit(this.mint, attested, deposit);
         return attested;
+      },
+    });
+  }
+
+  /** A gateway can withhold the next amendment, but not forge one. */
+  amendmentAfter(chain: Amendment[]): Promise<Amendment | undefined> {
+    const patienceMs = this.connection.patienceMs / IMPATIENCE;
+    // Even a gateway that is cut off from the mint can say "none", so that earns it no place at the front.
+    return ask({ ...this.connection, patienceMs }, [...this.urls], {
+      path: `/amendments/${chain.length + 1}`,
+      mayBeAbsent: true,
+      verify: (bytes) => {
+        if (bytes.length === 0) return undefined;
+        const link = decode(Link, bytes);
+        verifyLink(this.mint, chain, link);
+        return link.amendment;
       },
     });
   }

@@ -23,6 +23,8 @@ export interface Call<T> {
   delays?: DelayCode[];
   path: string;
   body?: Uint8Array | string;
+  /** Status 404 is an answer of no bytes. */
+  mayBeAbsent?: boolean;
   /** What is asked just before, at the same URL. */
   before?: { path: string; body: Uint8Array };
   /** Throws unless the answer is true, and answers this very call. */
@@ -131,7 +133,7 @@ class Rejected {
 async function fetchOnce(
   connection: Connection,
   url: string,
-  { path, body }: Pick<Call<unknown>, "path" | "body">,
+  { path, body, mayBeAbsent }: Pick<Call<unknown>, "path" | "body" | "mayBeAbsent">,
   isRetry: boolean,
   signal: AbortSignal,
 ): Promise<Uint8Array> {
@@ -150,6 +152,7 @@ async function fetchOnce(
   });
   const answer = await readBounded(response);
   if (response.ok) return answer;
+  if (mayBeAbsent && response.status === 404) return new Uint8Array();
   const field = (name: string) => new RegExp(`"${name}":\\s*(\\d+)`).exec(utf8(answer))?.[1];
   const hint = field("retry_after_ms");
   // The hint may be a lie, so it is capped.

@@ -30,7 +30,7 @@ export const Transfer = struct({
 export type Transfer = Value<typeof Transfer>;
 
 /** In the order of their codes, which start at 601. */
-const REFUSALS = {
+export const REFUSALS = {
   no_amount: "The amount is zero.",
   insufficient_funds: "Your account at the reserve does not hold that much.",
   no_claim_key: "A transfer to a mint must name a claim key.",
@@ -38,6 +38,8 @@ const REFUSALS = {
   faucet_limit:
     "This reserve gives no play money, or not that much. Ask its keeper to credit your account.",
   expired: "The transfer reached the reserve too late. No money has moved.",
+  supply_limit: "The reserve cannot hold that much.",
+  winding_down: "This mint is closing, and takes no more deposits. No money has moved.",
 };
 const REFUSAL_NAMES = Object.keys(REFUSALS) as (keyof typeof REFUSALS)[];
 const PAGE_TRANSFERS_MAX = 256;

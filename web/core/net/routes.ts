@@ -4,13 +4,16 @@ import { Code, Problem } from "../errors.ts";
 import { PATIENCE_MS } from "../limits.ts";
 import type { Connection } from "./http.ts";
 
-/** Throws unless the address has TLS, or stays off the public internet. */
-export function checkUrl(url: string, party: "gateway" | "shop" = "gateway"): void {
+/** Whether the address has TLS, or stays off the public internet. */
+export function isFit(url: string): boolean {
   const { protocol, hostname = "" } = parse(url) ?? {};
-  if (protocol === "https:") return;
-  if (protocol === "http:" && (LOOPBACK.test(hostname) || PRIVATE.some((it) => it.test(hostname))))
-    return;
-  const flaw = protocol === "http:" ? "is not encrypted" : "is no web address";
+  const isPrivate = LOOPBACK.test(hostname) || PRIVATE.some((it) => it.test(hostname));
+  return protocol === "https:" || (protocol === "http:" && isPrivate);
+}
+
+export function checkUrl(url: string, party: "gateway" | "shop" = "gateway"): void {
+  if (isFit(url)) return;
+  const flaw = parse(url)?.protocol === "http:" ? "is not encrypted" : "is no web address";
   const message = {
     gateway: `The invite's gateway ${url.slice(0, 100)} ${flaw}. Ask the mint for an invite with an https:// address.`,
     shop: `The shop's address ${url.slice(0, 100)} ${flaw}. It needs an https:// address.`,

@@ -1,10 +1,10 @@
 // The member's accounts. See "Accounts at the reserve" in `docs/wallet.md`.
 
 import { Code, Problem } from "../errors.ts";
-import type { Refusal, Transfer } from "../net/reserve.ts";
+import { REFUSALS, type Refusal, type Transfer } from "../net/reserve.ts";
 import { random32, type Hex } from "../protocol/borsh.ts";
 import { publicKey } from "../protocol/signing.ts";
-import type { Context } from "./context.ts";
+import { amendedFor, type Context } from "./context.ts";
 import type { Operation } from "./operation.ts";
 import type { Outline } from "./outputs.ts";
 import { nextNumber, operationsBetween } from "./past.ts";
@@ -53,10 +53,11 @@ export async function makeTransfer(context: Context, transfer: Transfer): Promis
 
 /** Asks the reserve. There is none if the accounts hold too little. */
 export async function fundingFor(
-  { secrets, reserve }: Context,
+  { secrets, reserve, mint }: Context,
   purse: Purse,
   amount: bigint,
 ): Promise<Funding | undefined> {
+  if (amendedFor(mint, purse).windDown) throw new Problem(Code.windingDown, REFUSALS.winding_down);
   const accounts = accountsOf(secrets, purse);
   const waiting = purse.operations.filter(({ step }) => step === "transferring");
   const holdings = async (some: Hex[]): Promise<Holding[]> => {

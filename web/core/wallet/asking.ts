@@ -59,7 +59,7 @@ export class Till {
     return RequestText.format(signRequest(terms, secrets.payee(salt)));
   }
 
-  /** A token that is not locked does not say what it is for, so it answers the request that is `shown`. */
+  /** A token is held against the request that is `shown`, even if it is locked to an earlier and cheaper one. */
   async accept(token: string, shown?: string): Promise<Operation> {
     const { mint, secrets } = this.context;
     const { notes, salt } = openToken(mint, secrets, token);
@@ -68,13 +68,18 @@ export class Till {
       const message = "That request is paid by a delivery, so give its token to `takeDelivery`.";
       throw new Problem(Code.badRequest, message);
     }
-    const asked = salt ? this.#waiting.get(salt) : meant;
+    const awaited = salt && this.#waiting.get(salt);
     if (salt) this.#waiting.delete(salt);
-    const take = (purse: Purse) => beginReceiving(purse, { notes, salt, asked }, mint.noteFee);
+    const take = (purse: Purse) =>
+      beginReceiving(
+        purse,
+        { notes, salt, asked: meant ?? (awaited || undefined), isFinal: !!awaited },
+        mint.noteFee,
+      );
     return this.runner.update(take).catch(async (error) => {
       // A till may act on what became of the token the first time, so that must be on disk.
       if (error instanceof Repeated) await this.runner.sync();
-      else if (salt && asked) this.#waiting.set(salt, asked);
+      else if (awaited) this.#waiting.set(salt, awaited);
       throw error;
     });
   }

@@ -1,5 +1,6 @@
 import type { Federation } from "../protocol/federation.ts";
 import { InviteText, PayeeText } from "../protocol/text.ts";
+import { amendedFor } from "./context.ts";
 import type { Purse } from "./purse.ts";
 
 /** All that a restore needs. It covers no token that was received and is not yet reissued. */
@@ -14,9 +15,10 @@ export interface Backup {
 }
 
 export function backupOf(mint: Federation, purse: Purse): Backup {
-  const { words, gateways, operations, formerWords } = purse;
+  const { words, operations, formerWords } = purse;
+  const { gateways, guardians: all } = amendedFor(mint, purse);
   // One of f+1 guardians is honest and up. A browser cannot use them, but the command line can.
-  const guardians = mint.charter.guardians.slice(0, mint.f + 1).map(({ url }) => url);
+  const guardians = all.slice(0, mint.f + 1);
   const payees = operations.flatMap(({ payee, status, lacksMemo }) =>
     payee && lacksMemo && (status === "unclaimed" || status === "pending")
       ? [PayeeText.format(payee)]

@@ -2,7 +2,8 @@ import { ALONE, type Crew } from "../crew.ts";
 import { Gateways } from "../net/gateways.ts";
 import type { Connection } from "../net/http.ts";
 import { Reserve } from "../net/reserve.ts";
-import { connectionTo } from "../net/routes.ts";
+import { checkProxy, connectionTo, isFit } from "../net/routes.ts";
+import { amended, type Amended } from "../protocol/amendments.ts";
 import { Federation } from "../protocol/federation.ts";
 import type { Purse } from "./purse.ts";
 import { Secrets } from "./secrets.ts";
@@ -24,16 +25,43 @@ export interface Context {
   crew: Crew;
 }
 
-export function contextOf(store: Store | RecordStore, purse: Purse, options: Options): Context {
+export function contextOf(stored: Store | RecordStore, purse: Purse, options: Options): Context {
   const { crew = ALONE } = options;
   const mint = new Federation(purse.file);
-  const connection = connectionTo([...purse.gateways, mint.charter.reserve.url], options);
+  const connection = connectionTo([], options);
+  const store = new Vault(stored, purse.id);
+  const secrets = new Secrets(purse.words, mint.id);
+  return { store, crew, mint, secrets, ...routes(connection, mint, purse, crew) };
+}
+
+/** Turns to the addresses that the purse's amendments name, if they are others. */
+export function reroute(context: Context, purse: Purse): void {
+  const { gateways, reserve, mint, crew } = context;
+  const now = routes(gateways.connection, mint, purse, crew);
+  // The order of the gateways in use says which answered last.
+  if (!areSame(now.gateways.urls, gateways.urls)) context.gateways = now.gateways;
+  if (now.reserve.reserve.url !== reserve.reserve.url) context.reserve = now.reserve;
+}
+
+/** The mint as its amendments have left it. A browser needs a gateway, so it never drops all of its own. */
+export function amendedFor(
+  mint: Federation,
+  { gateways: invited, amendments = [] }: Purse,
+): Amended {
+  const now = amended(mint, invited, amendments);
+  const gateways = now.gateways.filter((url) => invited.includes(url) || isFit(url));
+  return { ...now, gateways: gateways.length > 0 ? gateways : [...invited] };
+}
+
+export function areSame(some: string[], others: string[]): boolean {
+  return some.toSorted().join() === others.toSorted().join();
+}
+
+function routes(connection: Connection, mint: Federation, purse: Purse, crew: Crew) {
+  const { gateways, reserve: url } = amendedFor(mint, purse);
+  for (const it of [...gateways, url]) checkProxy(connection, it);
   return {
-    store: new Vault(store, purse.id),
-    crew,
-    mint,
-    secrets: new Secrets(purse.words, mint.id),
-    gateways: new Gateways(connection, mint, purse.gateways, crew),
-    reserve: new Reserve(connection, mint.charter.reserve),
+    gateways: new Gateways(connection, mint, gateways, crew),
+    reserve: new Reserve(connection, { ...mint.charter.reserve, url }),
   };
 }

@@ -95,8 +95,13 @@ interface Answering {
 }
 
 interface Receiving {
-  /** A locked token that answers what was `asked` is final at once, since no copy can take it. */
-  subject: { tokenId?: Hex; asked?: Terms };
+  subject: {
+    tokenId?: Hex;
+    /** The request that it is held against. */
+    asked?: Terms;
+    /** It is locked to a request that the wallet was waiting for, so it is final even before its reissue. */
+    isFinal?: boolean;
+  };
   /** It is `unknown` if the token proved spent, and a copy of this wallet may have received it. */
   state: AtMint<"reissuing"> | Ended<"done"> | Stopped<"unknown" | "failed">;
 }

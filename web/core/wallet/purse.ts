@@ -1,6 +1,7 @@
 // All that a wallet keeps. It changes in transactions, and `past.ts` says how it is stored.
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import type { Amendment } from "../protocol/amendments.ts";
 import { random32, type Hex } from "../protocol/borsh.ts";
 import type { FederationFile } from "../protocol/federation.ts";
 import { worth, type Note } from "../protocol/notes.ts";
@@ -19,7 +20,10 @@ export interface Purse extends Counters {
   /** Those of the empty wallets that this one has replaced. They may own an account at the reserve. */
   formerWords: string[];
   file: FederationFile;
+  /** Those of the invite, before any amendment. */
   gateways: string[];
+  /** The chain that it has verified, oldest first. */
+  amendments?: Amendment[];
   /** A request for new notes has been refused for good, as any other would be. */
   isKeysetClosed: boolean;
   /** Of this device's address for locked notes. */

@@ -10,14 +10,14 @@ import { NAME, operationsNamed } from "./past.ts";
 import { admit, at, begin, type Held, type Purse } from "./purse.ts";
 import { refuseRepeat } from "./repeats.ts";
 
-/** A locked token has the salt of the address that it is for. With `asked`, that is the request's. */
+/** A locked token has the salt of the address that it is for. It `isFinal` if the wallet waits for that. */
 export function beginReceiving(
   purse: Purse,
-  { notes, salt, asked }: { notes: Held[]; salt?: Hex; asked?: Terms },
+  { notes, salt, asked, isFinal }: { notes: Held[]; salt?: Hex; asked?: Terms; isFinal?: boolean },
   noteFee: bigint,
 ): Operation {
   refuseRepeat(purse, notes);
-  if (salt && !asked && salt !== purse.salt) {
+  if (salt && !isFinal && salt !== purse.salt) {
     const message =
       "This token is for another address of your 12 words, or for a request that this wallet no longer waits for. It is no new payment.";
     throw new Problem(Code.lockedToEarlierAddress, message);
@@ -28,7 +28,7 @@ export function beginReceiving(
     closePayment(own, "returned");
   else admitToken(purse, notes, noteFee);
   const kind = salt ? "receiveLocked" : "receive";
-  return begin(purse, { kind, ...reissuing(notes), asked });
+  return begin(purse, { kind, ...reissuing(notes), asked, isFinal });
 }
 
 export function beginRecovering(purse: Purse, notes: Held[], noteFee: bigint): Operation {

@@ -1,6 +1,7 @@
 import { Code, Problem } from "../errors.ts";
-import { NOTICES_INTERVAL_MS, RECENT_OPERATIONS } from "../limits.ts";
+import { RECENT_OPERATIONS } from "../limits.ts";
 import type { Terms as ReserveTerms } from "../net/reserve.ts";
+import type { WindDown } from "../protocol/amendments.ts";
 import { random32 } from "../protocol/borsh.ts";
 import type { Federation } from "../protocol/federation.ts";
 import type { Terms } from "../protocol/payments.ts";
@@ -12,23 +13,24 @@ import { Till, type Delivery, type Wish } from "./asking.ts";
 import { backupOf, type Backup } from "./backup.ts";
 import { ascending, reach } from "./change.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
-import { contextOf, type Context, type Options } from "./context.ts";
+import { amendedFor, areSame, contextOf, type Context, type Options } from "./context.ts";
 import { beginPayment } from "./drafts.ts";
 import { isEmpty, join, type JoinOptions } from "./joining.ts";
 import type { PaymentKind } from "./needs.ts";
 import { started, type Operation, type Started } from "./operation.ts";
-import { catchUp, catchUpBriefly } from "./overtaken.ts";
+import { catchUpBriefly } from "./overtaken.ts";
 import { nextNumber, operationAt, operationsBetween } from "./past.ts";
-import { pay, tidy, type Payment } from "./paying.ts";
+import { pay, type Payment } from "./paying.ts";
 import { at, balanceOf, begin, type Balance, type Purse } from "./purse.ts";
 import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } from "./quotes.ts";
 import type { Quote } from "./quotes.ts";
 import { beginRecovering, beginReturning } from "./receiving.ts";
 import { beginRestore, takeUpOffer } from "./restore.ts";
-import { allOf, awaited, Runner } from "./runner.ts";
-import { beginAnswer, beginLock, beginSend, carry, kindFor } from "./sending.ts";
+import { Runner } from "./runner.ts";
+import { beginAnswer, beginLock, beginSend, kindFor } from "./sending.ts";
 import type { RecordStore, Store } from "./store.ts";
 import { openToken, parsePayee } from "./tokens.ts";
+import { Upkeep } from "./upkeep.ts";
 import { Vault } from "./vault.ts";
 
 export interface Overview {
@@ -48,6 +50,8 @@ export interface Overview {
   isRestoring: boolean;
   /** A restore has found the notes, and waits for the reserve to look for deposits. */
   isSeekingDeposits: boolean;
+  /** The mint is closing, and takes no more deposits. */
+  windDown: WindDown | undefined;
 }
 
 /**
@@ -65,16 +69,16 @@ export class Wallet {
   readonly #context: Context;
   readonly #runner: Runner;
   readonly #till: Till;
+  readonly #upkeep: Upkeep;
   /** For the backup alone, which is needed most when the store fails. */
   #lastRead: Purse;
-  #caughtUpMs = -Infinity;
-  #isMintSilent = false;
 
   private constructor(store: Store | RecordStore, purse: Purse, options: Options) {
     this.#context = contextOf(store, purse, options);
     this.mint = this.#context.mint;
     this.#runner = new Runner(this.#context);
     this.#till = new Till(this.#context, this.#runner);
+    this.#upkeep = new Upkeep(this.#context, this.#runner);
     this.#lastRead = purse;
   }
 
@@ -112,9 +116,10 @@ export class Wallet {
       address: PayeeText.format(this.#context.secrets.address(purse.salt)),
       isBackedUp,
       isEmpty: isEmpty(purse),
-      isMintSilent: this.#isMintSilent,
+      isMintSilent: this.#upkeep.isMintSilent,
       isRestoring: operations.some(({ search }) => search),
       isSeekingDeposits: operations.some(({ claimed }) => claimed),
+      windDown: amendedFor(this.mint, purse).windDown,
     };
   }
 
@@ -146,8 +151,8 @@ export class Wallet {
   /** Whether `join` with this invite would change nothing. */
   async uses(invite: string): Promise<boolean> {
     const [{ fingerprint, gateways }, purse] = [InviteText.parse(invite), await this.#read()];
-    const named = (urls: string[]) => urls.toSorted().join();
-    return fingerprint === this.mint.fingerprint && named(gateways) === named(purse.gateways);
+    const known = [purse.gateways, amendedFor(this.mint, purse).gateways];
+    return fingerprint === this.mint.fingerprint && known.some((urls) => areSame(urls, gateways));
   }
 
   /** The member's standing account at the reserve, which others can pay into. */
@@ -216,7 +221,7 @@ export class Wallet {
   /** Turns money at the reserve into notes. */
   async deposit(amount: bigint, signal?: AbortSignal): Promise<Started> {
     checkAmount("deposit", amount, this.mint);
-    await this.#catchUp();
+    await this.#upkeep.catchUp();
     return this.#run(await prepareDeposit(this.#context, amount, signal), signal);
   }
 
@@ -234,7 +239,7 @@ export class Wallet {
   async lock(amount: bigint, address: string, signal?: AbortSignal): Promise<Started> {
     checkAmount("lock", amount, this.mint);
     const order = { amount, payee: parsePayee(this.mint, address), isOnline: true, signal };
-    await this.#catchUp();
+    await this.#upkeep.catchUp();
     return this.finish(await beginLock(this.#context, this.#runner, order));
   }
 
@@ -274,7 +279,7 @@ export class Wallet {
     const payout = { account: to === undefined ? null : AccountText.parse(to), amount };
     if (payout.account === this.mint.id)
       throw new Problem(Code.badPayout, "That is the mint's own account.");
-    await this.#catchUp();
+    await this.#upkeep.catchUp();
     const begin: Payment["begin"] = (purse, chosen) => {
       // With the largest note last, only the last part has change.
       const notes = ascending(chosen);
@@ -288,8 +293,8 @@ export class Wallet {
    * Verifies a token and keeps it, with no network. **It is not final** until `finish` has reissued it.
    * If its kind is `receive`, the payer can still spend it. If it is `receiveLocked`, only this wallet can,
    * but an exact copy of this wallet may have taken it as a payment already.
-   * Only one that is locked to a request for which this object waits is final at once. It has `asked`, as has
-   * an unlocked one for which the `request` is given, and `missing` tells what it leaves unpaid.
+   * Only one that is locked to a request for which this object waits `isFinal` at once.
+   * Give the `request` that the payer was shown, and `missing` tells what the token leaves unpaid.
    * A token that it has taken before throws `Repeated`, which has the first operation.
    */
   async accept(token: string, request?: string): Promise<Started> {
@@ -304,20 +309,20 @@ export class Wallet {
   /** Reissues a token that `accept` refuses with error 718. Another device may have counted on it. */
   async recover(token: string): Promise<Started> {
     const { notes } = openToken(this.mint, this.#context.secrets, token);
-    await this.#catchUp();
+    await this.#upkeep.catchUp();
     return this.#run((purse) => beginRecovering(purse, notes, this.mint.noteFee));
   }
 
   /** Ends as `takenBack`, or as `done` if the token was spent first. Its `progress` is then `failed`. */
   async takeBack(payment: Operation, signal?: AbortSignal): Promise<Started> {
-    await this.#catchUp();
+    await this.#upkeep.catchUp();
     const ended = await this.#run((purse) => beginReturning(lookUp(purse, payment)), signal);
     return ended.status === "done" ? { ...ended, progress: "failed" } : ended;
   }
 
   /** Asks whether a payment's token is spent. That shows the mint that its notes belong together. */
   async checkClaimed(payment: Operation): Promise<Operation> {
-    await this.#catchUp();
+    await this.#upkeep.catchUp();
     return checkPayment(this.#context, await this.#look((it) => lookUp(it, payment)));
   }
 
@@ -326,7 +331,7 @@ export class Wallet {
    * also asks about the notes of a token that an overdrawn mint did not reissue.
    */
   async checkOvertaken(): Promise<void> {
-    await this.#catchUp();
+    await this.#upkeep.catchUp();
     const exposed = (await this.#read()).notes.filter(({ isExposed }) => isExposed);
     if (exposed.length > 0) await dropSpent(this.#context, exposed);
   }
@@ -363,47 +368,18 @@ export class Wallet {
   }
 
   /**
-   * Carries on with all that is pending, notices a restore on another device, makes the small notes that
+   * Carries on with all that is pending, follows amendments, notices a restore on another device, makes the small notes that
    * paying offline needs, and merges spare ones. It ends when the slowest has, so call it again without
    * waiting for that.
    */
-  async resume(): Promise<void> {
-    const runner = this.#runner;
-    const needsMintAlone = (operation: Operation) => awaited(operation) === "mint";
-    const listen = () =>
-      this.#catchUp().catch((error: unknown) => {
-        if (!(error instanceof Problem && error.code === Code.noAnswer)) throw error;
-        this.#isMintSilent = true;
-      });
-    const restock = async () => {
-      // The clock may have been set back.
-      const isDue = Math.abs(Date.now() - this.#caughtUpMs) >= NOTICES_INTERVAL_MS;
-      if (isDue || this.#isMintSilent || (await this.#read()).doubt)
-        await runner.once("notices", listen);
-      if (this.#isMintSilent) return;
-      if (await runner.finishAll(needsMintAlone))
-        await runner.once("tidy", () => tidy(this.#context, runner));
-    };
-    const deliver = async () => {
-      await runner.sync();
-      const undelivered = (await this.#read()).operations.filter((it) => it.isUndelivered);
-      await allOf(undelivered.map((payment) => carry(this.#context, runner, payment)));
-    };
-    await allOf([runner.finishAll(), restock(), deliver()]);
-    if (!this.#isMintSilent) await restock();
+  resume(): Promise<void> {
+    return this.#upkeep.resume();
   }
 
   /** Takes an operation as far as it will go. It is still `pending` if no answer came, or none could be stored. */
   async finish(operation: Operation): Promise<Started> {
     const stored = () => this.#look((purse) => lookUp(purse, operation)).catch(() => operation);
     return started(await this.#runner.finish(operation).catch(stored));
-  }
-
-  async #catchUp(): Promise<void> {
-    await this.#runner.sync();
-    await catchUp(this.#context);
-    this.#caughtUpMs = Date.now();
-    this.#isMintSilent = false;
   }
 
   /** The signal is tested inside the write, so what the member has left is either written by then or never. */
