@@ -1,5 +1,8 @@
 // The script of each worker that does the wallet's arithmetic.
 
 import { serveJobs } from "../core/browser-crew.ts";
+import { useCurve } from "../core/protocol/curve.ts";
+import { loadWasmCurve } from "../core/protocol/wasm-curve.ts";
 
-serveJobs();
+// A browser may forbid WebAssembly, and the jobs then run in plain JavaScript.
+serveJobs(loadWasmCurve().then(useCurve, () => {}));

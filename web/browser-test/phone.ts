@@ -3,6 +3,7 @@
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { chromium, type Browser, type Page } from "playwright-core";
+import type { Purse } from "../core/index.ts";
 import { PATIENCE_MS, until } from "./federation.ts";
 
 export function launch(): Promise<Browser> {
@@ -56,6 +57,20 @@ export class Phone {
     await phone.sees("Done");
     await phone.holds(deposit);
     return phone;
+  }
+
+  /** Stores a whole purse where earlier releases did, and opens the wallet again. */
+  async keep(purse: Purse): Promise<void> {
+    await this.page.getByLabel("Invite code").waitFor();
+    const given = { ...purse, seen: [...purse.seen] };
+    await this.page.evaluate(async ({ seen, ...fields }) => {
+      const opening = indexedDB.open("harbormint");
+      await new Promise((resolve) => (opening.onsuccess = resolve));
+      const transaction = opening.result.transaction("wallet", "readwrite");
+      transaction.objectStore("wallet").put({ ...fields, seen: new Set(seen) }, "purse");
+      await new Promise((resolve) => (transaction.oncomplete = resolve));
+    }, given);
+    await this.page.reload();
   }
 
   async newTab(): Promise<Phone> {

@@ -34,8 +34,10 @@ export class BrowserCrew implements Crew {
   }) as Crew["run"];
 }
 
-export function serveJobs(): void {
+/** No job begins before the worker is `ready`. */
+export function serveJobs(ready?: Promise<void>): void {
   onmessage = async ({ data: { job, values } }: MessageEvent<Order>) => {
+    await ready;
     const reply: Reply = await ALONE.run(job, ...(values as never)).then(
       (result) => ({ result }),
       (error) => ({ code: error instanceof Problem ? error.code : 0, message: error.message }),

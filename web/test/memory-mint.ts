@@ -230,7 +230,9 @@ const HASTY_JOBS: typeof JOBS = {
   unblindAll: (outputs) =>
     outputs.map(({ serial, denomination }) =>
       toG1(
-        bls12_381.G1.Point.fromAffine(hashToG1(serial)).multiplyUnsafe(BigInt(1000 + denomination)),
+        bls12_381.G1.Point.fromAffine(hashToG1(serial))
+          .multiplyUnsafe(BigInt(1000 + denomination))
+          .toAffine(),
       ),
     ),
   signAll: (signers) => signers.map(() => "00".repeat(64)),

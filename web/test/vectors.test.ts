@@ -15,6 +15,7 @@ import {
   lengthen,
   Note,
   shorten,
+  toG1,
   unblind,
   verifyNotes,
 } from "../core/protocol/notes.ts";
@@ -70,10 +71,7 @@ test("an output is blinded and unblinded", () => {
   const { secret, factor } = expand(repeated("23"));
   assert.equal(publicKey(secret), vector("output.serial"));
   assert.equal(blind(hashToG1(vector("output.serial")), factor), vector("output.blinded"));
-  assert.equal(
-    unblind(vector("output.blind_signature"), factor).toHex(false),
-    vector("output.signature"),
-  );
+  assert.equal(toG1(unblind(vector("output.blind_signature"), factor)), vector("output.signature"));
 });
 
 test("a request's id and witnesses", () => {

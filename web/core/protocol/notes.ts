@@ -1,6 +1,5 @@
 // Blind BLS signatures: hiding a serial from the mint, and checking the note that comes back.
 
-import { mulAddUnsafe } from "@noble/curves/abstract/curve.js";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { blake3 } from "@noble/hashes/blake3.js";
@@ -8,7 +7,8 @@ import { bytesToHex, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/
 import { Code, Problem } from "../errors.ts";
 import { DENOMINATIONS } from "../limits.ts";
 import { bytes, bytes32, struct, u8, where, type Hex, type Value } from "./borsh.ts";
-import { KeysetId, SUITE, type Federation } from "./federation.ts";
+import { curve, type Point } from "./curve.ts";
+import { KeysetId, type Federation } from "./federation.ts";
 
 export const G1 = bytes(96);
 export const ShortG1 = bytes(48);
@@ -33,29 +33,27 @@ export function expand(seed: Hex): { secret: Hex; factor: bigint } {
 }
 
 /** A serial as a point. It is dear to compute, so it is kept from blinding until verifying. */
-export type Hashed = { x: bigint; y: bigint };
+export type Hashed = Point;
 
 export function hashToG1(serial: Hex): Hashed {
-  return bls12_381.G1.hashToCurve(hexToBytes(serial), { DST: SUITE }).toAffine();
+  return curve.hash(serial);
 }
 
 export function blind(hashed: Hashed, factor: bigint): Hex {
-  return toG1(Point.fromAffine(hashed).multiply(factor));
+  return toG1(curve.multiply(hashed, factor));
 }
 
 /** The result is not money until it has passed `verifySigned`. */
 export function unblind(blindSignature: Hex, factor: bigint): Point {
-  return point(blindSignature).multiply(Fr.inv(factor));
+  return curve.multiply(point(blindSignature), Fr.inv(factor));
 }
 
-/** For a point of our own making. The library's `toHex` would spend 1 ms on checking its subgroup. */
-export function toG1(point: Point): Hex {
-  const { x, y } = point.toAffine();
+export function toG1({ x, y }: Point): Hex {
   return bytesToHex(Fp.toBytes(x)) + bytesToHex(Fp.toBytes(y));
 }
 
-export const shorten = (signature: Hex): Hex => point(signature).toHex(true);
-export const lengthen = (signature: Hex): Hex => point(signature).toHex(false);
+export const shorten = (signature: Hex): Hex => toShortG1(point(signature));
+export const lengthen = (signature: Hex): Hex => toG1(point(signature));
 
 /** Throws unless the mint has signed every one of the notes. */
 export function verifyNotes(mint: Federation, notes: readonly Note[]): void {
@@ -75,55 +73,46 @@ export function verifyNotes(mint: Federation, notes: readonly Note[]): void {
 export function verifySigned(signed: { key: Hex; hashed: Hashed; signature: Point }[]): void {
   if (signed.length === 0) return;
   const weighted = signed.map((it) => ({ ...it, weight: bytesToNumberBE(randomBytes(8)) + 1n }));
-  const sum = (some: typeof weighted, of: (it: (typeof signed)[0]) => Point) =>
-    mulAddUnsafe(
-      Point,
-      some.map(of),
+  const sum = (some: typeof weighted, of: "hashed" | "signature") =>
+    curve.weightedSum(
+      some.map((it) => it[of]),
       some.map(({ weight }) => weight),
     );
-  const pairs = [...new Set(signed.map(({ key }) => key))].map((key): [Hex, Point] => {
-    return [
-      key,
-      sum(
-        weighted.filter((it) => it.key === key),
-        ({ hashed }) => Point.fromAffine(hashed),
-      ),
-    ];
-  });
-  pairs.push([G2_GENERATOR, sum(weighted, ({ signature }) => signature).negate()]);
-  const loops = pairs.map(([key, g1]): Loop => {
-    const { x, y } = g1.toAffine();
-    return [prepared(key), x, y];
-  });
-  if (!Fp12.eql(Fp12.finalExponentiate(bls12_381.millerLoopBatch(loops)), Fp12.ONE)) throw forged();
+  const pairs = [...new Set(signed.map(({ key }) => key))].map((key): [Hex, Point] => [
+    key,
+    sum(
+      weighted.filter((it) => it.key === key),
+      "hashed",
+    ),
+  ]);
+  pairs.push([MINUS_G2_GENERATOR, sum(weighted, "signature")]);
+  if (!orForged(() => curve.isPairingOne(pairs))) throw forged();
 }
 
-const { Fp, Fr, Fp12 } = bls12_381.fields;
-const { Point } = bls12_381.G1;
-type Point = typeof Point.BASE;
-type Loop = Parameters<typeof bls12_381.millerLoopBatch>[0][number];
+const { Fp, Fr } = bls12_381.fields;
+const MINUS_G2_GENERATOR = bls12_381.G2.Point.BASE.negate().toHex();
 
-const G2_GENERATOR = bls12_381.G2.Point.BASE.toHex();
-/** It only ever holds the keys of a pinned federation file. */
-const preparedKeys = new Map<Hex, Loop[0]>();
-
-function prepared(key: Hex): Loop[0] {
-  let lines = preparedKeys.get(key);
-  if (!lines) {
-    const g2 = bls12_381.G2.Point.fromHex(key);
-    if (g2.is0()) throw forged();
-    preparedKeys.set(key, (lines = bls12_381.utils.calcPairingPrecomputes(g2)));
-  }
-  return lines;
-}
-
-/** The library checks the curve and the subgroup. Infinity and a second encoding are left to us. */
+/** The curve checks the subgroup. Infinity and a second encoding are left to us. */
 function point(hex: Hex): Point {
+  const parsed = orForged(() => curve.parse(hex));
+  const again = hex.length === 2 * 48 ? toShortG1(parsed) : toG1(parsed);
+  if (parsed.y === 0n || again !== hex) throw forged();
+  return parsed;
+}
+
+/** The top bit says that it is compressed, and the third that its y is the larger of the two. */
+function toShortG1({ x, y }: Point): Hex {
+  const bytes = Fp.toBytes(x);
+  bytes[0]! |= 2n * y > Fp.ORDER ? 0xa0 : 0x80;
+  return bytesToHex(bytes);
+}
+
+function orForged<T>(work: () => T): T {
   try {
-    const parsed = Point.fromHex(hex);
-    if (!parsed.is0() && parsed.toHex(hex.length === 2 * 48) === hex) return parsed;
-  } catch {}
-  throw forged();
+    return work();
+  } catch {
+    throw forged();
+  }
 }
 
 function forged(): Problem {

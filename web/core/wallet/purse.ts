@@ -85,7 +85,8 @@ export interface Balance {
 
 /** For a message, which a member may read. */
 export function figure({ file }: Pick<Purse, "file">, amount: bigint): string {
-  return formatAmount(amount, file.charter.unit);
+  const { unit } = file.charter;
+  return unit ? formatAmount(amount, unit) : String(amount);
 }
 
 export const newSalt = (): Hex => bytesToHex(randomBytes(16));
