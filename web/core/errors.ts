@@ -39,7 +39,8 @@ export const Code = {
   badRoute: 728,
   expired: 730,
   alreadyPaid: 731,
-  badRequest: 732,
+  badRequest: 733,
+  falseProof: 734,
 } as const;
 
 /** Anything that can go wrong without a bug. The message is fit to show to a member. */

@@ -86,11 +86,11 @@ test("a wish that no request can hold is refused, with its cause", async (t) => 
   const { wallet } = await new Simulation(t).member();
   for (const [wish, code] of [
     [{ amount: 5 }, 711],
-    [{ memo: "a\nb" }, 732],
-    [{ id: "x".repeat(65) }, 732],
-    [{ expires: 900 }, 732],
-    [{ expires: new Date(NaN) }, 732],
-    [{ deliverTo: "shop.example" }, 732],
+    [{ memo: "a\nb" }, 733],
+    [{ id: "x".repeat(65) }, 733],
+    [{ expires: 900 }, 733],
+    [{ expires: new Date(NaN) }, 733],
+    [{ deliverTo: "shop.example" }, 733],
     [{ deliverTo: "http://shop.example/pay" }, 728],
   ] as const)
     assert.throws(() => wallet.request({ amount: 5n, ...wish } as Wish), { code });
@@ -105,8 +105,8 @@ test("a proof shows nothing for another request, or with too few notes", async (
   const four = evidence.value[1]!;
   for (const [forged, code] of [
     [{ request: RequestText.parse(stall.wallet.request({ amount: 6n })), evidence }, 111],
-    [{ request, evidence: { ...evidence, value: [four] } }, 154],
-    [{ request, evidence: { ...evidence, value: [four, four] } }, 154],
+    [{ request, evidence: { ...evidence, value: [four] } }, 734],
+    [{ request, evidence: { ...evidence, value: [four, four] } }, 734],
   ] as const)
     assert.throws(() => verifyProof(world.mint.federation, ProofText.format(forged as never)), {
       code,

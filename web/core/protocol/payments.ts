@@ -94,7 +94,7 @@ export function verifyProof(mint: Federation, text: string): Terms {
     const areDistinct = new Set(notes.map(({ serial }) => serial)).size === notes.length;
     if (areDistinct && worth(notes) >= terms.amount) return terms;
   }
-  throw new Problem(Code.senselessText, "That proof does not show that its request was paid.");
+  throw new Problem(Code.falseProof, "That proof does not show that its request was paid.");
 }
 
 /** Whether it is short enough, and has no character that breaks a line or reorders the text round it. */
