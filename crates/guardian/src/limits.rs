@@ -149,16 +149,12 @@ pub const SHARED_QUEUE_REQUESTS_MAX: usize = 2048;
 
 // Batches.
 
-/// The least time between two verification batches of one source. Each pays for its pairings.
+/// The least time between two of a stranger's verification batches. Each pays for its pairings.
 pub const VERIFY_GAP: Duration = Duration::from_millis(10);
-/// Shared batches are twice as far apart as the last one took, up to this.
-pub const SHARED_GAP_MAX: Duration = Duration::from_millis(40);
 /// Between two waves: enough for a peer to verify a batch and for its report to arrive.
 pub const VOUCHER_PATIENCE: Duration = Duration::from_millis(150);
-/// While any work waits longer than this for a core, a stand-in is twice as patient.
-pub const POOL_WAIT_STAND_IN_MAX: Duration = Duration::from_millis(5);
-/// While signing waits longer than this for a core, a guardian verifies one wave later.
-pub const SIGN_WAIT_DEFERS: Duration = Duration::from_millis(100);
+/// The part of that which is for verifying. A spare whose own verdicts take longer waits longer.
+pub const VERDICT_TIME_ALLOWED: Duration = Duration::from_millis(40);
 /// Admitted entries that wait for a place in the lane.
 pub const LANE_QUEUE_ENTRIES_MAX: usize = 2048;
 /// The least time between two batches in this guardian's lane.

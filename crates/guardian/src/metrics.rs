@@ -177,7 +177,7 @@ impl From<Class> for Stage {
     fn from(class: Class) -> Self {
         match class {
             Class::Admit | Class::Stranger => Self::Admit,
-            Class::Lane => Self::Validate,
+            Class::Lane | Class::Spare => Self::Validate,
             Class::Sign => Self::Sign,
         }
     }

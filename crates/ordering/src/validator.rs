@@ -70,15 +70,16 @@ impl Vouchers {
     }
 
     /// Waits until it is for us to check the batch. The first t−1 in line do so at once, and the
-    /// rest stand in after `patience`.
-    pub async fn turn(&self, clock: &impl Clock, patience: Duration) {
+    /// rest stand in after `patience`. Returns whether we stand in.
+    pub async fn turn(&self, clock: &impl Clock, patience: Duration) -> bool {
         let (start, mut tally) = (clock.current(), self.tally.subscribe());
         while let wave @ 1.. = self.wave() {
             select! {
-                () = clock.sleep_until(start + patience * wave) => return,
+                () = clock.sleep_until(start + patience * wave) => return true,
                 _ = tally.changed() => {},
             }
         }
+        false
     }
 
     /// Waits for our [turn](Self::turn) once more, unless a vote waits for the batch.
@@ -88,7 +89,7 @@ impl Vouchers {
         let mut tally = self.tally.subscribe();
         select! {
             () = tally.wait_for(|tally| tally.is_awaited).map(drop) => {},
-            () = self.turn(clock, patience) => {},
+            _ = self.turn(clock, patience) => {},
         }
     }
 

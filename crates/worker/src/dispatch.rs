@@ -1,6 +1,12 @@
 //! The one task that joins the queue to the workers, and gives outcomes to those who wait.
 
-use std::{collections::BTreeMap, future::pending, num::NonZeroUsize, sync::Arc, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    future::pending,
+    num::NonZeroUsize,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use commonware_macros::select;
 use commonware_runtime::{
@@ -14,7 +20,7 @@ use crate::{
     Class, Cost, Keys,
     fleet::{Fleet, Worker, WorkerId, WorkerStatus},
     job::{Job, Report},
-    queue::{Order, Queue},
+    queue::{Order, Packed, Queue},
     threads,
 };
 
@@ -31,7 +37,8 @@ pub(crate) enum Event {
 pub(crate) struct Load {
     /// When the oldest order that waits came.
     pub oldest: Option<SystemTime>,
-    pub oldest_signing: Option<SystemTime>,
+    /// How long a lane's batch has lately waited for its verdict.
+    pub turnaround: Duration,
     pub workers: Vec<WorkerStatus>,
 }
 
@@ -40,12 +47,14 @@ struct Dispatcher {
     queue: Queue,
     fleet: Fleet,
     /// The orders of each job that is under way.
-    running: BTreeMap<u64, Vec<Order>>,
+    running: BTreeMap<u64, Packed>,
+    turnaround: Duration,
     next_number: u64,
     charge: Box<dyn Fn(Class, Cost) + Send>,
     connected: Gauge,
     cores: Gauge,
     late: Counter,
+    jobs: Counter,
 }
 
 pub(crate) fn start(
@@ -64,10 +73,12 @@ pub(crate) fn start(
         queue: Queue::default(),
         fleet,
         running: BTreeMap::new(),
+        turnaround: Duration::ZERO,
         next_number: 0,
         charge: Box::new(charge),
         connected: context.gauge("connected", "Workers, besides the guardian's own threads"),
         cores: context.gauge("cores", "Cores that verify and sign, the guardian's own too"),
+        jobs: context.counter("jobs", "Jobs that have been done"),
         late: context.counter("late", "Times that a worker's jobs went to others"),
     };
     let (show, load) = watch::channel(dispatcher.load());
@@ -102,7 +113,7 @@ impl Dispatcher {
             Event::Left(id) => self.fleet.leave(id),
             Event::Done(id, report) => {
                 self.fleet.finish(id, report.number, report.cost.verify + report.cost.sign, now);
-                self.answer(report);
+                self.answer(report, now);
             }
         }
     }
@@ -111,20 +122,24 @@ impl Dispatcher {
     fn dispatch(&mut self, now: SystemTime) -> Option<SystemTime> {
         self.late.inc_by(self.fleet.reassign(now));
         while self.fleet.has_room() {
-            let Some(orders) = self.queue.next(now) else {
+            let Some(job) = self.queue.next(now, self.fleet.usual()) else {
                 return self.queue.due().into_iter().chain(self.fleet.deadline()).min();
             };
-            let tasks = orders.iter().flat_map(|order| &order.tasks).cloned().collect();
+            let tasks = job.orders.iter().flat_map(|order| &order.tasks).cloned().collect();
             self.fleet.start(Job { number: self.next_number, keys: self.keys.clone(), tasks }, now);
-            self.running.insert(self.next_number, orders);
+            self.running.insert(self.next_number, job);
             self.next_number += 1;
         }
         self.fleet.deadline()
     }
 
     /// The first report on a job is the one that counts.
-    fn answer(&mut self, Report { number, outcomes, cost }: Report) {
-        let Some(orders) = self.running.remove(&number) else { return };
+    fn answer(&mut self, Report { number, outcomes, cost }: Report, now: SystemTime) {
+        let Some(Packed { orders, lane_since }) = self.running.remove(&number) else { return };
+        if let Some(took) = lane_since.and_then(|since| now.duration_since(since).ok()) {
+            self.turnaround = (self.turnaround * 7 + took) / 8;
+        }
+        self.jobs.inc();
         let total: usize = orders.iter().map(|order| order.weight).sum();
         let mut outcomes = outcomes.into_iter();
         for Order { class, tasks, weight, answer, .. } in orders {
@@ -139,6 +154,6 @@ impl Dispatcher {
         let workers: Vec<_> = self.fleet.statuses().collect();
         let _ = self.connected.try_set(workers.len() - 1);
         let _ = self.cores.try_set(WorkerStatus::cores(&workers));
-        Load { oldest: self.queue.oldest(), oldest_signing: self.queue.oldest_signing(), workers }
+        Load { oldest: self.queue.oldest(), turnaround: self.turnaround, workers }
     }
 }

@@ -178,6 +178,10 @@ impl Fleet {
         self.workers.values().map(|worker| worker.status.clone())
     }
 
+    pub fn usual(&self) -> Duration {
+        self.usual
+    }
+
     fn patience(&self) -> Duration {
         (self.usual * JOB_PATIENCE_TIMES).clamp(JOB_PATIENCE_MIN, JOB_PATIENCE_MAX)
     }

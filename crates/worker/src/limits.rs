@@ -3,11 +3,17 @@
 use std::time::Duration;
 
 /// A job starts at once when it has this many notes, in and out.
-pub const JOB_NOTES_TARGET: usize = 1024;
+pub const JOB_NOTES_TARGET: usize = 2048;
 /// An entry counts as at least one note for each so many bytes, which bounds a job's length.
 pub const NOTE_BYTES: usize = 256;
-/// The least time between two jobs that are not full. Each pays for its pairings.
-pub const JOB_GAP: Duration = Duration::from_millis(10);
+/// The gap before a job that is not full is this many times as long as jobs have lately taken,
+pub const JOB_GAP_TIMES: u32 = 4;
+/// but at least this,
+pub const JOB_GAP_MIN: Duration = Duration::from_millis(10);
+/// and at most this.
+pub const JOB_GAP_MAX: Duration = Duration::from_millis(40);
+/// A spare's order that is still wanted after this long joins the line like any other.
+pub const SPARE_WAIT_MAX: Duration = Duration::from_millis(100);
 /// Other jobs that may go ahead of a signing job which is first in its line.
 pub const SIGNING_OVERTAKEN_MAX: usize = 2;
 

@@ -99,10 +99,9 @@ impl Pool {
         self.load.borrow().oldest.and_then(|it| now.duration_since(it).ok()).unwrap_or_default()
     }
 
-    /// How long the oldest order that only signs has.
-    pub fn signing_wait(&self, now: SystemTime) -> Duration {
-        let oldest = self.load.borrow().oldest_signing;
-        oldest.and_then(|it| now.duration_since(it).ok()).unwrap_or_default()
+    /// How long a lane's batch has lately waited for its verdict.
+    pub fn turnaround(&self) -> Duration {
+        self.load.borrow().turnaround
     }
 
     /// The cores of all workers that are relied on.

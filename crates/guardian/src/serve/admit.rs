@@ -10,7 +10,6 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use commonware_utils::sync::Mutex;
 use futures::StreamExt;
 use harbormint_protocol::{Entry, Inputs, Notice, Request, RequestId, Topic, price};
 use harbormint_transport::{Permit, batches::batches, fair::Reservation};
@@ -23,8 +22,8 @@ use crate::{
     guardian::Guardian,
     limits::{
         ADMIT_QUEUE_BYTES_MAX, ADMIT_QUEUE_REQUESTS_MAX, ADMIT_WAIT_MAX,
-        OWN_BATCH_RESERVATION_TARGET, POOL_WAIT_MAX, SHARED_GAP_MAX, UNAPPLIED_BYTES_MAX,
-        VERIFY_GAP,
+        OWN_BATCH_RESERVATION_TARGET, POOL_WAIT_MAX, SHARED_QUEUE_REQUESTS_MAX,
+        UNAPPLIED_BYTES_MAX, VERIFY_GAP,
     },
     pin::claims::Claim,
     spread::Admitted,
@@ -130,19 +129,15 @@ pub(crate) async fn run<E: Runtime>(
     batches(&guardian.context, candidates, || VERIFY_GAP, target, weigh).for_each(each).await;
 }
 
-/// Verifies the batches that sessions share.
-///
-/// What is verified together here is spread, vouched for and signed together at every guardian, and
-/// each of those steps has a fixed cost. So when cores are short, batches come further apart.
+/// Verifies the requests of established sessions. The workers pool them with all other work.
 pub(crate) async fn run_shared<E: Runtime>(
     guardian: Arc<Guardian<E>>,
     reserved: mpsc::Receiver<Reserved>,
 ) -> Result<Infallible, Error> {
     let weigh =
         |Reserved(candidate, _): &Reserved| weigh(&Entry::Request(candidate.request.clone()));
-    let (clock, last_took) = (&guardian.context, Mutex::new(Duration::ZERO));
-    let gap = || (*last_took.lock() * 2).clamp(VERIFY_GAP, SHARED_GAP_MAX);
-    let batches = batches(clock, reserved, gap, || JOB_NOTES_TARGET, weigh);
+    let clock = &guardian.context;
+    let batches = batches(clock, reserved, || Duration::ZERO, || JOB_NOTES_TARGET, weigh);
     let each = |mut batch: Vec<Reserved>| async {
         let since = clock.current();
         for Reserved(late, reservation) in batch.extract_if(.., |it| it.0.is_late(since)) {
@@ -151,9 +146,8 @@ pub(crate) async fn run_shared<E: Runtime>(
         }
         guardian.metrics.count("shared", batch.len());
         verify(&guardian, Class::Admit, batch).await;
-        *last_took.lock() = clock.current().duration_since(since).unwrap_or_default();
     };
-    batches.for_each_concurrent(guardian.workers.cores().div_ceil(2), each).await;
+    batches.for_each_concurrent(SHARED_QUEUE_REQUESTS_MAX, each).await;
     Err(Error::Stopped)
 }
 
