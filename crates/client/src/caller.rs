@@ -1,15 +1,15 @@
-//! Someone who waits for the switchboard.
+//! Someone who waits for the event loop.
 
 use std::time::SystemTime;
 
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::{Error, world::World};
+use crate::{Error, context::Context};
 
 /// Where a call's result goes. It holds one of the slots that bound the number of calls.
 pub struct Caller<T> {
     result: oneshot::Sender<Result<T, Error>>,
-    /// From when the switchboard first looks at the call.
+    /// From when the event loop first looks at the call.
     deadline: Option<SystemTime>,
     _slot: OwnedSemaphorePermit,
 }
@@ -29,13 +29,13 @@ impl<T> Caller<T> {
     }
 
     /// Why there is no use in waiting any longer, if there is none.
-    pub fn lost_hope(&mut self, world: &World) -> Option<Error> {
-        world.metrics.callers_seen.inc();
+    pub fn lost_hope(&mut self, context: &Context) -> Option<Error> {
+        context.metrics.callers_seen.inc();
         let why = if self.result.is_closed() {
             "the caller has left"
-        } else if world.now >= *self.deadline.get_or_insert(world.now + world.timeout) {
+        } else if context.now >= *self.deadline.get_or_insert(context.now + context.timeout) {
             "too few guardians answered in time"
-        } else if !world.has_quorum() {
+        } else if !context.has_quorum() {
             "too few guardians can be reached"
         } else {
             return None;

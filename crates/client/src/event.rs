@@ -1,4 +1,4 @@
-//! All that the switchboard is told: by callers, by its links, and by its workers.
+//! All that the event loop is told: by callers, by its links, and by its workers.
 
 use std::sync::Arc;
 

@@ -4,8 +4,8 @@
 //! [`gateway`] can do so for the member. Every answer carries its own evidence, so it makes no
 //! difference who fetched it: see [`Answer::verify`] and [`Readings`].
 //!
-//! Behind a `Quorum` is one task, the `switchboard`, with a `link` to each guardian. It follows
-//! each request in an `exchange` and each read in a `poll`, leaves the curve arithmetic of `shares`
+//! Behind a `Quorum` is one task, the `event loop`, with a `link` to each guardian. It follows
+//! each request in an `request` and each read in a `poll`, leaves the curve arithmetic of `shares`
 //! to other threads, and keeps the `evidence` against those who lie. A gateway asks the `throttle`
 //! before it makes a call.
 //!
@@ -16,13 +16,12 @@ mod answer;
 mod backlog;
 mod caller;
 mod config;
+mod context;
 mod doubt;
-mod errand;
 mod error;
 mod event;
+mod event_loop;
 mod evidence;
-mod exchange;
-mod exchanges;
 pub mod gateway;
 mod heads;
 mod limits;
@@ -30,6 +29,8 @@ mod link;
 mod metrics;
 mod mint;
 mod pace;
+mod pending;
+mod pending_requests;
 mod poll;
 mod price;
 mod quorum;
@@ -37,10 +38,9 @@ mod readings;
 mod receipts;
 mod sessions;
 mod shares;
-mod switchboard;
+mod submission;
 mod tally;
 mod throttle;
-mod world;
 
 pub use answer::{Answer, Issued};
 pub use config::{Config, Direction, Tap};

@@ -9,7 +9,7 @@ const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// How often the switchboard looks at what is waiting. It sleeps while nothing is.
+/// How often the event loop looks at what is waiting. It sleeps while nothing is.
 pub const SWEEP_INTERVAL: Duration = ms(25);
 
 /// With more requests than this, it looks only at those that have something due,
@@ -22,7 +22,7 @@ pub const SWEEP_INTERVAL_MAX: Duration = ms(400);
 /// notice about it, and each new caller, would cost a look at them all.
 pub const CROWD_CALLERS: usize = 8;
 
-/// Events that the switchboard takes in before it looks at the clock and at its backlogs.
+/// Events that the event loop takes in before it looks at the clock and at its backlogs.
 pub const EVENTS_PER_TURN_MAX: usize = 256;
 
 /// The hint given with "try later", unless guardians gave one.
@@ -58,7 +58,7 @@ pub const UNSENT_BYTES_MAX: usize = 128 << 20;
 /// The least time between two frames to one guardian, unless that many queries are waiting.
 pub const WRITE_GAP: Duration = ms(2);
 
-/// Frames from one guardian that may wait for the switchboard.
+/// Frames from one guardian that may wait for the event loop.
 pub const UNREAD_FRAMES_MAX: usize = 8;
 
 /// What one guardian's replies may take beyond the answers that were asked for. An honest one's

@@ -41,17 +41,17 @@ pub struct Link {
     pub ready: Option<watch::Sender<Set>>,
 }
 
-/// What a link tells the switchboard.
+/// What a link tells the event loop.
 pub enum News {
     Connected(Session),
     Disconnected,
     Unreachable,
-    /// The link reads no further while the switchboard holds too many of these permits.
+    /// The link reads no further while the event loop holds too many of these permits.
     Statements(Vec<Attested>, OwnedSemaphorePermit),
     Notices(Vec<Notice>, OwnedSemaphorePermit),
 }
 
-/// The switchboard's end of a session. Dropping it hangs up.
+/// The event loop's end of a session. Dropping it hangs up.
 pub struct Session {
     queries: mpsc::Sender<Unsent>,
     unsent_bytes: Arc<Semaphore>,
@@ -253,7 +253,7 @@ impl Link {
     }
 
     fn report(&self, news: News) {
-        // If the switchboard has ended, this task is about to.
+        // If the event loop has ended, this task is about to.
         let _ = self.events.send(Event::Link(self.guardian, news));
     }
 }

@@ -10,12 +10,12 @@ use harbormint_protocol::{Attested, Digest, GuardianId, Query, Rejection, Statem
 use crate::{
     Error,
     caller::{Caller, dismiss, tell_all},
+    context::Context,
     evidence::{Said, outvoted},
     limits::{CROWD_CALLERS, RENEWAL_INTERVAL, REREAD_DELAY_MAX, REREAD_DELAY_MIN},
     pace::since,
     readings,
     sessions::Set,
-    world::World,
 };
 
 pub struct Poll {
@@ -62,15 +62,15 @@ pub fn key_of(statement: &Statement) -> Option<Digest> {
 }
 
 impl Poll {
-    pub fn new(query: Query, world: &World) -> Self {
+    pub fn new(query: Query, context: &Context) -> Self {
         Self {
             query,
             callers: Vec::new(),
-            answers: vec![None; world.federation.n()],
+            answers: vec![None; context.federation.n()],
             denied_by: Set::default(),
             paused_by: Set::default(),
             asked: Set::default(),
-            asked_at: world.now,
+            asked_at: context.now,
             reread_delay: REREAD_DELAY_MIN,
             answered_at: None,
         }
@@ -90,27 +90,27 @@ impl Poll {
     }
 
     /// Does whatever is due. Returns whether the poll goes on.
-    pub fn advance(&mut self, world: &mut World) -> bool {
-        let connected = world.sessions.connected();
+    pub fn advance(&mut self, context: &mut Context) -> bool {
+        let connected = context.sessions.connected();
         let heard: Set = self.said().map(Said::guardian).chain(self.denied_by.iter()).collect();
         if let Some(at) = self.answered_at {
             // The last to answer may be the liar.
-            return !connected.without(heard).is_empty() && since(at, world.now) < world.linger;
+            return !connected.without(heard).is_empty() && since(at, context.now) < context.linger;
         }
-        dismiss(&mut self.callers, |caller| caller.lost_hope(world), |caller| caller);
+        dismiss(&mut self.callers, |caller| caller.lost_hope(context), |caller| caller);
         if self.callers.is_empty() {
             return false;
         }
 
         // t answers that settle nothing caught the guardians on both sides of a block.
-        let is_mixed = heard.len() >= world.federation.t();
+        let is_mixed = heard.len() >= context.federation.t();
         let delay = if is_mixed { self.reread_delay } else { RENEWAL_INTERVAL };
-        if since(self.asked_at, world.now) >= delay {
-            (self.asked, self.asked_at) = (Set::default(), world.now);
+        if since(self.asked_at, context.now) >= delay {
+            (self.asked, self.asked_at) = (Set::default(), context.now);
             self.reread_delay = REREAD_DELAY_MAX.min(self.reread_delay * 2);
         }
         for guardian in connected.iter().filter(|guardian| self.asked.insert(*guardian)) {
-            world.sessions.send(guardian, self.query.clone());
+            context.sessions.send(guardian, self.query.clone());
         }
         true
     }
@@ -119,39 +119,41 @@ impl Poll {
         self.asked.remove(guardian);
     }
 
-    pub fn hear(&mut self, said: Said, world: &mut World) {
+    pub fn hear(&mut self, said: Said, context: &mut Context) {
         let guardian = said.guardian();
-        if let Some(proof) = world.receipts.refute(&said.attested) {
-            world.convict(proof, said.at);
+        if let Some(proof) = context.receipts.refute(&said.attested) {
+            context.convict(proof, said.at);
         }
         self.denied_by.remove(guardian);
         self.answers[guardian.index()] = Some(said);
         let all: Vec<_> = self.said().collect();
-        for (proof, lied_at) in outvoted(guardian, &all, world.federation.f()) {
-            world.convict(proof, lied_at);
+        for (proof, lied_at) in outvoted(guardian, &all, context.federation.f()) {
+            context.convict(proof, lied_at);
         }
         if !self.is_answered()
-            && let Some(answers) = self.settled(guardian, world)
+            && let Some(answers) = self.settled(guardian, context)
         {
-            self.answer(Ok(answers), world.now);
+            self.answer(Ok(answers), context.now);
         }
     }
 
     /// `guardian` knows no such deposit. It takes an honest one's word to pass that on.
-    pub fn deny(&mut self, guardian: GuardianId, world: &World) {
+    pub fn deny(&mut self, guardian: GuardianId, context: &Context) {
         self.denied_by.insert(guardian);
-        if !self.is_answered() && world.federation.committee().includes_honest(self.denied_by.len())
+        if !self.is_answered()
+            && context.federation.committee().includes_honest(self.denied_by.len())
         {
-            self.answer(Err(Rejection::NoSuchDeposit.into()), world.now);
+            self.answer(Err(Rejection::NoSuchDeposit.into()), context.now);
         }
     }
 
     /// Like [`Self::deny`], for a guardian that attests no deposit for now.
-    pub fn pause(&mut self, guardian: GuardianId, world: &World) {
+    pub fn pause(&mut self, guardian: GuardianId, context: &Context) {
         self.paused_by.insert(guardian);
-        if !self.is_answered() && world.federation.committee().includes_honest(self.paused_by.len())
+        if !self.is_answered()
+            && context.federation.committee().includes_honest(self.paused_by.len())
         {
-            self.answer(Err(Error::Paused), world.now);
+            self.answer(Err(Error::Paused), context.now);
         }
     }
 
@@ -160,8 +162,8 @@ impl Poll {
     }
 
     /// The answers that settle the question, if the one by `latest` has brought that about.
-    fn settled(&self, latest: GuardianId, world: &World) -> Option<Vec<Attested>> {
-        let (federation, statements) = (&world.federation, self.said().map(Said::statement));
+    fn settled(&self, latest: GuardianId, context: &Context) -> Option<Vec<Attested>> {
+        let (federation, statements) = (&context.federation, self.said().map(Said::statement));
         let mut answers: Vec<_> = self.said().collect();
         match &self.query {
             Query::Check { nonce, serials } => {

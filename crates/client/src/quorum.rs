@@ -16,9 +16,9 @@ use crate::{
     Answer, Attempt, Config, Conviction, Error, Issued, Mint, Readings,
     caller::Caller,
     event::{Call, Event},
+    event_loop,
     limits::RETRY_AFTER,
     sessions::Set,
-    switchboard,
     throttle::Throttle,
 };
 
@@ -69,8 +69,8 @@ impl Quorum {
         let mut nonce = Nonce([0; 32]);
         context.fill_bytes(&mut nonce.0);
         let (federation, calls_max) = (config.federation.clone(), config.calls_max);
-        let switchboard::Started { events, connected, ready, convictions, throttle } =
-            switchboard::start(context, config);
+        let event_loop::Started { events, connected, ready, convictions, throttle } =
+            event_loop::start(context, config);
         Self(Arc::new(Handle {
             federation,
             events,
@@ -229,7 +229,7 @@ impl Mint for Quorum {
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        // The switchboard may have been stopped with its runtime.
+        // The event loop may have been stopped with its runtime.
         let _ = self.events.send(Event::Stop);
     }
 }

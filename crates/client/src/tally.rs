@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use harbormint_protocol::{Certificate, Fact, Outcome, Proof, Statement, Summary};
 
-use crate::{evidence::Said, sessions::Set, shares::Offer, world::World};
+use crate::{context::Context, evidence::Said, sessions::Set, shares::Offer};
 
 #[derive(Default)]
 pub struct Tally {
@@ -20,21 +20,21 @@ pub struct Tally {
 
 impl Tally {
     /// Counts a statement about the request that `summary` sums up.
-    pub fn record(&mut self, said: Said, summary: &Summary, world: &mut World) {
+    pub fn record(&mut self, said: Said, summary: &Summary, context: &mut Context) {
         let guardian = said.guardian();
         if let Some(outcome) = &self.outcome {
-            judge(&said, outcome, world);
+            judge(&said, outcome, context);
         }
         match said.attested.statement {
             Statement::Shares(ref shares) if shares.shares.len() != summary.terms.outputs.len() => {
                 let (lie, summary) = (said.attested, summary.clone());
-                world.convict(Proof::BadShare { lie, summary, output: 0 }, said.at);
+                context.convict(Proof::BadShare { lie, summary, output: 0 }, said.at);
             }
             Statement::Shares(_) if self.offered_by.insert(guardian) => {
                 self.offers.push(Arc::new(Offer::new(said)));
             }
             Statement::Accepted(acceptance) if self.accepted_by.insert(guardian) => {
-                self.claim(said, acceptance, Outcome::Accepted, world);
+                self.claim(said, acceptance, Outcome::Accepted, context);
             }
             Statement::Refused(refusal) => {
                 // An honest guardian's reason can change, and only equal ones add up.
@@ -43,7 +43,7 @@ impl Tally {
                         |said: &Said| matches!(said.statement(), Statement::Refused(_));
                     self.claims.retain(|old| old.guardian() != guardian || !is_refusal(old));
                 }
-                self.claim(said, refusal, Outcome::Refused, world);
+                self.claim(said, refusal, Outcome::Refused, context);
             }
             _ => {}
         }
@@ -66,16 +66,16 @@ impl Tally {
         said: Said,
         fact: F,
         outcome: fn(Certificate<F>) -> Outcome,
-        world: &mut World,
+        context: &mut Context,
     ) {
         if self.outcome.is_some() {
             return;
         }
-        self.claims.reserve_exact(world.federation.t().saturating_sub(self.claims.len()));
+        self.claims.reserve_exact(context.federation.t().saturating_sub(self.claims.len()));
         self.claims.push(said);
         let statement = fact.statement();
         let agrees = |said: &Said| *said.statement() == statement;
-        if self.claims.iter().filter(|said| agrees(said)).count() < F::quorum(&world.federation) {
+        if self.claims.iter().filter(|said| agrees(said)).count() < F::quorum(&context.federation) {
             return;
         }
         let mut others = std::mem::take(&mut self.claims);
@@ -83,13 +83,13 @@ impl Tally {
         let attestations = quorum.map(|said| said.attested.attestation).collect();
         let outcome = outcome(Certificate::new(fact, attestations));
         for said in others.iter().chain(self.offers.iter().map(|offer| &offer.said)) {
-            judge(said, &outcome, world);
+            judge(said, &outcome, context);
         }
         self.outcome = Some(outcome);
     }
 }
 
-fn judge(said: &Said, truth: &Outcome, world: &mut World) {
+fn judge(said: &Said, truth: &Outcome, context: &mut Context) {
     let fits = match (said.statement(), truth) {
         (Statement::Accepted(acceptance), Outcome::Accepted(receipt)) => {
             *acceptance == receipt.fact
@@ -100,8 +100,8 @@ fn judge(said: &Said, truth: &Outcome, world: &mut World) {
     };
     if !fits {
         let (lie, truth) = (said.attested.clone(), truth.clone());
-        world.convict(Proof::FalseOutcome { lie, truth }, said.at);
+        context.convict(Proof::FalseOutcome { lie, truth }, said.at);
         // No proof holds if it has named another era, but its word is no better for that.
-        world.evidence.ban(said.guardian(), world.now);
+        context.evidence.ban(said.guardian(), context.now);
     }
 }

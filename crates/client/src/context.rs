@@ -1,4 +1,4 @@
-//! What all exchanges and polls share.
+//! What all requests and polls share.
 
 use std::{
     sync::Arc,
@@ -21,7 +21,7 @@ use crate::{
     shares::Gathered,
 };
 
-pub struct World {
+pub struct Context {
     pub federation: Arc<Federation>,
     pub now: SystemTime,
     /// How long a caller waits.
@@ -41,7 +41,7 @@ pub struct World {
     pub metrics: Metrics,
 }
 
-impl World {
+impl Context {
     pub fn has_quorum(&self) -> bool {
         self.sessions.reachable().len() >= self.federation.t()
     }

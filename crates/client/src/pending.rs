@@ -13,21 +13,21 @@ use harbormint_protocol::{
 use crate::{
     Answer, Error, Issued,
     caller::{Caller, dismiss, tell_all},
-    errand::Errand,
+    context::Context,
     evidence::Said,
     limits::{CROSS_CHECK_DELAY, CROWD_CALLERS, RENEWAL_INTERVAL, REPEAT_INTERVAL},
     pace::since,
     price,
     sessions::Set,
     shares::{Combination, Gathered},
+    submission::Submission,
     tally::Tally,
-    world::World,
 };
 
-pub struct Exchange {
+pub struct PendingRequest {
     id: RequestId,
     summary: Arc<Summary>,
-    errands: Vec<Errand>,
+    submissions: Vec<Submission>,
     collectors: Vec<Caller<Answer>>,
     /// While it is crowded: each guardian's latest notice of each kind, until the next sweep.
     unread: Vec<(GuardianId, Notice)>,
@@ -57,17 +57,17 @@ enum Stage {
     Answered(SystemTime),
 }
 
-impl Exchange {
-    pub fn new(id: RequestId, summary: Summary, world: &World) -> Self {
+impl PendingRequest {
+    pub fn new(id: RequestId, summary: Summary, context: &Context) -> Self {
         Self {
             id,
             summary: Arc::new(summary),
-            errands: Vec::new(),
+            submissions: Vec::new(),
             collectors: Vec::new(),
             unread: Vec::new(),
             tally: Tally::default(),
             stage: Stage::Asking,
-            ask_at: vec![world.now; world.federation.n()],
+            ask_at: vec![context.now; context.federation.n()],
             known_to: Set::default(),
             inquiring: false,
             had_twins: false,
@@ -81,69 +81,75 @@ impl Exchange {
 
     /// See [`CROWD_CALLERS`].
     pub fn is_crowded(&self) -> bool {
-        self.errands.len() + self.collectors.len() > CROWD_CALLERS
+        self.submissions.len() + self.collectors.len() > CROWD_CALLERS
     }
 
-    pub fn add_errand(&mut self, errand: Errand) {
-        self.had_twins |= !self.errands.is_empty();
-        self.errands.push(errand);
+    pub fn add_submission(&mut self, submission: Submission) {
+        self.had_twins |= !self.submissions.is_empty();
+        self.submissions.push(submission);
     }
 
     pub fn add_collector(&mut self, caller: Caller<Answer>) {
         self.collectors.push(caller);
     }
 
-    /// Does whatever is due. Returns whether the exchange goes on.
-    pub fn advance(&mut self, world: &mut World) -> bool {
+    /// Does whatever is due. Returns whether the request goes on.
+    pub fn advance(&mut self, context: &mut Context) -> bool {
         if let Stage::Answered(at) = self.stage {
-            return self.linger(at, world);
+            return self.linger(at, context);
         }
         for (guardian, notice) in mem::take(&mut self.unread) {
-            self.heed(guardian, notice, world);
+            self.heed(guardian, notice, context);
         }
-        dismiss(&mut self.errands, |errand| errand.failure(world), |errand| errand.caller);
-        dismiss(&mut self.collectors, |caller| caller.lost_hope(world), |caller| caller);
-        if self.errands.is_empty() && self.collectors.is_empty() {
+        dismiss(
+            &mut self.submissions,
+            |submission| submission.failure(context),
+            |submission| submission.caller,
+        );
+        dismiss(&mut self.collectors, |caller| caller.lost_hope(context), |caller| caller);
+        if self.submissions.is_empty() && self.collectors.is_empty() {
             return false;
         }
 
         // Once an honest guardian has accepted, ordering it again would bring nothing.
-        if !world.federation.committee().includes_honest(self.tally.accepted_by.len()) {
-            for errand in &mut self.errands {
-                if let Some(holder) = errand.hand_on(world) {
-                    self.ask_at[holder.index()] = world.now + RENEWAL_INTERVAL;
+        if !context.federation.committee().includes_honest(self.tally.accepted_by.len()) {
+            for submission in &mut self.submissions {
+                if let Some(holder) = submission.hand_on(context) {
+                    self.ask_at[holder.index()] = context.now + RENEWAL_INTERVAL;
                 }
             }
             // There is nothing to watch for yet, and the guardians have enough to do.
-            if self.collectors.is_empty() && self.errands.iter().all(Errand::is_held) {
+            if self.collectors.is_empty() && self.submissions.iter().all(Submission::is_held) {
                 return true;
             }
         }
-        for guardian in self.tally.awaited(world.sessions.connected()).iter() {
-            if world.now >= self.ask_at[guardian.index()] {
-                self.ask(guardian, world);
+        for guardian in self.tally.awaited(context.sessions.connected()).iter() {
+            if context.now >= self.ask_at[guardian.index()] {
+                self.ask(guardian, context);
             }
         }
         if let Stage::Gathering(since) = self.stage
-            && self.can_combine(since, world)
+            && self.can_combine(since, context)
         {
             self.stage = Stage::Combining(since);
-            world.combinations.push(self.id, self.summary.terms.outputs.len(), world.now);
+            context.combinations.push(self.id, self.summary.terms.outputs.len(), context.now);
         }
         true
     }
 
     /// When [`Self::advance`] next has something to do, if nothing is heard until then.
-    pub fn due(&self, world: &World) -> Option<SystemTime> {
-        let asks = self.tally.awaited(world.sessions.connected()).iter();
+    pub fn due(&self, context: &Context) -> Option<SystemTime> {
+        let asks = self.tally.awaited(context.sessions.connected()).iter();
         let asks = asks.map(|guardian| self.ask_at[guardian.index()]);
         match self.stage {
-            Stage::Asking => asks.chain(self.errands.iter().map(|errand| errand.due(world))).min(),
-            Stage::Gathering(_) => Some(world.now),
+            Stage::Asking => {
+                asks.chain(self.submissions.iter().map(|submission| submission.due(context))).min()
+            }
+            Stage::Gathering(_) => Some(context.now),
             Stage::Combining(_) => asks.min(),
             Stage::Answered(at) => {
                 let cross_check = self.unchecked_since.map(|since| since + CROSS_CHECK_DELAY);
-                cross_check.into_iter().chain([at + world.linger]).min()
+                cross_check.into_iter().chain([at + context.linger]).min()
             }
         }
     }
@@ -152,37 +158,37 @@ impl Exchange {
     pub fn lost_session(&mut self, guardian: GuardianId, now: SystemTime) {
         self.ask_at[guardian.index()] = now;
         self.unread.retain(|(from, _)| *from != guardian);
-        for errand in &mut self.errands {
-            errand.dropped_by(guardian);
+        for submission in &mut self.submissions {
+            submission.dropped_by(guardian);
         }
     }
 
-    pub fn hear(&mut self, said: Said, world: &mut World) {
+    pub fn hear(&mut self, said: Said, context: &mut Context) {
         let guardian = said.guardian();
         if matches!(said.statement(), Statement::Refused(_)) {
-            if !self.inquiring && !world.banned().contains(guardian) {
+            if !self.inquiring && !context.banned().contains(guardian) {
                 self.inquiring = true;
-                self.ask_at.fill(world.now);
+                self.ask_at.fill(context.now);
             }
-            self.ask_at[guardian.index()] = world.now + REPEAT_INTERVAL;
+            self.ask_at[guardian.index()] = context.now + REPEAT_INTERVAL;
         }
         let offers = self.tally.offers.len();
-        self.tally.record(said, &self.summary, world);
+        self.tally.record(said, &self.summary, context);
         if self.tally.offers.len() > offers {
-            self.unchecked_since.get_or_insert(world.now);
+            self.unchecked_since.get_or_insert(context.now);
         }
 
         match (&self.tally.outcome, self.stage) {
             (Some(Outcome::Refused(refusal)), Stage::Asking) => {
-                self.answer(Ok(Answer::Refused(refusal.clone())), world.now);
+                self.answer(Ok(Answer::Refused(refusal.clone())), context.now);
             }
             (Some(Outcome::Accepted(receipt)), Stage::Asking) => {
-                self.stage = Stage::Gathering(world.now);
-                if let Some(errand) = self.errands.first() {
-                    world.receipts.insert(&errand.request, receipt);
+                self.stage = Stage::Gathering(context.now);
+                if let Some(submission) = self.submissions.first() {
+                    context.receipts.insert(&submission.request, receipt);
                     // An old request is answered without being ordered, which says nothing of pace.
-                    if !world.federation.committee().includes_honest(self.known_to.len()) {
-                        errand.accepted(world);
+                    if !context.federation.committee().includes_honest(self.known_to.len()) {
+                        submission.accepted(context);
                     }
                 }
             }
@@ -190,50 +196,50 @@ impl Exchange {
         }
     }
 
-    pub fn notice(&mut self, guardian: GuardianId, notice: Notice, world: &mut World) {
+    pub fn notice(&mut self, guardian: GuardianId, notice: Notice, context: &mut Context) {
         if !self.is_crowded() {
-            return self.heed(guardian, notice, world);
+            return self.heed(guardian, notice, context);
         }
         let kind = mem::discriminant(&notice);
         self.unread.retain(|(from, old)| *from != guardian || mem::discriminant(old) != kind);
         self.unread.push((guardian, notice));
     }
 
-    fn heed(&mut self, guardian: GuardianId, notice: Notice, world: &mut World) {
+    fn heed(&mut self, guardian: GuardianId, notice: Notice, context: &mut Context) {
         let mut was_holder = false;
         let mut delay = REPEAT_INTERVAL;
         match notice {
             Notice::Known(_) if self.known_to.insert(guardian) => delay = Duration::ZERO,
             Notice::Busy { retry_after_ms, .. } => {
                 let retry_after = Duration::from_millis(retry_after_ms.into());
-                for errand in &mut self.errands {
-                    was_holder |= errand.put_off_by(guardian, retry_after);
+                for submission in &mut self.submissions {
+                    was_holder |= submission.put_off_by(guardian, retry_after);
                 }
                 if was_holder {
-                    world.pace.busy(guardian, retry_after, world.now);
+                    context.pace.busy(guardian, retry_after, context.now);
                 }
             }
             // The pace is not told: this says nothing of the guardian's fitness for other requests.
             Notice::NoPayoutRoom(_) => {
-                for errand in &mut self.errands {
-                    was_holder |= errand.found_no_room_at(guardian);
+                for submission in &mut self.submissions {
+                    was_holder |= submission.found_no_room_at(guardian);
                 }
             }
             Notice::Paused(_) => {
-                for errand in &mut self.errands {
-                    was_holder |= errand.paused_by(guardian);
+                for submission in &mut self.submissions {
+                    was_holder |= submission.paused_by(guardian);
                 }
             }
             Notice::Rejected { .. } => {
-                for errand in &mut self.errands {
-                    was_holder |= errand.rejected_by(guardian, self.id, world);
+                for submission in &mut self.submissions {
+                    was_holder |= submission.rejected_by(guardian, self.id, context);
                 }
             }
             _ => {}
         }
         // A guardian that does not take up a request does not watch it either.
         let ask_at = &mut self.ask_at[guardian.index()];
-        *ask_at = (*ask_at).min(if was_holder { world.now } else { world.now + delay });
+        *ask_at = (*ask_at).min(if was_holder { context.now } else { context.now + delay });
     }
 
     /// Takes our own verdict on one copy.
@@ -241,19 +247,19 @@ impl Exchange {
         &mut self,
         request: &Arc<Request>,
         verdict: Result<(), Rejection>,
-        world: &mut World,
+        context: &mut Context,
     ) {
-        for errand in self.errands.iter_mut().filter(|e| Arc::ptr_eq(&e.request, request)) {
-            if let Some(guardian) = errand.verified(verdict).filter(|_| !self.had_twins) {
-                world.pace.failed(guardian, Duration::ZERO, world.now);
+        for submission in self.submissions.iter_mut().filter(|e| Arc::ptr_eq(&e.request, request)) {
+            if let Some(guardian) = submission.verified(verdict).filter(|_| !self.had_twins) {
+                context.pace.failed(guardian, Duration::ZERO, context.now);
             }
         }
     }
 
     /// The shares to combine, now that a worker is free. A ban may have come in between.
-    pub fn gathered(&mut self, world: &World) -> Option<Gathered> {
+    pub fn gathered(&mut self, context: &Context) -> Option<Gathered> {
         let Stage::Combining(since) = self.stage else { return None };
-        if !self.can_combine(since, world) {
+        if !self.can_combine(since, context) {
             self.stage = Stage::Gathering(since);
             return None;
         }
@@ -283,43 +289,48 @@ impl Exchange {
     }
 
     /// Has the shares checked against each other, if any are new.
-    pub fn cross_check(&mut self, world: &mut World) {
-        let spare = self.tally.offered_by.without(world.banned()).len() > world.federation.t();
+    pub fn cross_check(&mut self, context: &mut Context) {
+        let spare = self.tally.offered_by.without(context.banned()).len() > context.federation.t();
         let is_accepted = matches!(self.tally.outcome, Some(Outcome::Accepted(_)));
         if self.unchecked_since.take().is_some()
             && spare
             && is_accepted
-            && !world.cross_checks.is_full()
+            && !context.cross_checks.is_full()
         {
-            world.cross_checks.push(self.snapshot(), self.summary.terms.outputs.len(), world.now);
+            context.cross_checks.push(
+                self.snapshot(),
+                self.summary.terms.outputs.len(),
+                context.now,
+            );
         }
     }
 
-    fn ask(&mut self, guardian: GuardianId, world: &mut World) {
-        self.ask_at[guardian.index()] = world.now + RENEWAL_INTERVAL;
+    fn ask(&mut self, guardian: GuardianId, context: &mut Context) {
+        self.ask_at[guardian.index()] = context.now + RENEWAL_INTERVAL;
         let is_accepted =
-            world.federation.committee().includes_honest(self.tally.accepted_by.len());
-        if is_accepted || self.known_to.contains(guardian) || self.errands.is_empty() {
-            world.sessions.send(guardian, Query::Collect(Summary::clone(&self.summary)));
+            context.federation.committee().includes_honest(self.tally.accepted_by.len());
+        if is_accepted || self.known_to.contains(guardian) || self.submissions.is_empty() {
+            context.sessions.send(guardian, Query::Collect(Summary::clone(&self.summary)));
         } else if self.inquiring {
             // Any one copy may be damaged.
-            for errand in &self.errands {
-                world.sessions.send(guardian, Query::Inquire(errand.request.clone()));
+            for submission in &self.submissions {
+                context.sessions.send(guardian, Query::Inquire(submission.request.clone()));
             }
         } else {
             let terms = &self.summary.terms;
             let watch = Query::Watch { id: self.id, tag: terms.tag };
-            world.sessions.send_expecting(guardian, price::outcome(terms), watch);
+            context.sessions.send_expecting(guardian, price::outcome(terms), watch);
         }
     }
 
     /// A convicted guardian's shares are used only when others cannot come, or have not in time.
-    fn can_combine(&self, receipt_at: SystemTime, world: &World) -> bool {
-        let (t, offered_by, banned) = (world.federation.t(), self.tally.offered_by, world.banned());
+    fn can_combine(&self, receipt_at: SystemTime, context: &Context) -> bool {
+        let (t, offered_by, banned) =
+            (context.federation.t(), self.tally.offered_by, context.banned());
         offered_by.len() >= t
             && (offered_by.without(banned).len() >= t
-                || world.sessions.connected().without(banned).len() < t
-                || since(receipt_at, world.now) >= world.pace.patience())
+                || context.sessions.connected().without(banned).len() < t
+                || since(receipt_at, context.now) >= context.pace.patience())
     }
 
     fn snapshot(&self) -> Gathered {
@@ -328,19 +339,20 @@ impl Exchange {
 
     fn answer(&mut self, answer: Result<Answer, Error>, now: SystemTime) {
         let mut callers = mem::take(&mut self.collectors);
-        callers.extend(self.errands.drain(..).map(|errand| errand.caller));
+        callers.extend(self.submissions.drain(..).map(|submission| submission.caller));
         tell_all(callers, answer);
         self.stage = Stage::Answered(now);
     }
 
     /// A liar need not be among the first t to speak, so the rest are waited for and checked too.
-    fn linger(&mut self, answered_at: SystemTime, world: &mut World) -> bool {
-        let awaited = self.tally.awaited(world.sessions.connected()).without(self.tally.refused_by);
-        let goes_on = !awaited.is_empty() && since(answered_at, world.now) < world.linger;
+    fn linger(&mut self, answered_at: SystemTime, context: &mut Context) -> bool {
+        let awaited =
+            self.tally.awaited(context.sessions.connected()).without(self.tally.refused_by);
+        let goes_on = !awaited.is_empty() && since(answered_at, context.now) < context.linger;
         if !goes_on
-            || self.unchecked_since.is_some_and(|at| since(at, world.now) >= CROSS_CHECK_DELAY)
+            || self.unchecked_since.is_some_and(|at| since(at, context.now) >= CROSS_CHECK_DELAY)
         {
-            self.cross_check(world);
+            self.cross_check(context);
         }
         goes_on
     }

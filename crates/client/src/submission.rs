@@ -1,6 +1,6 @@
 //! Getting one caller's copy of a request to a guardian that will have it ordered.
 //!
-//! Copies that share an id each have an errand of their own. So a damaged copy, which anyone who
+//! Copies that share an id each have a submission of their own. So a damaged copy, which anyone who
 //! has seen the request can make, ends alone and takes nothing from the sound one.
 
 use std::{
@@ -14,14 +14,14 @@ use harbormint_protocol::{GuardianId, Query, Rejection, Request, RequestId};
 use crate::{
     Answer, Error, Route,
     caller::Caller,
+    context::Context,
     doubt::Doubt,
     limits::{HOLD_RELEASE_SPEED, PATIENCE_MAX, REST_MAX, RETRY_AFTER, SESSION_WAIT},
     pace::since,
     sessions::Set,
-    world::World,
 };
 
-pub struct Errand {
+pub struct Submission {
     pub request: Arc<Request>,
     pub caller: Caller<Answer>,
     route: Route,
@@ -55,15 +55,20 @@ enum Soundness {
     Damaged(Rejection),
 }
 
-impl Errand {
-    pub fn new(request: Arc<Request>, route: Route, caller: Caller<Answer>, world: &World) -> Self {
+impl Submission {
+    pub fn new(
+        request: Arc<Request>,
+        route: Route,
+        caller: Caller<Answer>,
+        context: &Context,
+    ) -> Self {
         Self {
             request,
             caller,
             route,
             holder: None,
-            handed_at: world.now,
-            held_until: world.now + world.hold,
+            handed_at: context.now,
+            held_until: context.now + context.hold,
             held_at: None,
             timed: None,
             tried: Set::default(),
@@ -77,21 +82,21 @@ impl Errand {
     }
 
     /// Why the caller gets no answer, if that is now clear.
-    pub fn failure(&mut self, world: &World) -> Option<Error> {
+    pub fn failure(&mut self, context: &Context) -> Option<Error> {
         if let Soundness::Damaged(rejection) = self.soundness {
             return Some(rejection.into());
         }
-        if world.federation.committee().includes_honest(self.paused.len()) {
+        if context.federation.committee().includes_honest(self.paused.len()) {
             return Some(Error::Paused);
         }
         // One lane may be full while the next is not, so all are tried that can be counted on.
-        if self.full.len() >= world.federation.t() {
+        if self.full.len() >= context.federation.t() {
             return Some(Error::PayoutsBacklogged);
         }
         // f+1 include an honest one. After a timeout, a slow guardian may yet come through.
         let is_put_off =
-            world.federation.committee().includes_honest(self.busy.len()) && self.timeouts == 0;
-        if world.now < self.held_until {
+            context.federation.committee().includes_honest(self.busy.len()) && self.timeouts == 0;
+        if context.now < self.held_until {
             if is_put_off {
                 self.tried = self.tried.without(mem::take(&mut self.busy));
             }
@@ -100,7 +105,7 @@ impl Errand {
         } else if self.is_held() {
             return Some(Error::Busy { retry_after: RETRY_AFTER });
         }
-        self.caller.lost_hope(world)
+        self.caller.lost_hope(context)
     }
 
     /// Whether no guardian has the request, because all are busy.
@@ -109,34 +114,34 @@ impl Errand {
     }
 
     /// The request is not handed on before this, unless its holder drops it.
-    pub fn due(&self, world: &World) -> SystemTime {
-        if self.holder.is_some() { self.handed_at + world.pace.patience() } else { world.now }
+    pub fn due(&self, context: &Context) -> SystemTime {
+        if self.holder.is_some() { self.handed_at + context.pace.patience() } else { context.now }
     }
 
     /// Hands the request to another guardian if it is time to, and says to which.
-    pub fn hand_on(&mut self, world: &mut World) -> Option<GuardianId> {
+    pub fn hand_on(&mut self, context: &mut Context) -> Option<GuardianId> {
         if matches!(self.soundness, Soundness::Doubted(_)) {
             return None;
         }
-        let is_dropped =
-            self.holder.is_none() && !world.federation.committee().includes_honest(self.busy.len());
-        if is_dropped && self.stays_held(world) {
+        let is_dropped = self.holder.is_none()
+            && !context.federation.committee().includes_honest(self.busy.len());
+        if is_dropped && self.stays_held(context) {
             return None;
         }
-        let mut next = if is_dropped { self.choose(world) } else { None };
-        if next.is_none() && !self.tried.is_empty() && self.time_out(world) {
-            next = self.choose(world);
+        let mut next = if is_dropped { self.choose(context) } else { None };
+        if next.is_none() && !self.tried.is_empty() && self.time_out(context) {
+            next = self.choose(context);
         }
 
         let guardian = next?;
         if self.tried.is_empty() && self.timeouts == 0 {
-            self.timed = Some((guardian, world.now));
+            self.timed = Some((guardian, context.now));
         } else {
-            world.metrics.handed_on.inc();
+            context.metrics.handed_on.inc();
         }
         self.tried.insert(guardian);
-        (self.holder, self.handed_at) = (Some(guardian), world.now);
-        world.sessions.send(guardian, Query::Submit(self.request.clone()));
+        (self.holder, self.handed_at) = (Some(guardian), context.now);
+        context.sessions.send(guardian, Query::Submit(self.request.clone()));
         Some(guardian)
     }
 
@@ -174,13 +179,18 @@ impl Errand {
     /// Like [`Self::dropped_by`], for a guardian that calls some copy with this id bad.
     ///
     /// It may lie, or mean another copy, so only our own verdict counts.
-    pub fn rejected_by(&mut self, guardian: GuardianId, id: RequestId, world: &mut World) -> bool {
+    pub fn rejected_by(
+        &mut self,
+        guardian: GuardianId,
+        id: RequestId,
+        context: &mut Context,
+    ) -> bool {
         if self.soundness == Soundness::Presumed {
-            if world.doubts.is_full() {
+            if context.doubts.is_full() {
                 return self.put_off_by(guardian, RETRY_AFTER);
             }
             let notes = self.request.inputs.notes().len() + self.request.terms.outputs.len();
-            world.doubts.push(Doubt::Request(id, self.request.clone()), notes, world.now);
+            context.doubts.push(Doubt::Request(id, self.request.clone()), notes, context.now);
             self.soundness = Soundness::Doubted(guardian);
         }
         self.dropped_by(guardian)
@@ -196,78 +206,79 @@ impl Errand {
     }
 
     /// Learns from how long the request took to be accepted.
-    pub fn accepted(&self, world: &mut World) {
+    pub fn accepted(&self, context: &mut Context) {
         if let Some((guardian, handed_at)) = self.timed {
-            world.pace.served(handed_at);
-            world.pace.timed(guardian, since(handed_at, world.now), world.now);
+            context.pace.served(handed_at);
+            context.pace.timed(guardian, since(handed_at, context.now), context.now);
         }
         // This soon after it was handed on, that is the likely cause.
-        if self.holder.is_some() && since(self.handed_at, world.now) <= world.pace.patience() {
-            world.pace.served(self.handed_at);
+        if self.holder.is_some() && since(self.handed_at, context.now) <= context.pace.patience() {
+            context.pace.served(self.handed_at);
         }
     }
 
-    fn choose(&self, world: &mut World) -> Option<GuardianId> {
-        let untried = world.sessions.connected().without(self.tried);
+    fn choose(&self, context: &mut Context) -> Option<GuardianId> {
+        let untried = context.sessions.connected().without(self.tried);
         let preferred = match self.route {
             Route::Exactly(guardian) if untried.contains(guardian) => return Some(guardian),
-            Route::Exactly(guardian) if self.awaits_session(guardian, world) => return None,
+            Route::Exactly(guardian) if self.awaits_session(guardian, context) => return None,
             Route::Prefer(guardian) => Some(guardian),
             Route::Any | Route::Exactly(_) => None,
         };
-        let mut candidates = untried.narrowed(untried.without(world.pace.resting(world.now)));
+        let mut candidates = untried.narrowed(untried.without(context.pace.resting(context.now)));
         // One silent guardian has cost it time already, and there may be more that are not known yet.
         if self.timeouts > 0 {
-            candidates = candidates.narrowed(world.pace.prompt(world.now));
+            candidates = candidates.narrowed(context.pace.prompt(context.now));
         }
         // A new session has earned nothing, so its requests would wait for the guardian's free time.
-        let warm = world.sessions.connected().without(world.pace.warming_up(world.now));
-        if warm.len() >= world.federation.t() {
+        let warm = context.sessions.connected().without(context.pace.warming_up(context.now));
+        if warm.len() >= context.federation.t() {
             candidates = candidates.narrowed(warm);
         }
-        world.pace.choose(candidates, preferred, world.now)
+        context.pace.choose(candidates, preferred, context.now)
     }
 
     /// Held requests leave oldest first, and not all at once.
-    fn stays_held(&mut self, world: &World) -> bool {
-        if world.now < self.held_until {
-            let untried = world.sessions.connected().without(self.tried);
-            if !untried.is_empty() && untried.without(world.pace.resting(world.now)).is_empty() {
-                self.held_at = Some(world.now);
+    fn stays_held(&mut self, context: &Context) -> bool {
+        if context.now < self.held_until {
+            let untried = context.sessions.connected().without(self.tried);
+            if !untried.is_empty() && untried.without(context.pace.resting(context.now)).is_empty()
+            {
+                self.held_at = Some(context.now);
             }
         }
-        let pause = since(world.now, self.held_until) / HOLD_RELEASE_SPEED;
-        self.held_at.take_if(|at| since(*at, world.now) >= pause);
+        let pause = since(context.now, self.held_until) / HOLD_RELEASE_SPEED;
+        self.held_at.take_if(|at| since(*at, context.now) >= pause);
         self.is_held()
     }
 
-    fn awaits_session(&self, guardian: GuardianId, world: &World) -> bool {
+    fn awaits_session(&self, guardian: GuardianId, context: &Context) -> bool {
         self.tried.is_empty()
             && self.timeouts == 0
-            && world.sessions.reachable().contains(guardian)
-            && since(self.handed_at, world.now) < SESSION_WAIT
+            && context.sessions.reachable().contains(guardian)
+            && since(self.handed_at, context.now) < SESSION_WAIT
     }
 
     /// Gives up on the holder, if its time is over.
-    fn time_out(&mut self, world: &mut World) -> bool {
+    fn time_out(&mut self, context: &mut Context) -> bool {
         // f guardians may sit on a request. If more seem to, the mint is slow.
-        let doublings = self.timeouts.saturating_sub(world.federation.f()).min(8);
-        let waited = since(self.handed_at, world.now);
-        if waited < PATIENCE_MAX.min(world.pace.patience() * (1 << doublings)) {
+        let doublings = self.timeouts.saturating_sub(context.federation.f()).min(8);
+        let waited = since(self.handed_at, context.now);
+        if waited < PATIENCE_MAX.min(context.pace.patience() * (1 << doublings)) {
             return false;
         }
-        if world.pace.is_overtaken(self.handed_at) {
+        if context.pace.is_overtaken(self.handed_at) {
             if let Some(holder) = self.holder {
-                world.pace.failed(holder, waited, world.now);
+                context.pace.failed(holder, waited, context.now);
             }
-        } else if !world.pace.take_probe(world.now) {
+        } else if !context.pace.take_probe(context.now) {
             return false;
         }
-        if world.sessions.connected().without(self.tried).is_empty() {
+        if context.sessions.connected().without(self.tried).is_empty() {
             self.tried = Set::default();
         }
         self.timeouts += 1;
-        (self.holder, self.handed_at, self.busy) = (None, world.now, Set::default());
+        (self.holder, self.handed_at, self.busy) = (None, context.now, Set::default());
         true
     }
 }
