@@ -19,6 +19,7 @@ use crate::{
     receipts::Receipts,
     sessions::{Sessions, Set},
     shares::Gathered,
+    signers::Signers,
 };
 
 pub struct Context {
@@ -32,6 +33,7 @@ pub struct Context {
     pub linger: Duration,
     pub sessions: Sessions,
     pub pace: Pace,
+    pub signers: Signers,
     pub evidence: Evidence,
     pub receipts: Receipts,
     /// Each kind of work has workers of its own, so that a flood of forgeries delays no signature.

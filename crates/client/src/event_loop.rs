@@ -36,6 +36,7 @@ use crate::{
     receipts::Receipts,
     sessions::{Sessions, Set, State},
     shares::{self, Combination, Lies},
+    signers::Signers,
     submission::Submission,
     throttle::Throttle,
 };
@@ -103,7 +104,8 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             };
             runtime.child("link").spawn(|runtime| link.run(runtime));
         }
-        let (n, workers, now) = (federation.n(), workers.get(), runtime.current());
+        let (n, t, workers, now) =
+            (federation.n(), federation.t(), workers.get(), runtime.current());
         let context = Context {
             federation,
             now,
@@ -112,6 +114,7 @@ pub fn start(runtime: impl Runtime, config: Config) -> Started {
             linger: LINGER,
             sessions: Sessions::new(n),
             pace: Pace::new(n, runtime.next_u32() as usize),
+            signers: Signers::new(n, t),
             evidence: Evidence::new(n, convictions),
             receipts: Receipts::new(shown.map(|shown| *shown)),
             combinations: Backlog::new(calls_max, workers, BATCH_GAP),
@@ -340,7 +343,13 @@ impl<E: Runtime> EventLoop<E> {
     }
 
     fn convict(&mut self, proofs: Vec<(Proof, SystemTime)>) {
+        let banned = self.context.banned();
         proofs.into_iter().for_each(|(proof, lied_at)| self.context.convict(proof, lied_at));
+        // The requests that count on a liar need a spare.
+        if self.context.banned() != banned {
+            self.requests.wake_all(|_| ());
+            self.sweep_at = self.context.now;
+        }
     }
 
     fn update_poll(&mut self, key: Digest, change: impl FnOnce(&mut Poll, &mut Context)) {
@@ -356,6 +365,7 @@ impl<E: Runtime> EventLoop<E> {
     fn sweep(&mut self) {
         let context = &mut self.context;
         self.sweep_at = context.now + SWEEP_INTERVAL;
+        context.signers.review();
         let mut lingering = self.requests.sweep(context);
         self.polls.retain(|_, poll| {
             let goes_on = poll.advance(context);

@@ -4,8 +4,8 @@
 //! [`gateway`] can do so for the member. Every answer carries its own evidence, so it makes no
 //! difference who fetched it: see [`Answer::verify`] and [`Readings`].
 //!
-//! Behind a `Quorum` is one task, the `event loop`, with a `link` to each guardian. It follows
-//! each request in an `request` and each read in a `poll`, leaves the curve arithmetic of `shares`
+//! Behind a `Quorum` is one task, the `event_loop`, with a `link` to each guardian. It follows
+//! each `pending` request and each read's `poll`, picks the `signers`, leaves the curve arithmetic of `shares`
 //! to other threads, and keeps the `evidence` against those who lie. A gateway asks the `throttle`
 //! before it makes a call.
 //!
@@ -38,6 +38,7 @@ mod readings;
 mod receipts;
 mod sessions;
 mod shares;
+mod signers;
 mod submission;
 mod tally;
 mod throttle;

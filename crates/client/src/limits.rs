@@ -110,6 +110,16 @@ pub const REREAD_DELAY_MIN: Duration = ms(50);
 /// A read is repeated at least this often.
 pub const REREAD_DELAY_MAX: Duration = ms(2_000);
 
+/// One request in this time is asked of all guardians, and the others of t.
+pub const ASK_ALL_INTERVAL: Duration = ms(20);
+
+/// The spares are asked this long after f+1 guardians have accepted a request, and later if shares
+/// usually take a while,
+pub const GRACE_MIN: Duration = ms(50);
+
+/// but no later than this.
+pub const GRACE_MAX: Duration = ms(400);
+
 // Curve arithmetic.
 
 /// A batch starts once it has this many outputs,

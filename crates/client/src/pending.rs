@@ -33,6 +33,10 @@ pub struct PendingRequest {
     unread: Vec<(GuardianId, Notice)>,
     tally: Tally,
     stage: Stage,
+    /// The guardians whose answers are wanted, or `None` for all. See [`signers`](crate::signers).
+    signers: Option<Set>,
+    /// When f+1 guardians had stated its acceptance.
+    decided_at: Option<SystemTime>,
     /// When each guardian is next asked for the outcome, if it has not answered by then.
     ask_at: Vec<SystemTime>,
     /// Guardians that say the request was accepted before.
@@ -58,7 +62,7 @@ enum Stage {
 }
 
 impl PendingRequest {
-    pub fn new(id: RequestId, summary: Summary, context: &Context) -> Self {
+    pub fn new(id: RequestId, summary: Summary, context: &mut Context) -> Self {
         Self {
             id,
             summary: Arc::new(summary),
@@ -67,6 +71,8 @@ impl PendingRequest {
             unread: Vec::new(),
             tally: Tally::default(),
             stage: Stage::Asking,
+            signers: (!context.signers.asks_all(context.now)).then(Set::default),
+            decided_at: None,
             ask_at: vec![context.now; context.federation.n()],
             known_to: Set::default(),
             inquiring: false,
@@ -91,6 +97,7 @@ impl PendingRequest {
 
     pub fn add_collector(&mut self, caller: Caller<Answer>) {
         self.collectors.push(caller);
+        self.signers = None;
     }
 
     /// Does whatever is due. Returns whether the request goes on.
@@ -112,9 +119,11 @@ impl PendingRequest {
         }
 
         // Once an honest guardian has accepted, ordering it again would bring nothing.
-        if !context.federation.committee().includes_honest(self.tally.accepted_by.len()) {
+        if self.decided_at.is_none() {
             for submission in &mut self.submissions {
-                if let Some(holder) = submission.hand_on(context) {
+                if let Some(holder) = submission.hand_on(self.signers, context) {
+                    self.signers = self.signers.filter(|_| !submission.has_timed_out());
+                    self.signers.iter_mut().for_each(|signers| _ = signers.insert(holder));
                     self.ask_at[holder.index()] = context.now + RENEWAL_INTERVAL;
                 }
             }
@@ -123,24 +132,25 @@ impl PendingRequest {
                 return true;
             }
         }
-        for guardian in self.tally.awaited(context.sessions.connected()).iter() {
-            if context.now >= self.ask_at[guardian.index()] {
-                self.ask(guardian, context);
-            }
-        }
         if let Stage::Gathering(since) = self.stage
             && self.can_combine(since, context)
         {
             self.stage = Stage::Combining(since);
             context.combinations.push(self.id, self.summary.terms.outputs.len(), context.now);
         }
+        self.review_signers(context);
+        for guardian in self.awaited(context).iter() {
+            if context.now >= self.ask_at[guardian.index()] {
+                self.ask(guardian, context);
+            }
+        }
         true
     }
 
     /// When [`Self::advance`] next has something to do, if nothing is heard until then.
     pub fn due(&self, context: &Context) -> Option<SystemTime> {
-        let asks = self.tally.awaited(context.sessions.connected()).iter();
-        let asks = asks.map(|guardian| self.ask_at[guardian.index()]);
+        let asks = self.awaited(context).iter().map(|guardian| self.ask_at[guardian.index()]);
+        let asks = asks.chain(self.grace_ends(context));
         match self.stage {
             Stage::Asking => {
                 asks.chain(self.submissions.iter().map(|submission| submission.due(context))).min()
@@ -167,7 +177,7 @@ impl PendingRequest {
         let guardian = said.guardian();
         if matches!(said.statement(), Statement::Refused(_)) {
             if !self.inquiring && !context.banned().contains(guardian) {
-                self.inquiring = true;
+                (self.inquiring, self.signers) = (true, None);
                 self.ask_at.fill(context.now);
             }
             self.ask_at[guardian.index()] = context.now + REPEAT_INTERVAL;
@@ -176,6 +186,13 @@ impl PendingRequest {
         self.tally.record(said, &self.summary, context);
         if self.tally.offers.len() > offers {
             self.unchecked_since.get_or_insert(context.now);
+            context.signers.timed(
+                guardian,
+                self.decided_at.map_or(Duration::ZERO, |at| since(at, context.now)),
+            );
+        }
+        if context.federation.committee().includes_honest(self.tally.accepted_by.len()) {
+            self.decided_at.get_or_insert(context.now);
         }
 
         match (&self.tally.outcome, self.stage) {
@@ -279,6 +296,7 @@ impl PendingRequest {
             }
             Combination::Lacking => {
                 self.tally.discard(liars);
+                self.signers = None;
                 self.stage = Stage::Gathering(since);
             }
             Combination::Impossible => {
@@ -305,11 +323,44 @@ impl PendingRequest {
         }
     }
 
+    /// The guardians that are asked, and have not answered in full.
+    fn awaited(&self, context: &Context) -> Set {
+        let connected = context.sessions.connected();
+        self.tally.awaited(self.signers.map_or(connected, |signers| signers.among(connected)))
+    }
+
+    /// When the spares are to be asked, unless all have been or enough shares have come.
+    fn grace_ends(&self, context: &Context) -> Option<SystemTime> {
+        let is_short = matches!(self.stage, Stage::Asking | Stage::Gathering(_));
+        self.signers
+            .and(self.decided_at)
+            .filter(|_| is_short)
+            .map(|at| at + context.signers.grace())
+    }
+
+    /// Replaces the signers that cannot be counted on, and asks all once an answer is overdue.
+    fn review_signers(&mut self, context: &mut Context) {
+        let Some(signers) = self.signers else { return };
+        if self.grace_ends(context).is_some_and(|end| context.now >= end) {
+            self.awaited(context).iter().for_each(|late| context.signers.missed(late));
+            context.metrics.spares_asked.inc();
+            self.signers = None;
+        } else if !matches!(self.stage, Stage::Combining(_)) {
+            let first =
+                self.submissions.iter().find_map(Submission::holder).unwrap_or(GuardianId(0));
+            let (connected, banned) = (context.sessions.connected(), context.banned());
+            self.signers = context.signers.top_up(signers, first, connected, banned);
+        }
+    }
+
     fn ask(&mut self, guardian: GuardianId, context: &mut Context) {
         self.ask_at[guardian.index()] = context.now + RENEWAL_INTERVAL;
-        let is_accepted =
-            context.federation.committee().includes_honest(self.tally.accepted_by.len());
-        if is_accepted || self.known_to.contains(guardian) || self.submissions.is_empty() {
+        // A watch that comes after the acceptance costs a second round trip.
+        let is_fresh = self.submissions.iter().any(|it| it.is_fresh(context));
+        if self.decided_at.is_some()
+            || self.known_to.contains(guardian)
+            || !(is_fresh || self.inquiring && !self.submissions.is_empty())
+        {
             context.sessions.send(guardian, Query::Collect(Summary::clone(&self.summary)));
         } else if self.inquiring {
             // Any one copy may be damaged.
@@ -346,8 +397,7 @@ impl PendingRequest {
 
     /// A liar need not be among the first t to speak, so the rest are waited for and checked too.
     fn linger(&mut self, answered_at: SystemTime, context: &mut Context) -> bool {
-        let awaited =
-            self.tally.awaited(context.sessions.connected()).without(self.tally.refused_by);
+        let awaited = self.awaited(context).without(self.tally.refused_by);
         let goes_on = !awaited.is_empty() && since(answered_at, context.now) < context.linger;
         if !goes_on
             || self.unchecked_since.is_some_and(|at| since(at, context.now) >= CROSS_CHECK_DELAY)

@@ -85,9 +85,13 @@ impl Set {
         Self(self.0 & !others.0)
     }
 
+    pub fn among(self, others: Self) -> Self {
+        Self(self.0 & others.0)
+    }
+
     /// Those that are also among `better`, or all if none is.
     pub fn narrowed(self, better: Self) -> Self {
-        Some(Self(self.0 & better.0)).filter(|both| !both.is_empty()).unwrap_or(self)
+        Some(self.among(better)).filter(|both| !both.is_empty()).unwrap_or(self)
     }
 
     pub fn len(self) -> usize {

@@ -113,13 +113,28 @@ impl Submission {
         self.held_at.is_some()
     }
 
+    pub fn holder(&self) -> Option<GuardianId> {
+        self.holder
+    }
+
+    /// Whether it is too soon for the request to have been ordered.
+    pub fn is_fresh(&self, context: &Context) -> bool {
+        self.holder.is_none() || since(self.handed_at, context.now) < context.pace.patience() / 3
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        self.timeouts > 0
+    }
+
     /// The request is not handed on before this, unless its holder drops it.
     pub fn due(&self, context: &Context) -> SystemTime {
         if self.holder.is_some() { self.handed_at + context.pace.patience() } else { context.now }
     }
 
     /// Hands the request to another guardian if it is time to, and says to which.
-    pub fn hand_on(&mut self, context: &mut Context) -> Option<GuardianId> {
+    ///
+    /// One of its `signers` is preferred, since the guardian that takes a request signs it too.
+    pub fn hand_on(&mut self, signers: Option<Set>, context: &mut Context) -> Option<GuardianId> {
         if matches!(self.soundness, Soundness::Doubted(_)) {
             return None;
         }
@@ -128,9 +143,9 @@ impl Submission {
         if is_dropped && self.stays_held(context) {
             return None;
         }
-        let mut next = if is_dropped { self.choose(context) } else { None };
+        let mut next = if is_dropped { self.choose(signers, context) } else { None };
         if next.is_none() && !self.tried.is_empty() && self.time_out(context) {
-            next = self.choose(context);
+            next = self.choose(None, context);
         }
 
         let guardian = next?;
@@ -217,7 +232,7 @@ impl Submission {
         }
     }
 
-    fn choose(&self, context: &mut Context) -> Option<GuardianId> {
+    fn choose(&self, signers: Option<Set>, context: &mut Context) -> Option<GuardianId> {
         let untried = context.sessions.connected().without(self.tried);
         let preferred = match self.route {
             Route::Exactly(guardian) if untried.contains(guardian) => return Some(guardian),
@@ -235,6 +250,7 @@ impl Submission {
         if warm.len() >= context.federation.t() {
             candidates = candidates.narrowed(warm);
         }
+        let candidates = signers.map_or(candidates, |signers| candidates.narrowed(signers));
         context.pace.choose(candidates, preferred, context.now)
     }
 

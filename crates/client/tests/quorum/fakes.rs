@@ -50,6 +50,8 @@ pub enum Conduct {
     OffByOne,
     NoPoints,
     TooFewShares,
+    /// States the acceptance, and keeps its shares of every request at a multiple of this position.
+    WithholdsShares(u64),
     /// Reads from the empty ledger, and says so.
     Behind,
     /// Reads from the empty ledger, and claims the present position.
@@ -285,8 +287,11 @@ impl State {
             Conduct::TooFewShares => keys::shares(me, terms).split_off(1),
             _ => keys::shares(me, terms),
         };
+        let withholds = matches!(self.conduct[me], Conduct::WithholdsShares(every) if acceptance.position.0 % every == 0);
         self.say(me, Statement::Accepted(*acceptance));
-        self.say(me, Statement::Shares(Shares { id, shares }));
+        if !withholds {
+            self.say(me, Statement::Shares(Shares { id, shares }));
+        }
         true
     }
 

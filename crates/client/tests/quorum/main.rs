@@ -9,6 +9,7 @@ mod keys;
 mod liars;
 mod outcomes;
 mod reads;
+mod spares;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 

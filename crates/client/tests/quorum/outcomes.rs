@@ -15,7 +15,7 @@ use crate::{
 };
 
 #[test]
-fn a_request_goes_to_one_guardian_and_is_watched_at_the_others() {
+fn a_lone_request_goes_to_one_guardian_and_is_watched_at_the_others() {
     simulate(async |scene| {
         assert!(scene.reissue(0, exactly(3)).await < ms(300));
         assert_eq!(scene.fakes.submits(), [3]);
@@ -43,7 +43,7 @@ fn requests_share_frames_and_batches_and_take_turns_among_guardians() {
     let frames = frames.lock().unwrap();
     let going = |way| frames.iter().filter(move |(to, _)| *to == way).map(|(_, frame)| frame);
     let queries = going(Direction::Sent).flat_map(|frame| decode::<Vec<Query>>(frame).unwrap());
-    assert_eq!(queries.count(), 7 * (1 + 70), "each session begins with `ExplainPauses`");
+    assert_eq!(queries.count(), 7 + 7 + 5 * 69, "each session begins with `ExplainPauses`");
     assert!(going(Direction::Sent).count() <= 14);
     assert!(going(Direction::Received).filter(|frame| decode::<Reply>(frame).is_ok()).count() >= 5);
 }
