@@ -230,6 +230,7 @@ impl<E: Runtime> EventLoop<E> {
                 context.sessions.set(guardian, State::Connected(session));
                 context.pace.connected(guardian, context.now);
                 context.sessions.send(guardian, Query::ExplainPauses);
+                context.sessions.send(guardian, Query::DivideShares);
                 // The guardian may have lost its disk since it was last told.
                 if let Some(receipt) = context.receipts.furthest() {
                     context.sessions.send(guardian, Query::Show(Box::new(receipt)));

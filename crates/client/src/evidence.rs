@@ -34,7 +34,7 @@ impl Said {
         match self.statement() {
             Statement::Accepted(acceptance) => Some(acceptance.id),
             Statement::Refused(refusal) => Some(refusal.id),
-            Statement::Shares(shares) => Some(shares.id),
+            Statement::Divided(shares) => Some(shares.id),
             _ => None,
         }
     }

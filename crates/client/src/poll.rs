@@ -56,7 +56,10 @@ pub fn key_of(statement: &Statement) -> Option<Digest> {
             Query::Recall { nonce: reading.nonce, tags }
         }
         Statement::Listed(it) => Query::List { nonce: it.reading.nonce, page: it.page },
-        Statement::Accepted(_) | Statement::Refused(_) | Statement::Shares(_) => return None,
+        Statement::Accepted(_)
+        | Statement::Refused(_)
+        | Statement::Shares(_)
+        | Statement::Divided(_) => return None,
     };
     Some(key(&query))
 }

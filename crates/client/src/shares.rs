@@ -10,7 +10,9 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 
-use harbormint_crypto::bls::{self, BlindedMessage, Combined, Combiner, EncodedPoint, Parity};
+use harbormint_crypto::bls::{
+    self, BlindedMessage, Combined, Combiner, Divisor, EncodedPoint, Parity,
+};
 use harbormint_protocol::{Federation, GuardianId, Keyset, Proof, RequestId, Statement, Summary};
 use rand_core::CryptoRng;
 
@@ -24,7 +26,7 @@ pub struct Gathered {
     pub offers: Vec<Arc<Offer>>,
 }
 
-/// One guardian's `Shares`, as many as the request has outputs.
+/// One guardian's `Divided` shares, as many as the request has outputs.
 pub struct Offer {
     pub said: Said,
 }
@@ -109,7 +111,7 @@ impl Offer {
 
     fn encoded(&self) -> &[EncodedPoint] {
         match self.said.statement() {
-            Statement::Shares(shares) => &shares.shares,
+            Statement::Divided(shares) => &shares.shares,
             _ => unreachable!("an offer is made of shares"),
         }
     }
@@ -124,7 +126,7 @@ impl Gathered {
         offers
     }
 
-    /// Up to t offers. The roster's first are best, since their coefficients need no division.
+    /// Up to t offers. The roster's first are taken, so that many requests have the same signers.
     fn choose(&self, federation: &Federation, banned: Set, liars: Set) -> Vec<&Offer> {
         let mut offers = self.offers_without(liars);
         offers.sort_by_key(|offer| banned.contains(offer.guardian()));
@@ -145,7 +147,8 @@ impl Lies {
         let before = self.liars;
         for offer in gathered.offers_without(before) {
             let key = gathered.keyset(federation).share_key(output.denomination, offer.guardian());
-            if !key.verify_blind(&blinded, &offer.encoded()[index]) {
+            if !key.verify_divided(Divisor::new(federation.n()), &blinded, &offer.encoded()[index])
+            {
                 let (lie, summary) =
                     (offer.said.attested.clone(), Summary::clone(&gathered.summary));
                 let proof = Proof::BadShare { lie, summary, output: index as u16 };
@@ -259,8 +262,8 @@ fn interpolate(offers: &[&Offer], n: usize) -> Result<Vec<Combined>, usize> {
 }
 
 fn combine_rows(signers: &[u8], shares: &[EncodedPoint], n: usize) -> Vec<Option<Combined>> {
-    let Some(combiner) = Combiner::new(signers, n) else { return Vec::new() };
-    combiner.combine_rows(shares)
+    let combiner = Combiner::for_divided(signers, n, Divisor::new(n));
+    combiner.map_or_else(Vec::new, |combiner| combiner.combine_rows(shares))
 }
 
 fn signers(offers: &[&Offer]) -> Vec<u8> {

@@ -26,11 +26,13 @@ impl Tally {
             judge(&said, outcome, context);
         }
         match said.attested.statement {
-            Statement::Shares(ref shares) if shares.shares.len() != summary.terms.outputs.len() => {
+            Statement::Divided(ref shares)
+                if shares.shares.len() != summary.terms.outputs.len() =>
+            {
                 let (lie, summary) = (said.attested, summary.clone());
                 context.convict(Proof::BadShare { lie, summary, output: 0 }, said.at);
             }
-            Statement::Shares(_) if self.offered_by.insert(guardian) => {
+            Statement::Divided(_) if self.offered_by.insert(guardian) => {
                 self.offers.push(Arc::new(Offer::new(said)));
             }
             Statement::Accepted(acceptance) if self.accepted_by.insert(guardian) => {
@@ -94,7 +96,7 @@ fn judge(said: &Said, truth: &Outcome, context: &mut Context) {
         (Statement::Accepted(acceptance), Outcome::Accepted(receipt)) => {
             *acceptance == receipt.fact
         }
-        (Statement::Shares(_), Outcome::Accepted(_)) => true,
+        (Statement::Divided(_), Outcome::Accepted(_)) => true,
         (Statement::Refused(_), Outcome::Refused(_)) => true,
         _ => false,
     };

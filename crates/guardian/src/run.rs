@@ -157,7 +157,7 @@ pub async fn run_on<E: Runtime>(
     let (claims, claimed) = mpsc::channel(CLAIMS_QUEUED_MAX);
     let (docket, convictions) = mpsc::unbounded_channel();
     let (watches, lag) = (Arc::new(Mutex::new(Watches::new(context.current()))), Lag::default());
-    let shares = Keys { federation: federation.clone(), shares: keys.shares.clone() };
+    let shares = Keys::new(federation.clone(), keys.shares.clone());
     let meter = metrics.clone();
     let charge = move |class, cost| meter.charge_worker(class, cost);
     let workers = Pool::start(context.child("workers"), shares, setup.cores, charge);

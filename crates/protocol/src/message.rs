@@ -17,6 +17,8 @@ use crate::{
 /// The usual way is to `Submit` a request to one guardian and `Watch` it at the others. Each then
 /// states its outcome once: `Accepted` with its `Shares`, or `Refused`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Query {
     /// State this request's outcome. If it has none yet, check it and have it ordered.
     Submit(Arc<Request>),
@@ -72,6 +74,8 @@ pub enum Query {
     },
     /// In this session, say [`Notice::Paused`] where that is why something waits. There is no answer.
     ExplainPauses,
+    /// In this session, give shares as [`Statement::Divided`](crate::Statement::Divided). There is no answer.
+    DivideShares = 14,
 }
 
 /// What a guardian sends to a client.

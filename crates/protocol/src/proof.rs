@@ -21,7 +21,7 @@ use crate::{
 pub enum Proof {
     /// A share that the guardian's key did not make, or the wrong number of shares.
     BadShare {
-        /// The guardian's `Shares`.
+        /// The guardian's `Shares` or `Divided`.
         lie: Attested,
         /// The request that they are for.
         summary: Summary,
@@ -30,7 +30,7 @@ pub enum Proof {
     },
     /// An outcome other than the certified one.
     FalseOutcome {
-        /// The guardian's `Accepted`, `Shares` or `Refused`.
+        /// The guardian's `Accepted`, `Shares`, `Divided` or `Refused`.
         lie: Attested,
         /// What really happened.
         truth: Outcome,
@@ -147,7 +147,7 @@ fn is_bad_share(
     summary: &Summary,
     index: usize,
 ) -> Option<bool> {
-    let Statement::Shares(shares) = said else { return None };
+    let (shares, form) = said.shares()?;
     let outputs = &summary.terms.outputs;
     if shares.id != summary.id(federation.id()) {
         return None;
@@ -157,7 +157,8 @@ fn is_bad_share(
     }
     let output = outputs.get(index)?;
     let key = federation.keyset(summary.terms.keyset)?.share_key(output.denomination, guardian);
-    Some(!key.verify_blind(&BlindedMessage::decode(&output.blinded)?, &shares.shares[index]))
+    let blinded = BlindedMessage::decode(&output.blinded)?;
+    Some(!key.verify_divided(form.divisor(federation.n()), &blinded, &shares.shares[index]))
 }
 
 fn denies(said: &Statement, truth: &Outcome) -> bool {
@@ -167,7 +168,9 @@ fn denies(said: &Statement, truth: &Outcome) -> bool {
         }
         (Statement::Refused(said), Outcome::Accepted(_)) => said.id == truth.id(),
         (Statement::Accepted(said), Outcome::Refused(_)) => said.id == truth.id(),
-        (Statement::Shares(said), Outcome::Refused(_)) => said.id == truth.id(),
+        (Statement::Shares(said) | Statement::Divided(said), Outcome::Refused(_)) => {
+            said.id == truth.id()
+        }
         _ => false,
     }
 }

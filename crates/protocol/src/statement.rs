@@ -1,7 +1,10 @@
 //! The things that a guardian can put its name to.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use harbormint_crypto::{bls::EncodedPoint, byte_array};
+use harbormint_crypto::{
+    bls::{Divisor, EncodedPoint},
+    byte_array,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,6 +32,17 @@ pub enum Statement {
     Listed(Listing),
     /// The memo that is kept under each of these tags.
     Recalled(Reading<(Tag, Option<Memo>)>),
+    /// The same as [`Self::Shares`], in the form [`ShareForm::Divided`].
+    Divided(Shares),
+}
+
+/// Which key a guardian makes its shares with. Both forms combine to the same signatures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum ShareForm {
+    /// Its share of the mint's key.
+    Plain,
+    /// That over the roster's [`Divisor`], which spares whoever combines them a division.
+    Divided,
 }
 
 /// How many changes the ledger has applied. The first change has position 1.
@@ -134,13 +148,40 @@ pub struct Record {
     pub denominations: Vec<Denomination>,
 }
 
+impl ShareForm {
+    /// What the key is divided by, in a federation of `n` guardians.
+    pub fn divisor(self, n: usize) -> Divisor {
+        match self {
+            Self::Plain => Divisor::ONE,
+            Self::Divided => Divisor::new(n),
+        }
+    }
+
+    /// The statement of `shares`, which are in this form.
+    pub fn statement(self, shares: Shares) -> Statement {
+        match self {
+            Self::Plain => Statement::Shares(shares),
+            Self::Divided => Statement::Divided(shares),
+        }
+    }
+}
+
 impl Statement {
+    /// Its shares and their form, if it has any.
+    pub fn shares(&self) -> Option<(&Shares, ShareForm)> {
+        match self {
+            Self::Shares(shares) => Some((shares, ShareForm::Plain)),
+            Self::Divided(shares) => Some((shares, ShareForm::Divided)),
+            _ => None,
+        }
+    }
+
     /// Whether it is no longer than an honest guardian's can be. No signature counts on one that
     /// is, or a liar could pad a lie until its proof fits in no frame.
     pub(crate) fn is_within_limits(&self) -> bool {
         match self {
             Self::Accepted(_) | Self::Refused(_) | Self::Deposited(_) => true,
-            Self::Shares(shares) => shares.shares.len() <= OUTPUTS_MAX,
+            Self::Shares(shares) | Self::Divided(shares) => shares.shares.len() <= OUTPUTS_MAX,
             Self::Checked(reading) => reading.items.len() <= READ_ITEMS_MAX,
             Self::Recalled(reading) => reading.items.len() <= READ_ITEMS_MAX,
             Self::Listed(listing) => listing.reading.items.len() <= PAGE_NOTICES,

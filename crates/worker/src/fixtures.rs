@@ -20,7 +20,7 @@ pub fn rng() -> ChaCha20Rng {
 pub fn keys() -> Keys {
     let Dealt { federation, guardians, .. } =
         Dealt::new(4, &mut rng(), |_| ()).expect("four guardians are enough");
-    Keys { federation: Arc::new(federation), shares: guardians[0].shares.clone() }
+    Keys::new(Arc::new(federation), guardians[0].shares.clone())
 }
 
 /// A valid request that changes the note with this number for two of half its value.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use harbormint_protocol::{
-    Entry, Rejection, Terms, VerifiedEntry, limits::GUARDIANS_MAX, verify_inputs,
+    Entry, Rejection, ShareForm, Terms, VerifiedEntry, limits::GUARDIANS_MAX, verify_inputs,
 };
 use rand_core::CryptoRng;
 use rustix::time::{ClockId, clock_gettime};
@@ -27,9 +27,9 @@ pub(crate) struct Job {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Task {
     /// Verify the entry. With `sign`, also sign it if it is a sound request.
-    Verify { entry: Entry, sign: bool },
+    Verify { entry: Entry, sign: Option<ShareForm> },
     /// Check and sign the outputs of a request that is known to be sound.
-    Sign(Arc<Terms>),
+    Sign(Arc<Terms>, ShareForm),
 }
 
 /// A worker's answer to a job.
@@ -66,7 +66,7 @@ impl Job {
         let verified = thread_time();
 
         let wanted = self.tasks.iter().zip(&inputs).map(|pair| match pair {
-            (Task::Sign(terms), _) => Some((&**terms, true)),
+            (Task::Sign(terms, form), _) => Some((&**terms, Some(*form))),
             (Task::Verify { sign, .. }, Some(Ok(it))) => Some((it.terms(), *sign)),
             _ => None,
         });
@@ -92,14 +92,14 @@ impl Task {
     pub fn entry(&self) -> Option<&Entry> {
         match self {
             Self::Verify { entry, .. } => Some(entry),
-            Self::Sign(_) => None,
+            Self::Sign(..) => None,
         }
     }
 
     pub fn weight(&self) -> usize {
         match self {
             Self::Verify { entry, .. } => weigh(entry),
-            Self::Sign(terms) => terms.outputs.len().max(1),
+            Self::Sign(terms, _) => terms.outputs.len().max(1),
         }
     }
 }

@@ -10,7 +10,7 @@ use std::{
 use commonware_runtime::{Clock, Metrics, Spawner};
 use futures::FutureExt;
 use harbormint_ledger::Accepted;
-use harbormint_protocol::{Entry, Rejection, RequestId, Terms, Verified, VerifiedEntry};
+use harbormint_protocol::{Entry, Rejection, RequestId, ShareForm, Terms, Verified, VerifiedEntry};
 use rand_core::CryptoRng;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
@@ -53,40 +53,52 @@ impl Pool {
         Self { events, links: Arc::default(), load }
     }
 
-    /// Gives each entry the verdict that it would get alone. The same job signs those marked `true`.
+    /// Gives each entry the verdict that it would get alone. The same job signs those that name a form.
     pub fn verify(
         &self,
         class: Class,
-        entries: Vec<(Entry, bool)>,
+        entries: Vec<(Entry, Option<ShareForm>)>,
     ) -> impl Future<Output = Vec<Result<Sound, Rejection>>> + Send + use<> {
+        let forms: Vec<_> = entries.iter().map(|(_, form)| *form).collect();
         let tasks = entries.into_iter().map(|(entry, sign)| Task::Verify { entry, sign });
         let order = |(tasks, weight)| self.order(class, tasks, weight, None);
         let orders: Vec<_> = pieces(tasks.collect(), Task::weight).into_iter().map(order).collect();
-        let sound = |Outcome { verdict, shares }| {
+        let sound = |(Outcome { verdict, shares }, form)| {
             let entry = verdict.expect("it was to be verified")?;
-            let seal = |(verified, shares): (&Arc<Verified>, _)| Sealed {
+            let seal = |((verified, shares), form): ((&Arc<Verified>, _), _)| Sealed {
                 id: verified.id(),
+                form,
                 content: Content::Made(shares),
             };
-            Ok(Sound { shares: entry.request().zip(shares).map(seal), entry })
+            Ok(Sound { shares: entry.request().zip(shares).zip(form).map(seal), entry })
         };
         async move {
-            let mut verdicts = Vec::new();
+            let (mut verdicts, mut forms) = (Vec::new(), forms.into_iter());
             for order in orders {
-                verdicts.extend(order.await.into_iter().map(sound));
+                verdicts.extend(order.await.into_iter().zip(&mut forms).map(sound));
             }
             verdicts
         }
     }
 
     /// Signs requests that may yet be refused. `turn` is given back when the work is done.
-    pub fn draft(&self, requests: &[Arc<Verified>], turn: OwnedSemaphorePermit) -> Vec<Sealed> {
-        self.seal(requests.iter().map(|it| (it.id(), &it.request().terms)), Some(Arc::new(turn)))
+    pub fn draft(
+        &self,
+        requests: &[(Arc<Verified>, ShareForm)],
+        turn: OwnedSemaphorePermit,
+    ) -> Vec<Sealed> {
+        self.seal(
+            requests.iter().map(|(it, form)| (it.id(), &it.request().terms, *form)),
+            Some(Arc::new(turn)),
+        )
     }
 
     /// Signs requests that the ledger has accepted.
-    pub fn sign<'a>(&self, requests: impl Iterator<Item = &'a Accepted>) -> Vec<Sealed> {
-        self.seal(requests.map(|it| (it.acceptance().id, it.terms())), None)
+    pub fn sign<'a>(
+        &self,
+        requests: impl Iterator<Item = (&'a Accepted, ShareForm)>,
+    ) -> Vec<Sealed> {
+        self.seal(requests.map(|(it, form)| (it.acceptance().id, it.terms(), form)), None)
     }
 
     /// Has all later jobs use `keys`. Call it before any work that needs a new keyset is ordered.
@@ -116,16 +128,22 @@ impl Pool {
 
     fn seal<'a>(
         &self,
-        requests: impl Iterator<Item = (RequestId, &'a Terms)>,
+        requests: impl Iterator<Item = (RequestId, &'a Terms, ShareForm)>,
         turn: Option<Arc<OwnedSemaphorePermit>>,
     ) -> Vec<Sealed> {
-        let tasks = requests.map(|(id, terms)| (id, Task::Sign(Arc::new(terms.clone())))).collect();
+        let tasks = requests
+            .map(|(id, terms, form)| ((id, form), Task::Sign(Arc::new(terms.clone()), form)))
+            .collect();
         let mut sealed = Vec::new();
         for (piece, weight) in pieces(tasks, |(_, task)| task.weight()) {
             let (ids, tasks): (Vec<_>, _) = piece.into_iter().unzip();
             let outcomes = self.order(Class::Sign, tasks, weight, turn.clone());
             let outcomes = outcomes.map(Arc::from).boxed().shared();
-            let seal = |(at, id)| Sealed { id, content: Content::Ordered(outcomes.clone(), at) };
+            let seal = |(at, (id, form))| Sealed {
+                id,
+                form,
+                content: Content::Ordered(outcomes.clone(), at),
+            };
             sealed.extend(ids.into_iter().enumerate().map(seal));
         }
         sealed

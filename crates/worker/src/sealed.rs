@@ -5,13 +5,14 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, Shared};
 use harbormint_crypto::bls::EncodedPoint;
 use harbormint_ledger::Accepted;
-use harbormint_protocol::{RequestId, Shares};
+use harbormint_protocol::{RequestId, ShareForm, Shares, Statement};
 
 use crate::job::Outcome;
 
 /// One request's shares, made or in the making. Dropping all of an order's cancels its work.
 pub struct Sealed {
     pub(crate) id: RequestId,
+    pub(crate) form: ShareForm,
     pub(crate) content: Content,
 }
 
@@ -27,6 +28,11 @@ impl Sealed {
         self.id
     }
 
+    /// The form that they are in.
+    pub fn form(&self) -> ShareForm {
+        self.form
+    }
+
     /// Whether they came with the request's verdict, so that opening them takes no waiting.
     pub fn is_made(&self) -> bool {
         matches!(self.content, Content::Made(_))
@@ -35,7 +41,7 @@ impl Sealed {
     /// Gives the shares up, if the ledger has accepted the request with their id, which fixes the outputs.
     ///
     /// There are none if we lack the keyset's shares, or if t guardians have vouched for a bad output.
-    pub async fn open(self, accepted: &Accepted) -> Option<Shares> {
+    pub async fn open(self, accepted: &Accepted) -> Option<Statement> {
         if self.id != accepted.acceptance().id {
             return None;
         }
@@ -43,6 +49,6 @@ impl Sealed {
             Content::Made(shares) => shares,
             Content::Ordered(outcomes, place) => outcomes.await[place].shares.clone()?,
         };
-        Some(Shares { id: self.id, shares })
+        Some(self.form.statement(Shares { id: self.id, shares }))
     }
 }

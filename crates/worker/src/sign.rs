@@ -3,7 +3,7 @@
 //! Shares are deterministic, so they are made again on request and never stored.
 
 use harbormint_crypto::bls::{self, BlindedMessage, EncodedPoint, Outcome};
-use harbormint_protocol::Terms;
+use harbormint_protocol::{ShareForm, Terms};
 use rand_core::Rng;
 
 use crate::Keys;
@@ -25,15 +25,15 @@ impl Outputs {
     }
 }
 
-/// Checks the outputs of each task that has terms, and signs those that are marked.
+/// Checks the outputs of each task that has terms, and signs those that name a form.
 pub(crate) fn check_and_sign(
     keys: &Keys,
-    tasks: &[Option<(&Terms, bool)>],
+    tasks: &[Option<(&Terms, Option<ShareForm>)>],
     rng: &mut impl Rng,
 ) -> Vec<Outputs> {
     let mut items = Vec::new();
     for &(terms, sign) in tasks.iter().flatten() {
-        let key = |denomination| keys.share(terms.keyset, denomination).filter(|_| sign);
+        let key = |denomination| keys.share(sign?, terms.keyset, denomination);
         items.extend(terms.outputs.iter().map(|it| (key(it.denomination), &it.blinded)));
     }
     let outcomes = bls::check_and_sign(&items);
@@ -49,9 +49,9 @@ pub(crate) fn check_and_sign(
     }
 
     let mut outcomes = outcomes.into_iter();
-    let own = |task: &Option<(&Terms, bool)>| Outputs {
+    let own = |task: &Option<(&Terms, Option<_>)>| Outputs {
         outcomes: outcomes.by_ref().take(task.map_or(0, |it| it.0.outputs.len())).collect(),
-        is_wanted: task.is_some_and(|it| it.1),
+        is_wanted: task.is_some_and(|it| it.1.is_some()),
     };
     tasks.iter().map(own).collect()
 }
@@ -70,7 +70,7 @@ mod tests {
         foreign.keyset = KeysetId(Default::default());
 
         let sign = |all: &[&Terms]| {
-            let tasks: Vec<_> = all.iter().map(|it| Some((*it, true))).collect();
+            let tasks: Vec<_> = all.iter().map(|it| Some((*it, Some(ShareForm::Plain)))).collect();
             check_and_sign(&keys(), &tasks, &mut rng())
                 .iter()
                 .map(Outputs::shares)

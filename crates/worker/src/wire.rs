@@ -95,7 +95,7 @@ impl Secret {
     pub fn into_keys(self, federation: &[u8]) -> Result<Keys, Error> {
         let federation = serde_json::from_slice(federation).or(Err(Error::Malformed))?;
         let shares = GuardianKeys::from_bytes(&self.0).ok_or(Error::Malformed)?.shares;
-        Ok(Keys { federation: Arc::new(federation), shares })
+        Ok(Keys::new(Arc::new(federation), shares))
     }
 }
 

@@ -27,6 +27,11 @@ def point(data: bytes) -> G1Point | None:
     return decoded if decoded != G1Point.identity() and decoded.to_xy_bytes_be() == data else None
 
 
+def multiple(data: bytes, factor: int) -> bytes:
+    decoded = point(data)
+    return data if decoded is None else (decoded * Scalar(factor)).to_xy_bytes_be()
+
+
 def hash_to_g1(serial: bytes) -> G1Point:
     return G1Point.hash_to_curve(serial, SUITE.encode())
 

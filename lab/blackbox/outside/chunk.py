@@ -135,10 +135,9 @@ class Chunk:
                 case Refusal():
                     word = "refused", None, None, said.conflict
                 case Shares():
-                    word = "shares", None, _joined(said.shares), None
-                    self.sample.offer_issue(
-                        Issue(said.id, said.shares, guardian, self.clock, self.us)
-                    )
+                    shares = validity.plain_shares(self.federation, said)
+                    word = "shares", None, _joined(shares), None
+                    self.sample.offer_issue(Issue(said.id, shares, guardian, self.clock, self.us))
                 case _:
                     continue
             self.rows.add("words", self.clock, self.us, guardian, short(said.id), *word)

@@ -30,7 +30,8 @@ class BadShare(NamedTuple):
             return False
         if len(said.shares) != len(terms.outputs):
             return True
-        claims = validity.output_claims(federation, terms, said.shares, accused(self))
+        shares = validity.plain_shares(federation, said)
+        claims = validity.output_claims(federation, terms, shares, accused(self))
         named = claims[self.output : self.output + 1]
         return any(claim.message is not None and not bls.all_hold([claim]) for claim in named)
 

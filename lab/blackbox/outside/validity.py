@@ -2,10 +2,13 @@
 
 from . import bls
 from .federation import Federation, is_signed
-from .wire import Request, Terms
+from .wire import Request, Shares, Terms
 
 ITEMS_MAX = 256
 AMOUNT_MAX = 2**64 - 1
+DIVISORS = dict(
+    enumerate((9, 36, 30, 1080, 3780, 10080, 272160, 2721600, 4989600, 359251200), start=4)
+)
 
 
 def worth(items: list) -> int:
@@ -63,6 +66,12 @@ def note_claims(federation: Federation, request: Request) -> list[bls.Claim]:
         )
         for keyset, denomination, serial, signature in request.notes
     ]
+
+
+def plain_shares(federation: Federation, said: Shares) -> list[bytes]:
+    """Divided shares times the roster's divisor. What is no point stays as it is."""
+    divisor = DIVISORS.get(federation.n, 1) if said.is_divided else 1
+    return [bls.multiple(share, divisor) if divisor > 1 else share for share in said.shares]
 
 
 def output_claims(

@@ -86,6 +86,7 @@ class Shares(NamedTuple):
     id: bytes
     shares: list[bytes]
     raw: bytes
+    is_divided: bool
 
 
 class Deposit(NamedTuple):
@@ -262,9 +263,9 @@ class Reader:
             raise Malformed(f"{conflict} is no reason for a refusal")
         return Refusal(id, conflict, self._raw(1, start))
 
-    def shares(self) -> Shares:
+    def shares(self, case: int = 2) -> Shares:
         start = self.at
-        return Shares(self.take(32), self.arrays(96), self._raw(2, start))
+        return Shares(self.take(32), self.arrays(96), self._raw(case, start), case == 8)
 
     def deposit(self) -> Deposit:
         start = self.at
@@ -282,7 +283,11 @@ class Reader:
         return Reading(of_tags, nonce, position, items, self._raw(4 + of_tags, start))
 
     def statement(self) -> Statement:
-        case = self.case(6)
+        case = self.case(9)
+        if case == 8:
+            return self.shares(case)
+        if case >= 6:
+            raise Malformed(f"statement {case} is not checked here")
         if case >= 4:
             return self.reading(of_tags=case == 5)
         return (self.acceptance, self.refusal, self.shares, self.deposit)[case]()

@@ -195,7 +195,7 @@ impl State {
 
     fn ask(&mut self, me: usize, query: Query) {
         let is_ping = matches!(&query, Query::Check { serials, .. } if serials.is_empty());
-        if !is_ping && !matches!(query, Query::Ready | Query::ExplainPauses) {
+        if !is_ping && !matches!(query, Query::Ready | Query::ExplainPauses | Query::DivideShares) {
             self.queries.push((me, query.clone()));
         }
         let conduct = self.conduct[me];
@@ -234,7 +234,11 @@ impl State {
                 self.notify(me, Notice::NoSuchDeposit(id));
             }
             Query::AttestDeposit(_) => self.say(me, Statement::Deposited(DEPOSIT)),
-            Query::Accuse(_) | Query::Show(_) | Query::ExplainPauses | Query::Recall { .. } => {}
+            Query::Accuse(_)
+            | Query::Show(_)
+            | Query::ExplainPauses
+            | Query::DivideShares
+            | Query::Recall { .. } => {}
             Query::Ready => {
                 self.notify(me, Notice::Ready(conduct == Conduct::AlwaysReady || !self.stalled));
             }
@@ -290,7 +294,7 @@ impl State {
         let withholds = matches!(self.conduct[me], Conduct::WithholdsShares(every) if acceptance.position.0 % every == 0);
         self.say(me, Statement::Accepted(*acceptance));
         if !withholds {
-            self.say(me, Statement::Shares(Shares { id, shares }));
+            self.say(me, Statement::Divided(Shares { id, shares }));
         }
         true
     }

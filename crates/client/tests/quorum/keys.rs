@@ -60,7 +60,7 @@ pub fn damaged(request: &Request) -> Arc<Request> {
     Arc::new(copy)
 }
 
-/// An honest guardian's shares. They are remembered, since most tests ask for the same.
+/// An honest guardian's divided shares. They are remembered, since most tests ask for the same.
 pub fn shares(guardian: usize, terms: &Terms) -> Vec<EncodedPoint> {
     static MADE: Mutex<BTreeMap<(usize, Digest), Vec<EncodedPoint>>> = Mutex::new(BTreeMap::new());
     let name = (guardian, hash("terms", terms));
@@ -76,7 +76,7 @@ pub fn shares(guardian: usize, terms: &Terms) -> Vec<EncodedPoint> {
 pub fn shares_off_by(error: u8, guardian: usize, terms: &Terms) -> Vec<EncodedPoint> {
     let share = |output: &Output| {
         let key = DEALT.guardians[guardian].share(terms.keyset, output.denomination);
-        let mut bytes = key.unwrap().to_bytes();
+        let mut bytes = key.unwrap().divided(bls::Divisor::new(7)).to_bytes();
         bytes[31] += error;
         let key = SecretKey::from_bytes(&bytes).unwrap();
         bls::sign_all(&[(&key, &BlindedMessage::decode(&output.blinded).unwrap())])[0]

@@ -116,7 +116,7 @@ pub(crate) async fn run<E: Runtime>(
         let _payment = outbox.resources().answers.pay(chore.price()).await;
         match chore {
             Chore::Shares(accepted) => {
-                let answers = guardian.signer.sign_again(&accepted).await;
+                let answers = guardian.signer.sign_again(&accepted, outbox.share_form()).await;
                 answers.into_iter().for_each(|it| outbox.state(it));
             }
             Chore::Question(keyed, _) => intake::answer_from_disk(guardian, session, keyed).await,

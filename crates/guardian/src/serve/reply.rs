@@ -11,7 +11,7 @@ use std::{
 use commonware_runtime::SinkOf;
 use commonware_utils::sync::Mutex;
 use harbormint_protocol::{
-    Notice, Reply, RequestId, Statement, Topic, encode, limits::BULLETIN_STATEMENTS_MAX,
+    Notice, Reply, RequestId, ShareForm, Statement, Topic, encode, limits::BULLETIN_STATEMENTS_MAX,
 };
 use harbormint_transport::{Permit, price, session::Sender};
 use tokio::sync::Notify;
@@ -42,6 +42,7 @@ struct Shared {
     drained: Notify,
     /// Whether the client knows [`Notice::Paused`].
     knows_pauses: AtomicBool,
+    divides_shares: AtomicBool,
 }
 
 #[derive(Default)]
@@ -60,9 +61,10 @@ const NOTICE_BYTES: usize = size_of::<Notice>();
 
 impl Outbox {
     pub fn new(resources: Arc<Resources>) -> (Self, Replies) {
-        let (filled, drained, knows_pauses) = Default::default();
+        let (filled, drained, knows_pauses, divides_shares) = Default::default();
         let queue = Mutex::new(Some(Queue::default()));
-        let shared = Arc::new(Shared { resources, queue, filled, drained, knows_pauses });
+        let shared =
+            Arc::new(Shared { resources, queue, filled, drained, knows_pauses, divides_shares });
         (Self(shared.clone()), Replies(shared))
     }
 
@@ -92,6 +94,15 @@ impl Outbox {
 
     pub fn explain_pauses(&self) {
         self.0.knows_pauses.store(true, Relaxed);
+    }
+
+    pub fn divide_shares(&self) {
+        self.0.divides_shares.store(true, Relaxed);
+    }
+
+    /// The only form of shares that the client can use.
+    pub fn share_form(&self) -> ShareForm {
+        if self.0.divides_shares.load(Relaxed) { ShareForm::Divided } else { ShareForm::Plain }
     }
 
     /// Says "try later" to what needs the reserve. It is not `busy`, which would slow the client's reissues.

@@ -308,6 +308,7 @@ async fn dispatch<E: Runtime>(guardian: &Arc<Guardian<E>>, session: &Session, qu
                 session.outbox.notify(Notice::Ready(obstacle.is_none()));
             }
             Query::ExplainPauses => session.outbox.explain_pauses(),
+            Query::DivideShares => session.outbox.divide_shares(),
             Query::Show(_) => {}
         }
     }

@@ -10,12 +10,15 @@ use commonware_macros::select;
 use commonware_utils::sync::Mutex;
 use harbormint_ledger::Accepted;
 use harbormint_protocol::{
-    Entry, Federation, Notice, Rejection, RequestId, Statement, Verified, VerifiedEntry,
+    Entry, Federation, Notice, Rejection, RequestId, ShareForm, Statement, Verified, VerifiedEntry,
 };
 use harbormint_worker::{Class, Pool, Sealed, Sound, pieces};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{reply::Outbox, watches::Watches};
+use super::{
+    reply::Outbox,
+    watches::{Watches, share_form},
+};
 use crate::{
     Runtime,
     lag::Lag,
@@ -50,6 +53,7 @@ struct DraftBudget(Vec<Arc<Semaphore>>);
 pub(crate) struct Awaited {
     accepted: Accepted,
     watchers: Vec<Outbox>,
+    form: ShareForm,
     draft: Option<Sealed>,
 }
 
@@ -82,8 +86,8 @@ impl<E: Runtime> Signer<E> {
         };
         let ids: Vec<_> = entries.iter().map(id).collect();
         let watches = self.watches.lock();
-        let is_watched = ids.into_iter().map(|id| id.is_some_and(|id| watches.contains(id)));
-        let entries = entries.into_iter().zip(is_watched).collect();
+        let forms = ids.into_iter().map(|id| watches.share_form(id?));
+        let entries = entries.into_iter().zip(forms).collect();
         drop(watches);
         self.metrics.time(class.into(), &self.context, self.workers.verify(class, entries))
     }
@@ -102,9 +106,10 @@ impl<E: Runtime> Signer<E> {
         }
         if !lacking.is_empty() && !self.lag.is_behind() {
             let watches = self.watches.lock();
-            lacking.retain(|verified| watches.contains(verified.id()));
+            let watched = |it: Arc<Verified>| watches.share_form(it.id()).map(|form| (it, form));
+            let lacking = lacking.into_iter().filter_map(watched).collect();
             drop(watches);
-            let outputs = |it: &Arc<Verified>| it.request().terms.outputs.len().max(1);
+            let outputs = |(it, _): &(Arc<Verified>, _)| it.request().terms.outputs.len().max(1);
             for (requests, outputs) in pieces(lacking, outputs) {
                 let Some(turn) = self.budget.take(author, outputs) else { break };
                 drafts.extend(
@@ -134,7 +139,7 @@ impl<E: Runtime> Signer<E> {
         let turn =
             self.unsigned.clone().acquire_many_owned(outputs.min(UNSIGNED_OUTPUTS_MAX) as u32);
         let turn = turn.await.expect("it is never closed");
-        let shares = self.workers.sign(rest.iter().map(|it| &it.accepted));
+        let shares = self.workers.sign(rest.iter().map(|it| (&it.accepted, it.form)));
         rest.iter_mut().zip(shares).for_each(|(awaited, shares)| awaited.draft = Some(shares));
 
         let (lag, metrics) = (self.lag.clone(), self.metrics.clone());
@@ -157,8 +162,8 @@ impl<E: Runtime> Signer<E> {
     }
 
     /// For each request, this guardian's part of its receipt and its shares.
-    pub async fn sign_again(&self, requests: &[Accepted]) -> Vec<Vec<Statement>> {
-        let shares = self.workers.sign(requests.iter());
+    pub async fn sign_again(&self, requests: &[Accepted], form: ShareForm) -> Vec<Vec<Statement>> {
+        let shares = self.workers.sign(requests.iter().map(|it| (it, form)));
         let answers = requests.iter().zip(shares).map(|(it, shares)| answer(it, shares));
         self.metrics.time(Stage::Chore, &self.context, futures::future::join_all(answers)).await
     }
@@ -187,17 +192,18 @@ impl Awaited {
     /// Claims the request's draft, if it has one among `drafts`.
     pub fn new(accepted: Accepted, watchers: Vec<Outbox>, drafts: &Drafts) -> Self {
         let draft = drafts.0.lock().remove(&accepted.acceptance().id);
-        Self { accepted, watchers, draft }
+        let form = share_form(&watchers).unwrap_or(ShareForm::Divided);
+        Self { accepted, watchers, form, draft: draft.filter(|draft| draft.form() == form) }
     }
 
     async fn tell(&mut self) {
-        let (Some(draft), Some((last, others))) = (self.draft.take(), self.watchers.split_last())
-        else {
-            return;
-        };
+        let Some(draft) = self.draft.take() else { return };
         let answer = answer(&self.accepted, draft).await;
-        others.iter().for_each(|watcher| watcher.state(answer.clone()));
-        last.state(answer);
+        let known = Notice::Known(self.accepted.acceptance().id);
+        let others = self.watchers.extract_if(.., |watcher| watcher.share_form() != self.form);
+        others.for_each(|watcher| watcher.notify(known));
+        let copies = std::iter::repeat_n(answer, self.watchers.len());
+        self.watchers.iter().zip(copies).for_each(|(watcher, answer)| watcher.state(answer));
     }
 }
 
@@ -209,7 +215,7 @@ fn leave_to_collect(metrics: &Metrics, awaited: &[Awaited]) {
 }
 
 async fn answer(accepted: &Accepted, shares: Sealed) -> Vec<Statement> {
-    let shares = shares.open(accepted).await.map(Statement::Shares);
+    let shares = shares.open(accepted).await;
     [Statement::Accepted(accepted.acceptance())].into_iter().chain(shares).collect()
 }
 

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use harbormint_protocol::{RequestId, Topic, limits::WATCH_LIFE_MS};
+use harbormint_protocol::{RequestId, ShareForm, Topic, limits::WATCH_LIFE_MS};
 use harbormint_transport::fair::Reservation;
 
 use super::reply::Outbox;
@@ -79,8 +79,9 @@ impl Watches {
         self.young.remove(&id).or_else(|| self.old.remove(&id)).unwrap_or_default()
     }
 
-    pub fn contains(&self, id: RequestId) -> bool {
-        self.young.contains_key(&id) || self.old.contains_key(&id)
+    /// The form to sign a request in, if anyone waits for it.
+    pub fn share_form(&self, id: RequestId) -> Option<ShareForm> {
+        share_form(&self.young.get(&id).or_else(|| self.old.get(&id))?.watchers)
     }
 
     /// Whether the request is on its way through this guardian's lane, so that a copy adds nothing.
@@ -97,6 +98,11 @@ impl Watches {
     fn get(&mut self, id: RequestId) -> Option<&mut Watch> {
         self.young.get_mut(&id).or_else(|| self.old.get_mut(&id))
     }
+}
+
+/// Gateways ask for divided shares, so no stranger's watch makes them wait for a second signing.
+pub(super) fn share_form(watchers: &[Outbox]) -> Option<ShareForm> {
+    watchers.iter().map(Outbox::share_form).max()
 }
 
 impl Watch {
@@ -178,7 +184,7 @@ mod tests {
             watches.age(START);
             watches.add(RequestId(harbormint_protocol::hash("id", &number).0), &flood);
         }
-        assert_eq!((watches.contains(id), told()), (false, sessions.len()));
+        assert_eq!((watches.share_form(id), told()), (None, sessions.len()));
     }
 
     #[test]

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use harbormint_crypto::bls::EncodedPoint;
+use harbormint_crypto::bls::{self, BlindedMessage, Divisor, EncodedPoint};
 use harbormint_protocol::{limits::*, *};
 
 use crate::mint::{MINT, acceptance, denomination, invalid_points, mark, refusal};
@@ -313,4 +313,30 @@ fn a_lie_convicts_within_any_era_and_a_bad_share_whatever_its_era() {
         let lie = MINT.say_at(LIAR, mark(9, "true").stamped(era), wrong);
         assert_convicts(Proof::BadShare { lie, summary: request.summary(), output: 0 });
     }
+}
+
+#[test]
+fn shares_are_judged_by_the_form_that_they_claim() {
+    let (request, id) = request("a");
+    let divided = |output: &Output| {
+        let key =
+            MINT.0.guardians[usize::from(LIAR)].share(request.terms.keyset, output.denomination);
+        let key = key.unwrap().divided(Divisor::new(7));
+        bls::sign_plainly(&key, &BlindedMessage::decode(&output.blinded).unwrap())
+    };
+    let made = [
+        (ShareForm::Plain, MINT.shares(LIAR, &request.terms)),
+        (ShareForm::Divided, request.terms.outputs.iter().map(divided).collect()),
+    ];
+    for (form, shares) in made {
+        for claimed in [ShareForm::Plain, ShareForm::Divided] {
+            let lie = MINT.say(LIAR, claimed.statement(Shares { id, shares: shares.clone() }));
+            let truth = Outcome::Refused(MINT.certify(refusal(id), 0..3));
+            assert_convicts(Proof::FalseOutcome { lie: lie.clone(), truth });
+            let proof = Proof::BadShare { lie, summary: request.summary(), output: 1 };
+            if claimed == form { assert_fails(proof) } else { assert_convicts(proof) }
+        }
+    }
+    let none = Statement::Divided(Shares { id, shares: Vec::new() });
+    assert_eq!((encode(&Query::DivideShares), encode(&none)[0]), (vec![14], 8));
 }

@@ -23,7 +23,11 @@ pub enum Style {
 impl Attacker for BadShares {
     fn answering(&mut self, cheat: &mut Cheat, _: &mut Header, said: &mut Vec<Statement>) {
         for statement in said {
-            let Statement::Shares(Shares { id, shares }) = statement else { continue };
+            let (Statement::Shares(Shares { id, shares })
+            | Statement::Divided(Shares { id, shares })) = statement
+            else {
+                continue;
+            };
             let Some(last) = shares.len().checked_sub(1).filter(|_| cheat.strikes(*id)) else {
                 continue;
             };

@@ -181,7 +181,7 @@ fn receipt(id: RequestId, dossier: &[Attested]) -> Option<Receipt> {
 fn twist(statement: &Statement) -> Statement {
     let mut twisted = statement.clone();
     match &mut twisted {
-        Statement::Shares(it) => it.shares.iter_mut().for_each(negate),
+        Statement::Shares(it) | Statement::Divided(it) => it.shares.iter_mut().for_each(negate),
         Statement::Accepted(it) => it.position.0 += 1,
         _ => {}
     }

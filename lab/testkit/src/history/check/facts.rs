@@ -2,11 +2,14 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use harbormint_crypto::{bls::EncodedPoint, ed25519::Signature};
+use harbormint_crypto::{
+    bls::{Combiner, Divisor, EncodedPoint},
+    ed25519::Signature,
+};
 use harbormint_protocol::{
     Acceptance, Attestation, Attested, Certificate, Conflict, Deposit, Fact, Federation,
     GuardianId, Header, Inputs, LedgerHead, Nonce, Outcome, Payout, Query, Reply, Request,
-    RequestId, Statement, decode, encode,
+    RequestId, Shares, Statement, decode, encode,
 };
 
 use super::{
@@ -329,6 +332,14 @@ impl Reader<'_> {
                     let points = (shares.id, Some(guardian), shares.shares.clone());
                     self.facts.sampled_points.push((points, seen));
                 }
+            }
+            // As plain shares, so that a guardian's two forms are held against each other.
+            Statement::Divided(Shares { id, shares }) => {
+                let n = self.federation.n();
+                let times = Combiner::for_divided(&[0], n, Divisor::new(n)).expect("one is enough");
+                let plain = times.combine_all(&shares.chunks(1).collect::<Vec<_>>()).into_iter();
+                let shares = plain.zip(shares).map(|(plain, bad)| plain.unwrap_or(*bad)).collect();
+                self.statement(signers, &Statement::Shares(Shares { id: *id, shares }));
             }
             Statement::Deposited(deposit) => {
                 self.facts.deposits_attested.push((guardian, seen, *deposit))
