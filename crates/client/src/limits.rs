@@ -110,8 +110,11 @@ pub const REREAD_DELAY_MIN: Duration = ms(50);
 /// A read is repeated at least this often.
 pub const REREAD_DELAY_MAX: Duration = ms(2_000);
 
-/// One request in this time is asked of all guardians, and the others of t.
+/// One request in this time is asked of all guardians, and the others of t,
 pub const ASK_ALL_INTERVAL: Duration = ms(20);
+
+/// or this many at once after a quiet time.
+pub const ASK_ALL_BURST: u32 = 16;
 
 /// The spares are asked this long after f+1 guardians have accepted a request, and later if shares
 /// usually take a while,

@@ -10,9 +10,11 @@
 use std::time::{Duration, SystemTime};
 
 use harbormint_protocol::GuardianId;
+use harbormint_transport::{TokenBucket, fair::Size};
 
 use crate::{
-    limits::{ASK_ALL_INTERVAL, GRACE_MAX, GRACE_MIN},
+    limits::{ASK_ALL_BURST, ASK_ALL_INTERVAL, GRACE_MAX, GRACE_MIN},
+    pace::since,
     sessions::Set,
 };
 
@@ -22,20 +24,23 @@ pub struct Signers {
     lags: Vec<Duration>,
     grace: Duration,
     late: Set,
-    ask_all_at: SystemTime,
+    asked_of_all: TokenBucket,
 }
 
 impl Signers {
     pub fn new(n: usize, t: usize) -> Self {
-        let (lags, ask_all_at) = (vec![Duration::ZERO; n], SystemTime::UNIX_EPOCH);
-        Self { t, lags, grace: GRACE_MIN, late: Set::default(), ask_all_at }
+        let (lags, asked_of_all) = (vec![Duration::ZERO; n], TokenBucket::default());
+        Self { t, lags, grace: GRACE_MIN, late: Set::default(), asked_of_all }
     }
 
     /// Whether a request that begins now is one of the few that go to all.
     pub fn asks_all(&mut self, now: SystemTime) -> bool {
-        let is_due = now >= self.ask_all_at;
+        let size =
+            Size { per_second: Duration::from_secs(1), burst: ASK_ALL_INTERVAL * ASK_ALL_BURST };
+        let now = since(SystemTime::UNIX_EPOCH, now);
+        let is_due = self.asked_of_all.wait(size, ASK_ALL_INTERVAL, now).is_zero();
         if is_due {
-            self.ask_all_at = now + ASK_ALL_INTERVAL;
+            self.asked_of_all.take(size, ASK_ALL_INTERVAL, now);
         }
         is_due
     }

@@ -38,11 +38,11 @@ fn asked_in_turn(scene: &Scene, out: &[usize]) -> usize {
 fn the_five_that_verify_a_lane_sign_it_and_a_few_requests_go_to_all() {
     simulate(async |scene| {
         assert!(scene.load(0..200, 2).await.iter().all(|took| *took < ms(320)));
-        assert!((175..=185).contains(&asked_in_turn(scene, &[])));
+        assert!((160..=170).contains(&asked_in_turn(scene, &[])));
         scene.fakes.set(3, Conduct::Dead);
         scene.sleep(10).await;
         assert!(scene.load(200..400, 2).await.iter().all(|took| *took < ms(320)));
-        assert!(asked_in_turn(scene, &[3]) >= 175);
+        assert!(asked_in_turn(scene, &[3]) >= 160);
         assert_eq!(scene.metric(SPARES_ASKED), 0);
     });
 }
@@ -58,13 +58,13 @@ fn two_that_are_silent_withhold_or_lie_are_replaced_and_return_when_they_recover
             take_asked(scene);
             let took = scene.load(200..300, 4).await;
             assert!(took.iter().all(|took| *took < ms(320)), "{conduct:?}: {took:?}");
-            assert!(asked_in_turn(scene, &[5, 6]) >= 75, "{conduct:?}");
+            assert!(asked_in_turn(scene, &[5, 6]) >= 60, "{conduct:?}");
 
             [5, 6].into_iter().for_each(|guardian| scene.fakes.set(guardian, Conduct::Honest));
             scene.load(300..340, 1_000).await;
             take_asked(scene);
             scene.load(340..440, 4).await;
-            assert!(asked_in_turn(scene, &[]) >= 75, "{conduct:?}");
+            assert!(asked_in_turn(scene, &[]) >= 60, "{conduct:?}");
         });
     }
 }
