@@ -31,6 +31,7 @@ It also lets a shop keep no table of requests: the delivery brings the request b
 ## What we got wrong
 
 - A locked token was first held against the request whose salt it had. A payer could then pay an old request of 7 while one of 700 was shown, and the screen said "Paid". It is now held against the one that is shown.
+- A refused payment could be made again, whatever came back. A separate review had a shop take each token and then refuse it, and a payer that retried paid three times. Now all of it must have come back.
 - Dropping the salt at any token would have sent a second try to `recover`, after an unlocked token that proved spent. Only a locked one drops it.
 
 ## Not built

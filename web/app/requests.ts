@@ -32,7 +32,7 @@ function payeesStory(operation: Operation, usual: Story): Partial<Story> {
 }
 
 function payersStory(operation: Operation, usual: Story): Partial<Story> {
-  const { kind, status, refusal, proof, isUndelivered } = operation;
+  const { kind, status, lost, refusal, proof, isUndelivered } = operation;
   if (isUndelivered) {
     const explanation =
       "The shop has not answered yet. The wallet keeps trying, so do not pay again. If you are at its till, let it scan this.";
@@ -46,14 +46,15 @@ function payersStory(operation: Operation, usual: Story): Partial<Story> {
       explanation: "The shop has confirmed it.",
     };
   if (!refusal) return {};
-  const outcome =
-    status === "pending"
-      ? "The wallet is taking the money back."
-      : status === "done"
-        ? "Nothing came back, because the token was spent. If the shop has it after all, ask them."
-        : usual.explanation;
-  const explanation = `${REFUSALS[refusal]} ${outcome}`;
-  return { title: "Not paid", badge: "Refused", tone: "bad", explanation };
+  const why = REFUSALS[refusal];
+  if (status === "pending")
+    return { title: "Refused", explanation: `${why} The wallet is taking the money back.` };
+  if (lost === 0n) {
+    const explanation = `${why} ${usual.explanation}`;
+    return { title: "Not paid", badge: "Refused", tone: "bad", explanation };
+  }
+  const explanation = `${why} But ${figure(lost)} of it is spent, and did not come back. The shop may have taken it, so ask them before you pay again.`;
+  return { title: "May be paid", badge: "Not known", tone: "bad", explanation };
 }
 
 const FINAL = "The payment is final. You can spend it once your wallet has reached the mint.";

@@ -209,6 +209,25 @@ test("a payer loses nothing to a shop that refuses, lies or talks nonsense", asy
   assert.equal(await ada.spendable(), 1000n);
 });
 
+for (const [taken, count] of [
+  ["the token", Infinity],
+  ["one note", 1],
+] as const) {
+  test(`a shop that takes ${taken} and then refuses is not paid again`, async (t) => {
+    const { world, ada, shop, order } = await shopping(t);
+    const request = order();
+    ada.network = async (call) => {
+      if (call.url !== PAY) return SOUND(call);
+      const { federation, notes } = TokenText.parse(call.body as string);
+      await shop.wallet.receive(TokenText.format({ federation, notes: notes.slice(0, count) }));
+      return json({ status: "spent" });
+    };
+    const payment = await world.run(ada.wallet.pay(request));
+    assert.deepEqual([payment.progress, wordingOf(payment).title], ["inDoubt", "May be paid"]);
+    await assert.rejects(world.run(ada.wallet.pay(request)), { code: 731 });
+  });
+}
+
 const [PAY, SHOP] = ["shop/pay", "https://shop/pay"];
 const LIFE_MS = 120_000;
 const VECTORS = readFileSync("../docs/payments.md", "utf8").split("short request")[1]!;

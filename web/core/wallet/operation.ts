@@ -188,15 +188,20 @@ const STATE_FIELDS: Record<KeysOf<State<Kind>>, true> = {
 /**
  * What a call that moves money returns. Only one that has `failed` may be made again, and then less what
  * `paidOut` says. The wallet carries on with one that is `pending`. Another device has or may have
- * finished one that is `inDoubt`.
+ * finished one that is `inDoubt`, or a shop may have taken a token that it refused.
  */
 export type Started = Operation & { progress: "done" | "failed" | "pending" | "inDoubt" };
 
 export function started(operation: Operation): Started {
   const { status, refusal, isUndelivered } = operation;
   const isRefused = refusal !== undefined && status !== "pending";
-  const progress = isUndelivered ? "pending" : isRefused ? "failed" : PROGRESS[status];
-  return { ...operation, progress };
+  if (isRefused) return { ...operation, progress: hasPaidNobody(operation) ? "failed" : "inDoubt" };
+  return { ...operation, progress: isUndelivered ? "pending" : PROGRESS[status] };
+}
+
+/** Whether a lock was never made, or all of a token has come back. A shop's refusal does not show that. */
+export function hasPaidNobody({ kind, status, lost }: Operation): boolean {
+  return kind === "lock" ? status === "failed" : status === "takenBack" && lost === 0n;
 }
 
 /** What a received token leaves unpaid of the request that it answers. It is negative if it was too much. */

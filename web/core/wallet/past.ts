@@ -5,7 +5,7 @@
 
 import type { Hex } from "../protocol/borsh.ts";
 import { digestOf } from "../protocol/payments.ts";
-import type { Operation } from "./operation.ts";
+import { hasPaidNobody, type Operation } from "./operation.ts";
 import type { Purse } from "./purse.ts";
 import type { Get, Records } from "./store.ts";
 
@@ -144,12 +144,10 @@ function isOpen({ status, notes, lacksMemo, isUndelivered }: Operation): boolean
 }
 
 function namesOf(operation: Operation): string[] {
-  const { status, tokenId, serials, transfer, request, asked, problem, refusal } = operation;
-  const isBack = status === "takenBack" || status === "returned";
-  const stands = !problem && !isBack && (!refusal || status === "pending");
+  const { tokenId, serials, transfer, request, asked, problem } = operation;
   return [
-    request && stands ? NAME.paid(digestOf(request.terms)) : undefined,
-    asked?.deliverTo && stands ? NAME.answered(digestOf(asked)) : undefined,
+    request && !hasPaidNobody(operation) ? NAME.paid(digestOf(request.terms)) : undefined,
+    asked?.deliverTo && !problem ? NAME.answered(digestOf(asked)) : undefined,
     tokenId && NAME.received(tokenId),
     serials?.[0] && NAME.sent(serials[0]),
     transfer && NAME.transfer(transfer.nonce),

@@ -245,7 +245,7 @@ export class Wallet {
 
   /**
    * Answers a payment request. One that names a shop is `pending` until that has signed for the token, and
-   * has `failed` if it refuses. For any other, show the payee the `token`. A request that this wallet has
+   * has `failed` if it refuses and all comes back. For any other, show the payee the `token`. A request that this wallet has
    * paid before throws `AlreadyPaid`, so this may be repeated after a crash.
    */
   async pay(request: string, signal?: AbortSignal): Promise<Started> {
