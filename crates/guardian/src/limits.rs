@@ -159,6 +159,10 @@ pub const VERDICT_TIME_ALLOWED: Duration = Duration::from_millis(40);
 pub const LANE_QUEUE_ENTRIES_MAX: usize = 2048;
 /// The least time between two batches in this guardian's lane.
 pub const LANE_GAP: Duration = Duration::from_millis(5);
+/// A lane carries no hints for this long after its links were full.
+pub const HINTS_PAUSE: Duration = Duration::from_secs(10);
+/// With slower verdicts than this, it is the cores that are short.
+pub const IDLE_TURNAROUND_MAX: Duration = Duration::from_millis(75);
 /// Entries go into a lane batch until it is this long.
 pub const LANE_BATCH_BYTES_TARGET: usize = 192 << 10;
 /// Batches are applied together until they have this many entries. Reads wait meanwhile.

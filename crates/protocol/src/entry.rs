@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::bls::Hint;
 
 use crate::{AdoptionStep, AmendmentStep, Excerpt, Paid, Request, RequestId, Verified};
 
@@ -21,6 +22,24 @@ pub enum Entry {
     Excerpt(Arc<Excerpt>) = 5,
     /// A step in going on with a reserve that has gone back.
     Adoption(Arc<AdoptionStep>) = 6,
+    /// A member's request, with the hints that the lane's author computed in verifying it. They save
+    /// other verifiers time, and have no bearing on whether it is valid.
+    Hinted(Arc<Request>, Arc<[Hint]>) = 8,
+}
+
+impl Entry {
+    /// The request, if it is one.
+    pub fn request(&self) -> Option<&Arc<Request>> {
+        match self {
+            Self::Request(request) | Self::Hinted(request, _) => Some(request),
+            _ => None,
+        }
+    }
+
+    /// The request's hints. There may be any number.
+    pub fn hints(&self) -> &[Hint] {
+        if let Self::Hinted(_, hints) = self { hints } else { &[] }
+    }
 }
 
 /// An [`Entry`] whose signatures are known to be good.

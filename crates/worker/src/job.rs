@@ -3,8 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use harbormint_crypto::bls::Hint;
 use harbormint_protocol::{
-    Entry, Rejection, ShareForm, Terms, VerifiedEntry, limits::GUARDIANS_MAX, verify_inputs,
+    Entry, InputsVerified, Rejection, ShareForm, Terms, VerifiedEntry, limits::GUARDIANS_MAX,
+    verify_inputs,
 };
 use rand_core::CryptoRng;
 use rustix::time::{ClockId, clock_gettime};
@@ -44,6 +46,8 @@ pub(crate) struct Outcome {
     /// `None` for [`Task::Sign`].
     pub verdict: Option<Result<VerifiedEntry, Rejection>>,
     pub shares: Signed,
+    /// For a sound request that came without.
+    pub hints: Vec<Hint>,
 }
 
 /// Processor time that a worker has used.
@@ -58,10 +62,10 @@ pub struct Cost {
 impl Job {
     pub fn run(&self, rng: &mut impl CryptoRng) -> Report {
         let start = thread_time();
-        let requests = self.tasks.iter().filter_map(|task| verify::request(task.entry()?));
-        let requests = requests.map(|it| (it.clone(), &[][..]));
+        let entries = || self.tasks.iter().filter_map(Task::entry);
+        let requests = entries().filter_map(|it| Some((it.request()?.clone(), it.hints())));
         let mut inputs = verify_inputs(&self.keys.federation, requests, rng).into_iter();
-        let next = |task: &Task| verify::request(task.entry()?).and_then(|_| inputs.next());
+        let next = |task: &Task| task.entry()?.request().and_then(|_| inputs.next());
         let inputs: Vec<_> = self.tasks.iter().map(next).collect();
         let verified = thread_time();
 
@@ -72,17 +76,22 @@ impl Job {
         });
         let outputs = sign::check_and_sign(&self.keys, &wanted.collect::<Vec<_>>(), rng);
 
+        let hints = |pair: (&Task, &Option<Result<InputsVerified, _>>)| match pair {
+            (Task::Verify { entry: Entry::Request(_), .. }, Some(Ok(it))) => it.hints().to_vec(),
+            _ => Vec::new(),
+        };
+        let hints: Vec<_> = self.tasks.iter().zip(&inputs).map(hints).collect();
         let requests = inputs.into_iter().zip(&outputs);
         let requests = requests
             .filter_map(|(it, own)| Some(it?.and_then(|it| it.with_outputs(&own.outcomes))));
-        let entries = self.tasks.iter().filter_map(Task::entry);
         let mut verdicts =
-            verify::with_requests(&self.keys.federation, entries, requests).into_iter();
-        let outcome = |(task, outputs): (&Task, &sign::Outputs)| Outcome {
+            verify::with_requests(&self.keys.federation, entries(), requests).into_iter();
+        let outcome = |((task, outputs), hints): ((&Task, &sign::Outputs), _)| Outcome {
+            hints,
             verdict: task.entry().and_then(|_| verdicts.next()),
             shares: outputs.shares(),
         };
-        let outcomes = self.tasks.iter().zip(&outputs).map(outcome).collect();
+        let outcomes = self.tasks.iter().zip(&outputs).zip(hints).map(outcome).collect();
         let cost = Cost { verify: verified - start, sign: thread_time() - verified };
         Report { number: self.number, outcomes, cost }
     }
@@ -107,7 +116,9 @@ impl Task {
 /// A rough measure of the work on an entry, in notes.
 pub fn weigh(entry: &Entry) -> usize {
     let notes = match entry {
-        Entry::Request(request) => request.witnesses.len() + request.terms.outputs.len(),
+        Entry::Request(request) | Entry::Hinted(request, _) => {
+            request.witnesses.len() + request.terms.outputs.len()
+        }
         Entry::Adoption(_) => GUARDIANS_MAX,
         _ => 0,
     };
@@ -133,4 +144,53 @@ pub fn pieces<T>(items: Vec<T>, weigh: impl Fn(&T) -> usize) -> Vec<(Vec<T>, usi
 /// The processor time that this thread has used.
 pub fn thread_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{forged, keys, reissue, rng, sound};
+
+    fn run(tasks: impl IntoIterator<Item = Task>) -> Vec<Outcome> {
+        Job { number: 0, keys: Arc::new(keys()), tasks: tasks.into_iter().collect() }
+            .run(&mut rng())
+            .outcomes
+    }
+
+    fn verify(entry: Entry) -> Task {
+        Task::Verify { entry, sign: Some(ShareForm::Plain) }
+    }
+
+    #[test]
+    fn only_a_sound_request_that_is_marked_gets_shares_and_they_are_those_of_signing_alone() {
+        let unmarked = Task::Verify { entry: sound(1), sign: None };
+        let alone = Task::Sign(Arc::new(reissue(3).terms.clone()), ShareForm::Plain);
+        let outcomes = run([unmarked, verify(forged(2)), verify(sound(3)), alone]);
+        let seen =
+            outcomes.iter().map(|it| (it.verdict.as_ref().map(Result::is_ok), it.shares.is_some()));
+        assert!(seen.eq([
+            (Some(true), false),
+            (Some(false), false),
+            (Some(true), true),
+            (None, true)
+        ]));
+        assert_eq!(outcomes[2].shares, outcomes[3].shares);
+    }
+
+    #[test]
+    fn no_hint_changes_a_verdict_or_a_share() {
+        let entries = [sound(1), forged(1), sound(2)];
+        let plain = run(entries.clone().map(verify));
+        let [own, others] = [0, 2].map(|index| plain[index].hints.clone());
+        assert_eq!(own.len(), 1);
+        let too_many = [own.clone(), others.clone()].concat();
+        for hints in [own, others, too_many, vec![Hint([0xff; 48])], Vec::new()] {
+            let hinted =
+                |it: &Entry| Entry::Hinted(it.request().unwrap().clone(), hints[..].into());
+            for (hinted, plain) in run(entries.iter().map(hinted).map(verify)).iter().zip(&plain) {
+                let rejection = |it: &Outcome| it.verdict.clone().unwrap().err();
+                assert_eq!((rejection(hinted), &hinted.shares), (rejection(plain), &plain.shares));
+            }
+        }
+    }
 }

@@ -9,6 +9,7 @@ use std::{
 
 use commonware_runtime::{Clock, Metrics, Spawner};
 use futures::FutureExt;
+use harbormint_crypto::bls::Hint;
 use harbormint_ledger::Accepted;
 use harbormint_protocol::{Entry, Rejection, RequestId, ShareForm, Terms, Verified, VerifiedEntry};
 use rand_core::CryptoRng;
@@ -33,12 +34,20 @@ pub struct Pool {
     load: watch::Receiver<Load>,
 }
 
-/// An entry that a worker has verified.
+/// An entry that is known to be valid, and what a worker has made for it.
 pub struct Sound {
     /// The entry.
     pub entry: VerifiedEntry,
     /// Its shares, if they were asked for.
     pub shares: Option<Sealed>,
+    /// What would save its next verifier time, if it is a request that came without.
+    pub hints: Vec<Hint>,
+}
+
+impl From<VerifiedEntry> for Sound {
+    fn from(entry: VerifiedEntry) -> Self {
+        Self { entry, shares: None, hints: Vec::new() }
+    }
 }
 
 impl Pool {
@@ -63,14 +72,14 @@ impl Pool {
         let tasks = entries.into_iter().map(|(entry, sign)| Task::Verify { entry, sign });
         let order = |(tasks, weight)| self.order(class, tasks, weight, None);
         let orders: Vec<_> = pieces(tasks.collect(), Task::weight).into_iter().map(order).collect();
-        let sound = |(Outcome { verdict, shares }, form)| {
+        let sound = |(Outcome { verdict, shares, hints }, form)| {
             let entry = verdict.expect("it was to be verified")?;
             let seal = |((verified, shares), form): ((&Arc<Verified>, _), _)| Sealed {
                 id: verified.id(),
                 form,
                 content: Content::Made(shares),
             };
-            Ok(Sound { shares: entry.request().zip(shares).zip(form).map(seal), entry })
+            Ok(Sound { shares: entry.request().zip(shares).zip(form).map(seal), entry, hints })
         };
         async move {
             let (mut verdicts, mut forms) = (Vec::new(), forms.into_iter());

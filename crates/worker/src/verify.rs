@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use harbormint_protocol::{
-    Entry, Federation, Rejection, Request, Verified, VerifiedEntry, verify_all,
-};
+use harbormint_protocol::{Entry, Federation, Rejection, Verified, VerifiedEntry, verify_all};
 use rand_core::CryptoRng;
 
 /// Checks `entries` together, and gives each the verdict that it would get alone.
@@ -13,12 +11,8 @@ pub fn verify_entries<'a>(
     entries: impl Iterator<Item = &'a Entry> + Clone,
     rng: &mut impl CryptoRng,
 ) -> Vec<Result<VerifiedEntry, Rejection>> {
-    let verdicts = verify_all(federation, entries.clone().filter_map(request).cloned(), rng);
+    let verdicts = verify_all(federation, entries.clone().filter_map(Entry::request).cloned(), rng);
     with_requests(federation, entries, verdicts.into_iter())
-}
-
-pub(crate) fn request(entry: &Entry) -> Option<&Arc<Request>> {
-    if let Entry::Request(request) = entry { Some(request) } else { None }
 }
 
 /// Checks the entries that are no requests, given the `verdicts` on those that are.
@@ -29,7 +23,7 @@ pub(crate) fn with_requests<'a>(
 ) -> Vec<Result<VerifiedEntry, Rejection>> {
     let verify = |entry: &Entry| {
         let is_signed = match entry {
-            Entry::Request(_) => {
+            Entry::Request(_) | Entry::Hinted(..) => {
                 let verified = verdicts.next().expect("each request has a verdict")?;
                 return Ok(VerifiedEntry::Request(Arc::new(verified)));
             }
@@ -46,7 +40,7 @@ pub(crate) fn with_requests<'a>(
 /// Takes an entry's cryptography as checked, on the word of t guardians or of our own worker.
 pub fn vouched(federation: &Federation, entry: Entry) -> Result<VerifiedEntry, Rejection> {
     Ok(match entry {
-        Entry::Request(request) => {
+        Entry::Request(request) | Entry::Hinted(request, _) => {
             VerifiedEntry::Request(Arc::new(Verified::by_vouchers(federation, request)?))
         }
         Entry::Paid(paid) => VerifiedEntry::Paid(paid.requests.into()),

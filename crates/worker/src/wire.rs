@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_runtime::{Sink, Stream};
-use harbormint_crypto::{bls::EncodedPoint, ed25519::SigningKey};
+use harbormint_crypto::{bls::Hint, ed25519::SigningKey};
 use harbormint_protocol::{GuardianKeys, Rejection, encode, limits::FRAME_BYTES_MAX};
 use harbormint_transport::session::{Receiver, Sender};
 use zeroize::Zeroizing;
@@ -14,6 +14,7 @@ use crate::{
     Cost, Keys,
     job::{Job, Outcome, Report, Task},
     limits::MESSAGE_BYTES_MAX,
+    sign::Signed,
     vouched,
 };
 
@@ -63,8 +64,8 @@ pub(crate) type ToGuardian = Option<WireReport>;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct WireReport {
     pub number: u64,
-    /// For each task, why its entry is rejected, and its shares.
-    outcomes: Vec<(Option<Rejection>, Option<Vec<EncodedPoint>>)>,
+    /// For each task: why its entry is rejected, its shares and its hints.
+    outcomes: Vec<(Option<Rejection>, Signed, Vec<Hint>)>,
     verify_us: u32,
     sign_us: u32,
 }
@@ -101,7 +102,7 @@ impl Secret {
 
 impl From<Report> for WireReport {
     fn from(Report { number, outcomes, cost }: Report) -> Self {
-        let outcome = |it: Outcome| (it.verdict.and_then(Result::err), it.shares);
+        let outcome = |it: Outcome| (it.verdict.and_then(Result::err), it.shares, it.hints);
         let us = |time: Duration| time.as_micros().try_into().unwrap_or(u32::MAX);
         let outcomes = outcomes.into_iter().map(outcome).collect();
         Self { number, outcomes, verify_us: us(cost.verify), sign_us: us(cost.sign) }
@@ -114,11 +115,11 @@ impl WireReport {
         if self.outcomes.len() != job.tasks.len() {
             return Err(Error::Malformed);
         }
-        let outcome = |(task, (rejection, shares)): (&Task, (Option<_>, _))| {
+        let outcome = |(task, (rejection, shares, hints)): (&Task, (Option<_>, _, _))| {
             let verdict = |entry: &harbormint_protocol::Entry| {
                 rejection.map_or_else(|| vouched(&job.keys.federation, entry.clone()), Err)
             };
-            Outcome { verdict: task.entry().map(verdict), shares }
+            Outcome { verdict: task.entry().map(verdict), shares, hints }
         };
         let [verify, sign] =
             [self.verify_us, self.sign_us].map(|us| Duration::from_micros(us.into()));

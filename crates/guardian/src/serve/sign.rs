@@ -80,10 +80,7 @@ impl<E: Runtime> Signer<E> {
         entries: Vec<Entry>,
     ) -> impl Future<Output = Vec<Result<Sound, Rejection>>> + Send + use<'_, E> {
         let is_behind = self.lag.is_behind();
-        let id = |entry: &Entry| match entry {
-            Entry::Request(request) if !is_behind => Some(request.id(self.federation.id())),
-            _ => None,
-        };
+        let id = |it: &Entry| Some(it.request().filter(|_| !is_behind)?.id(self.federation.id()));
         let ids: Vec<_> = entries.iter().map(id).collect();
         let watches = self.watches.lock();
         let forms = ids.into_iter().map(|id| watches.share_form(id?));
@@ -97,7 +94,7 @@ impl<E: Runtime> Signer<E> {
     /// The requests may yet be refused, so this is a bet that anyone can make us lose. Few are placed at a time.
     pub fn draft(&self, author: u8, batch: Vec<Sound>) -> (Vec<VerifiedEntry>, Drafts) {
         let (mut entries, mut drafts, mut lacking) = (Vec::new(), BTreeMap::new(), Vec::new());
-        for Sound { entry, shares } in batch {
+        for Sound { entry, shares, .. } in batch {
             match shares {
                 Some(shares) => _ = drafts.insert(shares.id(), shares),
                 None => lacking.extend(entry.request().cloned()),

@@ -54,7 +54,7 @@ impl Attacker for FloodRedemptions {
         match letter.read(Channel::Bulk) {
             Some(Bulk::Push(batch)) => {
                 if self.seen.insert(batch.signed.header.payload) {
-                    let is_request = |entry: &Entry| matches!(entry, Entry::Request(_));
+                    let is_request = |entry: &Entry| entry.request().is_some();
                     self.carried.extend(letter.entries().into_iter().filter(is_request));
                 }
                 letter.peers.clear();

@@ -35,7 +35,7 @@ impl Attacker for Frame {
     fn receiving(&mut self, cheat: &mut Cheat, letter: &Letter) -> bool {
         if self.case.is_none()
             && let Some(Bulk::Push(batch)) = letter.read(Channel::Bulk)
-            && let Some(Entry::Request(request)) = letter.entries().pop()
+            && let Some(request) = letter.entries().last().and_then(Entry::request).cloned()
             && cheat.strikes(request.terms.tag)
         {
             question(cheat, &request);

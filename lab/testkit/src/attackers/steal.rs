@@ -48,8 +48,8 @@ impl Attacker for Steal {
 
     fn receiving(&mut self, cheat: &mut Cheat, letter: &Letter) -> bool {
         for entry in letter.entries() {
-            if let (Entry::Request(request), true) = (entry, self.loot.len() < LOOT_MAX) {
-                self.loot.extend(copy(cheat, &request));
+            if let (Some(request), true) = (entry.request(), self.loot.len() < LOOT_MAX) {
+                self.loot.extend(copy(cheat, request));
             }
         }
         true

@@ -52,7 +52,9 @@ fn batch_entries() {
     let pin = vec![Entry::Excerpt(excerpt.into()), Entry::Adoption(adoption.into())];
     let seeds = [vec![Entry::Request(spend()), paid], vec![Entry::Request(claim())], pin];
     let look = |entry| match entry {
-        Entry::Request(request) => _ = request.check_shape(federation()),
+        Entry::Request(request) | Entry::Hinted(request, _) => {
+            _ = request.check_shape(federation())
+        }
         Entry::Paid(paid) => _ = paid.verify(federation()),
         Entry::Excerpt(excerpt) => _ = excerpt.verify(federation()),
         Entry::Amendment(step) => _ = step.verify(federation()),
