@@ -4,12 +4,18 @@
 //! verify and sign that as if it were new would take longer than the absence did, and meanwhile the
 //! mint could bear one fault less.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
+use commonware_macros::select;
+use commonware_runtime::Clock;
+use futures::FutureExt as _;
 use harbormint_ordering::Status;
 use tokio::sync::watch;
 
-use crate::limits::STALE_BLOCKS;
+use crate::limits::{QUIET_INTERVALS, STALE_BLOCKS};
 
 /// Ordering's word on what is final, which f guardians cannot raise.
 #[derive(Clone, Default)]
@@ -50,6 +56,20 @@ impl Lag {
     /// Whether our lane has as much under way as the links will carry soon.
     pub fn is_congested(&self) -> bool {
         self.holds(|status| status.is_congested)
+    }
+
+    /// Sleeps for `interval`. While the mint is quiet it sleeps on, for [`QUIET_INTERVALS`] in all.
+    ///
+    /// It is for a task that polls for what only blocks can bring about.
+    pub async fn pause(&self, clock: &impl Clock, interval: Duration) {
+        let (mut ordering, since) = (self.0.get().cloned(), clock.current());
+        if let Some(ordering) = ordering.as_mut().filter(|it| it.borrow().is_quiet) {
+            select! {
+                () = ordering.wait_for(|status| !status.is_quiet).map(drop) => {},
+                () = clock.sleep(interval * QUIET_INTERVALS) => return,
+            }
+        }
+        clock.sleep_until(since + interval).await;
     }
 
     fn holds(&self, test: impl FnOnce(&Status) -> bool) -> bool {

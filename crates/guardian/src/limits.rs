@@ -88,8 +88,10 @@ pub const HTTP_TIME_PER_SECOND: Duration = Duration::from_millis(100);
 pub const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Work that waits this long with none of it done is stalled. A change of leader takes under 1 s.
 pub const STALL_PATIENCE: Duration = Duration::from_secs(3);
-/// A verdict that is not renewed for this many intervals is withdrawn. By then peers count it as down.
-pub const READINESS_MISSES_MAX: u32 = 40;
+/// How often the watchdog looks whether that verdict has been renewed.
+pub const WATCHDOG_INTERVAL: Duration = Duration::from_millis(400);
+/// One that is not renewed for this many looks is withdrawn. By then peers count it as down.
+pub const READINESS_MISSES_MAX: u32 = 10;
 
 // The dashboard.
 
@@ -216,6 +218,8 @@ pub const ENTRY_ORDERING_PATIENCE: Duration = Duration::from_secs(5);
 pub const NEWS_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a guardian asks itself whether it is behind.
 pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
+/// While the mint is quiet, what polls for the effects of blocks waits this many times as long.
+pub const QUIET_INTERVALS: u32 = 10;
 /// Checkpoints that may wait to be written before the next block has to wait.
 pub const SNAPSHOTS_QUEUED_MAX: usize = 4;
 /// Ordering pauses this many epochs beyond the newest certified checkpoint. So a checkpoint has

@@ -130,6 +130,8 @@ pub struct Status {
     /// Our lane is as far ahead of a quorum as the links carry in a fraction of a second. The caller
     /// should turn work away. This changes many times a second under overload.
     pub is_congested: bool,
+    /// Nothing has waited to be ordered for a while, here or at any peer, so there are no views.
+    pub is_quiet: bool,
     /// The blocks that have not been pruned.
     pub kept: Extent,
 }

@@ -109,6 +109,11 @@ pub(crate) const UNACKNOWLEDGED_PUSHES_MAX: usize = LANE_WINDOW_BYTES / BATCH_WE
 /// The least time between two reports of batches that we have checked, on average.
 pub(crate) const NEWS_GAP: Duration = Duration::from_millis(2);
 
+/// The time between reports while the mint is quiet.
+pub(crate) const QUIET_REPORT_GAP: Duration = Duration::from_secs(1);
+/// For how long an idle peer's report shows that it is alive. A lost packet or two must not matter.
+pub(crate) const QUIET_SILENCE_MAX: Duration = Duration::from_millis(2500);
+
 /// How many leader timeouts a view may take in all.
 pub(crate) const VIEW_TIMEOUTS: u32 = 2;
 

@@ -37,7 +37,7 @@ impl Bulk {
 pub enum Control {
     /// The block behind the digest that the sender is about to propose.
     Proposal(Cut),
-    /// Sent to all, many times a second.
+    /// Sent to all: many times a second, or once while the mint is quiet.
     Report(Report),
     /// Asks for a block and those before it.
     GetBlocks {
@@ -108,6 +108,22 @@ pub struct Report {
     pub backlog_ms: u16,
     /// The last push that it got from each guardian, valid or not. Those left out have had none.
     pub acks: Vec<Ack>,
+    /// Whether it needs views.
+    pub activity: Activity,
+}
+
+/// How much a guardian needs views to go on, from least to most.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub enum Activity {
+    /// Its timeouts stand still, and its next report may take a second.
+    Idle,
+    /// Its timeouts run, since somebody waits or has just done so.
+    #[default]
+    Watching,
+    /// It holds something that is not ordered, is behind, or cannot vote yet.
+    Waiting,
 }
 
 /// Names a push to its author: the start of its digest.

@@ -157,11 +157,21 @@ impl<E: Runtime, S: Sender<PublicKey = PeerKey>> Notary<E, S> {
     ) -> Result<Infallible, Error> {
         let mut written =
             pin!(stream::poll_fn(|cx| snapshots.poll_recv(cx)).then(|snapshot| snapshot));
-        let mut tick = pin!(self.guardian.context.sleep(NEWS_INTERVAL));
+        let guardian = self.guardian.clone();
+        // A checkpoint that is being signed or fetched does not keep the mint awake.
+        let pause = async |is_busy| {
+            if is_busy {
+                guardian.context.sleep(NEWS_INTERVAL).await;
+            } else {
+                guardian.lag.pause(&guardian.context, NEWS_INTERVAL).await;
+            }
+        };
+        let mut tick = pin!(pause(true));
         loop {
             select! {
                 () = &mut tick => {
-                    tick.set(self.guardian.context.sleep(NEWS_INTERVAL));
+                    let is_fetching = self.download.as_ref().is_some_and(Download::is_wanted);
+                    tick.set(pause(is_fetching || !self.own.is_empty()));
                     self.tell();
                     (0..self.roster.len()).for_each(|peer| self.ask(peer));
                 },

@@ -76,7 +76,7 @@ async fn write<E: Runtime>(
         }
         let is_due = |it: &&FinalBlock| it.height() > stored_height || now >= repeat_at;
         let Some(block) = cover.as_deref().filter(is_due) else {
-            context.sleep(FOLLOW_INTERVAL).await;
+            guardian.lag.pause(context, FOLLOW_INTERVAL).await;
             continue;
         };
         // The log runs ahead of the ledger.

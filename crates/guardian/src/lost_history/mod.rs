@@ -21,6 +21,7 @@ use std::sync::Arc;
 use commonware_utils::sync::Mutex;
 use harbormint_disk::{Partition, Quarantine, whole};
 use harbormint_protocol::{Position, ShownReceipt, decode, encode};
+use tokio::sync::Notify;
 
 use crate::{
     Error, Runtime,
@@ -34,7 +35,7 @@ const FILE: &[u8] = b"receipt";
 
 /// What a guardian knows of receipts that its ledger may lack.
 #[derive(Default)]
-pub(crate) struct LostHistory(Mutex<Known>);
+pub(crate) struct LostHistory(Mutex<Known>, Notify);
 
 #[derive(Default)]
 struct Known {
@@ -49,6 +50,11 @@ impl LostHistory {
     /// The position of the receipt that this guardian has halted for.
     pub fn halt(&self) -> Option<Position> {
         self.proof().map(|proof| proof.position())
+    }
+
+    /// Waits until a halt begins. It is for one task.
+    pub async fn halted(&self) {
+        self.1.notified().await;
     }
 
     /// How far the ledger has been held against the reserve's latest payouts.
@@ -149,6 +155,7 @@ impl<E: Runtime> Guardian<E> {
             tracing::error!(%request, %position, "halting: the ledger has lost a request that has a receipt");
             show(&self.metrics.halted, 1);
             known.proof = Some(proof);
+            self.lost_history.1.notify_one();
         }
     }
 

@@ -41,11 +41,14 @@ pub(crate) async fn run<E: Runtime>(
     let (mut was_reachable, mut size) = (true, DELIVERY_PAYOUTS_MAX);
     loop {
         guardian.context.sleep(pause).await;
-        let due = due(&guardian, &mut unordered, size).await;
-        if due.is_empty() {
+        let due = loop {
+            let due = due(&guardian, &mut unordered, size).await;
+            if !due.is_empty() {
+                break due;
+            }
             pause = PAYOUT_INTERVAL;
-            continue;
-        }
+            guardian.lag.pause(&guardian.context, pause).await;
+        };
 
         let (began, is_behind) = (guardian.context.current(), due.len() == size);
         let mut paid = deliver(&guardian, &reserve, &due).await;

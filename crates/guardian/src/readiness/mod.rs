@@ -57,7 +57,11 @@ pub(crate) async fn run<E: Runtime>(
         monitor.update(|status| status.readiness = readiness);
         gauges.show(&readiness);
         log_change(&before, readiness);
-        context.sleep(READINESS_INTERVAL).await;
+        if readiness.is_ready() {
+            guardian.lag.pause(context, READINESS_INTERVAL).await;
+        } else {
+            context.sleep(READINESS_INTERVAL).await;
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use commonware_utils::sync::Mutex;
 use super::{Gauges, Obstacle, Outage};
 use crate::{
     Monitor, Phase,
-    limits::{READINESS_INTERVAL, READINESS_MISSES_MAX},
+    limits::{READINESS_MISSES_MAX, WATCHDOG_INTERVAL},
 };
 
 /// What the judge shares with the watchdog.
@@ -28,7 +28,7 @@ pub(crate) struct Pulse {
 pub(crate) async fn run(clock: impl Clock, monitor: Monitor) {
     let Pulse { misses, gauges } = &*monitor.pulse;
     loop {
-        clock.sleep(READINESS_INTERVAL).await;
+        clock.sleep(WATCHDOG_INTERVAL).await;
         if misses.fetch_add(1, Relaxed) < READINESS_MISSES_MAX {
             continue;
         }
@@ -60,7 +60,7 @@ mod tests {
             *monitor.pulse.gauges.lock() = Arc::downgrade(&gauges);
             let watched = monitor.clone();
             context.child("watchdog").spawn(|clock| run(clock, watched));
-            let patience = READINESS_MISSES_MAX * READINESS_INTERVAL;
+            let patience = READINESS_MISSES_MAX * WATCHDOG_INTERVAL;
             context.sleep(2 * patience).await;
             assert_eq!(monitor.status().readiness.obstacle, Some(Obstacle::NotLive));
 

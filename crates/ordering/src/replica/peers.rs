@@ -7,7 +7,12 @@ use std::{
 
 use harbormint_crypto::Committee;
 
-use crate::{Heard, Tip, anchor::Place, limits::LEAD_BLOCKS_MAX, wire::Report};
+use crate::{
+    Heard, Tip,
+    anchor::Place,
+    limits::{LEAD_BLOCKS_MAX, QUIET_REPORT_GAP, QUIET_SILENCE_MAX},
+    wire::{Activity, Report},
+};
 
 pub(crate) struct Peers {
     reports: Vec<Option<(Report, SystemTime)>>,
@@ -17,12 +22,15 @@ pub(crate) struct Peers {
     missing: u32,
     /// When each last came back from there.
     back_at: Vec<Option<SystemTime>>,
+    /// Until then, an idle peer cannot have known that we wanted to hear more of it.
+    excused_until: SystemTime,
 }
 
 impl Peers {
     pub(super) fn new(guardians: usize) -> Self {
         let lacks = vec![vec![None; guardians]; guardians];
-        Self { reports: vec![None; guardians], lacks, missing: 0, back_at: vec![None; guardians] }
+        let (back_at, excused_until) = (vec![None; guardians], SystemTime::UNIX_EPOCH);
+        Self { reports: vec![None; guardians], lacks, missing: 0, back_at, excused_until }
     }
 
     pub(super) fn record(&mut self, peer: u8, report: Report, now: SystemTime) {
@@ -35,8 +43,9 @@ impl Peers {
     /// Finds the peers that a quorum has outlived by `patience`. Returns whether that is news.
     ///
     /// A clock would not do: when we stall, or the whole network does, no peer is to blame.
-    pub(super) fn call_roll(&mut self, patience: Duration) -> bool {
-        let heard = self.reports.iter().map(|last| last.as_ref().map(|(_, at)| *at));
+    pub(super) fn call_roll(&mut self, patience: Duration, excused_until: SystemTime) -> bool {
+        self.excused_until = excused_until;
+        let heard = self.reports.iter().map(|last| last.as_ref().map(|it| self.alive_at(it)));
         let quorum_heard =
             nth_greatest(heard.clone().collect(), Committee::of(self.reports.len()).quorum() - 1);
         let silent = heard
@@ -116,7 +125,23 @@ impl Peers {
     }
 
     pub fn silence(&self, peer: u8, now: SystemTime) -> Option<Duration> {
-        self.reports[usize::from(peer)].as_ref().map(|(_, heard)| crate::elapsed(*heard, now))
+        self.reports[usize::from(peer)]
+            .as_ref()
+            .map(|last| crate::elapsed(self.alive_at(last), now))
+    }
+
+    /// What the busiest of the peers that still report is doing.
+    pub fn activity(&self, now: SystemTime) -> Activity {
+        let recent = self.reports.iter().flatten().filter(|(_, at)| *at + QUIET_REPORT_GAP > now);
+        recent.map(|(report, _)| report.activity).max().unwrap_or(Activity::Idle)
+    }
+
+    /// Until when a report shows that its sender is alive.
+    fn alive_at(&self, (report, at): &(Report, SystemTime)) -> SystemTime {
+        match report.activity {
+            Activity::Idle => self.excused_until.clamp(*at, *at + QUIET_SILENCE_MAX),
+            Activity::Watching | Activity::Waiting => *at,
+        }
     }
 
     /// The peer's report, if it came `within` this long.

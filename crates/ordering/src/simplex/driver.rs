@@ -28,6 +28,7 @@ use super::{
     pacemaker::{
         backlog::Backlog,
         complaints::{Complaints, Patience},
+        quiescence::Quiescence,
         timeouts::Timeouts,
         vigil::Vigil,
     },
@@ -39,9 +40,10 @@ use super::{
     witness::Witness,
 };
 use crate::{
-    Digest, Error, Evidence, Heard, Role, Runtime, Status, Timing, Validator, Verdict, elapsed,
+    Digest, Error, Evidence, Heard, Milestone, Role, Runtime, Status, Timing, Validator, Verdict,
+    elapsed,
     handle::Wishes,
-    limits::{NEWS_GAP, VIEW_TIMEOUTS, VIEWS_UNDER_WAY},
+    limits::{NEWS_GAP, QUIET_REPORT_GAP, VIEW_TIMEOUTS, VIEWS_UNDER_WAY},
     metrics::Metrics,
     network::{Inbox, Roster},
     replica::{Awaited, Replica, Task},
@@ -70,12 +72,14 @@ pub(super) struct Driver<E: Runtime, V: Validator, S> {
     pub backlog: Backlog,
     pub timeouts: Timeouts,
     pub vigil: Vigil,
+    pub quiescence: Quiescence,
     pub reminder: Reminder<S>,
     pub dial: Arc<Dial<E>>,
     pub absentees: Absentees,
     pub last_tick: SystemTime,
     pub last_beat: SystemTime,
     pub last_report: SystemTime,
+    pub last_milestone: Option<Milestone>,
 }
 
 /// Everything that can wake the driver.
@@ -107,7 +111,12 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let tick = self.timing.heartbeat / 4;
         let proposal = self.questions.deadline(context.current());
         let deadlines = proposal.into_iter().chain(self.news_due());
-        let wake = deadlines.fold(self.last_tick + tick, SystemTime::min);
+        let next_tick = if self.quiescence.is_quiet() {
+            self.last_beat + QUIET_REPORT_GAP
+        } else {
+            self.last_tick
+        };
+        let wake = deadlines.fold(next_tick.max(self.last_tick + tick), SystemTime::min);
         let has_room = self.replica.has_room();
         let mut fetched = false;
         select! {
@@ -143,9 +152,12 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
 
         let now = context.current();
         self.replica.commit(now)?;
+        let is_tick = now < self.last_tick || elapsed(self.last_tick, now) >= tick;
+        if is_tick || self.quiescence.is_idle() {
+            self.review_activity(now);
+        }
         self.answer(now);
         self.keep_vigil(now);
-        let is_tick = now < self.last_tick || elapsed(self.last_tick, now) >= tick;
         if is_tick || fetched {
             self.replica.fetch(&self.awaited(now), self.timeouts.leader(), now);
         }
@@ -159,7 +171,8 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             let is_open = inputs.wishes.borrow().is_open;
             self.review_standing(is_open, now).await?;
             self.review_leader(passed, now);
-            self.reminder.tick(self.progress.newest(), now);
+            self.heard.send_replace(self.replica.peers().heard());
+            self.reminder.tick(self.progress.newest().filter(|_| !self.quiescence.is_quiet()), now);
             if self.standing.role() == Role::Voting {
                 self.replica.send_canary(now);
             }
@@ -262,8 +275,23 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.replica.sweep();
     }
 
+    /// Wakes up, or comes to rest.
+    fn review_activity(&mut self, now: SystemTime) {
+        let (progress, finalized) = (&self.progress, self.progress.finalized_view());
+        let is_waiting = self.standing.role() != Role::Voting
+            || term_of(finalized) < progress.term
+            || progress.has_quit(self.roster.me, finalized)
+            || self.replica.has_work();
+        let (peers, timeout) = (self.replica.peers().activity(now), self.timeouts.leader());
+        if self.quiescence.update(is_waiting, peers, timeout, now) {
+            self.beat(now);
+        }
+        self.questions.set_watched(!self.quiescence.is_quiet(), now);
+    }
+
     fn keep_vigil(&mut self, now: SystemTime) {
-        self.replica.call_roll(self.timing.heartbeat * 3 / 2 * self.timeouts.network_slowdown());
+        let heartbeat = self.timing.heartbeat * self.timeouts.network_slowdown();
+        self.replica.call_roll(heartbeat * 3 / 2, self.quiescence.excused_until(heartbeat, now));
         let (peers, timeout) = (self.replica.peers(), self.timeouts.leader());
         let is_muted = |guardian| self.absentees.is_muted(guardian);
         if self.standing.role() == Role::Voting
@@ -376,6 +404,11 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         let is_voting = self.standing.role() == Role::Voting;
         let peers = self.replica.peers();
         let quorum_is_up = is_voting && peers.quorum_is_up(self.timing.leader_timeout, now);
+        // A leader that was quiet has a timeout in which to hear that we have woken.
+        let is_timed = self.quiescence.excused_until(timeout, now) < now;
+        if !is_timed {
+            self.timeouts.rest(now);
+        }
         let silence = self.timeouts.uncounted(now);
         if is_voting && !quorum_is_up && peers.quorum_is_up(silence, now) {
             self.timeouts.heard_by_turns(now);
@@ -384,7 +417,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.timeouts.tick(quorum_is_up, self.questions.lag.slow_view(), now);
         // A cheat may report that it is quick, and not vote. What it really takes shows as a queue.
         self.questions.set_pace(peers.view_cost().max(self.queued()), timeout);
-        self.dial.set_slowdown(self.timeouts.slowdown());
+        self.dial.set_slowdown(is_timed.then(|| self.timeouts.slowdown()));
         let keys = self.roster.guardians().zip(&self.roster.keys);
         let absent = keys.filter(|(peer, _)| !peers.is_up(*peer, timeout, now));
         self.absentees.set(Set::from_iter_dedup(absent.map(|(_, key)| key.clone())));
@@ -395,7 +428,11 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         if is_voting && self.replica.is_caught_up() {
             // A slow disk has raised the slowdown already.
             let allowance = self.timing.heartbeat * 3 / 2 * self.timeouts.slowdown();
-            self.complaints.waited(passed, allowance, timeout);
+            self.complaints.waited(
+                if is_timed { passed } else { Duration::ZERO },
+                allowance,
+                timeout,
+            );
             let (held, ordered) = (self.replica.owed_by_leader(now), &self.replica.head().tips);
             let patience = self.patience();
             self.backlog.update(passed - excused, &held, ordered);
@@ -412,7 +449,9 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             );
         }
 
-        let is_due = !(self.last_beat..self.last_beat + self.timing.heartbeat / 2).contains(&now);
+        let gap =
+            if self.quiescence.is_quiet() { QUIET_REPORT_GAP } else { self.timing.heartbeat / 2 };
+        let is_due = !(self.last_beat..self.last_beat + gap).contains(&now);
         if is_due || self.complaints.is_complaining() != before.0 {
             self.beat(now);
         }
@@ -424,16 +463,24 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
         self.last_report = (self.last_report + gap).clamp(now - gap, now);
         let complaint = self.complaints.is_complaining().then_some(self.progress.term);
         let is_voting = self.standing.role() == Role::Voting;
-        self.replica.report(is_voting, complaint, self.questions.lag.usual_view());
+        self.replica.report(
+            is_voting,
+            complaint,
+            self.questions.lag.usual_view(),
+            self.quiescence.activity(),
+        );
     }
 
-    /// What is said twice in each heartbeat, whether or not there is news.
+    /// What is said twice in each heartbeat, or once a second in a quiet mint, whether or not there is news.
     fn beat(&mut self, now: SystemTime) {
         self.last_beat = now;
         self.report(now);
         if let Some(view) = self.standing.milestone_view(self.progress.journaled_view) {
             let milestone = self.replica.milestone(view);
-            self.replica.send(None, &Control::Milestone(milestone));
+            let is_new = self.last_milestone.replace(milestone) != Some(milestone);
+            if is_new || !self.quiescence.is_quiet() {
+                self.replica.send(None, &Control::Milestone(milestone));
+            }
         }
         for peer in self.roster.guardians().filter(|peer| *peer != self.roster.me) {
             if let Some(nonce) = self.standing.probe_for(peer) {
@@ -444,7 +491,6 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             }
         }
         self.replica.update_metrics(now);
-        self.heard.send_replace(self.replica.peers().heard());
         self.metrics.leader.set(self.leader().into());
         let _ = self.metrics.leader_timeout_ms.try_set(self.timeouts.leader().as_millis());
     }
@@ -483,6 +529,7 @@ impl<E: Runtime, V: Validator, S: Sender<PublicKey = PublicKey>> Driver<E, V, S>
             needs_jump: self.replica.needs_jump(),
             is_window_full: self.replica.is_window_full(),
             is_congested: self.replica.is_congested(),
+            is_quiet: self.quiescence.is_quiet(),
             kept: self.replica.kept(),
         };
         self.status.send_if_modified(|old| std::mem::replace(old, status.clone()) != status);

@@ -28,7 +28,7 @@ use crate::{
     Cut, Header, LaneName, PAYLOAD_BYTES_MAX, SignedBatch, Tip, Vote,
     limits::{LANE_HELD_BYTES_MAX, LANE_PUSHED_BYTES_MAX},
     vote_domain,
-    wire::{Bulk, Control, encode},
+    wire::{Activity, Bulk, Control, Report, encode},
 };
 
 /// Who is to be shown which block, in place of the leader's next proposal.
@@ -42,6 +42,13 @@ impl Lures {
         let (scheme, next, mut shown) = (scheme.unwrap(), Arc::new(Mutex::new(None)), Vec::new());
         let lures = Self(next.clone());
         world.network.links().tamper = Box::new(move |packet| {
+            // A lure takes the place of a proposal, so the leader keeps the mint from falling quiet.
+            if (packet.from, packet.channel) == (1, CONTROL)
+                && let Ok(Control::Report(report)) = borsh::from_slice(&packet.bytes)
+            {
+                let report = Report { activity: Activity::Waiting, ..report };
+                packet.bytes = encode(&Control::Report(report)).into();
+            }
             if (packet.from, packet.channel) != (1, VOTES) {
                 return passes(packet);
             }

@@ -15,6 +15,7 @@ mod marks;
 mod narrows;
 mod network;
 mod overload;
+mod quiet;
 mod repairs;
 mod rollbacks;
 mod rot;

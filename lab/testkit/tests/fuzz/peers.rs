@@ -108,6 +108,7 @@ fn control_messages() {
             missing: 4,
             view_ms: 5,
             backlog_ms: 6,
+            activity: Default::default(),
             acks: vec![Default::default(); 4],
         }),
     ];

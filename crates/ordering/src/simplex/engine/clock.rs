@@ -1,4 +1,4 @@
-//! A clock for the engine that we can slow down.
+//! A clock for the engine that we can slow down, or stop.
 //!
 //! Simplex's timeouts are fixed when it is made. Rather than restart it to change them, we give it
 //! a runtime whose time passes at the pace we choose.
@@ -25,22 +25,23 @@ pub(crate) struct Dial<E> {
 }
 
 /// Since the real time `real`, when it showed `shown`, the clock has run `slowdown` times slower.
+/// With none, it has stood still.
 #[derive(Clone, Copy)]
 struct Pace {
     real: SystemTime,
     shown: SystemTime,
-    slowdown: u32,
+    slowdown: Option<u32>,
 }
 
 impl<E: Clock> Dial<E> {
     pub fn new(real: E) -> Arc<Self> {
         let now = real.current();
-        let pace = Mutex::new(Pace { real: now, shown: now, slowdown: 1 });
+        let pace = Mutex::new(Pace { real: now, shown: now, slowdown: Some(1) });
         Arc::new(Self { real, pace, turned: Notify::new() })
     }
 
-    /// Makes every timeout, running ones too, last `slowdown` times as long as configured.
-    pub fn set_slowdown(&self, slowdown: u32) {
+    /// Makes every timeout, running ones too, last `slowdown` times as long as configured, or for ever.
+    pub fn set_slowdown(&self, slowdown: Option<u32>) {
         if self.pace.lock().slowdown != slowdown {
             self.turn(Duration::ZERO, slowdown);
         }
@@ -52,7 +53,7 @@ impl<E: Clock> Dial<E> {
         self.turn(skipped, slowdown);
     }
 
-    fn turn(&self, skipped: Duration, slowdown: u32) {
+    fn turn(&self, skipped: Duration, slowdown: Option<u32>) {
         let shown = self.now() + skipped;
         *self.pace.lock() = Pace { real: self.real.current(), shown, slowdown };
         self.turned.notify_waiters();
@@ -60,7 +61,8 @@ impl<E: Clock> Dial<E> {
 
     pub fn now(&self) -> SystemTime {
         let pace = *self.pace.lock();
-        pace.shown + crate::elapsed(pace.real, self.real.current()) / pace.slowdown
+        let passed = crate::elapsed(pace.real, self.real.current());
+        pace.shown + pace.slowdown.map_or(Duration::ZERO, |slowdown| passed / slowdown)
     }
 
     pub async fn sleep_until(self: Arc<Self>, deadline: SystemTime) {
@@ -70,10 +72,10 @@ impl<E: Clock> Dial<E> {
             if left.is_zero() {
                 return;
             }
-            let slowdown = self.pace.lock().slowdown;
+            let nap = self.pace.lock().slowdown.map_or(NAP_MAX, |it| left.min(NAP_MAX) * it);
             select! {
                 () = turned => {},
-                () = self.real.sleep(left.min(NAP_MAX) * slowdown) => {},
+                () = self.real.sleep(nap) => {},
             }
         }
     }
@@ -98,7 +100,8 @@ impl<S: LimitedSender, E: Clock> LimitedSender for Retimed<S, E> {
     fn check(&mut self, to: Recipients<S::PublicKey>) -> Result<S::Checked<'_>, SystemTime> {
         let Self(sender, dial) = self;
         sender.check(to).map_err(|real| {
-            let wait = crate::elapsed(dial.real.current(), real) / dial.pace.lock().slowdown;
+            let wait =
+                crate::elapsed(dial.real.current(), real) / dial.pace.lock().slowdown.unwrap_or(1);
             dial.now() + wait.max(Duration::from_millis(1))
         })
     }

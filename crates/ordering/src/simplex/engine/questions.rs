@@ -1,6 +1,6 @@
 //! Answers the engine's questions as soon as the replica can.
 //!
-//! An idle leader proposes its parent's digest again. Such a *heartbeat* keeps its term and makes
+//! A leader that is watched, and has nothing to order, proposes its parent's digest again. Such a *heartbeat* keeps its term and makes
 //! no block. It is safe although votes run ahead of certificates: the quorums of two views in a
 //! row share an honest guardian, who checked the second proposal against the real first.
 
@@ -11,7 +11,7 @@ use commonware_p2p::Sender;
 
 use super::bridge::{Certify, Progress, Propose, Question, Verify};
 use crate::{
-    Digest, Timing, Validator, elapsed,
+    Digest, Timing, Validator,
     limits::VIEWS_UNDER_WAY,
     replica::{Awaited, Replica},
     simplex::{
@@ -41,6 +41,8 @@ pub(crate) struct Questions {
     certified_view: u64,
     /// Whether we have voted to end this term, and no finalization has overtaken that vote.
     has_quit: bool,
+    /// Since when heartbeats have been wanted, if they are.
+    watched_since: Option<SystemTime>,
     pub lag: Lag,
 }
 
@@ -61,6 +63,7 @@ impl Questions {
             finalized_view: 0,
             certified_view: 0,
             has_quit: false,
+            watched_since: None,
             lag: Lag::default(),
         }
     }
@@ -84,6 +87,11 @@ impl Questions {
         let cost = self.lag.usual_view().max(view_cost);
         self.gap = cost.min(timeout / 2).max(self.timing.block_gap);
         self.long_gap = self.gap.max(timeout * 3 / 4);
+    }
+
+    /// Sets whether heartbeats are wanted. The first waits, since a block will most likely do.
+    pub fn set_watched(&mut self, is_watched: bool, now: SystemTime) {
+        self.watched_since = is_watched.then(|| self.watched_since.unwrap_or(now));
     }
 
     /// Notes how far the engine has come.
@@ -136,11 +144,12 @@ impl Questions {
     /// When a proposal may fall due without any other event.
     pub fn deadline(&self, now: SystemTime) -> Option<SystemTime> {
         let block = self.earliest(self.propose.as_ref()?.view)?;
-        Some(if block > now {
-            block
-        } else {
-            self.last_proposal + self.timing.heartbeat.max(self.gap)
-        })
+        if block > now { Some(block) } else { self.heartbeat_due() }
+    }
+
+    fn heartbeat_due(&self) -> Option<SystemTime> {
+        let first = self.watched_since? + self.timing.heartbeat;
+        Some(first.max(self.last_proposal + self.timing.heartbeat.max(self.gap)))
     }
 
     /// The blocks that the open questions hang on.
@@ -219,7 +228,7 @@ impl Questions {
             self.last_block = now;
             return Some(block);
         }
-        (elapsed(self.last_proposal, now) >= self.timing.heartbeat.max(self.gap)).then_some(parent)
+        (now >= self.heartbeat_due()?).then_some(parent)
     }
 }
 

@@ -105,6 +105,12 @@ impl Timeouts {
         self.doublings = self.doublings.max(least);
     }
 
+    /// Notes that the engine's clock has stood still until `now`.
+    pub fn rest(&mut self, now: SystemTime) {
+        (self.last_tick, self.counted) = (now, now);
+        self.proposed.values_mut().for_each(|since| *since = now);
+    }
+
     /// A view takes several hops, and on full links each may queue for as long as a push does.
     pub fn fit_links(&mut self, backlog: Duration) {
         let fits = |doublings: &u32| self.base * (1 << doublings) >= backlog * BACKLOG_HOPS;
