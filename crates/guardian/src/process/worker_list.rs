@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::PathBuf, thread};
 
-use harbormint_crypto::ed25519::PublicKey;
+use harbormint_crypto::tweak::BaseKey;
 use tokio::sync::watch;
 
 use crate::{
@@ -48,14 +48,15 @@ fn parse(text: &str) -> (WorkerList, Vec<usize>) {
     for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
         let line = line.split('#').next().unwrap_or_default().trim();
         let (key, name) = line.split_once(char::is_whitespace).unwrap_or((line, ""));
-        match hex::FromHex::from_hex(key) {
-            Ok(bytes) => {
+        // Anyone can prove a key of small order, such as a placeholder of zeros.
+        match key.parse().ok().filter(|key| BaseKey::decode(*key).is_some()) {
+            Some(public) => {
                 let name = if name.is_empty() { &key[..8] } else { name.trim() };
                 let name: String = name.chars().take(WORKER_NAME_CHARS_MAX).collect();
-                list.insert(PublicKey(bytes), name.into());
+                list.insert(public, name.into());
             }
-            Err(_) if line.is_empty() => {}
-            Err(_) => bad_lines.push(number),
+            None if line.is_empty() => {}
+            None => bad_lines.push(number),
         }
     }
     (list, bad_lines)
@@ -63,14 +64,23 @@ fn parse(text: &str) -> (WorkerList, Vec<usize>) {
 
 #[cfg(test)]
 mod tests {
+    use harbormint_crypto::ed25519::SigningKey;
+
     use super::*;
 
     #[test]
     fn a_list_is_read_as_people_write_it_and_a_bad_line_costs_only_itself() {
-        let [a, b, c] = ["0a", "0B", "0c"].map(|byte| byte.repeat(32));
-        let text = format!("\u{feff}{a}\r\n\n  {b}\t rack 2  # new\n# {c}\n{}\n", &c[1..]);
-        let expected = [(0xa, "0a0a0a0a"), (0xb, "rack 2")];
-        let expected = expected.map(|(byte, name)| (PublicKey([byte; 32]), name.into()));
+        let keys = [1, 2, 3].map(|seed| SigningKey::from_seed([seed; 32]).public());
+        let [a, b, c] = keys.map(|key| key.to_string());
+        let (b, short) = (b.to_uppercase(), &c[1..]);
+        let text = format!("\u{feff}{a}\r\n\n  {b}\t rack 2  # new\n# {c}\n{short}\n");
+        let expected = [(keys[0], a[..8].into()), (keys[1], "rack 2".into())];
         assert_eq!(parse(&text), (expected.into(), vec![5]));
+    }
+
+    #[test]
+    fn a_key_that_anyone_can_prove_is_not_listed() {
+        let text = format!("{} placeholder\n01{}\n", "00".repeat(32), "00".repeat(31));
+        assert_eq!(parse(&text), (WorkerList::new(), vec![1, 2]));
     }
 }
