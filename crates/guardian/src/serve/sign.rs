@@ -66,7 +66,7 @@ impl<E: Runtime> Signer<E> {
         lag: Lag,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let budget = DraftBudget::new(federation.n(), workers.cores());
+        let budget = DraftBudget::new(federation.n());
         let unsigned = Arc::new(Semaphore::new(UNSIGNED_OUTPUTS_MAX));
         Self { context, federation, workers, watches, lag, metrics, budget, unsigned }
     }
@@ -108,7 +108,9 @@ impl<E: Runtime> Signer<E> {
             drop(watches);
             let outputs = |(it, _): &(Arc<Verified>, _)| it.request().terms.outputs.len().max(1);
             for (requests, outputs) in pieces(lacking, outputs) {
-                let Some(turn) = self.budget.take(author, outputs) else { break };
+                let Some(turn) = self.budget.take(author, outputs, self.workers.cores()) else {
+                    break;
+                };
                 drafts.extend(
                     self.workers.draft(&requests, turn).into_iter().map(|it| (it.id(), it)),
                 );
@@ -174,14 +176,17 @@ impl Drafts {
 }
 
 impl DraftBudget {
-    fn new(guardians: usize, cores: usize) -> Self {
-        let outputs = DRAFT_OUTPUTS_PER_CORE * cores / guardians;
-        Self((0..guardians).map(|_| Arc::new(Semaphore::new(outputs))).collect())
+    /// With one core. Workers come and go, so more cores make an output cheaper.
+    const PERMITS_PER_OUTPUT: usize = 1 << 10;
+
+    fn new(guardians: usize) -> Self {
+        let permits = DRAFT_OUTPUTS_PER_CORE * Self::PERMITS_PER_OUTPUT / guardians;
+        Self((0..guardians).map(|_| Arc::new(Semaphore::new(permits))).collect())
     }
 
-    fn take(&self, author: u8, outputs: usize) -> Option<OwnedSemaphorePermit> {
-        let outputs = outputs.max(DRAFT_JOB_OUTPUTS_MIN).try_into().ok()?;
-        self.0[usize::from(author)].clone().try_acquire_many_owned(outputs).ok()
+    fn take(&self, author: u8, outputs: usize, cores: usize) -> Option<OwnedSemaphorePermit> {
+        let permits = outputs.max(DRAFT_JOB_OUTPUTS_MIN) * Self::PERMITS_PER_OUTPUT / cores;
+        self.0[usize::from(author)].clone().try_acquire_many_owned(permits.try_into().ok()?).ok()
     }
 }
 
@@ -222,9 +227,10 @@ mod tests {
 
     #[test]
     fn a_lane_drafts_only_its_part_however_it_is_cut() {
-        let (budget, part) = (DraftBudget::new(4, 2), DRAFT_OUTPUTS_PER_CORE / 2);
-        let fill =
-            |author, outputs| Vec::from_iter(std::iter::from_fn(|| budget.take(author, outputs)));
+        let (budget, part) = (DraftBudget::new(4), DRAFT_OUTPUTS_PER_CORE / 2);
+        let fill = |author, outputs| {
+            Vec::from_iter(std::iter::from_fn(|| budget.take(author, outputs, 2)))
+        };
         let large = fill(1, 256);
         assert_eq!(large.len(), part / 256);
         assert_eq!(fill(2, 0).len(), part / DRAFT_JOB_OUTPUTS_MIN);
