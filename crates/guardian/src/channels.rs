@@ -29,6 +29,15 @@ const TRANSFER_TARIFF: Tariff = Tariff {
     price: Tariff::FREE,
 };
 
+/// Two guardians have a connection for each of these, so that no vote waits behind a batch.
+#[derive(Clone, Copy)]
+pub(crate) enum Class {
+    /// Votes, and all else that is small and urgent.
+    Votes,
+    /// Batches, checkpoints and segments.
+    Bulk,
+}
+
 /// A guardian's channels to its peers.
 pub struct Channels<S, R> {
     /// Lanes and votes.
@@ -80,26 +89,32 @@ pub fn connect<E: Runtime, R>(
         roster: addresses(&setup.federation, setup.peers.as_deref()),
         message_bytes_max: (ordering::MESSAGE_BYTES_MAX as u32).max(transfer::MESSAGE_BYTES_MAX),
     };
-    let (mut network, oracle) = peers::network(context.child("peers"), config)?;
-    follow_moves(context, setup, oracle);
+    let networks = peers::networks(context.child("peers"), config, &setup.monitor.links)?;
+    let mut networks: [_; 2] = networks.map(|(network, oracle)| {
+        follow_moves(context, setup, oracle);
+        network
+    });
     let me = keys::to_peer(&setup.keys.identity.public())?;
     let others: Vec<_> = harbormint_ordering::roster(&setup.federation)?
         .into_iter()
         .filter(|it| *it != me)
         .collect();
     let mut numbers = 0..;
-    let mut register = |tariff: Tariff| {
+    let mut register = |tariff: Tariff, class: Class| {
         let number = numbers.next().expect("it has no end");
-        let (sender, receiver) = network.register(number, tariff.quota);
+        let (sender, receiver) = networks[class as usize].register(number, tariff.quota);
         (Outbox::new(sender, &others, tariff), receiver)
     };
     let channels = Channels {
-        ordering: ordering::tariffs(setup.federation.n()).map(&mut register),
-        checkpoints: register(wire::TARIFF),
-        transfer: register(TRANSFER_TARIFF),
-        receipts: register(lost_history::peers::TARIFF),
+        ordering: ordering::tariffs(setup.federation.n()).map(|tariff| {
+            let carries_batches = tariff.message_bytes_max == ordering::MESSAGE_BYTES_MAX;
+            register(tariff, if carries_batches { Class::Bulk } else { Class::Votes })
+        }),
+        checkpoints: register(wire::TARIFF, Class::Bulk),
+        transfer: register(TRANSFER_TARIFF, Class::Bulk),
+        receipts: register(lost_history::peers::TARIFF, Class::Votes),
     };
-    network.start();
+    networks.into_iter().for_each(|network| drop(network.start()));
     Ok(channels)
 }
 

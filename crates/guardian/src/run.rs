@@ -141,7 +141,7 @@ pub async fn run_on<E: Runtime>(
     folder::claim(&context, &setup.folder, &federation, upgraded).await?;
     folder::occupy(&context, &setup.folder, &keys).await?;
     let quarantine = setup.folder.quarantine();
-    let listener = context.bind(setup.listen_clients).await;
+    let listener = front.bind(setup.listen_clients).await;
     let listener =
         listener.map_err(|error| Error::Listen(setup.listen_clients, error.to_string()))?;
 

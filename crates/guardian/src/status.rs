@@ -15,6 +15,7 @@ use harbormint_ordering::Heard;
 use harbormint_protocol::{
     Digest, Federation, GuardianId, KeysetId, LedgerHead, Payout, Pin, Position, RequestId,
 };
+use harbormint_transport::peers::Links;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -37,6 +38,7 @@ pub struct Monitor {
     /// The guardian puts it to its peers for as long as it is here.
     pub(crate) roll_call: Arc<Mutex<Option<RollCall>>>,
     pub(crate) pulse: Arc<Pulse>,
+    pub(crate) links: Links,
     /// While this is set, new requests are turned away.
     pub(crate) is_short_of_disk: Arc<AtomicBool>,
     pub(crate) ballots: Ballots,
@@ -191,6 +193,7 @@ impl Monitor {
             lifecycle: Arc::new(Mutex::new(Lifecycle::AT_START)),
             roll_call: Arc::default(),
             pulse: Arc::default(),
+            links: Links::default(),
             is_short_of_disk: Arc::default(),
             ballots: Ballots::default(),
             instruments: Arc::default(),

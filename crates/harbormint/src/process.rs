@@ -21,7 +21,7 @@ use crate::{log::Log, repeats::Repeats};
 // run. Turn them on while you look into one peer or client. See
 // journal/bug-70-a-stranger-fills-the-log.md and journal/cheats.md.
 const LOG_DEFAULT: &str =
-    "warn,harbormint=info,commonware_consensus=error,commonware_resolver=error,h2=error";
+    "warn,harbormint=info,commonware_consensus=error,commonware_resolver=error,h2=error,quinn=off";
 
 const LAST_WORDS_TIME_MAX: Duration = Duration::from_secs(5);
 

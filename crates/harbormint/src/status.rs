@@ -15,6 +15,7 @@ use harbormint_guardian::{
     },
 };
 use harbormint_protocol::GuardianId;
+use harbormint_runtime::{LinkReport, Transport};
 
 use crate::{
     files,
@@ -102,7 +103,32 @@ fn describe(overview: &Overview) -> Vec<String> {
     ];
     lines.push(String::new());
     lines.extend(facts.map(|(label, fact)| format!("  {label:<14} {fact}")));
+    lines.push(String::new());
+    lines.extend(links(overview));
     lines
+}
+
+fn links(Overview { guardians, client_links, me, .. }: &Overview) -> impl Iterator<Item = String> {
+    let peers = guardians.iter().enumerate().filter(|(number, _)| *number != me.index());
+    let peers = peers.map(|(number, peer)| {
+        let [votes, bulk] = [peer.votes_link, peer.bulk_link].map(link);
+        format!("  link to {number:<6} votes: {votes:<28} batches: {bulk}")
+    });
+    let client = |(address, report): &(_, _)| {
+        format!("  {:<14} {address}: {}", "link from", link(Some(*report)))
+    };
+    peers.chain(client_links.iter().map(client))
+}
+
+fn link(report: Option<LinkReport>) -> String {
+    let Some(LinkReport { transport, round_trip_ms, lost_per_million }) = report else {
+        return "none".into();
+    };
+    let transport = match transport {
+        Transport::Tcp => "TCP",
+        Transport::Quic => "QUIC",
+    };
+    format!("{transport}, {round_trip_ms} ms, {:.2}% lost", lost_per_million as f64 / 1e4)
 }
 
 /// The name comes last, so that it cannot pass for another column.
@@ -190,7 +216,8 @@ mod fuzz {
             "epoch":1,"certified_epoch":1,"leader":0,"deposited":5,"redeemed":1,"fees":0,
             "outstanding":{"0011223344556677":4},"closed":[],"credits":1,"unpaid":0,"unpaid_amount":0,
             "settled":"HASH","convicted":[1]},
-            "guardians":[{"name":"c","state":"up","lag_blocks":1,"silent_ms":2,"muted":true}],
+            "guardians":[{"name":"c","state":"up","lag_blocks":1,"silent_ms":2,"muted":true,
+            "bulk_link":{"transport":"quic","round_trip_ms":80,"lost_per_million":9}}],
             "backing":{"balance":4,"verdict":{"backed":4},"age_ms":2},
             "headroom":{"disk_free_bytes":1,"memory_used_percent":99},
             "charges":[{"guardian":1,"offence":"d","deed":"e"}],

@@ -119,7 +119,7 @@ fn spawn_guardian(me: usize, folder: &Path) -> Handle<Option<Instant>> {
         timing: Timing::default(),
         window: harbormint_ordering::Window::ENDLESS,
     };
-    let settings = runtime::Config::new().with_worker_threads(3).with_tcp_nodelay(Some(true));
+    let settings = runtime::Config::new().with_worker_threads(3);
     let runner = runtime::Runner::new(settings.with_storage_directory(folder.join(me.to_string())));
     let (hand_over, handle) = std::sync::mpsc::channel();
     let guardian = async move |context: runtime::Context| {

@@ -8,10 +8,10 @@ use std::{
 
 use commonware_runtime::{Runner as _, Supervisor as _, tokio};
 
-use crate::{Config, Disk, MonotonicClock, Overlay, Uptime, monotonic};
+use crate::{Config, Disk, MonotonicClock, Network, Overlay, Uptime, monotonic};
 
 /// What a task of the real runtime is given.
-pub type Context = Overlay<tokio::Context, MonotonicClock<tokio::Context>, Disk>;
+pub type Context = Overlay<tokio::Context, MonotonicClock<tokio::Context>, Disk, Network>;
 
 /// Starts the real runtime. Clippy forbids the use of commonware's own, which runs on wall time.
 pub struct Runner(Config);
@@ -31,7 +31,8 @@ impl commonware_runtime::Runner for Runner {
         let root = self.0.storage_directory().clone();
         tokio::Runner::new(self.0).start(|context| {
             let disk = Disk { inner: context.child("disk"), root };
-            work(monotonic(context).with_disk(disk))
+            let network = Network::new(&context);
+            work(monotonic(context).with_disk(disk).with_network(network))
         })
     }
 }
@@ -44,10 +45,7 @@ pub fn without_disk<F: Future>(
 ) -> io::Result<F::Output> {
     // The runtime insists on a folder, and starts by flushing the whole disk that holds it.
     let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
-    let config = Config::new()
-        .with_worker_threads(threads)
-        .with_tcp_nodelay(Some(true))
-        .with_storage_directory(folder.path());
+    let config = Config::new().with_worker_threads(threads).with_storage_directory(folder.path());
     Ok(Runner::new(config).start(|context| {
         // At once, so that a process that is killed leaves nothing behind.
         drop(folder);

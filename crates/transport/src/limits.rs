@@ -57,6 +57,9 @@ pub const HANDSHAKES_OPEN_PER_PEER: u32 =
 /// How often the log says that one peer, or any caller, speaks another version.
 pub const MISMATCH_REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
+/// Gateways and workers whose connections `harbormint status` lists.
+pub const CLIENT_LINKS_SHOWN_MAX: usize = 32;
+
 // The policer.
 
 /// A muting is short, because a repaired guardian may be needed for the quorum. A cheat that

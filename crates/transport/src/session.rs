@@ -3,14 +3,14 @@
 //! The guardian proves its identity key. A wallet uses a new key for each session, so the
 //! handshake says nothing about who it is. A gateway may use one that operators have listed.
 //!
-//! A session sends no pings. The tokio runtime closes one that has been silent for its read
-//! timeout, a minute by default.
+//! A session sends no pings. The real network closes one that has been silent for a minute.
 
 use bytes::Bytes;
 use commonware_p2p::Ingress;
 use commonware_runtime::{Clock, IoBufs, Network, Resolver, Sink, SinkOf, Stream, StreamOf};
 use commonware_stream::{Upgrader, cups, sake, utils::codec::Error as FrameError};
 use harbormint_crypto::ed25519::{PublicKey, SigningKey};
+use harbormint_runtime::{Link, Trust};
 use rand_core::CryptoRng;
 
 use crate::handshake::{Cipher, before, handshake};
@@ -45,7 +45,11 @@ pub async fn dial_as<E: Clock + CryptoRng + Network + Resolver>(
     let guardian = keys::to_peer(&guardian)?;
     before(context.sleep(DIAL_TIMEOUT), async {
         let connection = connect(&context, &address).await?;
-        open(context, namespace, identity, guardian, connection, message_bytes_max).await
+        let link = Link::of(&connection.0);
+        let session =
+            open(context, namespace, identity, guardian, connection, message_bytes_max).await?;
+        link.inspect(|link| _ = link.allow_quic(Trust::Known));
+        Ok::<_, Error>(session)
     })
     .await
 }

@@ -78,6 +78,18 @@ pub struct Command {
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     generators: u8,
 
+    /// On real packets, let sockets ask for BBR, as root may on most systems.
+    // Gain: shows what BBR is worth where UDP is blocked. Off, since an ordinary user cannot have
+    // it. Turn it on with `--block-udp`. See journal/quic.md.
+    #[arg(long, conflicts_with = "parts")]
+    allow_bbr: bool,
+
+    /// On real packets, drop all UDP, so that every link stays on TCP.
+    // Gain: measures the fallback. Off, since operators open UDP. Turn it on to see what QUIC is
+    // worth. See journal/quic.md.
+    #[arg(long, conflicts_with = "parts")]
+    block_udp: bool,
+
     #[command(flatten)]
     machines: Machines,
 }
@@ -198,6 +210,11 @@ impl Command {
     fn play_alone(&self, workload: Workload) -> Result<Report> {
         let packets = workload.needs_packets().then(|| Packets::new(&workload, LOCAL_GATEWAYS));
         let packets = packets.transpose()?;
+        if self.allow_bbr || self.block_udp {
+            let wan = packets.as_ref().context("this workload does not run on real packets")?.wan();
+            wan.block_udp(self.block_udp);
+            self.allow_bbr.then(|| wan.allow_bbr()).transpose()?;
+        }
         let (hosts, ports) = match &packets {
             Some(packets) => (packets.hosts(), Ports::public(self.machines.first_port)?),
             None => (Hosts::loopback(workload.guardians, LOCAL_GATEWAYS), Ports::any()?),

@@ -15,7 +15,7 @@ use rustix::{process::setpriority_process, thread::gettid};
 
 use crate::{
     Conditions, Counts, Host,
-    host::{MTU, destination},
+    host::{MTU, destination, is_udp},
 };
 
 /// The pause between two rounds. Waking for each packet would cost more than carrying it.
@@ -38,6 +38,7 @@ pub struct Forwarder {
     /// One to each host.
     paths: Vec<Path>,
     pub counts: Counts,
+    pub blocks_udp: bool,
 }
 
 #[derive(Default)]
@@ -69,7 +70,7 @@ pub fn run(forwarder: &Mutex<Forwarder>, is_over: &AtomicBool) {
 impl Forwarder {
     pub fn new(hosts: Arc<[Host]>, sender: usize) -> Self {
         let paths = hosts.iter().map(|_| Path::default()).collect();
-        Self { hosts, sender, paths, counts: Counts::default() }
+        Self { hosts, sender, paths, counts: Counts::default(), blocks_udp: false }
     }
 
     pub fn set(&mut self, to: usize, conditions: Conditions) {
@@ -96,6 +97,9 @@ impl Forwarder {
     }
 
     fn depart(&mut self, bytes: &[u8], now: Instant) {
+        if self.blocks_udp && is_udp(bytes) {
+            return;
+        }
         let Some(path) = destination(bytes).and_then(|host| self.paths.get_mut(host)) else {
             return;
         };

@@ -98,9 +98,7 @@ impl Host {
                 ip(&format!("address add {}/32 dev {DEVICE}", address(number, nth)))?;
             }
             // A namespace inherits the machine's default congestion control, so the route names ours.
-            // That is applied when a connection is made, and a socket can ask for another afterwards.
-            let ([a, b], source) = (PREFIX, address(number, 0));
-            ip(&format!("route add {a}.{b}.0.0/16 dev {DEVICE} src {source} congctl cubic"))?;
+            set_route(number, "lock cubic")?;
             let namespace = File::open("/proc/thread-self/ns/net")?;
             Ok(Self { namespace, device, uplink: Mutex::new(link), downlink: Mutex::new(link) })
         })
@@ -114,6 +112,17 @@ impl Host {
         let count = row.and_then(|row| row.split_whitespace().nth(SENT_AND_DROPPED_COLUMN));
         Ok(count.context("the device has no statistics")?.parse()?)
     }
+}
+
+/// With `lock`, a socket that asks for another congestion control is refused, even for root.
+pub(crate) fn set_route(host: usize, congestion_control: &str) -> Result<()> {
+    let ([a, b], source) = (PREFIX, address(host, 0));
+    let route = format!("{a}.{b}.0.0/16 dev {DEVICE} src {source}");
+    ip(&format!("route replace {route} congctl {congestion_control}"))
+}
+
+pub fn is_udp(packet: &[u8]) -> bool {
+    packet.get(9) == Some(&17)
 }
 
 /// A namespace belongs to a thread, and without root there is no way back from it.

@@ -1,7 +1,7 @@
 //! A wide-area network on one Linux machine, in which real packets are delayed, lost and queued.
 //!
 //! Each [`Host`] is a network namespace with the kernel's own TCP and UDP, an MTU of 1,500 bytes and
-//! CUBIC. Its only device is a TUN, from which a thread carries IPv4 packets to the other hosts:
+//! only CUBIC, as an ordinary user has on most systems. Its only device is a TUN, from which a thread carries IPv4 packets to the other hosts:
 //!
 //! ```text
 //! sender ─▶ its uplink's queue ─▶ loss ─▶ delay ─▶ the receiver's downlink's queue ─▶ receiver
@@ -95,6 +95,17 @@ impl Wan {
             wan.threads.push(thread.spawn(move || forwarder::run(&forwarder, &is_over))?);
         }
         Ok(wan)
+    }
+
+    /// Lets sockets that connect from now on ask for another congestion control than CUBIC.
+    pub fn allow_bbr(&self) -> Result<()> {
+        let mut hosts = self.hosts.iter().enumerate();
+        hosts.try_for_each(|(number, host)| host.run(|| host::set_route(number, "cubic")))
+    }
+
+    /// Has all UDP packets dropped from now on, as by a firewall, or no longer.
+    pub fn block_udp(&self, is_blocked: bool) {
+        self.forwarders.iter().for_each(|it| it.lock().blocks_udp = is_blocked);
     }
 
     /// One of the hosts.

@@ -164,5 +164,5 @@ fn start_front(threads: usize) -> Result<(Context, impl FnOnce()), Error> {
 
 fn runner(data: &Path, threads: usize) -> runtime::Runner {
     let config = runtime::Config::new().with_storage_directory(data).with_worker_threads(threads);
-    runtime::Runner::new(config.with_tcp_nodelay(Some(true)))
+    runtime::Runner::new(config)
 }

@@ -9,17 +9,19 @@ use std::{
     collections::BTreeMap,
     net::IpAddr,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use commonware_runtime::{Error, IoBufs, Stream};
+use commonware_runtime::{Error, IoBufs, Sink, Stream};
 use harbormint_crypto::ed25519::PublicKey;
+use harbormint_runtime::{Link, Trust};
 use harbormint_transport::{
     Holder, Permit, Quota,
     fair::{Allowance, Budget, Credit, Size},
+    peers::Links,
     price,
 };
 use tokio::sync::Notify;
@@ -62,6 +64,8 @@ pub(crate) struct Resources {
     has_earned: AtomicBool,
     is_exempt: AtomicBool,
     first_earning: Notify,
+    /// Its connection, unless that is simulated.
+    link: OnceLock<(Link, Links)>,
 }
 
 /// Has a frame paid for when it is announced, and counts its bytes until the next is asked for.
@@ -101,6 +105,7 @@ impl Commons {
             has_earned: AtomicBool::new(false),
             is_exempt: AtomicBool::new(false),
             first_earning: Notify::new(),
+            link: OnceLock::new(),
         })
     }
 }
@@ -110,8 +115,18 @@ impl Resources {
     pub fn identify(&self, client: PublicKey) {
         if let Some(credit) = self.listed.get(&client) {
             self.allowances().into_iter().zip(credit).for_each(|(it, credit)| it.draw_on(credit));
+            self.allow_quic(Trust::Known);
             self.earn(Duration::ZERO);
         }
+    }
+
+    /// The connection may move to QUIC once the session is listed, or has brought an accepted request.
+    pub fn attach(&self, sink: &impl Sink, links: &Links) {
+        Link::of(sink).map(|link| self.link.set((link, links.clone())));
+    }
+
+    fn allow_quic(&self, trust: Trust) {
+        self.link.get().inspect(|(link, links)| links.add_client(link, trust));
     }
 
     fn allowances(&self) -> [&Allowance; 4] {
@@ -123,6 +138,7 @@ impl Resources {
         self.allowances().into_iter().for_each(|allowance| allowance.earn(reward));
         if !self.has_earned.swap(true, Relaxed) {
             self.first_earning.notify_one();
+            self.allow_quic(Trust::Earned);
         }
     }
 
@@ -168,6 +184,7 @@ impl Resources {
     /// Its frames are free from now on, since it is the operator's own worker.
     pub fn exempt(&self) {
         self.is_exempt.store(true, Relaxed);
+        self.allow_quic(Trust::Known);
     }
 
     pub fn meter<I>(self: &Arc<Self>, stream: I) -> Metered<I> {

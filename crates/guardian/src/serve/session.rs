@@ -155,6 +155,7 @@ async fn serve<E: Runtime>(
     mut slot: ConnectionSlot,
     (sink, stream): (SinkOf<E>, StreamOf<E>),
 ) {
+    resources.attach(&sink, &guardian.monitor.links);
     let Ok(call) = Call::hear(&context, sink, resources.meter(stream)).await else { return };
     slot.advance(Stage::Handshake);
     drop(resources.frames.pay(wire::HANDSHAKE).await);

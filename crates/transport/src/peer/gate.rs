@@ -14,52 +14,81 @@ use commonware_utils::sync::Mutex;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::sync::mpsc;
 
 use super::knock::{KNOCK_BYTES, Knocks};
 use crate::limits::{HANDSHAKE_TIMEOUT, UNKNOWN_CALLERS_MAX};
 use crate::version::{self, Complaints};
 use crate::{Holder, Quota, descriptors_max};
 
-/// The network of `E`, whose listeners yield only connections on which a peer has knocked.
-pub struct Gate<E>(Arc<Shared<E>>);
+/// The network of `E`, whose listener yields only connections of one class on which a peer has knocked.
+pub struct Gate<E: Network> {
+    shared: Arc<Shared<E>>,
+    /// Until it is bound.
+    knocked: Mutex<Option<mpsc::Receiver<Connection<E>>>>,
+    is_first: bool,
+}
 
-struct Shared<E> {
+struct Shared<E: Network> {
     context: E,
     knocks: Arc<Knocks>,
     complaints: Arc<Complaints>,
+    classes: Vec<mpsc::Sender<Connection<E>>>,
 }
 
 /// A [`Gate`]'s listener. All its work is done in `accept`, so strangers can use one core at most.
 pub struct GateListener<E: Network> {
     shared: Arc<Shared<E>>,
-    listener: E::Listener,
+    address: SocketAddr,
+    /// The first class holds the port, and screens the calls of all.
+    listener: Option<E::Listener>,
     room: Quota,
     /// Never locked: the mutex only makes it `Sync`.
-    waiting: Mutex<FuturesUnordered<BoxFuture<'static, Option<Connection<E>>>>>,
+    waiting: Mutex<FuturesUnordered<BoxFuture<'static, Option<()>>>>,
+    knocked: mpsc::Receiver<Connection<E>>,
 }
 
 type Connection<E> = (SocketAddr, SinkOf<E>, StreamOf<E>);
 
-impl<E> Gate<E> {
-    pub(crate) fn new(context: E, knocks: Arc<Knocks>, complaints: Arc<Complaints>) -> Self {
-        Self(Arc::new(Shared { context, knocks, complaints }))
+impl<E: Network> Gate<E> {
+    /// One gate for each of `N` classes, which share a port.
+    pub(crate) fn for_classes<const N: usize>(
+        context: E,
+        knocks: Arc<Knocks>,
+        complaints: Arc<Complaints>,
+    ) -> impl Iterator<Item = Self> {
+        let (classes, knocked): (_, Vec<_>) =
+            (0..N).map(|_| mpsc::channel(UNKNOWN_CALLERS_MAX)).unzip();
+        let shared = Arc::new(Shared { context, knocks, complaints, classes });
+        knocked.into_iter().enumerate().map(move |(class, knocked)| Self {
+            shared: shared.clone(),
+            knocked: Mutex::new(Some(knocked)),
+            is_first: class == 0,
+        })
     }
 }
 
 impl<E: Network + Clock> Network for Gate<E> {
     type Listener = GateListener<E>;
 
-    async fn bind(&self, socket: SocketAddr) -> Result<GateListener<E>, Error> {
+    async fn bind(&self, address: SocketAddr) -> Result<GateListener<E>, Error> {
+        let knocked = self.knocked.lock().take().ok_or(Error::BindFailed)?;
+        let listener = match self.is_first {
+            true => Some(self.shared.context.bind(address).await?),
+            false => None,
+        };
         Ok(GateListener {
-            shared: self.0.clone(),
-            listener: self.0.context.bind(socket).await?,
+            shared: self.shared.clone(),
+            address,
+            listener,
             room: Quota::new(UNKNOWN_CALLERS_MAX.min(descriptors_max() / 16)),
             waiting: Mutex::default(),
+            knocked,
         })
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
-        self.0.context.dial(socket).await
+        self.shared.context.dial(socket).await
     }
 }
 
@@ -69,12 +98,16 @@ impl<E: Network + Clock> Listener for GateListener<E> {
 
     /// The greetings have been exchanged, and the address is the peer's [`alias`].
     async fn accept(&mut self) -> Result<Connection<E>, Error> {
+        let Some(listener) = &mut self.listener else {
+            return self.knocked.recv().await.ok_or(Error::Closed);
+        };
         let waiting = self.waiting.get_mut();
         loop {
             // In this order, so that knocks are read and the evicted closed before more come in.
             select! {
-                connection = next_knocked(waiting) => return Ok(connection),
-                call = self.listener.accept() => {
+                connection = self.knocked.recv() => return connection.ok_or(Error::Closed),
+                () = next_knocked(waiting) => {},
+                call = listener.accept() => {
                     let (address, sink, stream) = call?;
                     let holder = Holder::new(address.ip());
                     let screening = self.shared.clone().screen(self.room.clone(), holder, sink, stream);
@@ -85,29 +118,33 @@ impl<E: Network + Clock> Listener for GateListener<E> {
     }
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {
-        self.listener.local_addr()
+        self.listener.as_ref().map_or(Ok(self.address), Listener::local_addr)
     }
 }
 
 impl<E: Network + Clock> Shared<E> {
-    /// Gives the connection back if a peer knocks on it before it is evicted.
+    /// Passes the connection to its class if a peer knocks on it before it is evicted.
     async fn screen(
         self: Arc<Self>,
         room: Quota,
         holder: Holder,
         mut sink: SinkOf<E>,
         stream: StreamOf<E>,
-    ) -> Option<Connection<E>> {
+    ) -> Option<()> {
         let _permit = room.take(&holder, 1);
-        let (peer, stream) = select! {
+        let ((peer, class), stream) = select! {
             knocked = self.read_knock(&mut sink, stream) => knocked?,
             () = holder.evicted() => return None,
             () = self.context.sleep(HANDSHAKE_TIMEOUT) => return None,
         };
-        Some((alias(peer)?, sink, stream))
+        self.classes.get(usize::from(class))?.try_send((alias(peer)?, sink, stream)).ok()
     }
 
-    async fn read_knock<I: Stream>(&self, sink: &mut impl Sink, stream: I) -> Option<(usize, I)> {
+    async fn read_knock<I: Stream>(
+        &self,
+        sink: &mut impl Sink,
+        stream: I,
+    ) -> Option<((usize, u8), I)> {
         let (mut stream, verdict) = version::greet(sink, stream, version::PEER_VERSION).await;
         let knock = stream.recv(KNOCK_BYTES).await;
         self.complaints.report(None, &verdict, self.context.current());

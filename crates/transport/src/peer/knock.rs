@@ -15,7 +15,7 @@ use rand_core::CryptoRng;
 use crate::keys::PeerKey;
 use crate::limits::KNOCKS_REMEMBERED;
 
-/// The caller's key, a nonce, and its signature on the listener's key and that nonce.
+/// The caller's key, a nonce whose first byte is the connection's class, and its signature on the listener's key and that nonce.
 pub const KNOCK_BYTES: usize = PeerKey::SIZE + size_of::<Nonce>() + Signature::SIZE;
 
 type Nonce = [u8; 16];
@@ -40,15 +40,16 @@ impl Knocks {
     }
 
     /// A knock that `listener` will take once.
-    pub fn make(&self, listener: &PeerKey, rng: &mut impl CryptoRng) -> Vec<u8> {
+    pub fn make(&self, listener: &PeerKey, class: u8, rng: &mut impl CryptoRng) -> Vec<u8> {
         let mut nonce = Nonce::default();
         rng.fill_bytes(&mut nonce);
+        nonce[0] = class;
         let signature = self.signer.sign(&self.namespace, &[listener.as_ref(), &nonce].concat());
         [self.me.as_ref(), &nonce, signature.as_ref()].concat()
     }
 
-    /// The number of the peer who made `knock`, if it is new and is meant for this guardian.
-    pub fn check(&self, knock: &[u8]) -> Option<usize> {
+    /// The number of the peer who made `knock`, and its class, if it is new and is meant for this guardian.
+    pub fn check(&self, knock: &[u8]) -> Option<(usize, u8)> {
         let (caller, rest) = knock.split_at_checked(PeerKey::SIZE)?;
         let (nonce, signature): (&Nonce, _) = rest.split_first_chunk()?;
         let number = self.peers.iter().position(|(peer, _)| peer.as_ref() == caller)?;
@@ -61,7 +62,7 @@ impl Knocks {
         (!seen.contains(nonce)).then_some(())?;
         seen.truncate(KNOCKS_REMEMBERED - 1);
         seen.push_front(*nonce);
-        Some(number)
+        Some((number, nonce[0]))
     }
 }
 
@@ -81,7 +82,8 @@ mod tests {
     fn a_knock_works_once_and_only_from_a_peer_to_the_guardian_that_it_names() {
         let ([caller, listener, third, stranger], rng) =
             ([1, 2, 0, 3].map(|number| guardian(b"ours", number)), &mut test_rng());
-        let (first, second) = (caller.make(&listener.me, rng), caller.make(&listener.me, rng));
+        let (first, second) =
+            (caller.make(&listener.me, 0, rng), caller.make(&listener.me, 1, rng));
         assert_eq!((first.len(), third.check(&first)), (KNOCK_BYTES, None));
         for at in 0..KNOCK_BYTES {
             let mut damaged = first.clone();
@@ -89,9 +91,9 @@ mod tests {
             assert_eq!([listener.check(&damaged), listener.check(&first[..at])], [None; 2]);
         }
         let checked = [&first, &second, &first, &second].map(|knock| listener.check(knock));
-        assert_eq!(checked, [Some(1), Some(1), None, None]);
+        assert_eq!(checked, [Some((1, 0)), Some((1, 1)), None, None]);
         for outsider in [stranger, guardian(b"theirs", 1)] {
-            assert_eq!(listener.check(&outsider.make(&listener.me, rng)), None);
+            assert_eq!(listener.check(&outsider.make(&listener.me, 0, rng)), None);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod gate;
 pub(crate) mod knock;
+pub(crate) mod links;
 pub mod peers;
 pub mod policer;
 pub(crate) mod watchdog;

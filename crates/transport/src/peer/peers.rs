@@ -20,6 +20,7 @@ use rand_core::CryptoRng;
 
 use super::gate::Gate;
 use super::knock::Knocks;
+pub use super::links::Links;
 use super::watchdog::Watchdog;
 use crate::handshake::handshake;
 use crate::keys::{self, PeerKey};
@@ -64,6 +65,19 @@ pub fn network<E>(context: E, config: Config) -> Result<(Network<E>, Oracle), Er
 where
     E: Spawner + Clock + CryptoRng + commonware_runtime::Network + Resolver + Metrics,
 {
+    networks(context, config, &Links::default()).map(|[network]| network)
+}
+
+/// Builds `N` networks on one port. Each is a *class* of traffic with a connection of its own to
+/// each peer, so that no message waits behind one of another class.
+pub fn networks<E, const N: usize>(
+    context: E,
+    config: Config,
+    links: &Links,
+) -> Result<[(Network<E>, Oracle); N], Error>
+where
+    E: Spawner + Clock + CryptoRng + commonware_runtime::Network + Resolver + Metrics,
+{
     let peers = tracked_peers(&config)?;
     let namespace = version::bind(
         &[b"harbormint peers ", config.namespace.as_slice()].concat(),
@@ -75,15 +89,38 @@ where
         handshake: handshake(&config.identity),
         knocks: Arc::new(Knocks::new(&namespace, keys::signer(&config.identity), roster)),
         complaints: Arc::default(),
+        class: 0,
+        links: links.clone(),
     };
-    let gate =
-        Gate::new(context.child("gate"), watchdog.knocks.clone(), watchdog.complaints.clone());
+    let (knocks, complaints) = (watchdog.knocks.clone(), watchdog.complaints.clone());
+    let mut gates = Gate::for_classes::<N>(context.child("gate"), knocks, complaints);
+    let guardians = NonZeroUsize::new(config.roster.len()).ok_or(Error::Roster)?;
+    let mut contexts: Vec<_> = (1..N).map(|_| context.child("more")).collect();
+    // The first keeps the names of its metrics.
+    contexts.push(context);
+    Ok(std::array::from_fn(|class| {
+        let context = Overlay::new(contexts.pop().expect("there is one for each"));
+        let context = context.with_network(gates.next().expect("there is one for each"));
+        let watchdog = Watchdog { class: class as u8, ..watchdog.clone() };
+        let namespace = [&namespace[..], &[class as u8]].concat();
+        let settings = settings(&config, guardians, watchdog, namespace);
+        let (network, mut oracle) = lookup::Network::new(context, settings);
+        oracle.track(0, peers.clone());
+        (network, oracle)
+    }))
+}
 
+fn settings<E: Clock>(
+    config: &Config,
+    guardians: NonZeroUsize,
+    watchdog: Watchdog<E>,
+    namespace: Vec<u8>,
+) -> lookup::Config<Watchdog<E>> {
     // The gate gives each peer an address of its own, and all peers together cannot reach the total.
     let handshakes = Quota::with_period(limits::REDIAL_INTERVAL).expect("it is not zero");
     let handshakes = handshakes.allow_burst(limits::HANDSHAKE_BURST);
-    let handshakes_open = config.roster.len() as u32 * limits::HANDSHAKES_OPEN_PER_PEER;
-    let settings = lookup::Config {
+    let handshakes_open = guardians.get() as u32 * limits::HANDSHAKES_OPEN_PER_PEER;
+    lookup::Config {
         handshake: watchdog,
         namespace,
         listen: config.listen,
@@ -91,7 +128,7 @@ where
         allow_dns: true,
         bypass_ip_check: true,
         max_message_size: config.message_bytes_max,
-        max_peers_per_set: NonZeroUsize::new(config.roster.len()).ok_or(Error::Roster)?,
+        max_peers_per_set: guardians,
         tracked_peer_sets: NonZeroUsize::MIN,
         mailbox_size: limits::PEER_QUEUE_MESSAGES_MAX,
         send_batch_size: limits::WRITE_BATCH_MESSAGES_MAX,
@@ -101,14 +138,10 @@ where
         dial_frequency: limits::DIAL_SPACING,
         ping_frequency: limits::PING_INTERVAL,
         block_duration: limits::BAN_DURATION,
-        max_concurrent_handshakes: NonZeroU32::new(handshakes_open).ok_or(Error::Roster)?,
+        max_concurrent_handshakes: NonZeroU32::new(handshakes_open).expect("it is not zero"),
         allowed_handshake_rate_per_ip: handshakes,
         allowed_handshake_rate_per_subnet: handshakes,
-    };
-    let context = Overlay::new(context).with_network(gate);
-    let (network, mut oracle) = lookup::Network::new(context, settings);
-    oracle.track(0, peers);
-    Ok((network, oracle))
+    }
 }
 
 /// From now on the guardian with this key is dialled at `address`. Its connection is closed.

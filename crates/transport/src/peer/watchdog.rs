@@ -12,9 +12,11 @@ use std::time::{Duration, SystemTime};
 
 use commonware_runtime::{Clock, IoBufs, Sink, Stream};
 use commonware_stream::{Upgrader, cups, sake};
+use harbormint_runtime::Link;
 use rand_core::CryptoRng;
 
 use super::knock::Knocks;
+use super::links::Links;
 use crate::Error;
 use crate::handshake::{Cipher, Handshake, before};
 use crate::keys::PeerKey;
@@ -32,6 +34,8 @@ pub struct Watchdog<E> {
     pub(crate) handshake: Handshake,
     pub(crate) knocks: Arc<Knocks>,
     pub(crate) complaints: Arc<Complaints>,
+    pub(crate) class: u8,
+    pub(crate) links: Links,
 }
 
 impl<E> Clone for Watchdog<E> {
@@ -41,6 +45,8 @@ impl<E> Clone for Watchdog<E> {
             handshake: self.handshake.clone(),
             knocks: self.knocks.clone(),
             complaints: self.complaints.clone(),
+            class: self.class,
+            links: self.links.clone(),
         }
     }
 }
@@ -67,11 +73,13 @@ impl<E: Clock> Upgrader for Watchdog<E> {
     ) -> Result<(cups::Sender<Cipher, O>, Watched<E, I>), sake::Error> {
         let (stream, verdict) = version::greet(&mut sink, stream, version::PEER_VERSION).await;
         // A sink that has failed fails again, and the handshake reports that.
-        let _ = sink.send(self.knocks.make(&peer, &mut context)).await;
+        let _ = sink.send(self.knocks.make(&peer, self.class, &mut context)).await;
+        let link = Link::of(&sink);
         let dialled =
             self.handshake.dial(context, namespace, max_bytes, peer.clone(), stream, sink).await;
-        self.complaints.report(Some(peer), &verdict, self.clock.current());
+        self.complaints.report(Some(peer.clone()), &verdict, self.clock.current());
         let (sender, receiver) = dialled?;
+        self.links.add_peer(peer, self.class, link);
         Ok((sender, Watched::new(self.clock, receiver)))
     }
 
@@ -91,9 +99,10 @@ impl<E: Clock> Upgrader for Watchdog<E> {
         B: FnOnce(PeerKey) -> F + Send,
         F: Future<Output = bool> + Send,
     {
-        let stream = Greeted::already(stream);
+        let (stream, link) = (Greeted::already(stream), Link::of(&sink));
         let (peer, sender, receiver) =
             self.handshake.listen(context, namespace, max_bytes, bouncer, stream, sink).await?;
+        self.links.add_peer(peer.clone(), self.class, link);
         Ok((peer, sender, Watched::new(self.clock, receiver)))
     }
 }

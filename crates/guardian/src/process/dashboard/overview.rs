@@ -1,9 +1,10 @@
 //! All that the page and `harbormint status` show. It is judged here, so that the two agree.
 
-use std::time::SystemTime;
+use std::{net::SocketAddr, time::SystemTime};
 
 use harbormint_ordering::Heard;
 use harbormint_protocol::{Digest, GuardianId};
+use harbormint_runtime::LinkReport;
 use serde::{Deserialize, Serialize};
 
 use super::{Backing, Headroom, Verdict, Worker};
@@ -33,6 +34,9 @@ pub struct Overview {
     pub status: Status,
     /// The whole roster.
     pub guardians: Vec<Peer>,
+    /// The connections of workers, of listed gateways, and of clients that have brought an accepted request.
+    #[serde(default)]
+    pub client_links: Vec<(SocketAddr, LinkReport)>,
     /// What the reserve last said, unless it does not answer.
     pub backing: Option<Backing>,
     /// What its machine has left.
@@ -73,6 +77,10 @@ pub struct Peer {
     pub silent_ms: Option<u64>,
     /// Whether it has just sent false signed data, and is not listened to where it did.
     pub muted: bool,
+    /// The connection that carries its votes,
+    pub votes_link: Option<LinkReport>,
+    /// and the one for batches and segments.
+    pub bulk_link: Option<LinkReport>,
 }
 
 /// How a guardian is doing.
@@ -136,7 +144,15 @@ impl Peer {
             Some(_) => PeerState::Up,
         };
         let silent_ms = silence.map(|silence| silence.as_millis() as u64);
-        Self { name: name.into(), state, lag_blocks, silent_ms, muted: false }
+        Self {
+            name: name.into(),
+            state,
+            lag_blocks,
+            silent_ms,
+            muted: false,
+            votes_link: None,
+            bulk_link: None,
+        }
     }
 }
 

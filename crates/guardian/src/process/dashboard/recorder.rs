@@ -26,6 +26,7 @@ use super::{
 };
 use crate::{
     Conviction, Monitor, Phase, Setup, Status,
+    channels::Class,
     limits::{BALANCE_AGE_MAX, BALANCE_INTERVAL, INQUIRY_INTERVAL, SAMPLE_INTERVAL, SAMPLES_MAX},
     lost_history::roll_call::RollCall,
     metrics::show,
@@ -114,7 +115,11 @@ impl Recorder {
 
     pub fn overview(&self) -> Overview {
         let (status, backing) = (self.monitor.status(), self.backing());
-        let (guardians, quorum) = (self.guardians(&status), self.federation.t());
+        let (mut guardians, quorum) = (self.guardians(&status), self.federation.t());
+        for (peer, listed) in guardians.iter_mut().zip(&self.federation.charter().guardians) {
+            [peer.votes_link, peer.bulk_link] = [Class::Votes, Class::Bulk]
+                .map(|class| self.monitor.links.peer(listed.identity, class as u8));
+        }
         let (health, headline) = judge(&status, &guardians, backing);
         let charge = |Conviction { guardian, misconduct }| Charge {
             guardian,
@@ -132,6 +137,7 @@ impl Recorder {
             headline,
             status,
             guardians,
+            client_links: self.monitor.links.clients(),
             backing,
             headroom: *self.headroom.lock(),
             workers_advice: workers::advice(&workers),

@@ -44,6 +44,11 @@ impl Packets {
         Ok(packets)
     }
 
+    /// The network itself.
+    pub fn wan(&self) -> &Wan {
+        &self.wan
+    }
+
     /// The servers' addresses.
     pub fn hosts(&self) -> Hosts {
         let mut hosts = Hosts {

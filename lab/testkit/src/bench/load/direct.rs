@@ -41,12 +41,10 @@ impl Direct {
         let ((sender, started), (_running, stopped)) = (mpsc::sync_channel(1), oneshot::channel());
         thread::Builder::new().name("direct".into()).spawn(move || {
             let settings = runtime::Config::new().with_storage_directory(folder);
-            runtime::Runner::new(settings.with_tcp_nodelay(Some(true))).start(
-                |context| async move {
-                    _ = sender.send(Quorum::start(context.child("quorum"), config));
-                    _ = stopped.await;
-                },
-            );
+            runtime::Runner::new(settings).start(|context| async move {
+                _ = sender.send(Quorum::start(context.child("quorum"), config));
+                _ = stopped.await;
+            });
         })?;
         Ok(Self {
             quorum: started.recv().context("the client did not start")?,

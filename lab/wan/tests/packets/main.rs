@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used, reason = "all of this is a test")]
 
+mod quic;
+
 use std::{
     env, fs,
     io::{Read, Write},
@@ -82,7 +84,10 @@ fn tcp_is_cubic_in_small_packets_and_is_held_to_either_link() {
             called.read_exact(&mut got).unwrap();
         });
         assert!(got == sent && start.elapsed() >= 500 * MS);
-        SockRef::from(&caller).set_tcp_congestion(b"reno").unwrap();
+        assert!(SockRef::from(&caller).set_tcp_congestion(b"reno").is_err());
+        wan.allow_bbr().unwrap();
+        let free = wan.host(0).run(|| Ok(TcpStream::connect((address(1, 0), PORT))?)).unwrap();
+        SockRef::from(&free).set_tcp_congestion(b"reno").unwrap();
     }
 }
 

@@ -1,0 +1,221 @@
+//! The two halves of a connection. Each moves from TCP to QUIC by itself, between any two bytes.
+
+use std::{
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use bytes::{Buf, BufMut};
+use commonware_runtime::{Error, IoBufMut, IoBufs};
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, ReadBuf},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    runtime::Handle,
+    sync::oneshot,
+    time::timeout,
+};
+
+use super::{
+    Counters, Link,
+    limits::{IO_TIMEOUT, OPENING_BYTES, READ_BUFFER_BYTES, UNSENT_BYTES_MAX},
+    link::{Handover, Side},
+    quic::{Incoming, Outgoing},
+};
+
+/// The sending half. After a call that fails or is cancelled, all later ones fail.
+pub struct Sink {
+    pub(super) link: Link,
+    tcp: OwnedWriteHalf,
+    quic: Arriving<Outgoing>,
+    sent_bytes: u64,
+    has_asked_for_bbr: bool,
+    is_broken: bool,
+    counters: Arc<Counters>,
+    _hang_up: oneshot::Sender<Infallible>,
+}
+
+/// The receiving half. After a call that fails or is cancelled, all later ones fail.
+pub struct Stream {
+    source: BufReader<Source>,
+    is_broken: bool,
+    counters: Arc<Counters>,
+}
+
+struct Source {
+    link: Link,
+    tcp: OwnedReadHalf,
+    quic: Arriving<Incoming>,
+    received_bytes: u64,
+}
+
+/// Something that may be handed over later.
+enum Arriving<T> {
+    Awaited(oneshot::Receiver<T>),
+    Here(T),
+    Never,
+}
+
+pub(super) fn split(
+    tcp: TcpStream,
+    remote: SocketAddr,
+    side: Side,
+    runtime: Handle,
+    counters: Arc<Counters>,
+) -> io::Result<(Sink, Stream)> {
+    // These fail only for a connection that is gone, which its first read will show.
+    _ = tcp.set_nodelay(true);
+    // A closed connection then holds no memory or port.
+    _ = tcp.set_zero_linger();
+    #[cfg(target_os = "linux")]
+    let _ = SockRef::from(&tcp).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
+
+    let (to_sink, outgoing) = oneshot::channel();
+    let (to_stream, incoming) = oneshot::channel();
+    let (_hang_up, hung_up) = oneshot::channel();
+    let handover = Handover { to_sink, to_stream, hung_up };
+    let link = Link::new(tcp.local_addr()?, remote, side, runtime, handover);
+    let (read, write) = tcp.into_split();
+    let source = Source {
+        link: link.clone(),
+        tcp: read,
+        quic: Arriving::Awaited(incoming),
+        received_bytes: 0,
+    };
+    let stream = Stream {
+        source: BufReader::with_capacity(READ_BUFFER_BYTES, source),
+        is_broken: false,
+        counters: counters.clone(),
+    };
+    let sink = Sink {
+        link,
+        tcp: write,
+        quic: Arriving::Awaited(outgoing),
+        sent_bytes: 0,
+        has_asked_for_bbr: false,
+        is_broken: false,
+        counters,
+        _hang_up,
+    };
+    Ok((sink, stream))
+}
+
+impl<T> Arriving<T> {
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<&mut T> {
+        if let Self::Awaited(handover) = self {
+            *self = ready!(Pin::new(handover).poll(context)).map_or(Self::Never, Self::Here);
+        }
+        if let Self::Here(it) = self { Poll::Ready(it) } else { Poll::Pending }
+    }
+}
+
+impl Sink {
+    async fn write(&mut self, mut bytes: IoBufs) -> io::Result<()> {
+        if self.sent_bytes < OPENING_BYTES as u64 {
+            self.link.note_sent(bytes.clone().coalesce().as_ref());
+        }
+        while bytes.has_remaining() {
+            if let Arriving::Here(quic) = &mut self.quic {
+                return quic.write(self.sent_bytes, bytes).await;
+            }
+            self.ask_for_bbr_if_lossy();
+            tokio::select! {
+                biased;
+                () = std::future::poll_fn(|context| self.quic.poll(context).map(drop)) => {}
+                written = self.tcp.write_buf(&mut bytes) => {
+                    self.link.count(&mut self.sent_bytes, written?);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn ask_for_bbr_if_lossy(&mut self) {
+        if !self.has_asked_for_bbr && self.link.is_lossy() {
+            self.has_asked_for_bbr = true;
+            // Most kernels refuse an ordinary user.
+            #[cfg(target_os = "linux")]
+            let _ = SockRef::from(self.tcp.as_ref()).set_tcp_congestion(b"bbr");
+        }
+    }
+}
+
+impl commonware_runtime::Sink for Sink {
+    async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
+        let sent = async {
+            if std::mem::replace(&mut self.is_broken, true) {
+                return Err(Error::Closed);
+            }
+            let bytes = bytes.into();
+            let len = bytes.len() as u64;
+            let written = timeout(IO_TIMEOUT, self.write(bytes)).await;
+            written.map_err(|_| Error::Timeout)?.map_err(|_| Error::SendFailed)?;
+            self.counters.sent_bytes.inc_by(len);
+            self.is_broken = false;
+            Ok(())
+        };
+        let sent = sent.await;
+        if sent.is_err() {
+            _ = self.tcp.shutdown().await;
+        }
+        sent
+    }
+}
+
+impl commonware_runtime::Stream for Stream {
+    async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
+        if std::mem::replace(&mut self.is_broken, true) {
+            return Err(Error::Closed);
+        }
+        let read = async {
+            let mut bytes = IoBufMut::with_capacity(len).limit(len);
+            while bytes.has_remaining_mut() {
+                if !matches!(self.source.read_buf(&mut bytes).await, Ok(1..)) {
+                    return Err(Error::RecvFailed);
+                }
+            }
+            Ok(bytes.into_inner())
+        };
+        let bytes = timeout(IO_TIMEOUT, read).await.map_err(|_| Error::Timeout)??;
+        self.source.get_ref().link.note_received(bytes.as_ref());
+        self.counters.received_bytes.inc_by(len as u64);
+        self.is_broken = false;
+        Ok(bytes.freeze().into())
+    }
+
+    fn peek(&self, max_len: usize) -> &[u8] {
+        let buffered = self.source.buffer();
+        &buffered[..buffered.len().min(max_len)]
+    }
+}
+
+impl AsyncRead for Source {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { link, tcp, quic, received_bytes } = self.get_mut();
+        if let Poll::Ready(Incoming { tcp_bytes, stream }) = quic.poll(context)
+            && *received_bytes >= *tcp_bytes
+        {
+            if let Poll::Ready(read) = stream.poll_read_buf(context, buffer) {
+                return Poll::Ready(Ok(read?));
+            }
+            // Nothing more comes over TCP but its end.
+            ready!(tcp.poll_peek(context, &mut ReadBuf::new(&mut [0])))?;
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
+        let before = buffer.filled().len();
+        ready!(Pin::new(tcp).poll_read(context, buffer))?;
+        link.count(received_bytes, buffer.filled().len() - before);
+        Poll::Ready(Ok(()))
+    }
+}

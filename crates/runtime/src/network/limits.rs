@@ -1,0 +1,69 @@
+//! Every timeout and bound of the real network, but for those of the congestion window.
+
+use std::time::Duration;
+
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A read or a write that takes longer ends the connection.
+pub const IO_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// What a connection takes beyond what it may send at once. Anything more waits with its user, who
+/// can still put an urgent message first.
+pub const UNSENT_BYTES_MAX: u32 = 64 << 10;
+
+// When to move.
+
+/// The kernel is asked about a connection after this much traffic, so an idle one costs nothing,
+pub const SAMPLE_BYTES: u64 = 16 << 10;
+
+/// and no more often than this.
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A path is lossy if two samples within this time show new loss. With one loss in this long, CUBIC
+/// still carries over 100 Mbit/s at 80 ms.
+pub const LOSS_MEMORY: Duration = Duration::from_secs(10);
+
+/// On a shorter path, TCP recovers from a loss before it matters.
+pub const ROUND_TRIP_MIN: Duration = Duration::from_millis(5);
+
+/// A path with larger segments is not the internet, and QUIC's small packets would cost many times as much.
+pub const SEGMENT_BYTES_MAX: u32 = 1_500;
+
+// QUIC.
+
+/// The dialler's first bytes, which name the connection at the UDP port. They include a fresh key or nonce.
+pub const OPENING_BYTES: usize = 96;
+
+/// A handshake or a connection that hears nothing for this long has failed.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A host whose QUIC connections keep falling silent is left on TCP for a time that doubles, up to this.
+pub const BACKOFF_MAX: Duration = Duration::from_secs(600);
+
+/// A QUIC connection that has lasted this long shows that UDP works.
+pub const STEADY_AFTER: Duration = Duration::from_secs(60);
+
+/// What may be under way in each direction with a party that the operator knows,
+pub const KNOWN_WINDOW_BYTES: u32 = 8 << 20;
+
+/// and with any other. It carries 60 Mbit/s at 80 ms while packets are sent three times.
+pub const EARNED_WINDOW_BYTES: u32 = 2 << 20;
+
+/// How many of those others may use QUIC at one port,
+pub const EARNED_LINKS_MAX: usize = 32;
+
+/// and how many of them from one IPv4 address or IPv6 /64.
+pub const EARNED_LINKS_PER_SOURCE_MAX: usize = 4;
+
+/// Asked for each link's UDP socket. The kernel grants at most `net.core.rmem_max`.
+pub const SOCKET_BYTES: usize = 4 << 20;
+
+/// One acknowledgement answers this many packets, since each costs a system call at both ends,
+pub const PACKETS_PER_ACK: u32 = 10;
+
+/// unless that takes this long. It is well below what the window takes for a queue.
+pub const ACK_DELAY_MAX: Duration = Duration::from_millis(8);

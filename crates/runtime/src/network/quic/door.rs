@@ -1,0 +1,166 @@
+//! The UDP port, which keeps strangers' datagrams from QUIC's parser.
+//!
+//! A caller's first packet has its [`Ticket`] as the connection id. The door compares those bytes,
+//! reads nothing else, and never replies. For a ticket that is admitted, from the address of its TCP
+//! connection, a socket on the same port is connected to the caller. So each link has a buffer of
+//! its own in the kernel, which a flood at the door cannot fill.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+};
+
+use commonware_utils::sync::Mutex;
+use socket2::{Domain, Socket, Type};
+use tokio::{net::UdpSocket, sync::mpsc};
+
+use super::Connection;
+use crate::network::{
+    Trust,
+    limits::{EARNED_LINKS_MAX, EARNED_LINKS_PER_SOURCE_MAX},
+};
+
+/// The longest connection id that QUIC allows.
+const TICKET_BYTES: usize = 20;
+
+/// A long header's flags, version and length of the id: RFC 9000, section 17.2.
+const TICKET_OFFSET: usize = 1 + 4 + 1;
+
+/// Names a TCP connection. Only its ends, and those on the path between them, know it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub(super) [u8; TICKET_BYTES]);
+
+pub struct Door(UdpSocket);
+
+/// Whom one port lets in.
+#[derive(Default)]
+pub struct Admissions {
+    expected: Mutex<BTreeMap<(IpAddr, Ticket), mpsc::Sender<SocketAddr>>>,
+    /// The source of each link that has a [`Permit`].
+    earned: Mutex<Vec<IpAddr>>,
+}
+
+/// One of the few QUIC connections for callers whom the operator does not know.
+pub struct Permit(Arc<Admissions>, IpAddr);
+
+/// Forgets an expected caller when it is dropped.
+struct Expected<'a>(&'a Admissions, (IpAddr, Ticket));
+
+impl Ticket {
+    pub fn of(opening: &[u8]) -> Self {
+        let hash = blake3::derive_key("harbormint QUIC ticket", opening);
+        Self(*hash.first_chunk().expect("a hash is longer"))
+    }
+}
+
+impl Door {
+    pub fn open(address: SocketAddr) -> io::Result<Self> {
+        UdpSocket::from_std(bind_shared(address)?).map(Self)
+    }
+
+    /// Reads one datagram. Cancelling the wait loses nothing.
+    pub async fn answer(&self, admissions: &Admissions) -> io::Result<()> {
+        let mut start = [0; TICKET_OFFSET + TICKET_BYTES];
+        let (_, caller) = self.0.recv_from(&mut start).await?;
+        let ticket = Ticket(*start.last_chunk().expect("it has room for one"));
+        if let Some(link) = admissions.expected.lock().get(&(caller.ip(), ticket)) {
+            // If the link is busy with an earlier call, the caller tries again.
+            _ = link.try_send(caller);
+        }
+        Ok(())
+    }
+}
+
+impl Admissions {
+    /// Waits until the other end of a TCP connection has connected over QUIC too.
+    pub async fn admit(
+        self: &Arc<Self>,
+        local: SocketAddr,
+        remote: IpAddr,
+        ticket: Ticket,
+        trust: Trust,
+    ) -> Connection {
+        let (link, mut calls) = mpsc::channel(1);
+        self.expected.lock().insert((remote, ticket), link);
+        let _expected = Expected(self, (remote, ticket));
+        while let Some(caller) = calls.recv().await {
+            let permit = (trust == Trust::Earned).then(|| self.permit(remote));
+            if matches!(permit, Some(None)) {
+                continue;
+            }
+            // A handshake costs a signature, so a caller whose handshakes fail gets few.
+            let pause = tokio::time::sleep(super::SILENCE_TIMEOUT);
+            match async { super::answer(bind_shared(local)?, caller, trust).await }.await {
+                Ok(mut connection) => {
+                    connection.permit = permit.flatten();
+                    return connection;
+                }
+                Err(error) => tracing::debug!(%error, from = %caller, "no QUIC"),
+            }
+            pause.await;
+            // That one came before the attempt.
+            _ = calls.try_recv();
+        }
+        // The caller has opened another connection with the same bytes.
+        std::future::pending().await
+    }
+
+    fn permit(self: &Arc<Self>, address: IpAddr) -> Option<Permit> {
+        let source = match address.to_canonical() {
+            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+            ip => ip,
+        };
+        let mut earned = self.earned.lock();
+        let has_room = earned.len() < EARNED_LINKS_MAX
+            && earned.iter().filter(|it| **it == source).count() < EARNED_LINKS_PER_SOURCE_MAX;
+        has_room.then(|| {
+            earned.push(source);
+            Permit(self.clone(), source)
+        })
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut earned = self.0.earned.lock();
+        if let Some(index) = earned.iter().position(|source| *source == self.1) {
+            earned.swap_remove(index);
+        }
+    }
+}
+
+impl Drop for Expected<'_> {
+    fn drop(&mut self) {
+        self.0.expected.lock().remove(&self.1);
+    }
+}
+
+/// Only sockets of the same user can share the port.
+fn bind_shared(address: SocketAddr) -> io::Result<std::net::UdpSocket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.set_reuse_port(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_source_gets_few_permits_and_all_together_a_fixed_number() {
+        let admissions = Arc::<Admissions>::default();
+        let from = |subnet: u16, host| {
+            admissions.permit(Ipv6Addr::new(0x2001, 0xdb8, 0, subnet, 0, 0, 0, host).into())
+        };
+        let mut held: Vec<_> = (0..100).filter_map(|host| from(0, host)).collect();
+        assert_eq!(held.len(), EARNED_LINKS_PER_SOURCE_MAX);
+        held.extend((1..100).filter_map(|subnet| from(subnet, 1)));
+        assert_eq!(held.len(), EARNED_LINKS_MAX);
+        held.remove(0);
+        assert!(from(0, 1).is_some());
+    }
+}

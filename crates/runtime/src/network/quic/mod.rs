@@ -1,0 +1,202 @@
+//! One QUIC connection, on a UDP socket of its own that hears only the other side.
+
+mod backoff;
+mod door;
+mod tls;
+mod window;
+
+use std::{
+    io,
+    net::{SocketAddr, UdpSocket},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Buf;
+use commonware_runtime::IoBufs;
+use quinn::{
+    AckFrequencyConfig, ConnectionError, ConnectionId, Endpoint, EndpointConfig, RecvStream,
+    SendStream, ServerConfig, TokioRuntime, TransportConfig,
+};
+use socket2::SockRef;
+use tokio::{io::AsyncReadExt, sync::oneshot, time::timeout};
+
+pub use self::{
+    backoff::Backoff,
+    door::{Admissions, Door, Ticket},
+};
+use super::{
+    Trust,
+    limits::{
+        ACK_DELAY_MAX, EARNED_WINDOW_BYTES, KEEP_ALIVE_INTERVAL, KNOWN_WINDOW_BYTES,
+        PACKETS_PER_ACK, SILENCE_TIMEOUT, SOCKET_BYTES, UNSENT_BYTES_MAX,
+    },
+};
+
+/// For the first packets, where TCP has not told.
+pub const ROUND_TRIP_GUESS: Duration = Duration::from_millis(100);
+
+/// Dropping it closes the connection.
+pub struct Connection {
+    quinn: quinn::Connection,
+    window: Window,
+    /// Its share of the port's limits, if it has one.
+    permit: Option<door::Permit>,
+}
+
+/// This end's stream, which begins with the number of bytes that went over TCP before it.
+pub struct Outgoing {
+    quinn: quinn::Connection,
+    stream: Option<SendStream>,
+    window: Window,
+    /// What quinn was last told that it may hold.
+    buffer_bytes: u64,
+}
+
+/// The other end's stream, and where in the connection's bytes it begins.
+pub struct Incoming {
+    pub tcp_bytes: u64,
+    pub stream: RecvStream,
+}
+
+/// The congestion window, as its controller last set it.
+#[derive(Clone)]
+struct Window {
+    bytes: Arc<AtomicU64>,
+    bytes_max: u32,
+}
+
+/// Calls the other side of the TCP connection between these addresses.
+pub async fn dial(
+    local: SocketAddr,
+    remote: SocketAddr,
+    ticket: Ticket,
+    trust: Trust,
+    round_trip: Duration,
+) -> io::Result<Connection> {
+    let socket = UdpSocket::bind((local.ip(), 0))?;
+    let (window, mut config) = (Window::new(trust), tls::client());
+    config
+        .transport_config(transport(&window, round_trip))
+        .initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&ticket.0)));
+    let call = endpoint(socket, remote, None)?.connect_with(config, remote, tls::NAME);
+    Ok(Connection { quinn: call.map_err(io::Error::other)?.await?, window, permit: None })
+}
+
+/// Takes one call from `caller`, which sends its first packet again when it gets no answer.
+async fn answer(socket: UdpSocket, caller: SocketAddr, trust: Trust) -> io::Result<Connection> {
+    let (window, mut config) = (Window::new(trust), tls::server());
+    config
+        .transport_config(transport(&window, ROUND_TRIP_GUESS))
+        .migration(false)
+        .max_incoming(1)
+        .incoming_buffer_size_total(UNSENT_BYTES_MAX.into());
+    let endpoint = endpoint(socket, caller, Some(config))?;
+    let handshake = async {
+        let call = endpoint.accept().await.ok_or(io::ErrorKind::ConnectionAborted)?.accept()?;
+        endpoint.set_server_config(None);
+        Ok(Connection { quinn: call.await?, window, permit: None })
+    };
+    timeout(2 * SILENCE_TIMEOUT, handshake).await?
+}
+
+fn endpoint(
+    socket: UdpSocket,
+    remote: SocketAddr,
+    server: Option<ServerConfig>,
+) -> io::Result<Endpoint> {
+    // From here on the kernel gives this socket nobody else's datagrams. Earlier ones are dropped.
+    socket.connect(remote)?;
+    socket.set_nonblocking(true)?;
+    while socket.recv_from(&mut [0]).is_ok_and(|(_, sender)| sender != remote) {}
+    SockRef::from(&socket).set_recv_buffer_size(SOCKET_BYTES)?;
+    Endpoint::new(EndpointConfig::default(), server, socket, Arc::new(TokioRuntime))
+}
+
+fn transport(window: &Window, round_trip: Duration) -> Arc<TransportConfig> {
+    let (mut config, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
+    acks.ack_eliciting_threshold((PACKETS_PER_ACK - 1).into()).max_ack_delay(Some(ACK_DELAY_MAX));
+    config
+        .congestion_controller_factory(Arc::new(window.clone()))
+        .initial_rtt(round_trip.min(SILENCE_TIMEOUT / 10))
+        .ack_frequency_config(Some(acks))
+        .stream_receive_window(window.bytes_max.into())
+        .receive_window(window.bytes_max.into())
+        .max_concurrent_uni_streams(1_u8.into())
+        .max_concurrent_bidi_streams(0_u8.into())
+        .datagram_receive_buffer_size(None)
+        .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
+        .max_idle_timeout(Some(SILENCE_TIMEOUT.try_into().expect("it is short")));
+    Arc::new(config)
+}
+
+impl Connection {
+    pub fn quinn(&self) -> &quinn::Connection {
+        &self.quinn
+    }
+
+    /// Hands its streams to the halves, and waits for its end. Returns whether it fell silent.
+    pub async fn carry(
+        self,
+        to_sink: oneshot::Sender<Outgoing>,
+        to_stream: oneshot::Sender<Incoming>,
+    ) -> bool {
+        let (quinn, window) = (self.quinn.clone(), self.window.clone());
+        _ = to_sink.send(Outgoing { quinn, stream: None, window, buffer_bytes: 0 });
+        let incoming = async {
+            let mut stream = self.quinn.accept_uni().await.ok()?;
+            Some(Incoming { tcp_bytes: stream.read_u64_le().await.ok()?, stream })
+        };
+        let Some(incoming) = incoming.await else {
+            return self.quinn.close_reason() == Some(ConnectionError::TimedOut);
+        };
+        _ = to_stream.send(incoming);
+        self.quinn.closed().await == ConnectionError::TimedOut
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.quinn.close(0_u8.into(), &[]);
+    }
+}
+
+impl Outgoing {
+    /// `tcp_bytes` have been written to TCP, and none will follow.
+    pub async fn write(&mut self, tcp_bytes: u64, mut bytes: IoBufs) -> io::Result<()> {
+        let stream = match &mut self.stream {
+            Some(stream) => stream,
+            none => {
+                let stream = none.insert(self.quinn.open_uni().await?);
+                stream.write_all(&tcp_bytes.to_le_bytes()).await?;
+                stream
+            }
+        };
+        while bytes.has_remaining() {
+            let mut chunk = [bytes.copy_to_bytes(bytes.chunk().len())];
+            while !chunk[0].is_empty() {
+                // quinn has one limit for what is under way and what is unsent.
+                let wanted = self.window.bytes.load(Relaxed) + u64::from(UNSENT_BYTES_MAX);
+                if wanted.abs_diff(self.buffer_bytes) > u64::from(UNSENT_BYTES_MAX / 4) {
+                    self.quinn.set_send_window(wanted);
+                    self.buffer_bytes = wanted;
+                }
+                stream.write_chunks(&mut chunk).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Window {
+    fn new(trust: Trust) -> Self {
+        let bytes_max = match trust {
+            Trust::Known => KNOWN_WINDOW_BYTES,
+            Trust::Earned => EARNED_WINDOW_BYTES,
+        };
+        Self { bytes: Arc::default(), bytes_max }
+    }
+}

@@ -1,0 +1,252 @@
+//! A congestion window that ignores random loss, and backs off on queueing delay and on heavy loss.
+//!
+//! It grows until a whole round trip has seen a queue of [`QUEUE_MAX`]. Then it falls to a little
+//! less than the path has just delivered. All flows on a link see that queue together, so it
+//! empties, and each sees the bare round trip again. Nothing has to stop sending to measure that.
+//!
+//! The idea is TCP Vegas's (Brakmo and Peterson, 1995), with BBR's cut to the delivered rate. Small
+//! changes here have had large effects: journal/quic.md lists the cases to run again.
+
+use std::{
+    any::Any,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use quinn::congestion::{Controller, ControllerFactory};
+use quinn_proto::RttEstimator;
+
+const PACKET: f64 = 1452.0;
+const FIRST: f64 = 32.0 * PACKET;
+const LEAST: f64 = 4.0 * PACKET;
+/// Jitter of more than this is taken for a queue.
+const QUEUE_MAX: Duration = Duration::from_millis(25);
+/// Below this many bytes a second only loss slows a flow, so no queue or jitter can starve it.
+const RATE_ASSURED: f64 = 125e3;
+/// A round lasts at least this long, so that near peers do not outgrow far ones.
+const ROUND: Duration = Duration::from_millis(80);
+/// The bare round trip is the least of the last one to two times this long.
+const MEMORY: Duration = Duration::from_secs(4);
+/// Loss is heavy once it is ahead of this share by [`LOSS_SLACK`] and a tenth of what is in flight.
+const LOSS_BORNE: f64 = 0.05;
+const LOSS_SLACK: f64 = 8.0 * PACKET;
+/// The window grows to this many times what is in use, and stays there while idle.
+const HEADROOM: f64 = 3.0;
+/// The share of the delivered rate that is kept after a cut.
+const KEPT: f64 = 0.9;
+/// A queue that outlasts this many cuts is someone else's, or a longer route. They are undone.
+const CUTS_IN_VAIN: u32 = 2;
+/// After this many calm rounds the window doubles in each.
+const CALM_MAX: u32 = 16;
+/// On a link with no queue, it takes this many rounds to win back what a cut gave up.
+const WARY_ROUNDS: u32 = 30;
+
+#[derive(Clone)]
+struct DelayWindow {
+    shared: super::Window,
+    bytes: f64,
+    /// Where a cut ends, and how much of the window each byte that leaves the network takes along.
+    /// A cut all at once would stop votes too, until enough had been acknowledged.
+    falling: Option<(f64, f64)>,
+    cut_at: Instant,
+    cuts: u32,
+    /// The rate before a queue formed.
+    rate_before: f64,
+    calm: u32,
+    excess_loss: f64,
+    lossy_at: Option<Instant>,
+    /// Rounds of creeping that are left. Heavy loss twice running shows a link with no queue.
+    wary: u32,
+    in_flight: f64,
+    /// The last round's most in flight, and its delivered bytes a second.
+    used: f64,
+    rate: f64,
+    bare: [Duration; 2],
+    bare_since: Instant,
+    round: Round,
+}
+
+/// Ends when a packet that was sent after its start is acknowledged.
+#[derive(Clone)]
+struct Round {
+    start: Instant,
+    delivered: f64,
+    used: f64,
+    /// Of the packets sent since the last cut.
+    quickest: Option<Duration>,
+}
+
+impl Round {
+    fn new(start: Instant) -> Self {
+        Self { start, delivered: 0.0, used: 0.0, quickest: None }
+    }
+}
+
+impl ControllerFactory for super::Window {
+    fn build(self: Arc<Self>, now: Instant, _mtu: u16) -> Box<dyn Controller> {
+        Box::new(DelayWindow::new(Arc::unwrap_or_clone(self), now))
+    }
+}
+
+impl DelayWindow {
+    fn new(shared: super::Window, now: Instant) -> Self {
+        Self {
+            shared,
+            bytes: FIRST,
+            falling: None,
+            cut_at: now,
+            cuts: 0,
+            rate_before: 0.0,
+            calm: CALM_MAX,
+            excess_loss: 0.0,
+            lossy_at: None,
+            wary: 0,
+            in_flight: 0.0,
+            used: 0.0,
+            rate: 0.0,
+            bare: [Duration::from_secs(60); 2],
+            bare_since: now,
+            round: Round::new(now),
+        }
+    }
+
+    fn most(&self) -> f64 {
+        self.shared.bytes_max.into()
+    }
+
+    fn bare(&self) -> Duration {
+        self.bare[0].min(self.bare[1])
+    }
+
+    fn end_round(&mut self, now: Instant) {
+        let round = std::mem::replace(&mut self.round, Round::new(now));
+        // What came back in this round was sent in the one before.
+        let was_idle = self.used <= LEAST && !self.is_full();
+        self.used = round.used;
+        self.wary = self.wary.saturating_sub(1);
+        self.rate = round.delivered / (now - round.start).as_secs_f64().max(1e-6);
+        let Some(trip) = round.quickest else { return };
+        if was_idle {
+            // Any queue is someone else's.
+            (self.bare, self.bare_since) = ([trip; 2], now);
+        } else if now - self.bare_since > MEMORY {
+            (self.bare, self.bare_since) = ([trip, self.bare[0]], now);
+        }
+        self.bare[0] = self.bare[0].min(trip);
+
+        let queue = trip.saturating_sub(self.bare());
+        let assured = LEAST.max(RATE_ASSURED * trip.min(4 * ROUND).as_secs_f64());
+        if queue < QUEUE_MAX {
+            (self.cuts, self.rate_before) = (0, self.rate);
+            if queue < QUEUE_MAX / 2 && self.wary == 0 && self.excess_loss < LOSS_SLACK / 2.0 {
+                self.calm = (self.calm + 1).min(CALM_MAX);
+            } else if self.is_full() {
+                self.calm /= 2;
+            }
+        } else if self.cuts >= CUTS_IN_VAIN {
+            (self.bare, self.bare_since, self.cuts) = ([trip; 2], now, 0);
+            self.bytes = (self.rate_before * trip.as_secs_f64()).max(self.bytes).min(self.most());
+            (self.falling, self.calm) = (None, CALM_MAX * 2 / 3);
+        } else if self.is_full() {
+            self.cuts += 1;
+            self.cut(now, assured.min(self.bytes));
+        } else {
+            // Perhaps jitter. Only the headroom goes.
+            self.bytes = self.used;
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.used + 2.0 * PACKET >= self.bytes * 0.8
+    }
+
+    fn cut(&mut self, now: Instant, least: f64) {
+        let goal = KEPT * self.bytes.min(self.rate * self.bare().as_secs_f64());
+        let goal = goal.max(least);
+        self.bytes = self.bytes.min(self.in_flight + 2.0 * PACKET).max(goal);
+        self.falling = Some((goal, 1.0 - goal / self.bytes));
+        (self.cut_at, self.calm, self.excess_loss) = (now, 0, 0.0);
+    }
+
+    fn fall(&mut self, gone: f64) {
+        let Some((goal, share)) = self.falling else { return };
+        self.bytes = (self.bytes - gone * share).max(goal);
+        self.falling = self.falling.filter(|_| self.bytes > goal);
+    }
+
+    /// In each [`ROUND`] by half a packet, and by 1% to 100%, the more the longer it has been calm.
+    fn grow(&mut self, acknowledged: f64) {
+        let share = 0.5_f64.powf(f64::from(CALM_MAX - self.calm) / 2.0).max(0.01);
+        let creep = (1.0 - KEPT) / f64::from(WARY_ROUNDS);
+        let length = self.bare().div_duration_f64(ROUND).min(1.0);
+        let step = PACKET / 2.0 * length / self.bytes;
+        let share = if self.wary > 0 { creep } else { share + step };
+        self.bytes = (self.bytes + acknowledged * (share * length).min(1.0)).min(self.most());
+    }
+}
+
+impl Controller for DelayWindow {
+    fn window(&self) -> u64 {
+        self.bytes as u64
+    }
+
+    /// Bare acknowledgements are counted too, until the next that comes in corrects that.
+    fn on_sent(&mut self, _: Instant, bytes: u64, _: u64) {
+        self.in_flight += bytes as f64;
+        self.round.used = self.round.used.max(self.in_flight.min(self.bytes));
+    }
+
+    fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        self.in_flight = in_flight as f64;
+        self.shared.bytes.store(self.window(), Relaxed);
+    }
+
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+        let bytes = bytes as f64;
+        if sent > self.round.start && now - self.round.start >= ROUND {
+            self.end_round(now);
+        }
+        self.round.delivered += bytes;
+        if sent >= self.cut_at {
+            let trip = now - sent;
+            self.round.quickest = Some(self.round.quickest.map_or(trip, |it| it.min(trip)));
+            self.excess_loss = (self.excess_loss - bytes * LOSS_BORNE).max(0.0);
+        }
+        if self.falling.is_some() {
+            self.fall(bytes);
+        } else if self.bytes < HEADROOM * self.used.max(self.round.used) {
+            self.grow(bytes);
+        }
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, sent: Instant, persistent: bool, lost: u64) {
+        self.fall(lost as f64);
+        if persistent {
+            (self.bytes, self.falling, self.cut_at, self.calm) = (LEAST, None, now, CALM_MAX);
+        } else if sent >= self.cut_at {
+            // No bytes means a router's mark (ECN), which is never random. One burst is not enough.
+            let slack = LOSS_SLACK + self.used / 10.0;
+            self.excess_loss += if lost == 0 { slack } else { (lost as f64).min(slack / 4.0) };
+            if self.excess_loss >= slack {
+                if self.lossy_at.replace(now).is_some_and(|last| now - last < 2 * MEMORY) {
+                    self.wary = WARY_ROUNDS;
+                }
+                self.cut(now, LEAST);
+            }
+        }
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn initial_window(&self) -> u64 {
+        FIRST as u64
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
