@@ -1,9 +1,10 @@
 //! Looks for a dependence of signing time on the key, in the manner of dudect:
 //! `cargo run --release -p harbormint-crypto --example timing`
 //!
-//! Jobs under one fixed key and under random keys are timed in random order, and Welch's t compares
-//! the two. Above 4.5 suggests a leak, and above 10 shows one. A leak is planted in the last column,
-//! to show that this machine is quiet enough for one to be seen. `HARBORMINT_CURVE` picks the back end.
+//! A job under one fixed key and one under a random key are timed in random order, again and again.
+//! Student's t says whether their difference is zero. Above 4.5 suggests a leak, and above 10 shows one.
+//! A leak is planted in the last column, to show that this machine is quiet enough for one to be seen.
+//! `HARBORMINT_CURVE` picks the back end.
 
 use std::{hint::black_box, time::Instant};
 
@@ -23,32 +24,29 @@ fn main() {
     let points: Vec<_> = (1..=240).map(blind).collect();
     let sparse = std::array::from_fn(|index| u8::from(index == 0 || index == 31));
 
-    println!("largest |t| on {}, and the samples", bls::backend_name());
+    println!("largest |t| on {}, and the pairs", bls::backend_name());
     println!("{:<12}{:>18}{:>18}{:>18}", "", "a sparse key", "a dense key", "a planted leak");
     // The two jobs take the two algorithms.
     for (name, len, leak) in [("recoding", 0, 4), ("8 outputs", 8, 40), ("240 outputs", 240, 1000)]
     {
         let cell = |(fixed, leak)| {
-            let times = sample(&mut rng, fixed, &points[..len], leak);
-            format!("{:>9.1}{:>9}", largest_t(&times), times[0].len() + times[1].len())
+            let (began, mut differences) = (Instant::now(), Vec::new());
+            while began.elapsed().as_secs() < SECONDS {
+                differences.push(difference(&mut rng, fixed, &points[..len], leak));
+            }
+            format!("{:>9.1}{:>9}", largest_t(&mut differences), differences.len())
         };
         println!("{name:<12}{}", [(sparse, 0), ([0x6f; 32], 0), (sparse, leak)].map(cell).concat());
     }
 }
 
 /// Times signing `points`, or with none, reading the key. Each of its one bits adds `leak` steps.
-fn sample(
-    rng: &mut ChaCha20Rng,
-    fixed: [u8; 32],
-    points: &[EncodedPoint],
-    leak: u32,
-) -> [Vec<f64>; 2] {
-    let (mut times, began) = ([Vec::new(), Vec::new()], Instant::now());
-    while began.elapsed().as_secs() < SECONDS {
-        // Both classes are prepared in the same way, and in the same memory.
-        let class = rng.next_u32() as usize % 2;
-        let mut random: [u8; 32] = std::array::from_fn(|_| rng.next_u32() as u8);
-        random[0] &= 0x3f;
+fn difference(rng: &mut ChaCha20Rng, fixed: [u8; 32], points: &[EncodedPoint], leak: u32) -> f64 {
+    let mut random: [u8; 32] = std::array::from_fn(|_| rng.next_u32() as u8);
+    random[0] &= 0x3f;
+    let (first, mut times) = (rng.next_u32() as usize % 2, [0.0; 2]);
+    // Both are prepared in the same way, and in the same memory.
+    for class in [first, 1 - first] {
         let bytes = [fixed, random][class];
         let steps = leak * bytes.iter().map(|byte| byte.count_ones()).sum::<u32>();
 
@@ -61,24 +59,19 @@ fn sample(
         }
         black_box(&key);
         (0..steps).for_each(|step| _ = black_box(step));
-        times[class].push(start.elapsed().as_secs_f64());
+        times[class] = start.elapsed().as_secs_f64();
     }
-    times
+    times[0] - times[1]
 }
 
-/// Slow samples are mostly the machine's noise, so they are cut off at several percentiles.
-fn largest_t(times: &[Vec<f64>; 2]) -> f64 {
-    let mut all = times.concat();
-    all.sort_by(f64::total_cmp);
+/// Large differences are mostly the machine's noise, so they are cut off at several percentiles.
+fn largest_t(differences: &mut [f64]) -> f64 {
+    differences.sort_by(|a, b| a.abs().total_cmp(&b.abs()));
     let t = |percent: usize| {
-        let limit = all[all.len() * percent / 100];
-        let [a, b] = times.each_ref().map(|class| {
-            let kept: Vec<_> = class.iter().filter(|time| **time <= limit).collect();
-            let n = kept.len() as f64;
-            let mean = kept.iter().copied().sum::<f64>() / n;
-            (mean, kept.iter().map(|time| (*time - mean).powi(2)).sum::<f64>() / (n - 1.0) / n)
-        });
-        (a.0 - b.0).abs() / (a.1 + b.1).sqrt()
+        let kept = &differences[..differences.len() * percent / 100];
+        let n = kept.len() as f64;
+        let mean = kept.iter().sum::<f64>() / n;
+        mean.abs() / (kept.iter().map(|it| (it - mean).powi(2)).sum::<f64>() / (n - 1.0) / n).sqrt()
     };
-    [10, 25, 50, 75, 90, 99].map(t).into_iter().fold(0.0, f64::max)
+    [25, 50, 75, 90, 99].map(t).into_iter().fold(0.0, f64::max)
 }

@@ -8,7 +8,7 @@ use super::{Field, Lanes, Words};
 #[repr(transparent)]
 pub struct Element<F, const TIGHT: bool>(F);
 
-/// At most 2p, and good for anything.
+/// Within 2p of zero, and good for anything.
 pub type Fe<F> = Element<F, true>;
 
 /// A sum that was not reduced, and is good only as a factor.
@@ -96,15 +96,9 @@ impl<F: Field> Fe<F> {
         self.mul(other).0.to_words()
     }
 
-    /// The lowest bits of those integers. They mean nothing for zero.
-    #[inline(always)]
-    pub fn mul_to_low_bits(&self, one: &Self) -> Lanes {
-        self.mul(one).0.low_bits()
-    }
-
     #[inline(always)]
     pub fn negative(&self) -> Self {
-        // A sum of one term is at most 2p.
+        // A sum of one term is tight.
         Self(F::loose([], [&self.0]))
     }
 

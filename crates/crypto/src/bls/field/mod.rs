@@ -34,13 +34,9 @@ pub const P: [u64; 6] = [
     0x1a01_11ea_397f_e69a,
 ];
 
-/// −1/p modulo 2⁶⁴.
-#[cfg(target_arch = "x86_64")]
-pub const MINUS_P_INVERSE: u64 = 0x89f3_fffc_fffc_fffd;
-
 /// [`Self::LANES`] field elements, each kept times 2^[`Self::SHIFT`] and not always below p.
 ///
-/// An element is *tight* if it is at most 2p. Every result is, but that of [`Self::loose`], and every
+/// An element is *tight* if it is within 2p of zero. Every result is, but that of [`Self::loose`], and every
 /// argument must be, but a factor. A sum has P terms plus and N minus, with P ≤ 3 and P + 2N ≤ 7.
 ///
 /// Only [`Self::from_words`] makes a value out of nothing, so a value proves that the processor has
@@ -76,15 +72,13 @@ pub trait Field: Copy {
     fn square_sub<const N: usize>(&self, minus: [&Self; N]) -> Self;
     /// `self · other + term / 8`.
     fn mul_add_eighth(&self, other: &Self, term: &Self) -> Self;
-    /// `Σ plus − Σ minus`, as an integer of at most 2p for each term.
+    /// `Σ plus − Σ minus`, which may be 2p larger for each term.
     fn loose<const P: usize, const N: usize>(plus: [&Self; P], minus: [&Self; N]) -> Self;
     /// `Σ plus − Σ minus`.
     fn tight<const P: usize, const N: usize>(plus: [&Self; P], minus: [&Self; N]) -> Self;
 
     /// The lanes that are equal modulo p.
     fn equal(&self, other: &Self) -> Lanes;
-    /// The lowest bit of each integer as it is kept.
-    fn low_bits(&self) -> Lanes;
     /// `other` in the given lanes, and `self` in the rest. Both are read whole.
     fn select(&self, lanes: Lanes, other: &Self) -> Self;
 }

@@ -14,7 +14,7 @@ pub struct BlstField(blst_fp);
 impl Field for BlstField {
     const LANES: usize = 1;
     const SHIFT: u32 = 384;
-    const CHAIN_POINTS_MIN: usize = 20;
+    const CHAIN_POINTS_MIN: usize = 16;
     type Single = Self;
 
     fn is_supported() -> bool {
@@ -83,11 +83,6 @@ impl Field for BlstField {
     #[inline(always)]
     fn equal(&self, other: &Self) -> Lanes {
         Lanes::from((0..6).fold(0, |any, i| any | self.0.l[i] ^ other.0.l[i]) == 0)
-    }
-
-    #[inline(always)]
-    fn low_bits(&self) -> Lanes {
-        self.0.l[0] as Lanes & 1
     }
 
     #[inline(always)]

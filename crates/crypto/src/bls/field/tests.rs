@@ -60,7 +60,7 @@ fn products<F: Field, const N: usize>(a: &Both<F>, b: &Both<F>, minus: &Both<F>)
     assert_tight(a.0.square_sub([&minus.0; N]), |i| expected(i, a));
 }
 
-/// `to_words` takes off p at most once, so a result that is not below 2p cannot pass.
+/// A result that is not tight cannot pass: `to_words` takes off p at most once, or else checks.
 #[track_caller]
 fn assert_tight<F: Field>(result: F, expected: impl Fn(usize) -> blst_fp) {
     let expected: Vec<_> = (0..F::LANES).map(expected).collect();
@@ -87,10 +87,20 @@ fn edge<F: Field>(rng: &mut impl Rng) -> Both<F> {
     let (mut held, mut elements) = (Words::default(), Words::default());
     for (held, element) in held.iter_mut().zip(&mut elements) {
         let mut words = [0; 6];
-        match rng.next_u32() % 5 {
+        match rng.next_u32() % 7 {
             0 | 1 => words[0] = pick(rng, &[0, 0, 1, 2]),
             2 => words = array::from_fn(|_| pick(rng, &[0, u64::MAX, u64::MAX])),
             3 => words[5] = rng.next_u64() >> (rng.next_u32() % 64),
+            4 | 5 => {
+                // Limbs with a sign are largest at half their radix, and the others just below it.
+                let bits = pick(rng, &[49, 49, 52]);
+                let limbs = [(1u64 << (bits - 1)) - 1, 1 << (bits - 1), (1 << bits) - 1];
+                let (usual, is_mixed) = (pick(rng, &limbs), rng.next_u32() & 1 == 1);
+                let limbs = [(); 8].map(|()| if is_mixed { pick(rng, &limbs) } else { usual });
+                (0..384).for_each(|at| {
+                    words[at / 64] |= (limbs[at / bits] >> (at % bits) & 1) << (at % 64)
+                });
+            }
             _ => words = array::from_fn(|_| rng.next_u64()),
         }
         words[5] &= u64::MAX >> 4;

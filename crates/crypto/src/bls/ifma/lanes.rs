@@ -23,7 +23,7 @@ type Limbs = [__m512i; 8];
 impl Field for IfmaField {
     const LANES: usize = 8;
     const SHIFT: u32 = 416;
-    const CHAIN_POINTS_MIN: usize = 160;
+    const CHAIN_POINTS_MIN: usize = 208;
     type Single = Single;
 
     fn is_supported() -> bool {
@@ -150,12 +150,6 @@ impl Field for IfmaField {
             lanes &= unsafe { _mm512_cmpeq_epi64_mask(limb, splat(of_p)) };
         }
         lanes
-    }
-
-    #[inline(always)]
-    fn low_bits(&self) -> Lanes {
-        // SAFETY: `self` exists.
-        unsafe { _mm512_test_epi64_mask(self.0.limbs[0], splat(1)) }
     }
 
     #[inline(always)]

@@ -18,7 +18,7 @@ pub const P: Limbs = {
 };
 
 /// −1/p modulo 2⁵².
-pub const MINUS_P_INVERSE: u64 = field::MINUS_P_INVERSE & MASK;
+pub const MINUS_P_INVERSE: u64 = 0x3_fffc_fffc_fffd;
 
 /// One in our Montgomery form, which is an element times 2⁴¹⁶.
 pub const ONE: Constant = Constant::power_of_two(8 * BITS);

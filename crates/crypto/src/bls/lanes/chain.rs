@@ -126,6 +126,10 @@ impl<F: Field> Curve<F> {
                 self.invert(&product.mul(&self.third)).expect("no point has order two");
             let (mut s, mut product) = (inverse.mul(&before[at(0)]), self.one);
             for step in 0..=last {
+                if let Some(next) = kept.as_mut().and_then(|rows| rows.spare_capacity_mut().get(1))
+                {
+                    prefetch(next);
+                }
                 let point = &mut points[at(step)];
                 inverse = inverse.mul(&point.y);
                 let ss = s.square();

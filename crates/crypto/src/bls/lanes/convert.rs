@@ -99,9 +99,10 @@ impl<F: Field> Curve<F> {
         lanes
     }
 
-    /// The lanes that are odd as integers below p. None may be zero.
+    /// The lanes that are odd as integers below p.
     #[inline(always)]
     pub(super) fn is_odd(&self, element: &Fe<F>) -> Lanes {
-        element.mul_to_low_bits(&self.to_integer)
+        let words = element.mul_to_words(&self.to_integer);
+        (0..F::LANES).map(|lane| (words[lane].l[0] as Lanes & 1) << lane).sum()
     }
 }
