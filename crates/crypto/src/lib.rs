@@ -10,6 +10,8 @@ pub mod bls;
 pub mod byte_array;
 mod committee;
 pub mod ed25519;
+#[cfg(target_arch = "x86_64")]
+mod fma;
 pub mod tweak;
 
 pub use committee::{Committee, GUARDIANS_MAX, GUARDIANS_MIN};

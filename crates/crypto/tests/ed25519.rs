@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod backends;
+
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
 use harbormint_crypto::ed25519::{self, PREFIX, PublicKey, Signature, Signed, SigningKey};
 use rand_chacha::ChaCha20Rng;
@@ -128,6 +130,9 @@ fn a_batch_agrees_with_a_single_check_on_every_edge_in_every_lane() {
         let place = rng.next_u32() as usize % items.len();
         items[place] = edge;
         let alone = edge.key.verify(&edge.message, &edge.signature);
+        assert_eq!(ed25519::all_valid(&items, &mut rng), alone, "{edge:?}");
+        // A short batch may have gone to the library of single checks.
+        items.extend(&sound[..10]);
         assert_eq!(ed25519::all_valid(&items, &mut rng), alone, "{edge:?}");
     }
 }

@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod backends;
+
 use bls12_381::{G1Affine, G1Projective, G2Affine, Scalar};
 use harbormint_crypto::bls::{
     self, BlindedMessage, Blinding, Combiner, CompressedPoint, EncodedKey, EncodedPoint, Outcome,
@@ -211,17 +213,6 @@ fn a_part_of_order_three_gets_the_same_verdict_whatever_the_weights() {
     notes.signatures[1] = plus(&notes.signatures[1], order_three());
     for _ in 0..30 {
         notes.assert_verdicts(&[], &[1], &mut rng);
-    }
-}
-
-/// The tests in this file use the fastest back end. This runs them all again on the next, and so on.
-#[test]
-fn the_other_back_ends_give_the_same_verdicts() {
-    let names = ["avx512-ifma", "avx2", "blst"];
-    if let Some(next) = names.iter().skip_while(|name| **name != bls::backend_name()).nth(1) {
-        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
-        let output = again.env("HARBORMINT_CURVE", next).output().unwrap();
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
     }
 }
 

@@ -9,7 +9,7 @@ use super::{field::BlstField, lanes::Curve};
 /// Names the fastest back end that may be used: `avx2` or `blst`.
 ///
 /// That shows how a lesser processor fares, and is a way round a processor whose spot check stops a
-/// guardian. It is off for its cost: about four and five times as much to sign. See journal/curves.md.
+/// guardian. It is off for its cost: about 2.5 and 5 times as much to sign. See journal/curves.md.
 const LIMIT_VARIABLE: &str = "HARBORMINT_CURVE";
 
 /// A back end that this processor has.
@@ -39,11 +39,6 @@ pub(super) use on;
 /// The name of the back end that this process uses.
 pub fn backend_name() -> &'static str {
     Backend::best().name()
-}
-
-/// Whether the processor has IFMA, and the operator has not ruled it out.
-pub fn uses_ifma() -> bool {
-    backend_name() == "avx512-ifma"
 }
 
 impl Backend {

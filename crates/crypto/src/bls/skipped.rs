@@ -22,7 +22,7 @@ const NOTICE_FILE_VARIABLE: &str = "HARBORMINT_SKIPPED_FILE";
 /// The back ends that this process may use. If those are not all, the notice is given, once.
 pub fn backends_or_say_skipped() -> impl Iterator<Item = Backend> {
     static SAID: Once = Once::new();
-    if !super::uses_ifma() {
+    if super::backend_name() != "avx512-ifma" {
         SAID.call_once(|| {
             // The test harness hides what `eprintln!` prints, but not what is written here.
             io::stderr().write_all(NOTICE.as_bytes()).unwrap();
@@ -36,7 +36,7 @@ pub fn backends_or_say_skipped() -> impl Iterator<Item = Backend> {
 
 #[test]
 fn every_back_end_is_tested_or_said_to_be_skipped() {
-    assert_eq!(backends_or_say_skipped().count() == 3, super::uses_ifma());
+    assert_eq!(backends_or_say_skipped().count() == 3, super::backend_name() == "avx512-ifma");
 }
 
 /// An emulator cannot start the program again.

@@ -10,9 +10,10 @@ mod tests;
 use std::{arch::x86_64::*, array, hint::black_box, mem::transmute};
 
 use constants::P;
-use product::{Limbs, ROUNDER, carry, nearest, product, splat, unroll};
+use product::{Limbs, ROUNDER, carry, nearest, product};
 
 use super::{Field, Lanes, Words, limb, pack};
+use crate::fma::{self, splat, transpose, unroll};
 
 /// Four elements. All limbs are [carried](carry). A tight one is within 2p of zero.
 #[derive(Clone, Copy)]
@@ -29,7 +30,7 @@ impl Field for Avx2Field {
     type Single = Single;
 
     fn is_supported() -> bool {
-        is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
+        fma::is_supported()
     }
 
     #[inline(always)]
@@ -196,20 +197,5 @@ unsafe fn tighten(mut limbs: Limbs) -> Avx2Field {
         let times = nearest(limbs[7], 1. / P[7]);
         unroll!(I => limbs[I] = _mm256_fnmadd_pd(times, splat(P[I]), limbs[I]));
         Avx2Field(carry(limbs))
-    }
-}
-
-#[inline(always)]
-unsafe fn transpose([a, b, c, d]: [__m256d; 4]) -> [__m256d; 4] {
-    // SAFETY: the caller's.
-    unsafe {
-        let (e, f) = (_mm256_unpacklo_pd(a, b), _mm256_unpackhi_pd(a, b));
-        let (g, h) = (_mm256_unpacklo_pd(c, d), _mm256_unpackhi_pd(c, d));
-        [
-            _mm256_permute2f128_pd::<0x20>(e, g),
-            _mm256_permute2f128_pd::<0x20>(f, h),
-            _mm256_permute2f128_pd::<0x31>(e, g),
-            _mm256_permute2f128_pd::<0x31>(f, h),
-        ]
     }
 }

@@ -1,16 +1,13 @@
 //! Montgomery multiplication on the floating-point units, where nearly all the time goes.
 //!
-//! A fused multiply-add rounds only once, so two give both halves of a product of limbs exactly (Emmart,
-//! Zheng and Weems, 2018). The first adds it to a number so large that the sum is rounded to a multiple
-//! of 2⁴⁹, and the second finds what the rounding lost. Nothing else here is ever rounded.
-//!
 //! The textbook's eight rounds of reduction each wait for the one before. Here the lowest seven limbs
 //! are each multiplied by a constant, side by side, and only the eighth takes a round. A product is
 //! within 1.7p of zero. `tests.rs` works out that nothing overflows, whatever the factors.
 
-use std::arch::{asm, x86_64::*};
+use std::arch::x86_64::*;
 
 use super::constants::{P, ROUND, TABLE};
+use crate::fma::{Column, splat, unroll};
 
 /// The limbs of four integers, least significant first. Each is a whole number with a sign.
 pub type Limbs = [__m256d; 8];
@@ -22,53 +19,6 @@ pub const ROUNDER: f64 = (3u64 << 51) as f64;
 
 /// The same for multiples of 2⁴⁹. A column's sum must stay within 2¹⁰⁰ of zero.
 const BIAS: f64 = ROUNDER * RADIX;
-
-/// Repeats `$body` for each number, so that every index is a constant and columns stay in registers.
-macro_rules! unroll {
-    ($i:ident in [$($n:literal),*] => $body:expr) => {{ $({ const $i: usize = $n; $body; })* }};
-    ($i:ident => $body:expr) => { unroll!($i in [0, 1, 2, 3, 4, 5, 6, 7] => $body) };
-}
-pub(super) use unroll;
-
-/// A sum of products of limbs: `high − BIAS + low`.
-#[derive(Clone, Copy)]
-struct Column {
-    high: __m256d,
-    low: __m256d,
-}
-
-impl Column {
-    /// Adds `a · limbs[J]`. Given intrinsics, the compiler reorders them until a third are spills.
-    #[inline]
-    #[target_feature(enable = "avx2,fma")]
-    fn add<const J: usize, const N: usize>(&mut self, a: __m256d, limbs: &[__m256d; N]) {
-        assert!(J < N);
-        // SAFETY: it reads only that limb.
-        unsafe {
-            asm!(
-                "vmovapd {new}, [{limbs} + 32 * {j}]",
-                "vfmadd213pd {new}, {a}, {old}",
-                "vsubpd {old}, {old}, {new}",
-                "vfmadd231pd {old}, {a}, [{limbs} + 32 * {j}]",
-                "vaddpd {low}, {low}, {old}",
-                new = out(ymm_reg) self.high,
-                old = inout(ymm_reg) self.high => _,
-                low = inout(ymm_reg) self.low,
-                a = in(ymm_reg) a,
-                limbs = in(reg) limbs,
-                j = const J,
-                options(nostack, preserves_flags),
-            );
-        }
-    }
-
-    /// `limb` plus what this column carries into the next.
-    #[inline]
-    #[target_feature(enable = "avx2,fma")]
-    fn carry_into(&self, limb: __m256d) -> __m256d {
-        _mm256_fmadd_pd(_mm256_sub_pd(self.high, splat(BIAS)), splat(1. / RADIX), limb)
-    }
-}
 
 /// `a·b/2³⁹²` modulo p, not yet carried. With `SQUARE`, `b` must be `a`. With `EIGHTH`, `c/8` is added.
 #[inline(never)]
@@ -96,8 +46,8 @@ pub fn product<const SQUARE: bool, const EIGHTH: bool>(a: &Limbs, b: &Limbs, c: 
     // The compiler leaves out an addition to minus zero.
     let mut lower = [splat(-0.); 8];
     lower[0] = columns[0].low;
-    unroll!(K in [1, 2, 3, 4, 5, 6] => lower[K] = columns[K - 1].carry_into(columns[K].low));
-    lower[7] = columns[6].carry_into(lower[7]);
+    unroll!(K in [1, 2, 3, 4, 5, 6] => lower[K] = carry_into(&columns[K - 1], columns[K].low));
+    lower[7] = carry_into(&columns[6], lower[7]);
     let lower = carry(lower);
     columns[7].low = lower[7];
     macro_rules! fold {
@@ -119,9 +69,9 @@ pub fn product<const SQUARE: bool, const EIGHTH: bool>(a: &Limbs, b: &Limbs, c: 
     let mut limbs = [splat(-0.); 8];
     unroll!(I in [0, 1, 2, 3, 4, 5, 6] => {
         columns[8 + I].add::<{ ROUND + 1 + I }, _>(factor.low, &TABLE);
-        limbs[I] = columns[7 + I].carry_into(columns[8 + I].low)
+        limbs[I] = carry_into(&columns[7 + I], columns[8 + I].low)
     });
-    limbs[7] = columns[14].carry_into(limbs[7]);
+    limbs[7] = carry_into(&columns[14], limbs[7]);
     limbs
 }
 
@@ -147,8 +97,9 @@ pub fn nearest(number: __m256d, factor: f64) -> __m256d {
     _mm256_sub_pd(_mm256_fmadd_pd(number, splat(factor), splat(ROUNDER)), splat(ROUNDER))
 }
 
+/// `limb` plus what `column` carries into the next.
 #[inline]
 #[target_feature(enable = "avx2,fma")]
-pub fn splat(number: f64) -> __m256d {
-    _mm256_set1_pd(number)
+fn carry_into(column: &Column, limb: __m256d) -> __m256d {
+    _mm256_fmadd_pd(_mm256_sub_pd(column.high, splat(BIAS)), splat(1. / RADIX), limb)
 }

@@ -4,9 +4,12 @@
 //! single and batch checks agree on every input. ZIP-215 accepts keys of small order, for which
 //! anyone can sign. Such a key harms only the one who chose it.
 //!
-//! `ed25519-zebra` signs and checks. Where the processor has AVX-512 IFMA, batches go to
-//! commonware's faster and younger library instead, but [`find_invalid`] refuses nothing on its word.
-//! `HARBORMINT_CURVE=avx2` rules that one out, as it does all other use of IFMA.
+//! `ed25519-zebra` signs and checks. Batches go to commonware's faster and younger library where the
+//! processor has AVX-512 IFMA, and to `avx2` where it has only that. [`find_invalid`] refuses nothing
+//! on the word of either. `HARBORMINT_CURVE` rules them out as it does for BLS.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 
 use std::fmt;
 
@@ -19,7 +22,7 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::{CryptoRng, SeedableRng};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::{bls, byte_array};
+use crate::{bls::Backend, byte_array};
 
 /// What is signed in front of every digest: a name, behind its length.
 pub const PREFIX: &[u8; 11] = b"\x0aharbormint";
@@ -97,7 +100,13 @@ pub fn all_valid(items: &[Signed], rng: &mut impl CryptoRng) -> bool {
     // its own, neither can make a seeded simulation take another course.
     let rng = ChaCha20Rng::from_rng(rng);
     // The younger library runs anywhere, but is worth trusting only where it is much faster.
-    let check = if bls::uses_ifma() { wide_batch } else { plain_batch };
+    let check = match Backend::best() {
+        #[cfg(target_arch = "x86_64")]
+        Backend::Ifma(_) => wide_batch,
+        #[cfg(target_arch = "x86_64")]
+        Backend::Avx2(_) if items.len() >= avx2::ITEMS_MIN => avx2::all_valid,
+        _ => plain_batch,
+    };
     items.is_empty() || check(items, rng)
 }
 
@@ -140,6 +149,7 @@ fn plain_batch(items: &[Signed], rng: ChaCha20Rng) -> bool {
     verifier.verify(rng).is_ok()
 }
 
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "it is not timed there"))]
 fn wide_batch(items: &[Signed], mut rng: ChaCha20Rng) -> bool {
     let convert = |Signed { key, message, signature }: &Signed| {
         let key = wide::VerifyingKey::decode(Copying(&key.0)).ok()?;
@@ -165,7 +175,7 @@ fn wide_batch(items: &[Signed], mut rng: ChaCha20Rng) -> bool {
 mod tests {
     use super::*;
 
-    /// The other tests reach only the one that suits their machine.
+    /// The other tests reach the second only on a machine with IFMA.
     #[test]
     fn both_batch_checks_accept_what_is_signed_and_nothing_else() {
         let key = SigningKey::from_seed([1; 32]);
