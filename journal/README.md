@@ -44,6 +44,7 @@ An entry tells what was true when it was written, and its figures are of the cod
 - [wallet-defaults](wallet-defaults.md): what the command-line wallet does unasked.
 - [payment-requests](payment-requests.md): what makes a payment final offline, and why a shop gets no locked token.
 - [put-back-data](put-back-data.md): a browser's old data hands out no spent note, and what it cannot know.
+- [web-wallet-records](web-wallet-records.md): calls that cost the same after 100,000 operations, and the curve in WebAssembly.
 - [web-wallet-steps](web-wallet-steps.md): versioned data and typed steps in the browser.
 - [linking](linking.md): what denominations and tags give away, and what hiding that costs.
 - [web-wallet](web-wallet.md): a second wallet, written from the documents alone.

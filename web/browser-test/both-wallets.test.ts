@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { MemoryStore, Wallet } from "../core/index.ts";
+import { MemoryStore, missing, verifyProof, Wallet } from "../core/index.ts";
 import { LocalFederation, PATIENCE_MS } from "./federation.ts";
 
 const mint = new LocalFederation();
@@ -30,6 +30,25 @@ describe("both wallets", { concurrency: true }, () => {
     assert.deepEqual([balance.spendable, balance.unclaimed], [600, 400]);
     await assert.rejects(web.redeem(1n), { code: 712 });
     assert.equal((await web.overview()).operations.at(-1)!.isByRestore, true);
+  });
+
+  test("each pays the other's request, and believes its proof", async () => {
+    const [web, cli] = [await join(), commandLine("stall")];
+    await cli("join", mint.invite);
+    await web.faucet(1000n);
+    await web.deposit(1000n);
+    const { token, proof } = await web.pay(
+      await mint.wallet("stall", "request", "740", "--memo", "café"),
+    );
+    assert.match(await mint.wallet("stall", "proof", proof!), /café/);
+    await cli("receive", token!);
+
+    const request = web.request({ amount: 300n, id: "B-2" });
+    const paid = await cli("pay", request);
+    const payment = await web.accept(paid.token, request);
+    assert.deepEqual([payment.isFinal, missing(payment)], [true, 0n]);
+    const shown = await mint.wallet("stall", "proof", String(paid.operation.number));
+    assert.equal(verifyProof(web.mint, shown).id, "B-2");
   });
 
   test("the browser takes over from the command line", async () => {

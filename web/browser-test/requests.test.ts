@@ -113,6 +113,13 @@ test("payment requests", async (suite) => {
     await pay("A-2", /was cancelled.*The money came back/);
     await ada.holds("60.11 EUR");
     assert.equal((await shop.overview()).balance.spendable, 1999n);
+
+    const cy = (...command: string[]) => mint.wallet("cy", ...command);
+    await cy("join", mint.invite);
+    await cy("receive", (await shop.send(500n)).token!);
+    await assert.rejects(cy("pay", shop.request({ amount: 500n, id: "A-2", deliverTo })), /732/);
+    await cy("pay", shop.request({ amount: 500n, id: "A-1", deliverTo }));
+    assert.equal((await shop.overview()).balance.spendable, 1999n);
   });
 
   await suite.test("a mint that winds down says so, and takes no deposit", async () => {

@@ -66,6 +66,8 @@ export const INPUT_NOTES_MAX = 128;
 export const RECENT_OPERATIONS = 100;
 /** A wallet that has made more stops waiting for the oldest. */
 export const WAITING_REQUESTS_MAX = 1000;
+export const HEAD_NOTES_PER_DENOMINATION = 8;
+export const PILE_PAGE_NOTES = 64;
 export const SCAN_OPERATIONS_MAX = 1000;
 export const CHANGE_ROUNDS_MAX = 64;
 

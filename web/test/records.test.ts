@@ -6,7 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { serialize } from "node:v8";
-import { Wallet, type Get, type RecordStore } from "../core/index.ts";
+import { Wallet, worth, type Get, type RecordStore } from "../core/index.ts";
 import { NodeStore } from "../core/node.ts";
 import { lengthened, storeWhole } from "./long-life.ts";
 import { Simulation, type Device } from "./simulation.ts";
@@ -31,6 +31,37 @@ test("a payment moves as many bytes after 3,000 operations as after 200", async 
     moved.push(meter.bytes);
   }
   assert(moved[1]! < 1.05 * moved[0]!, `${moved.join(" and ")} bytes`);
+});
+
+test("a till at a mint with a fee sells at a flat cost, and can still use all its notes", async (t) => {
+  const world = new Simulation(t, { noteFee: 1n });
+  const [phone, payer] = [await world.member(), await world.member(20_000n)];
+  const meter = new Meter(storeIn(t));
+  const till = await world.run(Wallet.join(meter, world.mint.invite, phone.options()));
+  const { token } = await world.run(payer.wallet.send(7n));
+  await world.run(till.faucet(100_000n));
+  const moved: number[] = [];
+  for (let sale = 0; sale < 60; sale++) {
+    meter.bytes = 0;
+    await world.run(till.deposit(1024n));
+    moved.push(meter.bytes);
+  }
+  // The head fills and is emptied in turn, so the largest of many counts.
+  const [early, late] = [Math.max(...moved.slice(0, 30)), Math.max(...moved.slice(30))];
+  assert(late < 1.1 * early, `${early} and ${late} bytes`);
+  assert.notEqual((await meter.look((get) => get(["pile/2"])))[0], undefined);
+
+  await world.run(till.receive(token!));
+  const issued = [...world.mint.issued].filter(([serial]) => !world.mint.spent.has(serial));
+  const all = worth(issued.map(([, note]) => note)) - (await payer.spendable());
+  const { balance, offlineReach } = await till.overview();
+  assert.deepEqual([balance.spendable, offlineReach], [all, all]);
+  assert.equal((await till.quoteReissue()).amount, all);
+  assert.equal((await till.quote("redeem", all)).spendable, 0n);
+  const heir = await world.device(await till.words());
+  await world.run(heir.wallet.resume());
+  await world.run(till.checkOvertaken());
+  assert.equal((await till.overview()).balance.spendable, 0n);
 });
 
 test("a whole purse of an earlier release becomes records, and forgets nothing", async (t) => {

@@ -49,10 +49,12 @@ export function firstTooLarge<T extends Coin>(notes: T[]): T | undefined {
 }
 
 /** The notes can pay every amount up to this. */
-export function reach(notes: Coin[]): bigint {
+export function reach(notes: Coin[], moreByDenomination: number[] = []): bigint {
+  const counts = Array.from({ length: DENOMINATIONS }, (_, it) => moreByDenomination[it] ?? 0);
+  for (const { denomination } of notes) counts[denomination]!++;
   let sum = 0n;
-  for (const { denomination } of ascending(notes))
-    if (value(denomination) <= sum + 1n) sum += value(denomination);
+  for (const [denomination, count] of counts.entries())
+    if (value(denomination) <= sum + 1n) sum += BigInt(count) * value(denomination);
   return sum;
 }
 

@@ -5,6 +5,7 @@ import { worth } from "../protocol/notes.ts";
 import type { Context } from "./context.ts";
 import { moveTo, type Operation } from "./operation.ts";
 import { operationAt } from "./past.ts";
+import { gather } from "./pile.ts";
 import { writeOff, type Held } from "./purse.ts";
 
 /** Drops those of the spendable `notes` that are spent, and says so in the history. */
@@ -19,7 +20,7 @@ export async function dropSpent(
     isByRestore,
   );
   await context.store.update((purse) => {
-    const gone = purse.notes.filter(({ serial }) => spent.has(serial));
+    const gone = gather(purse).notes.filter(({ serial }) => spent.has(serial));
     writeOff(purse, gone, isByRestore);
   });
 }

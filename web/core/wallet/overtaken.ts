@@ -5,6 +5,7 @@ import { Gateways } from "../net/gateways.ts";
 import { checkPayment, dropSpent } from "./checks.ts";
 import type { Context } from "./context.ts";
 import { nextNumber } from "./past.ts";
+import { gather } from "./pile.ts";
 import { holdsNothing, raiseDoubt, type Purse } from "./purse.ts";
 import type { Secrets } from "./secrets.ts";
 
@@ -61,7 +62,7 @@ export async function readNotices({ store, gateways, secrets }: Context): Promis
 export async function settleDoubt(context: Context): Promise<void> {
   const { store, gateways } = context;
   for (;;) {
-    const { doubt, notes, notices } = await store.read();
+    const { doubt, notes, notices } = await store.look((it) => (it.doubt ? gather(it) : it));
     if (!doubt) return;
     const isOvertaken =
       doubt.cause === "migration" && (await gateways.spent(doubt.serials)).size > 0;

@@ -1,11 +1,12 @@
 // A purse as records, so that no call reads or writes more for a longer history. See `docs/formats.md`.
 //
-// One record, the head, has the notes and the operations that are still open. Each ended operation and each
+// One record, the head, has the notes at hand and the operations that are still open. Each ended operation and each
 // serial that the wallet has had is a record of its own. A transaction fetches those that it asks for.
 
 import type { Hex } from "../protocol/borsh.ts";
 import { digestOf } from "../protocol/payments.ts";
 import { hasPaidNobody, type Operation } from "./operation.ts";
+import { gather, pileUp } from "./pile.ts";
 import type { Purse } from "./purse.ts";
 import type { Get, Records } from "./store.ts";
 
@@ -16,7 +17,7 @@ export const HEAD = "purse";
 export const FILE = "federation";
 
 /** A purse with all of its past, as a `Store` keeps it. An operation's number is its place in the list. */
-export interface WholePurse extends Omit<Purse, "past" | "unclaimedInPast"> {
+export interface WholePurse extends Omit<Purse, "past" | "pile" | "unclaimedInPast"> {
   version: typeof WHOLE_VERSION;
   /** The serial of every note that this wallet has had. */
   seen: Set<Hex>;
@@ -96,7 +97,9 @@ export function load(get: Get): Purse | undefined {
 }
 
 /** The records that have changed. The newest operation stays in the head, where it tells the next number. */
-export function save({ past, file, ...fields }: Purse): Records {
+export function save(purse: Purse): Records {
+  pileUp(purse);
+  const { past, file, ...fields } = purse;
   const records = new Map(past.added);
   const head: Head = { ...fields, version: HEAD_VERSION, operations: [] };
   for (const operation of fields.operations) {
@@ -120,7 +123,7 @@ export function split(whole: WholePurse): Records {
 }
 
 export function unite(records: Records): WholePurse {
-  const purse = load(getFrom(records))!;
+  const purse = gather(load(getFrom(records))!);
   operationsBetween(purse, 0);
   const { past: _, unclaimedInPast: __, ...fields } = purse;
   const marks = [...records.keys()].filter((key) => key.startsWith(SEEN));

@@ -8,6 +8,7 @@ import { beginChange, changeFor, choose, mayBring, needsOf } from "./needs.ts";
 import { noExactNotes, notEnough, type Need, type PaymentKind } from "./needs.ts";
 import type { Operation } from "./operation.ts";
 import { settleDoubt } from "./overtaken.ts";
+import { gather } from "./pile.ts";
 import { toTidy } from "./plan.ts";
 import { balanceOf, withdraw, type Held, type Purse } from "./purse.ts";
 import type { Runner } from "./runner.ts";
@@ -36,13 +37,13 @@ export async function pay(context: Context, runner: Runner, payment: Payment): P
 }
 
 /** Breaks the notes that stand in the way of paying offline, and merges spare ones. */
-export async function tidy({ mint, gateways }: Context, runner: Runner): Promise<void> {
+export async function tidy({ mint, gateways, store }: Context, runner: Runner): Promise<void> {
   // Where notes cost a fee, the wallet does not spend it unasked.
   if (mint.noteFee > 0n || (await runner.read()).isKeysetClosed) return;
-  while (toTidy((await runner.read()).notes)) {
+  while (toTidy((await store.readAll()).notes)) {
     await gateways.ping();
     const change = await runner.update((purse) => {
-      const plan = toTidy(purse.notes);
+      const plan = toTidy(gather(purse).notes);
       return plan && beginChange(purse, plan);
     });
     if (!change || (await runner.finish(change)).status !== "done") return;
@@ -58,12 +59,14 @@ async function withNotes(
   need: Need,
 ): Promise<Operation> {
   // No part of a redemption is paid if a later one is bound to fail. The payouts link these notes anyway.
-  const chosen = kind === "redeem" ? choose((await runner.read()).notes, need) : undefined;
+  const chosen =
+    kind === "redeem" ? choose((await context.store.readAll()).notes, need) : undefined;
   if (chosen && chosen.length > INPUT_NOTES_MAX) await dropSpent(context, chosen);
   let mayWait = true;
   for (let round = 0; round < CHANGE_ROUNDS_MAX; round++) {
     const operation = await runner.record((purse) => {
       signal?.throwIfAborted();
+      gather(purse);
       const { spendable, pending, locked, unconfirmed } = balanceOf(purse);
       if (spendable + pending + locked + unconfirmed < need.amount) throw notEnough(purse);
       const notes = mayBeSpent(purse) ? undefined : choose(purse.notes, need);
@@ -74,7 +77,7 @@ async function withNotes(
     // Fresh notes are wanted only when the mint has just answered.
     if (round > 0 || need.freshFrom === undefined)
       await context.gateways.ping().catch(async () => {
-        const purse = await runner.read();
+        const purse = await context.store.readAll();
         if (mayBeSpent(purse)) throw new Problem(Code.noAnswer, MUST_CHECK);
         throw noExactNotes(purse, need.amount);
       });
@@ -82,6 +85,7 @@ async function withNotes(
     const isAwaited = mayBring(await runner.read(), need);
     const change = await runner.update((purse) => {
       signal?.throwIfAborted();
+      gather(purse);
       const shouldWait = mayWait && purse.operations.some(isAwaited);
       return shouldWait || choose(purse.notes, need)
         ? undefined

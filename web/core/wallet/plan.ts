@@ -132,4 +132,8 @@ const ALL = Array.from({ length: DENOMINATIONS }, (_, denomination) => denominat
 export const coins = (denominations: number[]) =>
   denominations.map((denomination) => ({ denomination }));
 const least = (a: bigint, b: bigint) => (a < b ? a : b);
-export const without = <T>(notes: T[], taken: T[]) => notes.filter((note) => !taken.includes(note));
+
+export function without<T>(notes: T[], taken: T[]): T[] {
+  const gone = new Set(taken);
+  return notes.filter((note) => !gone.has(note));
+}

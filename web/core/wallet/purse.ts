@@ -10,6 +10,7 @@ import { startOf, type Counters } from "./counters.ts";
 import { paidOut } from "./operation.ts";
 import type { Kind, Line, Operation, State, Subject } from "./operation.ts";
 import { markSeen, nextNumber, Past, unseen } from "./past.ts";
+import { worthOfPile, type Pile } from "./pile.ts";
 
 export interface Purse extends Counters {
   /** Random, to tell it from any that later takes its place, even with the same words. */
@@ -33,8 +34,9 @@ export interface Purse extends Counters {
   notices: Notices;
   /** The notes may be spent, and the mint has yet to be asked. */
   doubt?: Doubt;
-  /** What can be spent. Every other note belongs to an operation. */
+  /** What can be spent, besides the pile. Every other note belongs to an operation. */
   notes: Held[];
+  pile?: Pile;
   /** Those that are open, the newest, and any that this transaction has fetched. Oldest first. */
   operations: Operation[];
   /** How many of the other operations are unclaimed payments. */
@@ -170,13 +172,14 @@ export function admit(purse: Purse, notes: Held[]): Held[] {
 }
 
 /** Whether it has no note or unclaimed token, and no request in flight that may bring one. */
-export function holdsNothing({ notes, operations, unclaimedInPast }: Purse): boolean {
+export function holdsNothing({ notes, pile, operations, unclaimedInPast }: Purse): boolean {
   const isIdle = (it: Operation) => it.notes.length === 0 && !it.draft && it.status !== "unclaimed";
-  return notes.length === 0 && unclaimedInPast === 0 && operations.every(isIdle);
+  return notes.length === 0 && !pile && unclaimedInPast === 0 && operations.every(isIdle);
 }
 
-export function balanceOf(purse: Pick<Purse, "notes" | "operations">): Balance {
-  const balance = { spendable: worth(purse.notes), pending: 0n, locked: 0n, unconfirmed: 0n };
+export function balanceOf(purse: Pick<Purse, "notes" | "pile" | "operations">): Balance {
+  const spendable = worth(purse.notes) + worthOfPile(purse);
+  const balance = { spendable, pending: 0n, locked: 0n, unconfirmed: 0n };
   for (const operation of purse.operations) {
     const { kind, status, notes, amount, padding = [] } = operation;
     if (status !== "pending") continue;

@@ -7,6 +7,7 @@ import { migrate } from "./migration.ts";
 import type { Operation } from "./operation.ts";
 import { getFrom, HEAD, HEAD_VERSION, load, operationsBetween } from "./past.ts";
 import { save, split, unite } from "./past.ts";
+import { gather } from "./pile.ts";
 import type { Purse } from "./purse.ts";
 import type { Get, Records, RecordStore, Store } from "./store.ts";
 
@@ -30,6 +31,11 @@ export class Vault {
 
   read(): Promise<Purse> {
     return this.look((purse) => purse);
+  }
+
+  /** The same, with every note. */
+  readAll(): Promise<Purse> {
+    return this.look(gather);
   }
 
   /** What `work` finds in the purse and its past. It may be called more than once. */

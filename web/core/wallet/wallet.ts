@@ -21,6 +21,7 @@ import { started, type Operation, type Started } from "./operation.ts";
 import { catchUpBriefly } from "./overtaken.ts";
 import { nextNumber, operationAt, operationsBetween } from "./past.ts";
 import { pay, type Payment } from "./paying.ts";
+import { gather } from "./pile.ts";
 import { at, balanceOf, begin, type Balance, type Purse } from "./purse.ts";
 import { checkAmount, checkFeeMax, quoteDeposit, quotePayment, quoteReissue } from "./quotes.ts";
 import type { Quote } from "./quotes.ts";
@@ -111,7 +112,7 @@ export class Wallet {
     const { operations, isBackedUp } = purse;
     return {
       balance: balanceOf(purse),
-      offlineReach: reach(purse.notes),
+      offlineReach: reach(purse.notes, purse.pile?.counts),
       operations,
       address: PayeeText.format(this.#context.secrets.address(purse.salt)),
       isBackedUp,
@@ -175,7 +176,7 @@ export class Wallet {
   async quote(kind: PaymentKind | "deposit", amount: bigint): Promise<Quote> {
     const { noteFee } = this.mint;
     checkAmount(kind, amount, this.mint);
-    const purse = await this.#read();
+    const purse = await (kind === "deposit" ? this.#read() : this.#look(gather));
     const isOffline = this.#context.gateways.connection.isOffline();
     if (kind !== "deposit") return quotePayment(kind, amount, purse, this.#context, isOffline);
     const funding = await fundingFor(this.#context, purse, amount);
@@ -202,7 +203,7 @@ export class Wallet {
     return this.#look((purse) =>
       operation
         ? quoteReissue(lookUp(purse, operation).notes, purse.notes, this.mint.noteFee)
-        : quoteReissue(purse.notes, [], this.mint.noteFee),
+        : quoteReissue(gather(purse).notes, [], this.mint.noteFee),
     );
   }
 
@@ -332,7 +333,7 @@ export class Wallet {
    */
   async checkOvertaken(): Promise<void> {
     await this.#upkeep.catchUp();
-    const exposed = (await this.#read()).notes.filter(({ isExposed }) => isExposed);
+    const exposed = (await this.#look(gather)).notes.filter(({ isExposed }) => isExposed);
     if (exposed.length > 0) await dropSpent(this.#context, exposed);
   }
 
