@@ -57,7 +57,7 @@ test("payment requests", async (suite) => {
     await ada.sees("Pay 12.50 EUR?");
     assert.equal(await ada.fact("The payee wrote"), MEMO);
     await photograph(ada.page, "request-question");
-    await ada.press("Pay it");
+    await ada.press(/^Pay \d/);
     const token = await ada.read("Token");
     await photograph(ada.page, "request-answer");
     await take(token, "Paid");
@@ -78,7 +78,7 @@ test("payment requests", async (suite) => {
     await ada.setOffline(true);
     await ada.page.goto(link);
     await ada.sees(/^You are offline/);
-    await ada.press("Pay it");
+    await ada.press(/^Pay \d/);
     await take(await ada.read("Token"), "Paid");
     await ada.setOffline(false);
     await ada.page.goto(link);
@@ -103,7 +103,7 @@ test("payment requests", async (suite) => {
       await ada.page.goto(mint.walletUrl.replace(/#.*/, `#${request}`));
       await ada.sees("Pay 19.99 EUR?");
       await photograph(ada.page, "shop-question");
-      await ada.press("Pay it");
+      await ada.press(/^Pay \d/);
       await ada.sees(outcome);
       await photograph(ada.page, `shop-${id}`);
     };

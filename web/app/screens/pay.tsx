@@ -41,7 +41,8 @@ export function Pay({ wallet, request }: Props & { request: string }): VNode {
         facts: [...shop, ...particulars(terms), ...costs(quote)],
         caution:
           isLocked || isOnline ? "You cannot take it back." : terms.deliverTo ? LATER : OFFLINE,
-        yes: "Pay it",
+        // A long memo pushes the title off the screen.
+        yes: `Pay ${figure(terms.amount)}`,
       },
       async carryOut(signal) {
         task.go(`history/${(await wallet.pay(request, signal)).number}`, "replace");
